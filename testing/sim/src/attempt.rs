@@ -1,5 +1,6 @@
 //! One life of a worker's cache, with all that its trainers share. A job that ends is followed by another attempt.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
@@ -27,6 +28,8 @@ pub(crate) struct Attempt {
     pub tables: Vec<(String, Option<OpenTable>)>,
     /// The table of each handle that the cache has given out.
     handles: Vec<TableId>,
+    /// The updates of the steps to which nobody objects.
+    pub handed_over: BTreeMap<Handle, u64>,
     pub promises: AllPromises,
     /// A trainer has found that a table was changed.
     pub must_reopen: bool,
@@ -78,6 +81,7 @@ impl Attempt {
             is_job: config.job.is_some(),
             tables: names.into_iter().map(|name| (name, None)).collect(),
             handles: Vec::new(),
+            handed_over: BTreeMap::new(),
             promises: AllPromises::default(),
             must_reopen: false,
             may_have_ended: false,
@@ -147,6 +151,16 @@ impl Attempt {
         self.stats().map(|(_, stats)| stats.updates_refused + stats.updates_unknown).sum()
     }
 
+    /// For each table, the updates of a step that the host took back because it left its rounds without a verdict.
+    pub fn taken_back(&self) -> impl Iterator<Item = (TableId, u64)> {
+        self.handed_over.iter().filter_map(|(&handle, &count)| {
+            Some((
+                self.handles[handle.0 as usize],
+                count.saturating_sub(self.cache.group.stats(handle)?.updates_accepted),
+            ))
+        })
+    }
+
     /// Whether it counts updates as lost because an expiry has overtaken them.
     pub fn has_lost_rows(&self) -> bool {
         self.stats().any(|(_, stats)| stats.updates_overtaken > 0 && stats.updates_unknown > 0)
@@ -163,6 +177,9 @@ impl Attempt {
         self.promises.all().for_each(|promises| promises.lost = 0);
         for (&table, stats) in self.handles.iter().zip(self.cache.group.all_stats()) {
             self.promises.of(table).lost += stats.updates_refused + stats.updates_unknown;
+        }
+        for (table, count) in Vec::from_iter(self.taken_back()) {
+            self.promises.of(table).lost += count;
         }
     }
 

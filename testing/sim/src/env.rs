@@ -17,7 +17,7 @@ use crate::frames::Connections;
 use crate::hosts::Host;
 use crate::loader::Loaders;
 use crate::oracle::Oracle;
-use crate::plan::{Plan, Trace, Training};
+use crate::plan::{Objections, Plan, Trace, Training};
 use crate::removals::Removals;
 use crate::retention::RetentionWatch;
 use crate::rival::Rival;
@@ -152,6 +152,7 @@ impl Env {
     pub fn new(plan: Plan) -> Self {
         let mut oracle = Oracle::default();
         oracle.counts_versions = plan.training == Training::Undeclared;
+        oracle.expects_objections = plan.objections == Objections::Raised;
         Self {
             rng: SmallRng::seed_from_u64(plan.seed ^ plan.timing),
             now: Time(0),

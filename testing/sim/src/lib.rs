@@ -41,5 +41,5 @@ pub use fault::{DiskFault, Fault, Stop};
 pub use hosts::Host;
 pub use loader::LoadKind;
 pub use mode::Mode;
-pub use plan::{Plan, Trace, Training};
+pub use plan::{Objections, Plan, Trace, Training};
 pub use world::World;

@@ -9,7 +9,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use crate::env::Counters;
-use crate::plan::{Plan, Trace, Training};
+use crate::plan::{Objections, Plan, Trace, Training};
 use crate::world::World;
 use crate::{half_broken, nemesis, old_map, operator, retention};
 
@@ -64,6 +64,8 @@ pub enum Mode {
     Loads,
     /// As `repeatable`, `exact`, `restarts`, `free-running` or `table-changes`, with many tables that share blocks.
     ManyTables,
+    /// As `repeatable`, `penalties`, `admission` or `restarts`, while trainers object to steps. Those must count as skipped.
+    Objections,
     /// One server's disk or link is bad throughout, and other faults strike from when it is relieved.
     HalfBroken,
 }
@@ -139,6 +141,13 @@ impl Mode {
             }
             Self::Watermarks => Self::Loads.draw(seed).with_ttl(),
             Self::ManyTables => Self::model_of_many_tables(seed).draw(seed).with_many_tables(),
+            Self::Objections => {
+                let like =
+                    [Self::Repeatable, Self::Repeatable, Self::Penalties, Self::Admission, Self::Restarts];
+                let plan = like[seed as usize % like.len()].draw(seed);
+                let has_verdicts = matches!(plan.training, Synchronous | OneHostJobs);
+                Plan { objections: if has_verdicts { Objections::Raised } else { Objections::Never }, ..plan }
+            }
             Self::Admission => {
                 let retention = Retention { min_count: Some(2 << (mix(seed) % 4)), ..Retention::default() };
                 Plan { retention, ..Plan::draw_scripted(seed, Synchronous) }

@@ -35,6 +35,8 @@ pub(crate) struct Oracle {
     specs: BTreeMap<TableId, TableSpec>,
     /// Whether tables are dropped while they are in use, so that a retry may lack their rows.
     pub expects_drops: bool,
+    /// Whether steps may be objected to.
+    pub expects_objections: bool,
     /// The tables whose rows a shard has told each worker to give up.
     shut_out: BTreeSet<(usize, TableId)>,
     /// The shards that have given each worker cause to doubt its copies, and so the whole rows that it has sent.
@@ -274,6 +276,19 @@ impl Oracle {
             assert_eq!(pushes.worker, worker, "writer {} was given to two workers", push.writer);
             if push.sequence <= pushes.acknowledged {
                 return rows;
+            }
+            // A first part is made anew after an objection, and goes empty if its host leaves before the verdict.
+            let is_taken_back = |first: &SentPush| {
+                let is_open =
+                    first.push.tag.as_ref().is_some_and(|tag| tag.part == Part::First && !tag.is_skipped);
+                let is_void = push
+                    .tag
+                    .as_ref()
+                    .map_or(self.expects_objections && rows.is_empty(), |tag| tag.is_skipped);
+                is_open && is_void && !first.was_plain
+            };
+            if pushes.sent.get(&push.sequence).is_some_and(is_taken_back) {
+                pushes.sent.remove(&push.sequence);
             }
             let is_new = !pushes.sent.contains_key(&push.sequence);
             let new = || SentPush { push: push.clone(), rows: rows.clone(), was_plain: false };

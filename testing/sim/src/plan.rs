@@ -25,6 +25,17 @@ pub enum Training {
     FreeRunning,
 }
 
+/// Whether a job's trainers object to some of its steps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Objections {
+    /// They take every step.
+    Never,
+    /// Now and then one or two do, and the others learn of it from their caches.
+    Raised,
+    /// All know of those steps beforehand, and take them without gradients. That must give the same bits.
+    Foreseen,
+}
+
 /// How much of what happens is printed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum Trace {
@@ -61,6 +72,8 @@ pub struct Plan {
     pub training: Training,
     /// With this, every trainer runs so many iterations, drains and closes. None dies or gives up.
     pub script: Option<u64>,
+    /// Whether they object to steps.
+    pub objections: Objections,
     /// The number of a job's first step.
     pub first_step: u64,
     /// The tables that are trained, beside the one that counts.
@@ -117,6 +130,7 @@ impl Plan {
             workers: 3,
             training: Training::Undeclared,
             script: None,
+            objections: Objections::Never,
             first_step: 0,
             varies_lr: false,
             has_readers: false,
@@ -317,6 +331,11 @@ impl Plan {
         let calm = Self::calm(self.seed, 1, self.settings.shards);
         Self {
             timing: !self.timing,
+            objections: if self.objections == Objections::Never {
+                Objections::Never
+            } else {
+                Objections::Foreseen
+            },
             settings: calm.settings,
             spare_servers: 0,
             servers_per_machine: 1,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use embank_cache::{Call, Control, FetchedRows, Gradients, Outcome, PendingCall, Rank};
+use embank_cache::{Call, Control, FetchedRows, Gradients, Objection, Outcome, PendingCall, Rank};
 use embank_rows::{Batch, Version};
 use embank_wire::{Cause, Claim, Error, Lost, Time};
 
@@ -35,6 +35,8 @@ pub(crate) struct Trainer {
     call: Option<Calling>,
     /// The step that it is in.
     step: u64,
+    /// How it takes its next step, and whether any trainer objects to that.
+    objection: (Objection, bool),
     /// The true time at which it first tried its current action.
     waits_since: Option<Time>,
     /// The true time at which it next goes on, unless there is news before.
@@ -65,6 +67,7 @@ impl Trainer {
             actions: VecDeque::new(),
             call: None,
             step: env.plan.first_step,
+            objection: (Objection::None, false),
             waits_since: None,
             wakes_at: env.now,
             has_news: false,
@@ -191,6 +194,12 @@ impl Trainer {
                 Call::Control(Control::Leave)
             }
             Action::Stop => Call::Stop(Error::Closed),
+            Action::Verdict(_) => Control::Verdict.into(),
+            Action::Object(objection, is_void) => {
+                self.actions.pop_front();
+                self.objection = (objection, is_void);
+                return None;
+            }
             Action::Think => {
                 self.actions.pop_front();
                 self.wakes_at = env.now + env.up_to(env.plan.think * 2);
@@ -209,7 +218,7 @@ impl Trainer {
         let may_leave_now = matches!(call, Call::Control(Control::Leave));
         Some(Calling {
             is_first_update: matches!(call, Call::Step(_)) && !attempt.has_taken_generations(self.rank),
-            pending: PendingCall::new(now, self.rank, call),
+            pending: PendingCall::new(now, self.rank, call).with_objection(self.objection.0),
             began: env.now,
             batches,
             may_leave_now,
@@ -281,8 +290,20 @@ impl Trainer {
                     }
                 }
             }
+            (&Action::Verdict(expected), Outcome::Verdict { is_void }) => {
+                env.count("void steps heard of", is_void.into());
+                let is_cut_short =
+                    attempt.may_have_ended || attempt.has_lost_a_host(env) || env.transcript.is_cut;
+                assert!(
+                    is_void == expected || (is_void && is_cut_short),
+                    "verdict: a step is void: {is_void}"
+                );
+            }
             (_, Outcome::Accepted { pending }) => {
-                for (table, batch) in &call.batches {
+                let (_, is_void) = std::mem::take(&mut self.objection);
+                let counted = if is_void { &[] } else { &call.batches[..] };
+                for (table, batch) in counted {
+                    *attempt.handed_over.entry(table.handle).or_default() += batch.distinct().len() as u64;
                     let (id, ids) = (table.info.id, batch.distinct().to_vec());
                     attempt.promises.of(id).check_update(caller, &ids);
                     env.oracle.accept(attempt.worker, id, &ids);
@@ -291,7 +312,7 @@ impl Trainer {
                     env.transcribe(attempt.worker, caller, Kind::Gradients { lr }, rows);
                 }
                 let updates =
-                    Vec::from_iter(call.batches.iter().map(|(table, batch)| (&table.info, batch.distinct())));
+                    Vec::from_iter(counted.iter().map(|(table, batch)| (&table.info, batch.distinct())));
                 rules::accept_step(attempt.id(), Caller { began: first_tried, ..caller }, &updates, env);
                 attempt.promises.check_in_doubt(pending);
                 self.trace(format_args!("has handed its step over"), attempt, env);
@@ -366,7 +387,8 @@ impl Trainer {
                 // All but steps go on working, until the history ends too.
                 self.actions.pop_front();
                 // A drain that has raised is over.
-                self.actions.retain(|action| !matches!(action, Action::Settle(_)));
+                self.actions.retain(|action| !matches!(action, Action::Settle(_) | Action::Verdict(_)));
+                self.objection = Default::default();
                 if error == Error::HistoryChanged || env.chance(0.5) {
                     self.leave();
                 }

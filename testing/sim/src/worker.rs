@@ -16,7 +16,7 @@ use crate::attempt::Attempt;
 use crate::env::{Clock, Env, Event, Input, Message};
 use crate::frames;
 use crate::hosts::{CONNECTION_STRIDE, Host, host_of};
-use crate::plan::{Trace, Training};
+use crate::plan::{Objections, Trace, Training};
 use crate::rules;
 use crate::trainer::Trainer;
 
@@ -87,7 +87,9 @@ impl Worker {
             unknown: it.updates_unknown,
         };
         let current = self.attempt.stats().map(move |(table, stats)| (table, lost(stats)));
-        self.lost.iter().map(|(&table, &lost)| (table, lost)).chain(current)
+        let void =
+            self.attempt.taken_back().map(|(table, unknown)| (table, LostUpdates { refused: 0, unknown }));
+        self.lost.iter().map(|(&table, &lost)| (table, lost)).chain(current).chain(void)
     }
 
     /// Drops the cache with all that it holds, and starts a new one.
@@ -105,6 +107,7 @@ impl Worker {
             lost.refused += stats.updates_refused;
             lost.unknown += stats.updates_unknown + stats.updates_pending();
         }
+        old.taken_back().for_each(|(table, count)| self.lost.entry(table).or_default().unknown += count);
         let attempt = &mut self.attempt;
         (attempt.steps, attempt.longest_wait, attempt.is_finishing) =
             (old.steps, old.longest_wait, old.is_finishing);
@@ -182,6 +185,14 @@ impl Worker {
     fn end_attempt(&mut self, env: &mut Env) {
         self.hang_up(env, |_| true);
         self.last_dead_connection = self.last_connection;
+        let taken_back = self.attempt.taken_back().map(|(_, count)| count).sum();
+        env.count("updates taken back for lack of a verdict", taken_back);
+        assert!(
+            taken_back == 0
+                || env.transcript.is_cut
+                || (env.plan.objections == Objections::Raised && env.plan.script.is_none()),
+            "dropped: {taken_back} updates were accepted, and count nowhere"
+        );
         self.reads.clear();
         self.readers.clear();
         for (_, stats) in self.attempt.stats() {

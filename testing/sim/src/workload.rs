@@ -3,11 +3,12 @@
 
 use std::sync::Arc;
 
+use embank_cache::Objection;
 use embank_rows::{Batch, RowId, TableSpec, mix};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::plan::{Plan, Training, pick};
+use crate::plan::{Objections, Plan, Training, pick};
 
 /// Batches, each with its table's place among those of the host.
 pub(crate) type Batches = Vec<(usize, Arc<Batch>)>;
@@ -19,7 +20,11 @@ pub(crate) enum Action {
     Read(Batches),
     /// A read that only some runs of a job make, and that must change nothing.
     Evaluate(Batches),
+    /// Says how the next step is taken, and whether some trainer objects to it.
+    Object(Objection, bool),
     Step(Batches),
+    /// Asks whether the last step was void, which it must have been with `true`.
+    Verdict(bool),
     /// Flushes these tables, or all.
     Flush(Option<Vec<usize>>),
     Evict(usize),
@@ -42,6 +47,9 @@ pub(crate) struct Workload {
     most_ids: usize,
     training: Training,
     may_flush: bool,
+    objections: Objections,
+    /// This trainer's number among all of the job's, and how many those are.
+    place: (u64, u64),
     iteration: u64,
 }
 
@@ -53,6 +61,7 @@ impl Workload {
     /// For a trainer with so many `tables`, in the given `attempt` of its worker.
     pub fn new(plan: &Plan, worker: usize, rank: u32, attempt: u64, tables: usize) -> Self {
         let job_seed = mix(mix(plan.seed) ^ attempt);
+        let trainers_of = |workers| (0..workers).map(|it| u64::from(plan.trainers(it))).sum::<u64>();
         Self {
             seed: mix(job_seed ^ ((worker as u64 + 1) << 8 | u64::from(rank))),
             job_seed,
@@ -61,6 +70,8 @@ impl Workload {
             most_ids: plan.most_ids,
             training: plan.training,
             may_flush: plan.script.is_none() || plan.training != Training::Synchronous,
+            objections: plan.objections,
+            place: (trainers_of(worker) + u64::from(rank), trainers_of(plan.workers)),
             iteration: 0,
         }
     }
@@ -107,7 +118,8 @@ impl Workload {
             calls.insert(rng.random_range(0..=calls.len()), prefetch);
         }
         actions.extend(calls);
-        actions.extend([Action::Step(updated), Action::Think]);
+        actions.extend(self.step(updated));
+        actions.push(Action::Think);
         actions.extend(
             (is_job && mix(self.job_seed ^ self.iteration).is_multiple_of(48)).then_some(Action::Drain),
         );
@@ -141,6 +153,25 @@ impl Workload {
             None => rng.random_range(-1.0..1.0),
         };
         (0..batch.distinct().len() * spec.dim).map(cell).collect()
+    }
+
+    /// Most steps may be objected to, and one in eight of those is.
+    fn step(&self, batches: Batches) -> Vec<Action> {
+        let (shared, own) = (mix(self.job_seed ^ mix(self.iteration)), mix(self.seed ^ mix(self.iteration)));
+        let (is_possible, is_void) = (!shared.is_multiple_of(4), (shared >> 2).is_multiple_of(8));
+        let objects = [8, 32].into_iter().any(|shift| (shared >> shift) % self.place.1 == self.place.0);
+        match self.objections {
+            Objections::Foreseen if is_possible && is_void => vec![Action::Step(Batches::new())],
+            Objections::Raised if is_possible => {
+                let objection = if is_void && objects { Objection::Raised } else { Objection::Possible };
+                let verdict = (!own.is_multiple_of(4)).then_some(Action::Verdict(is_void));
+                [Action::Object(objection, is_void), Action::Step(batches)]
+                    .into_iter()
+                    .chain(verdict)
+                    .collect()
+            }
+            _ => vec![Action::Step(batches)],
+        }
     }
 
     /// Most trainers of a job look equally far ahead. Now and then one skips a batch, or names a wrong batch or step.

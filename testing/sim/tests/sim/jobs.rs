@@ -49,6 +49,15 @@ fn tables_that_share_blocks_and_shards_that_share_frames_keep_the_promises_and_t
 }
 
 #[test]
+fn a_step_that_is_objected_to_gives_the_bits_of_one_that_all_skip_through_any_fault() {
+    let counters = run_seeds(Mode::Objections, 150);
+    assert!(
+        counters["runs compared with a calm one to the end"] > 70 && counters["void steps heard of"] > 2000
+    );
+    assert!(counters["updates taken back for lack of a verdict"] > 100);
+}
+
+#[test]
 fn weight_decay_and_ftrl_are_as_exact_and_repeatable_as_other_training() {
     let counters = run_seeds(Mode::Penalties, 200);
     assert!(counters["runs compared with a calm one to the end"] > 50);

@@ -117,6 +117,11 @@ fn an_exception_that_a_shard_or_a_host_misses_is_caught() {
 }
 
 #[test]
+fn a_part_that_is_applied_though_its_step_was_objected_to_is_caught() {
+    assert_caught_in(Mode::Objections, Bug::AppliesObjectedPart, &["repeated:", "verdict:"]);
+}
+
+#[test]
 fn a_mistake_that_every_run_makes_alike_is_caught_by_plain_training() {
     assert_caught_in(Mode::Repeatable, Bug::RoundIgnoresSchedule, &["inexact:"]);
 }
