@@ -100,7 +100,8 @@ async fn a_write_is_committed_while_a_frame_of_many_requests_is_handled() {
     for _ in 0..20 {
         let close = table.request(RequestBody::Close(table.open_writer(&mut link).await));
         let mut socket = flood(table.primary(), &[(&close, 400_000), (&table.read(1, writer, 0), 1)]).await;
-        let (_welcome, mut replies) = (next_body(&mut socket).await, Vec::new());
+        let (_greeting, _welcome) = (next_body(&mut socket).await, next_body(&mut socket).await);
+        let mut replies = Vec::new();
         HostEnd::new(0).read(&next_body(&mut socket).await, &mut replies).unwrap();
         if matches!(replies[0].body, ReplyBody::Closed { .. }) {
             return;
