@@ -25,14 +25,19 @@ impl Group {
             && !self.terms.has_left
             && self.steps.check_open().is_ok();
         self.verdicts.open = Some((number, updates));
-        match step.objection {
-            Objection::Raised => {
-                (step.parts, step.tables) = Default::default();
-                self.handle_verdict(number, true);
-            }
-            Objection::Possible if is_in_rounds => {}
-            Objection::Possible | Objection::None => self.handle_verdict(number, false),
+        let has_others = self.config.mode() == Mode::Synchronous
+            && self.config.job.as_ref().is_some_and(|it| it.hosts > 1);
+        let is_void = match step.objection {
+            Objection::None => Some(false),
+            Objection::Possible if is_in_rounds => None,
+            // A host that has left its rounds cannot hear whether another has objected.
+            Objection::Possible => Some(has_others),
+            Objection::Raised => Some(true),
+        };
+        if is_void == Some(true) {
+            (step.parts, step.tables) = Default::default();
         }
+        is_void.into_iter().for_each(|is_void| self.handle_verdict(number, is_void));
         if !is_in_rounds {
             step.objection = Objection::None;
         }

@@ -4,7 +4,7 @@ use embank_cache::{CacheConfig, Call, Control, Gradients, Outcome};
 use embank_rows::{Format, TableId};
 use embank_wire::{Claim, Error, Generation, History, MAX_ROUND_ENTRY_BYTES, RequestBody, TableInfo};
 
-use crate::rig::{Message, Rig, batch, fixed, shard_of, tally};
+use crate::rig::{Message, Rig, TABLE, batch, fixed, shard_of, tally};
 
 fn host_of(hosts: u32) -> Rig {
     Rig::in_job_of(
@@ -24,7 +24,9 @@ fn open(rig: &mut Rig, id: u32) -> Result<Outcome, Error> {
 fn what_surrounds_the_rows_of_many_tables_counts_against_a_hosts_share() {
     const HOSTS: u32 = 500;
     let (mut rig, ids) = (host_of(HOSTS), batch([7]));
-    let gradients = (2..2000).map(|id| {
+    // Nor would they answer a host that has such tables open.
+    rig.call(0, Control::Claim(vec![(TABLE, Claim::Settled(Generation(0)))]).into()).unwrap().unwrap();
+    let gradients = (2..4000).map(|id| {
         let Ok(Outcome::Opened(handle)) = open(&mut rig, id) else { panic!("not opened") };
         // The shards do not know these tables, and could not name their generations.
         rig.call(0, Call::Control(Control::Claim(vec![(handle, Claim::Settled(Generation(0)))])))
