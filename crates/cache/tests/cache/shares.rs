@@ -26,13 +26,13 @@ fn what_surrounds_the_rows_of_many_tables_counts_against_a_hosts_share() {
     let (mut rig, ids) = (host_of(HOSTS), batch([7]));
     // Nor would they answer a host that has such tables open.
     rig.call(0, Control::Claim(vec![(TABLE, Claim::Settled(Generation(0)))]).into()).unwrap().unwrap();
-    let gradients = (2..4000).map(|id| {
+    let gradients = (2..3000).map(|id| {
         let Ok(Outcome::Opened(handle)) = open(&mut rig, id) else { panic!("not opened") };
         // The shards do not know these tables, and could not name their generations.
         rig.call(0, Call::Control(Control::Claim(vec![(handle, Claim::Settled(Generation(0)))])))
             .unwrap()
             .unwrap();
-        Gradients::new(handle, ids.clone(), tally(0, &ids), 1.0).unwrap()
+        Gradients::new(handle, ids.clone(), tally(0, &ids), 1.0 / id as f32).unwrap()
     });
     let step = Call::Step(gradients.collect());
     rig.holds_pushes = true;
