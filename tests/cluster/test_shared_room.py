@@ -10,7 +10,7 @@ import numpy as np
 import embank
 from harness import NO_CACHE, Cluster
 from harness.process import PATIENCE_S
-from harness.wire import RawWorker, Variant
+from harness.wire import RawWorker, Variant, columns, varints
 from known_issues import IDS, begin, counting_table, ends_within, in_own_process, memory_mib, ones, within
 
 
@@ -64,33 +64,39 @@ def test_frames_that_arrive_slowly_do_not_hold_up_another_push(tmp_path: Path) -
 
 def test_open_rounds_share_the_memory_budget(tmp_path: Path) -> None:
     budget_mib, rows, jobs = 512, 40_000, 12
-    opened = 1  # The field of that reply.
+    opened, answered = 1, 4  # The fields of those replies.
     with Cluster(tmp_path, servers=1, shards=1, server_flags=["--memory", f"{budget_mib}MiB"]) as cluster:
         with embank.connect(cluster.address) as client:
             counting_table(client, dim=1024).read([1])
         status, (server,) = cluster.status(), cluster.servers
         (table,), worker = status["tables"], RawWorker(server.address)
 
-        def ask(*requests: Variant) -> None:
-            worker.send([(0, status["cluster"], status["history"], it) for it in requests])
+        def segment(body: Variant, writer: int = 0, pushes: object = None) -> tuple[object, ...]:
+            return None, [(status["cluster"], status["history"])], pushes, [(0, [writer])], body
+
+        def await_reply(field: int) -> dict[int, int]:
+            while field not in (reply := worker.receive()[1][3]):
+                pass
+            return reply[field]
 
         def open_writer(number: int) -> int:
-            ask(Variant(0, number))
-            while opened not in (reply := worker.receive()[1][2]):
-                pass
-            return reply[opened][2]
+            worker.send([segment(Variant(0, number))])
+            return await_reply(opened)[2]
 
         # On the compact wire, a header with no directions and then groups of four rows of zeros.
         zeros = bytes(7) + struct.pack("<I", 4 << 26) * (rows // 4)
-        pushed = (2, 0.1, np.arange(rows, dtype=np.uint64).tobytes(), b"\x02" * rows, zeros, b"")
-        wanted = [(table["id"], table["revision"], (0, bytes(8)))]
+        run = varints(table["id"] << 2 | 1, rows << 3 | 1) + struct.pack("<f", 0.1)
+        block = varints(1024 << 2 | 2, 0, 0, rows) + columns(run, b"\x02" * rows, b"", zeros)
+        pushed = (np.arange(rows, dtype=np.uint64).tobytes(), 0, 0, block)
+        wanted = (bytes(8), 0, 0, varints(1024 << 2, 0, 0, 1) + columns(varints(table["id"] << 2), b""))
         with worker.socket:
             writers = [open_writer(job) for job in range(1, jobs + 1)]
             for job, writer in enumerate(writers, 1):
                 first_part = (job, 0, 0, 1, 0)
-                push, attempt = (writer, 1, [first_part], [(table["id"], pushed)]), ()
-                ask(Variant(1, (push, attempt)))
-            peek = Variant(3, (0,))
-            ask(*[Variant(3, (1, [writer], 1, False, peek, wanted)) for writer in writers])
+                worker.send([segment(Variant(1, (1, 0, pushed)), writer, [([first_part],)])])
+            peek = Variant(3, (1, 1, False, Variant(3, (0,)), False, wanted))
+            for writer in writers:
+                worker.send([segment(peek, writer)])
+            await_reply(answered)
             has_burst = within(60, lambda: memory_mib("VmHWM", server.pid) > budget_mib + 1024)
     assert not has_burst, "it is over its budget by more than 1 GiB"

@@ -36,6 +36,15 @@ def _varint(number: int) -> bytes:
     return bytes([number]) if number < 0x80 else bytes([number & 0x7F | 0x80]) + _varint(number >> 7)
 
 
+def varints(*numbers: int) -> bytes:
+    return b"".join(map(_varint, numbers))
+
+
+def columns(*contents: bytes) -> bytes:
+    """Those of a block of rows, each after its length."""
+    return b"".join(_varint(len(it)) + it for it in contents)
+
+
 def _encode(field: int, value: Any) -> bytes:
     def tagged(kind: int, data: bytes = b"") -> bytes:
         return _varint(field << 3 | kind) + data
