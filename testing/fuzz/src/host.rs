@@ -3,17 +3,17 @@
 use std::task::Poll;
 use std::time::Duration;
 
-use embank_cache::{CacheConfig, Group, HostConfig, JobSpec, Outcome, Partition, PendingCall};
+use embank_cache::{CacheConfig, Group, HostConfig, JobSpec, Lane, Outcome, PendingCall};
 use embank_rows::{Format, ShardId};
-use embank_wire::{RequestBody, Result, Step, Time};
+use embank_wire::{ClusterId, Request, Result, Step, Time};
 
-/// A group, and one partition that is connected to all shards.
+/// A group, and one lane that is connected to all shards.
 pub struct Host {
     pub group: Group,
-    pub partition: Partition,
+    pub lane: Lane,
     pub now: Time,
     /// What it has sent.
-    pub requests: Vec<(ShardId, RequestBody)>,
+    pub requests: Vec<Request>,
 }
 
 impl Host {
@@ -36,9 +36,9 @@ impl Host {
         let timeout = Duration::from_millis(100);
         let config =
             HostConfig { cache, job, shards, leave_timeout: timeout, full_timeout: timeout, seed: 0 };
-        let mut partition = Partition::new(&config, (0..shards).map(ShardId));
-        (0..shards).for_each(|shard| partition.handle_link(ShardId(shard), true));
-        Self { group: Group::new(config), partition, now: Time(0), requests: Vec::new() }
+        let mut lane = Lane::new(&config, ClusterId(0), (0..shards).map(ShardId));
+        (0..shards).for_each(|shard| lane.handle_link(ShardId(shard), true));
+        Self { group: Group::new(config), lane, now: Time(0), requests: Vec::new() }
     }
 
     /// Takes a call as far as it gets without another reply.
@@ -54,13 +54,13 @@ impl Host {
 
     /// Passes commands and events on until there are none.
     pub fn run(&mut self) {
-        let Self { group, partition, now, requests } = self;
+        let Self { group, lane, now, requests } = self;
         loop {
-            partition.handle_commands(*now, &group.take_commands());
-            let has_worked = partition.advance(*now) | partition.finish_a_step(*now);
-            partition.check_invariants();
-            partition.take_requests(|shard, _, _, body, _| requests.push((shard, body)));
-            partition.take_events().into_iter().for_each(|event| group.handle_event(*now, event));
+            lane.handle_commands(*now, &group.take_commands());
+            let has_worked = lane.advance(*now) | lane.do_a_chore(*now);
+            lane.check_invariants();
+            requests.extend(lane.take_requests().map(|(request, _)| request));
+            lane.take_events().into_iter().for_each(|event| group.handle_event(*now, event));
             if !has_worked {
                 return;
             }

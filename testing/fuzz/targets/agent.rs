@@ -100,7 +100,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
                         trainers[at / MEMORY_BYTES % 2].1[at % MEMORY_BYTES] = byte;
                     }
                     Input::Departure(rank) => host.group.handle_departure(host.now, Rank((rank % 2).into())),
-                    Input::Reply(reply) => host.partition.handle_reply(host.now, reply),
+                    Input::Reply(reply) => host.lane.handle_reply(host.now, reply),
                     Input::Call(..) | Input::Request(..) => {}
                 }
                 host.run();

@@ -114,14 +114,14 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
             Input::News(landmark, told) => (reply, at, news) = (honest(), landmark, told),
             Input::Raw(body) => reply = Some(body),
             Input::Wait(time) => host.now = host.now + Duration::from_millis(time.into()) * u32::from(time),
-            Input::Reconnect => host.partition.handle_link(ShardId(0), true),
+            Input::Reconnect => host.lane.handle_link(ShardId(0), true),
             Input::Call(kind) => {
                 let other = PendingCall::new(host.now, Rank(0), call(kind, step));
                 host.group.cancel(std::mem::replace(&mut pending, other));
             }
         }
         if let Some(body) = reply {
-            host.partition.handle_reply(host.now, Reply { shard: ShardId(0), body, at, news });
+            host.lane.handle_reply(host.now, Reply { shard: ShardId(0), body, at, news });
         }
         host.run();
     }
