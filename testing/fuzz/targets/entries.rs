@@ -42,9 +42,7 @@ fn read_ahead(shard: &Shard, forecast: InForecast) {
     (0..16).for_each(|id| rows.add_id(TableId(0), RowId(id)));
     let kind = ReadKind::Ahead { step: embank_wire::Step(2), forecast: Some(forecast) };
     let (read, listener) = (Read { kind, rows: rows.finish(), ..Read::default() }, Listener::default());
-    assert!(
-        shard.read(&read, &listener, None).unwrap().row_bytes() <= shard.max_reply_bytes(&read, &listener)
-    );
+    assert!(shard.read(&read, &listener, None).unwrap().row_bytes() <= shard.max_reply_bytes(&read));
 }
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {

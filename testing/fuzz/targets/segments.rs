@@ -35,7 +35,10 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
         if HostEnd::new(0).write(&requests, &mut out) == Ok(1) {
             let again = Bytes::from(Vec::from_iter(out.parts()).concat()).slice(HEADER_BYTES..);
             // As bytes, since a rate may be no number.
-            assert_eq!(encoded(&requests_in(&again, &mut ServerEnd::default()).unwrap()).len(), encoded(&requests).len());
+            assert_eq!(
+                encoded(&requests_in(&again, &mut ServerEnd::default()).unwrap()).len(),
+                encoded(&requests).len()
+            );
         }
     }
 });
