@@ -17,7 +17,7 @@
 
 #![allow(unsafe_code)]
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Deref, DerefMut, Range};
 use std::ptr::NonNull;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -36,6 +36,11 @@ const PAGE_FLOATS: usize = 1024;
 /// A larger buffer gives its pages back after each use, since it is probably for one large read.
 const MOST_KEPT_FLOATS: usize = 64 << 20;
 
+/// A lane reads or writes only a row or two on each small page of a buffer, and finding the page then takes longer than
+/// that. So a buffer of at least this size gets huge pages.
+const LEAST_HUGE_FLOATS: usize = 32 << 10;
+const HUGE_PAGE_FLOATS: usize = 512 << 10;
+
 /// Where one trainer's buffers come from. The default has no mapping, and takes each from the allocator.
 #[derive(Debug, Default)]
 pub struct Arena {
@@ -53,6 +58,8 @@ struct Free {
     /// For each size, which is a power of two, the buffers that were given back.
     by_size: BTreeMap<usize, Vec<usize>>,
     never_used: usize,
+    /// The numbers of a shared mapping's huge pages that have been asked for.
+    huge_pages: BTreeSet<usize>,
 }
 
 impl Free {
@@ -102,6 +109,10 @@ impl Arena {
     pub fn take_mapped(self: &Arc<Self>, len: usize) -> Option<Buffer> {
         let (map, mut free) = (self.map.as_ref()?, self.free.lock().expect("it is held for no other code"));
         let offset = free.take(size_for(len), map.len() / size_of::<f32>())?;
+        if self.is_shared && (LEAST_HUGE_FLOATS..=MOST_KEPT_FLOATS).contains(&len) {
+            let pages = offset / HUGE_PAGE_FLOATS..=(offset + len - 1) / HUGE_PAGE_FLOATS;
+            pages.filter(|&page| free.huge_pages.insert(page)).for_each(|page| make_huge(map, page));
+        }
         let start = NonNull::new(map.as_mut_ptr().cast::<f32>().wrapping_add(offset));
         Some(Buffer {
             start: start.expect("it is in the mapping"),
@@ -150,6 +161,23 @@ impl Arena {
         self.free.lock().expect("it is held for no other code").by_size.entry(size).or_default().push(offset);
     }
 }
+
+/// Shared memory gets small pages whatever it is advised, unless it is told to collapse them. If that fails, they stay.
+#[cfg(target_os = "linux")]
+fn make_huge(map: &MmapRaw, page: usize) {
+    const MADV_COLLAPSE: libc::c_int = 25;
+    let bytes = HUGE_PAGE_FLOATS * size_of::<f32>();
+    // There must be a small page to begin with.
+    if (page + 1) * bytes <= map.len()
+        && map.advise_range(memmap2::Advice::PopulateWrite, page * bytes, 1).is_ok()
+    {
+        // SAFETY: the range is in the mapping, and keeps its contents.
+        unsafe { libc::madvise(map.as_mut_ptr().add(page * bytes).cast(), bytes, MADV_COLLAPSE) };
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn make_huge(_: &MmapRaw, _: usize) {}
 
 fn size_for(len: usize) -> usize {
     len.max(LEAST_FLOATS).next_power_of_two()

@@ -17,11 +17,11 @@
 //!   any others. See [`super::service`].
 
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
 
 use embank_cache::Arena;
-use memmap2::{Advice, MmapOptions};
+use memmap2::{Advice, MmapOptions, MmapRaw};
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create};
 
 const HALF_BYTES: usize = Arena::BYTES / 2;
@@ -46,7 +46,8 @@ impl Memory {
     /// A forked child has it too, since the arrays that it inherits may lie there.
     pub fn map(file: OwnedFd) -> io::Result<Self> {
         let arena = |start: usize, end: usize| -> io::Result<_> {
-            let map = MmapOptions::new().offset(start as u64).len(end - start).map_raw(&file)?;
+            let plain = |_| MmapOptions::new().offset(start as u64).len(end - start).map_raw(&file);
+            let map = map_aligned(&file, start, end - start).or_else(plain)?;
             // A core dump would fill in all of its pages.
             map.advise(Advice::DontDump)?;
             Ok(Arc::new(Arena::shared(map)))
@@ -65,4 +66,16 @@ impl Memory {
         rustix::io::pread(&self.file, &mut bytes, RECEIPT_AT as u64).ok()?;
         u64::from_ne_bytes(bytes).checked_sub(1)
     }
+}
+
+/// Maps so many `bytes` of a `file` at an address that huge pages can have. Linux chooses such an address only for
+/// anonymous memory, so the file takes the place of that.
+#[allow(unsafe_code, reason = "memmap2 cannot map at a given address")]
+fn map_aligned(file: &OwnedFd, offset: usize, bytes: usize) -> io::Result<MmapRaw> {
+    let map = MmapRaw::from(MmapOptions::new().len(bytes).no_reserve_swap().map_anon()?);
+    let (access, flags) = (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_SHARED | libc::MAP_FIXED);
+    // SAFETY: it replaces exactly the mapping that was just made, to which nothing refers, and which `map` will unmap.
+    let start =
+        unsafe { libc::mmap(map.as_mut_ptr().cast(), bytes, access, flags, file.as_raw_fd(), offset as _) };
+    if start == libc::MAP_FAILED { Err(io::Error::last_os_error()) } else { Ok(map) }
 }
