@@ -65,6 +65,8 @@ pub(crate) struct Shard {
     queued: Option<Arc<Step>>,
     pub stepping: Option<Stepping>,
     prepared: Option<Prepared>,
+    /// Whether the last round was over when that step came.
+    has_time: bool,
     pub lookups: Vec<Lookup>,
     /// Exact reads that wait for that step to be finished.
     pub reads: Vec<Arc<Fetch>>,
@@ -116,6 +118,7 @@ impl Shard {
             queued: None,
             stepping: None,
             prepared: None,
+            has_time: false,
             lookups: Vec::new(),
             reads: Vec::new(),
             peek: ReadNumber::default(),

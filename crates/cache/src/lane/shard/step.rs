@@ -34,8 +34,11 @@ use crate::lane::writing::{self, Round};
 use crate::stream::{Fate, Outgoing, Receipt};
 
 /// How long after its beginning the second half of a step waits for the trainers to take their next rows. If it began at once, it
-/// would keep the cores on which they are about to wake.
-const RIGHT_OF_WAY: Duration = Duration::from_millis(4);
+/// would keep the cores on which they are about to wake, and share the link with their dense gradients.
+const RIGHT_OF_WAY: Duration = Duration::from_millis(40);
+/// The same where the trainers have had to wait for the last round, so that its links have no time to spare, and where there
+/// are no rounds. `journal/design/lanes.md` has the runs.
+const SHORT_RIGHT_OF_WAY: Duration = Duration::from_millis(4);
 
 /// A step as all of a lane's shards see it.
 pub(crate) struct Step {
@@ -68,7 +71,8 @@ pub(crate) struct Stepping {
     pub lost: Vec<(Receipt, Fate)>,
     /// The rows whose leases have ended. It pins them.
     due: Vec<Slot>,
-    began: Time,
+    /// When its second half stops giving way to the trainers.
+    goes_on_at: Time,
 }
 
 /// What was done ahead for the next step. It holds for as long as the shard has had so many `changes`.
@@ -132,6 +136,7 @@ impl Shard {
         self.stream.pushes.ask_who_is_missing(false);
         if lane.config.job.is_some() || step.joint.touches(self.id) {
             self.queued = Some(step.clone());
+            self.has_time = self.mode == Mode::Synchronous && self.is_round_over();
             lane.unfinished_shards += 1;
             return;
         }
@@ -175,7 +180,7 @@ impl Shard {
 
     /// Until when the second half of the step gives way to the trainers, unless they need it.
     pub(super) fn gives_way_until(&self, lane: &Common) -> Option<Time> {
-        let until = self.stepping.as_ref()?.began + RIGHT_OF_WAY;
+        let until = self.stepping.as_ref()?.goes_on_at;
         let is_needed = !self.reads.is_empty() || (!self.lookups.is_empty() && !self.is_peeking());
         (lane.are_trainers_waiting && lane.now < until && !is_needed).then_some(until)
     }
@@ -226,9 +231,10 @@ impl Shard {
         });
         step.replaced.iter().for_each(|&cohort| self.release(lane, cohort));
         let (plan, taken, lost, due) = Default::default();
+        let goes_on_at = lane.now + if self.has_time { RIGHT_OF_WAY } else { SHORT_RIGHT_OF_WAY };
         let is_skipped = step.verdict().is_some_and(|verdict| verdict != StepVerdict::Go);
         let mut stepping =
-            Stepping { step, joint, plan, date, is_skipped, taken, lost, due, began: lane.now };
+            Stepping { step, joint, plan, date, is_skipped, taken, lost, due, goes_on_at };
         match self.mode {
             Mode::Solo => self.begin_solo_step(lane, &mut stepping),
             Mode::FreeRunning => self.begin_free_step(lane, &mut stepping),
