@@ -26,7 +26,7 @@ pub(crate) struct Joint {
     pub step: Option<u64>,
     /// The last read that was made for it.
     pub awaits: ReadNumber,
-    /// Whether it has rows that could not be read so far ahead.
+    /// Whether it has rows that could not be read so far ahead, or that must be read again.
     pub has_unread_rows: bool,
     /// Beyond this [pace](super::shard::News::pace), rows that were gathered from it may be past the read bound.
     pub outdated_at: u64,

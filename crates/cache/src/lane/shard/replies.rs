@@ -130,6 +130,8 @@ impl Shard {
             let is_exact =
                 Vec::from_iter((0..lane.tables.count()).map(|table| lane.tables[Handle(table)].is_exact));
             answers::void(lane, self, |table| is_exact[table.0 as usize]);
+            // If the lookups asked for them, it would depend on timing which rows share a block.
+            self.joints.iter_mut().for_each(|joint| joint.has_unread_rows = true);
         }
         for news in &answer.changed {
             if let Some(table) = lane.tables.find(news.table) {
