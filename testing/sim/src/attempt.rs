@@ -35,6 +35,8 @@ pub(crate) struct Attempt {
     pub must_reopen: bool,
     /// One of its trainers has left the job or heard that it is over, or a shard has refused a part in a way that ends it.
     pub may_have_ended: bool,
+    /// Its cache has been told of a later history than the first.
+    pub is_in_later_history: bool,
     /// Its trainers take no more steps, and close.
     pub is_finishing: bool,
     /// The step that its first trainer is in.
@@ -85,6 +87,7 @@ impl Attempt {
             promises: AllPromises::default(),
             must_reopen: false,
             may_have_ended: false,
+            is_in_later_history: false,
             is_finishing: false,
             first_trainers_step: plan.first_step,
             steps: 0,

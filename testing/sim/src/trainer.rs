@@ -293,7 +293,7 @@ impl Trainer {
             (&Action::Verdict(expected), Outcome::Verdict { is_void }) => {
                 env.count("void steps heard of", is_void.into());
                 let is_cut_short =
-                    attempt.may_have_ended || attempt.has_lost_a_host(env) || env.transcript.is_cut;
+                    attempt.may_have_ended || attempt.has_lost_a_host(env) || attempt.is_in_later_history;
                 assert!(
                     is_void == expected || (is_void && is_cut_short),
                     "verdict: a step is void: {is_void}"

@@ -140,6 +140,7 @@ impl Worker {
             Input::Message(_, Message::Map(map))
                 if map.cluster == self.map.cluster && map.revision > self.map.revision =>
             {
+                self.attempt.is_in_later_history |= map.catalog.history.0 > 0;
                 self.attempt.cache.group.handle_history(map.catalog.history);
                 self.attempt.cache.pass_on(env);
                 self.reroute(env, |worker| (worker.map, worker.handed_over) = (map, BTreeSet::new()));
@@ -189,7 +190,7 @@ impl Worker {
         env.count("updates taken back for lack of a verdict", taken_back);
         assert!(
             taken_back == 0
-                || env.transcript.is_cut
+                || self.attempt.is_in_later_history
                 || (env.plan.objections == Objections::Raised && env.plan.script.is_none()),
             "dropped: {taken_back} updates were accepted, and count nowhere"
         );
@@ -349,6 +350,8 @@ impl Worker {
                 )
             }
         };
+        self.attempt.is_in_later_history |=
+            matches!(reply.body, ReplyBody::Refused { refusal: Refusal::HistoryChanged, .. });
         self.attempt.may_have_ended |= is_fatal && env.plan.has_rounds();
         let (cache, promises) = (self.attempt.id(), &mut self.attempt.promises);
         let (applied, read) = match reply.body {

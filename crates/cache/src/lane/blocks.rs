@@ -23,7 +23,7 @@ pub(crate) struct Block {
     pub is_own: bool,
 }
 
-pub(crate) fn sort_by_table<T: Copy>(rows: &mut Vec<T>, table_of: impl Fn(&T) -> Handle) {
+pub(crate) fn sort_by_table<T: Copy>(rows: &mut [T], table_of: impl Fn(&T) -> Handle) {
     if rows.is_sorted_by_key(&table_of) {
         return;
     }
@@ -34,7 +34,8 @@ pub(crate) fn sort_by_table<T: Copy>(rows: &mut Vec<T>, table_of: impl Fn(&T) ->
     let mut next = vec![0u32; tables];
     rows.iter().for_each(|row| next[table_of(row).0 as usize] += 1);
     next.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
-    for row in rows.clone() {
+    let unsorted = rows.to_vec();
+    for row in unsorted {
         let place = &mut next[table_of(&row).0 as usize];
         rows[*place as usize] = row;
         *place += 1;
@@ -43,7 +44,7 @@ pub(crate) fn sort_by_table<T: Copy>(rows: &mut Vec<T>, table_of: impl Fn(&T) ->
 
 /// Sorts `rows`, which are in order of table, into blocks. Those that `is_apart` share none with the others.
 pub(crate) fn sort_into_blocks<T: Copy>(
-    rows: &mut Vec<T>,
+    rows: &mut [T],
     tables: &Tables,
     table_of: impl Fn(&T) -> Handle,
     is_apart: impl Fn(&T) -> bool,
@@ -72,7 +73,8 @@ pub(crate) fn sort_into_blocks<T: Copy>(
         }
     }
     if !buckets.is_sorted() {
-        for (row, bucket) in rows.clone().into_iter().zip(buckets) {
+        let unsorted = rows.to_vec();
+        for (row, bucket) in unsorted.into_iter().zip(buckets) {
             rows[next[bucket as usize]] = row;
             next[bucket as usize] += 1;
         }
