@@ -117,7 +117,7 @@ async fn a_waiting_push_does_not_keep_its_whole_frame_in_memory() {
     // Without its backup the shard commits nothing. Once it has logged all that it may, further pushes wait.
     cluster.signal_backup(&table, Signal::STOP);
     for sequence in 2..5 {
-        send(&mut link, &vec![wide.push(wide_writer, sequence, Format::F32, 0..44)]).await.unwrap();
+        send(&mut link, &[wide.push(wide_writer, sequence, Format::F32, 0..44)]).await.unwrap();
     }
     for sequence in 1..=30 {
         let frame = vec![table.push(writer, sequence, Format::F32, 0..1), padding.clone()];

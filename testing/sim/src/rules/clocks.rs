@@ -18,9 +18,12 @@ use crate::env::{Counters, count};
 pub(crate) struct Clocks {
     /// Each read, unless copies with its id have said different things.
     asked: BTreeMap<(ConnectionId, ShardId, RequestId), Option<Asked>>,
-    /// All that was true for an author at the positions of its answers, with the count of rounds.
-    truths: BTreeMap<(History, ShardId, Author, LogIndex), (u64, BTreeMap<TableId, TableNews>)>,
+    /// All that was true for an author at the positions of its answers.
+    truths: BTreeMap<(History, ShardId, Author, LogIndex), Truth>,
 }
+
+/// The count of rounds, and the news of each table.
+type Truth = (u64, BTreeMap<TableId, TableNews>);
 
 #[derive(Clone, PartialEq)]
 struct Asked {
