@@ -175,6 +175,9 @@ class CacheConfig:
             With `None`, those on one machine. With `False`, each rank is a host. With a name, those on one
             machine that give that name. `Client.job` is told its hosts, and ignores this.
             See `docs/guide/jobs.md`.
+        threads: How many threads a cache has, up to one for each shard. By default a quarter of the machine's
+            cores, and at most four for each trainer. A shared cache has what its first trainer asks for.
+            No result depends on it.
     """
 
     bytes: int | str = DEFAULTS["bytes"]
@@ -189,6 +192,7 @@ class CacheConfig:
     # Turn on: to compare with separate caches, or to try a job of several hosts on one machine.
     # Journal: journal/design/host-cache.md.
     shared: str | Literal[False] | None = None
+    threads: int | None = None
 
 
 @dataclass(frozen=True)

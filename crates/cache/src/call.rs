@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use embank_rows::{Batch, Invalid, ShardId, TableId, Version, check_gradients, check_lr, require};
+use embank_rows::{Batch, Invalid, TableId, Version, check_gradients, check_lr, require};
 use embank_wire::{Claim, Error, History, TableInfo, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::arena::{BatchRows, Buffer, Values};
-use crate::batch::{Piece, SplitBatch};
-use crate::command::Ticket;
+use crate::arena::{Buffer, PackRows, Values};
+use crate::batch::Pack;
+use crate::command::{Objection, Ticket};
 use crate::config::{Handle, Rank, Term};
 
 /// One call of one trainer. A call that fails, or is cancelled before it is ready, has accepted no gradient.
@@ -64,6 +64,8 @@ pub enum Control {
     LeaveRounds,
     /// The same, and begins a term once every trainer of the host has asked for it and all is acknowledged.
     Regroup(Term),
+    /// Waits until it is known whether anybody has objected to the trainer's latest step: [`Outcome::Verdict`].
+    Verdict,
 }
 
 impl From<Control> for Call {
@@ -84,6 +86,10 @@ pub enum Outcome {
     Accepted {
         pending: u64,
     },
+    /// The gradients of a void step count nowhere, not even as accepted.
+    Verdict {
+        is_void: bool,
+    },
 }
 
 /// One trainer's gradients for one table in one step.
@@ -93,6 +99,7 @@ pub struct Gradients {
     pub(crate) batch: Arc<Batch>,
     pub(crate) values: Values,
     pub(crate) lr: f32,
+    pub(crate) scale: f32,
 }
 
 impl Gradients {
@@ -118,51 +125,39 @@ impl Gradients {
     ) -> Result<Self, Invalid> {
         check_lr(lr)?;
         require!(scale > 0.0 && scale.is_finite(), "gradients cannot be scaled by {scale}");
-        let scaled = || Buffer::from(Vec::from_iter(values.get().iter().map(|it| it * scale))).into();
-        Ok(Self { table, batch, values: if scale == 1.0 { values } else { scaled() }, lr })
+        Ok(Self { table, batch, values, lr, scale })
     }
 }
 
 /// The rows of one batch, as a lookup or a read returns them.
 #[derive(Debug)]
 pub struct FetchedRows {
-    pub(crate) rows: Arc<BatchRows>,
-    pub(crate) pieces: Vec<Piece>,
+    pub(crate) rows: Arc<PackRows>,
+    pub(crate) section: usize,
 }
 
 impl FetchedRows {
     /// The values of each of the batch's distinct rows.
     pub fn values(&self) -> &[f32] {
-        self.rows.buffer()
+        &self.rows.buffer()[self.rows.pack().sections[self.section].floats()]
     }
 
     /// The same, in the trainer's [`crate::Arena`] unless that had no room. They never change.
     pub fn in_place(&self) -> Values {
-        let buffer = self.rows.buffer();
-        Values(buffer.clone(), 0..buffer.len())
+        Values(self.rows.buffer().clone(), self.rows.pack().sections[self.section].floats())
     }
 
-    /// Writes the version of each of the batch's distinct rows.
+    /// The version of each of those.
+    pub fn versions(&self) -> &[Version] {
+        self.rows.versions(self.section)
+    }
+
+    /// Writes those.
     ///
     /// # Panics
     /// If there is no room for them.
     pub fn copy_versions_to(&self, versions: &mut [Version]) {
-        for piece in &self.pieces {
-            let positions = &self.rows.batch().positions(piece.shard)[piece.offset..];
-            positions.iter().zip(&piece.versions).for_each(|(&at, &version)| versions[at as usize] = version);
-        }
-    }
-
-    /// How many rows there are.
-    pub fn rows(&self) -> usize {
-        self.rows.batch().rows()
-    }
-
-    /// The shards whose rows have not all come.
-    pub(crate) fn missing_shards(&self) -> impl Iterator<Item = ShardId> {
-        let come = |shard| self.pieces.iter().filter(move |it| it.shard == shard).map(|it| it.versions.len());
-        let batch = self.rows.batch();
-        batch.shards().filter(move |&shard| come(shard).sum::<usize>() < batch.positions(shard).len())
+        versions[..self.versions().len()].copy_from_slice(self.versions());
     }
 }
 
@@ -175,6 +170,7 @@ pub struct PendingCall {
     pub(crate) began: Time,
     pub(crate) progress: Progress,
     pub(crate) consent: fn() -> bool,
+    pub(crate) objection: Objection,
     /// How many reports of losses the group had made when it first saw this call.
     pub(crate) earlier_reports: Option<u64>,
 }
@@ -184,22 +180,45 @@ pub struct PendingCall {
 pub(crate) enum Progress {
     #[default]
     NotBegun,
-    /// The gradients' batches are split, and wait for their turn to be accepted.
-    Split(Ticket, Vec<Arc<SplitBatch>>),
+    /// The gradients' batches are packed, and wait for their turn to be accepted.
+    Packed(Ticket, Vec<Arc<Pack>>),
     /// An overwrite waits to hear its table's generation.
     Asking(Ticket),
     /// Each batch's rows are being fetched.
-    Fetching(Vec<(Ticket, Arc<SplitBatch>)>),
+    Fetching(Sources),
+    /// A trainer's latest step has no verdict yet.
+    Judging,
     /// Every shard has to say that it is done.
     Awaiting(Ticket),
     /// It waits for the next term to begin.
     Regrouping,
 }
 
+/// Where the rows of a lookup or a read come from.
+#[derive(Debug, Default)]
+pub(crate) struct Sources {
+    pub fetches: Vec<(Ticket, Arc<Pack>)>,
+    /// For each of the call's batches, which of those has it, and in which section.
+    pub places: Vec<(usize, usize)>,
+}
+
 impl PendingCall {
     /// A `call` that the trainer of this `rank` begins `now`.
     pub fn new(now: Time, rank: Rank, call: Call) -> Self {
-        Self { rank, call, began: now, progress: Progress::NotBegun, consent: || true, earlier_reports: None }
+        Self {
+            rank,
+            call,
+            began: now,
+            progress: Progress::NotBegun,
+            consent: || true,
+            objection: Objection::None,
+            earlier_reports: None,
+        }
+    }
+
+    /// Has a step make this `objection`, or allow for another's.
+    pub fn with_objection(self, objection: Objection) -> Self {
+        Self { objection, ..self }
     }
 
     /// Has a step ask for `consent` once nothing else can keep it from being accepted. Without that it fails with

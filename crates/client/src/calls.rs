@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use embank_cache::{Control, Stats, Values};
+use embank_cache::{Control, Objection, Stats, Values};
 use embank_rows::Batch;
 use embank_wire::Cause;
 
@@ -100,7 +100,7 @@ pub fn update_many(updates: &[Update<'_>]) -> Result<()> {
             )));
         }
     }
-    routed.sessions[0].0.call(&Operation::Step, &mut operands, caches.timeout()).map(drop)
+    routed.sessions[0].0.call(&Operation::Step(Objection::None), &mut operands, caches.timeout()).map(drop)
 }
 
 /// Whether each table has been trained in a way that may hurt the model, as far as can be told without waiting.

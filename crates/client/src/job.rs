@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use embank_cache::{Control, HostConfig, JobSpec, Term, check_dense_step};
+use embank_cache::{Control, HostConfig, JobSpec, Objection, Term, check_dense_step};
 use embank_wire::{Cause, Step};
 use parking_lot::Mutex;
 
@@ -86,6 +86,11 @@ impl Job {
     ///
     /// It waits only until the trainer's previous step has been sent, and not for the other trainers to reach this one.
     pub fn step(&self, updates: &[Update<'_>]) -> Result<()> {
+        self.step_with(updates, Objection::None)
+    }
+
+    /// The same for a step that any trainer may object to. All trainers of all hosts must then allow for that.
+    pub fn step_with(&self, updates: &[Update<'_>], objection: Objection) -> Result<()> {
         let not_in_job = |update: &Update<'_>| {
             let (table, job) = (&update.table.description.name, &self.name);
             Err(Error::Invalid(format!("table {table:?} is not in the job {job:?}")))
@@ -99,7 +104,7 @@ impl Job {
         if let Some(place) = routed.tables.iter().position(is_elsewhere) {
             return not_in_job(&updates[place]);
         }
-        let stepped = self.session.call(&Operation::Step, &mut operands, self.caches.timeout());
+        let stepped = self.session.call(&Operation::Step(objection), &mut operands, self.caches.timeout());
         let mut progress = self.progress.lock();
         match &stepped {
             Ok(_) => {
@@ -116,6 +121,14 @@ impl Job {
         stepped.map(drop)
     }
 
+    /// Whether this trainer's latest step is void, since some trainer has objected to it. None of its gradients then
+    /// counts. It waits until all trainers have handed that step over, or until this host's have and one has objected.
+    pub fn is_step_void(&self) -> Result<bool> {
+        let answer =
+            self.session.call(&Operation::Control(Control::Verdict), &mut [], self.caches.timeout())?;
+        Ok(matches!(answer, Answer::Verdict { is_void: true }))
+    }
+
     /// Returns once every update so far is acknowledged.
     ///
     /// A synchronous job takes empty steps until all row leases have ended, so it stays repeatable and no round is
@@ -128,7 +141,7 @@ impl Job {
             return call(Operation::Control(Control::Flush(None))).map(drop);
         };
         while self.progress.lock().drained < steps {
-            call(Operation::Step)?;
+            call(Operation::Step(Objection::None))?;
             let mut progress = self.progress.lock();
             (progress.next_step, progress.drained) = (progress.next_step.next(), progress.drained + 1);
         }

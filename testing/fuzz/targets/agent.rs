@@ -79,7 +79,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
         let (trainer, request) = match input {
             Input::Call(trainer, operation, shapes) => {
                 let payload = match operation {
-                    Operation::Step | Operation::Overwrite => {
+                    Operation::Step(_) | Operation::Overwrite => {
                         Payload::Gradients { at: Place::default(), lr: 0.1, scale: 1.0 }
                     }
                     _ => Payload::Versions,
@@ -100,7 +100,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
                         trainers[at / MEMORY_BYTES % 2].1[at % MEMORY_BYTES] = byte;
                     }
                     Input::Departure(rank) => host.group.handle_departure(host.now, Rank((rank % 2).into())),
-                    Input::Reply(reply) => host.partition.handle_reply(host.now, reply),
+                    Input::Reply(reply) => host.lane.handle_reply(host.now, reply),
                     Input::Call(..) | Input::Request(..) => {}
                 }
                 host.run();

@@ -8,17 +8,19 @@ use std::time::Duration;
 use embank_cache::{Call, Control, Gradients, Handle, Outcome, PendingCall, Rank};
 use embank_fuzz::{Host, catalog, values};
 use embank_rows::{Batch, RowId, ShardId, Version};
-use embank_shard::{LogEntry, Round, Shard};
-use embank_wire::{Claim, History, Landmark, Marks, News, Reply, ReplyBody, RequestBody, TableRows};
+use embank_shard::{Listener, LogEntry, Round, Shard};
+use embank_wire::{
+    Claim, FoundRows, History, Landmark, Marks, News, Reply, ReplyBody, Request, RequestBody, TableNews,
+};
 
 /// Raw bytes almost never get a host far, so a real shard answers in between.
 #[derive(serde::Deserialize)]
 enum Input {
     Honest,
-    /// The honest answer to a read, but with these tables.
-    Rows(Vec<TableRows>),
-    /// The same, with only this clock.
-    Clock(u64),
+    /// The honest answer to a read, but with these rows.
+    Rows(FoundRows),
+    /// The same, with this count of rounds and these exceptions.
+    Clocks(u64, Vec<TableNews>),
     Raw(ReplyBody),
     Wait(u8),
     Reconnect,
@@ -48,14 +50,16 @@ fn call(kind: u8, step: u64) -> Call {
 }
 
 /// Each part is a round of its own, so a forecast overlaps only with itself.
-fn answer(shard: &mut Shard, request: RequestBody) -> Option<ReplyBody> {
-    let subject = request.subject();
-    let entry = match request {
-        RequestBody::Read(read) => return shard.read(&read, None).ok().map(ReplyBody::Rows),
+fn answer(shard: &mut Shard, Request { body, tables, heard, .. }: Request) -> Option<ReplyBody> {
+    let subject = body.subject();
+    let entry = match body {
+        RequestBody::Read(read) => {
+            return shard.read(&read, &Listener { tables, heard }, None).ok().map(ReplyBody::Rows);
+        }
         RequestBody::Open(_) => LogEntry::Open,
         RequestBody::Close(writer) => LogEntry::Close { writer },
         RequestBody::Push(push, _) => match push.tag.as_ref().map(|tag| tag.step) {
-            Some(step) => LogEntry::Round(Round::new(Some(step), 1, vec![push])),
+            Some(step) => LogEntry::Round(Round::new(Some(step), 1, vec![push], shard.catalog())),
             None => LogEntry::Push(push),
         },
     };
@@ -85,14 +89,14 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
             (pending, next) = (PendingCall::new(host.now, Rank(0), call(next, step)), (next + 1) % 3);
         }
         let mut honest =
-            || (!host.requests.is_empty()).then(|| answer(&mut shard, host.requests.remove(0).1))?;
+            || (!host.requests.is_empty()).then(|| answer(&mut shard, host.requests.remove(0)))?;
         let (mut reply, mut at, mut news) = (None, Landmark::default(), News::default());
         match input {
             Input::Honest => reply = honest(),
-            Input::Rows(tables) => {
+            Input::Rows(found) => {
                 reply = honest();
                 if let Some(ReplyBody::Rows(rows)) = &mut reply {
-                    rows.tables = tables;
+                    rows.found = found;
                 }
             }
             Input::Peeked(marks) => {
@@ -101,25 +105,23 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
                     rows.peeked = marks;
                 }
             }
-            Input::Clock(wrong) => {
+            Input::Clocks(rounds, changed) => {
                 reply = honest();
-                if let Some(ReplyBody::Rows(rows)) = &mut reply
-                    && let [TableRows::Found { clock, .. }] = &mut rows.tables[..]
-                {
-                    *clock = wrong;
+                if let Some(ReplyBody::Rows(rows)) = &mut reply {
+                    (rows.rounds, rows.changed) = (rounds, changed);
                 }
             }
             Input::News(landmark, told) => (reply, at, news) = (honest(), landmark, told),
             Input::Raw(body) => reply = Some(body),
             Input::Wait(time) => host.now = host.now + Duration::from_millis(time.into()) * u32::from(time),
-            Input::Reconnect => host.partition.handle_link(ShardId(0), true),
+            Input::Reconnect => host.lane.handle_link(ShardId(0), true),
             Input::Call(kind) => {
                 let other = PendingCall::new(host.now, Rank(0), call(kind, step));
                 host.group.cancel(std::mem::replace(&mut pending, other));
             }
         }
         if let Some(body) = reply {
-            host.partition.handle_reply(host.now, Reply { shard: ShardId(0), body, at, news });
+            host.lane.handle_reply(host.now, Reply { shard: ShardId(0), body, at, news });
         }
         host.run();
     }

@@ -52,12 +52,16 @@ bugs! {
     AcknowledgedButDropped = "acknowledged-but-dropped",
     /// A shard takes a push that names a generation below the enforced one.
     AdmitsOldGeneration = "admits-old-generation",
+    /// A round goes on with first parts that were made before their hosts heard of an objection.
+    AppliesObjectedPart = "applies-objected-part",
     /// A coordinator finds a server slow though only one partner waits for it.
     BlamesOnOnePartnersWord = "blames-on-one-partners-word",
     /// A shard tells a job of the job's own write as if it were someone else's.
     BlamesOwnWrite = "blames-own-write",
     /// A shard does not remember its deletions, so a late copy of one removes the rows again.
     BlindDeletion = "blind-deletion",
+    /// A lane rounds a shard's rows as if they shared a block with those of its other shards.
+    BlockSpansShards = "block-spans-shards",
     /// A checkpoint of changes names no removed rows, so a restore brings them back and does not notice.
     CheckpointKeepsRemovedRows = "checkpoint-keeps-removed-rows",
     /// A checkpoint leaves some rows out, and a restore does not notice.
@@ -94,6 +98,8 @@ bugs! {
     IdleHostIsSilent = "idle-host-is-silent",
     /// A cache serves a copy however far its table's clock has risen since it was read.
     IgnoresClock = "ignores-clock",
+    /// A cache does not take the clock of a table that an answer lists as an exception.
+    IgnoresException = "ignores-exception",
     /// A coordinator has rows copied to a server without asking whether they fit.
     IgnoresFreeSpace = "ignores-free-space",
     /// Updates in flight do not count towards the write bound.
@@ -128,6 +134,8 @@ bugs! {
     NoWaitForLearner = "no-wait-for-learner",
     /// A server lets its replicas log a table that is not in its saved map.
     ObeysUnsavedCatalog = "obeys-unsaved-catalog",
+    /// An answer does not list some table that has changed since the position that its host names.
+    OmitsException = "omits-exception",
     /// A primary counts the time for which its shard was out of service towards the ages of its rows.
     OutageAgesRows = "outage-ages-rows",
     /// A host does not count an update that expiry has overtaken.

@@ -1,5 +1,6 @@
 //! One life of a worker's cache, with all that its trainers share. A job that ends is followed by another attempt.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
@@ -27,11 +28,15 @@ pub(crate) struct Attempt {
     pub tables: Vec<(String, Option<OpenTable>)>,
     /// The table of each handle that the cache has given out.
     handles: Vec<TableId>,
+    /// The updates of the steps to which nobody objects.
+    pub handed_over: BTreeMap<Handle, u64>,
     pub promises: AllPromises,
     /// A trainer has found that a table was changed.
     pub must_reopen: bool,
     /// One of its trainers has left the job or heard that it is over, or a shard has refused a part in a way that ends it.
     pub may_have_ended: bool,
+    /// Its cache has been told of a later history than the first.
+    pub is_in_later_history: bool,
     /// Its trainers take no more steps, and close.
     pub is_finishing: bool,
     /// The step that its first trainer is in.
@@ -78,9 +83,11 @@ impl Attempt {
             is_job: config.job.is_some(),
             tables: names.into_iter().map(|name| (name, None)).collect(),
             handles: Vec::new(),
+            handed_over: BTreeMap::new(),
             promises: AllPromises::default(),
             must_reopen: false,
             may_have_ended: false,
+            is_in_later_history: false,
             is_finishing: false,
             first_trainers_step: plan.first_step,
             steps: 0,
@@ -125,7 +132,7 @@ impl Attempt {
 
     /// Checks what the cache has counted, perhaps after a `flush` of all tables.
     pub fn check_stats(&self, flush: Option<Caller>, env: &Env) {
-        self.stats().for_each(|(table, stats)| rules::check_stats(self.id(), table, stats, flush, env));
+        self.stats().for_each(|(table, stats)| rules::check_stats(self.id(), table, &stats, flush, env));
     }
 
     pub fn has_no_table(&self) -> bool {
@@ -138,13 +145,23 @@ impl Attempt {
     }
 
     /// The cache's counts, with their tables. A table has one for each history.
-    pub fn stats(&self) -> impl Iterator<Item = (TableId, &Stats)> {
+    pub fn stats(&self) -> impl Iterator<Item = (TableId, Stats)> {
         self.handles.iter().copied().zip(self.cache.group.all_stats())
     }
 
     /// How many updates the cache has given up on.
     pub fn lost(&self) -> u64 {
         self.stats().map(|(_, stats)| stats.updates_refused + stats.updates_unknown).sum()
+    }
+
+    /// For each table, the updates of a step that the host took back because it left its rounds without a verdict.
+    pub fn taken_back(&self) -> impl Iterator<Item = (TableId, u64)> {
+        self.handed_over.iter().filter_map(|(&handle, &count)| {
+            Some((
+                self.handles[handle.0 as usize],
+                count.saturating_sub(self.cache.group.stats(handle)?.updates_accepted),
+            ))
+        })
     }
 
     /// Whether it counts updates as lost because an expiry has overtaken them.
@@ -163,6 +180,9 @@ impl Attempt {
         self.promises.all().for_each(|promises| promises.lost = 0);
         for (&table, stats) in self.handles.iter().zip(self.cache.group.all_stats()) {
             self.promises.of(table).lost += stats.updates_refused + stats.updates_unknown;
+        }
+        for (table, count) in Vec::from_iter(self.taken_back()) {
+            self.promises.of(table).lost += count;
         }
     }
 

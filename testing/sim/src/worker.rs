@@ -8,13 +8,15 @@ use embank_cache::Rank;
 use embank_placement::ClusterMap;
 use embank_replica::ConnectionId;
 use embank_rows::{ShardId, TableId};
-use embank_wire::{Read, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId, Time};
+use embank_shard::Listener;
+use embank_wire::{Read, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId, Time, WriterId};
 use rand::Rng;
 
 use crate::attempt::Attempt;
 use crate::env::{Clock, Env, Event, Input, Message};
+use crate::frames;
 use crate::hosts::{CONNECTION_STRIDE, Host, host_of};
-use crate::plan::{Trace, Training};
+use crate::plan::{Objections, Trace, Training};
 use crate::rules;
 use crate::trainer::Trainer;
 
@@ -38,8 +40,10 @@ pub(crate) struct Worker {
     last_connection: u64,
     /// Replies on this connection and earlier ones are for a cache that is gone.
     last_dead_connection: u64,
-    /// Each read that was sent, with the true time when it was.
-    reads: BTreeMap<(ShardId, RequestId), (Time, Read)>,
+    /// Each read that was sent, with the true time when it was, and what the host had heard.
+    reads: BTreeMap<(ShardId, RequestId), (Time, Read, Listener)>,
+    /// The writer that each read has named.
+    readers: BTreeMap<(ShardId, RequestId), WriterId>,
     /// For each table, the updates that earlier attempts gave up on or died with.
     lost: BTreeMap<TableId, LostUpdates>,
 }
@@ -65,6 +69,7 @@ impl Worker {
             last_connection: number as u64,
             last_dead_connection: 0,
             reads: BTreeMap::new(),
+            readers: BTreeMap::new(),
             lost: BTreeMap::new(),
         };
         worker.begin_attempt(env);
@@ -77,12 +82,14 @@ impl Worker {
 
     /// For each table, the updates that were reported lost, or that died with a cache. A table may come several times.
     pub fn lost(&self) -> impl Iterator<Item = (TableId, LostUpdates)> {
-        let lost = |it: &embank_cache::Stats| LostUpdates {
+        let lost = |it: embank_cache::Stats| LostUpdates {
             refused: it.updates_refused,
             unknown: it.updates_unknown,
         };
         let current = self.attempt.stats().map(move |(table, stats)| (table, lost(stats)));
-        self.lost.iter().map(|(&table, &lost)| (table, lost)).chain(current)
+        let void =
+            self.attempt.taken_back().map(|(table, unknown)| (table, LostUpdates { refused: 0, unknown }));
+        self.lost.iter().map(|(&table, &lost)| (table, lost)).chain(current).chain(void)
     }
 
     /// Drops the cache with all that it holds, and starts a new one.
@@ -100,6 +107,7 @@ impl Worker {
             lost.refused += stats.updates_refused;
             lost.unknown += stats.updates_unknown + stats.updates_pending();
         }
+        old.taken_back().for_each(|(table, count)| self.lost.entry(table).or_default().unknown += count);
         let attempt = &mut self.attempt;
         (attempt.steps, attempt.longest_wait, attempt.is_finishing) =
             (old.steps, old.longest_wait, old.is_finishing);
@@ -126,19 +134,13 @@ impl Worker {
     pub fn handle(&mut self, input: Input, env: &mut Env) {
         match input {
             _ if self.is_done => return,
-            Input::Message(from, Message::Reply(via, reply)) if via.0 > self.last_dead_connection => {
-                env.trace_at(Trace::Messages, format_args!("{:?} hears {reply:?}", self.host()));
-                self.check_reply(&reply, env);
-                let outgoing = self.map.outgoing_primary(reply.shard).map(host_of);
-                let refused = Some(reply.shard).filter(|_| reply.is_not_primary() && outgoing == Some(from));
-                self.attempt.cache.handle_reply(*reply, env);
-                if let Some(shard) = refused {
-                    self.reroute(env, |worker| _ = worker.handed_over.insert(shard));
-                }
+            Input::Message(from, Message::Replies(via, replies)) if via.0 > self.last_dead_connection => {
+                replies.into_iter().for_each(|reply| self.handle_reply(from, reply, env));
             }
             Input::Message(_, Message::Map(map))
                 if map.cluster == self.map.cluster && map.revision > self.map.revision =>
             {
+                self.attempt.is_in_later_history |= map.catalog.history.0 > 0;
                 self.attempt.cache.group.handle_history(map.catalog.history);
                 self.attempt.cache.pass_on(env);
                 self.reroute(env, |worker| (worker.map, worker.handed_over) = (map, BTreeSet::new()));
@@ -160,6 +162,17 @@ impl Worker {
         Host::Worker(self.attempt.worker)
     }
 
+    fn handle_reply(&mut self, from: Host, reply: Reply, env: &mut Env) {
+        env.trace_at(Trace::Messages, format_args!("{:?} hears {reply:?}", self.host()));
+        self.check_reply(&reply, env);
+        let outgoing = self.map.outgoing_primary(reply.shard).map(host_of);
+        let refused = Some(reply.shard).filter(|_| reply.is_not_primary() && outgoing == Some(from));
+        self.attempt.cache.handle_reply(reply, env);
+        if let Some(shard) = refused {
+            self.reroute(env, |worker| _ = worker.handed_over.insert(shard));
+        }
+    }
+
     fn begin_attempt(&mut self, env: &mut Env) {
         self.attempt.open_tables(self.clock.read(env), &self.map.catalog, env);
         let ranks = (0..env.plan.trainers(self.attempt.worker)).map(Rank);
@@ -173,7 +186,16 @@ impl Worker {
     fn end_attempt(&mut self, env: &mut Env) {
         self.hang_up(env, |_| true);
         self.last_dead_connection = self.last_connection;
+        let taken_back = self.attempt.taken_back().map(|(_, count)| count).sum();
+        env.count("updates taken back for lack of a verdict", taken_back);
+        assert!(
+            taken_back == 0
+                || self.attempt.is_in_later_history
+                || (env.plan.objections == Objections::Raised && env.plan.script.is_none()),
+            "dropped: {taken_back} updates were accepted, and count nowhere"
+        );
         self.reads.clear();
+        self.readers.clear();
         for (_, stats) in self.attempt.stats() {
             env.count("rows peeked", stats.rows_peeked);
             env.count("rows pushed early", stats.pushed_early);
@@ -191,7 +213,7 @@ impl Worker {
         for turns in 0.. {
             assert!(turns < MAX_TURNS, "stuck: {:?} is busy for ever", self.host());
             let has_run = self.attempt.cache.take_turns(now, &mut requests, env);
-            requests.drain(..).for_each(|request| self.send(request, env));
+            self.send(std::mem::take(&mut requests), env);
             if !(self.give_a_trainer_its_turn(now, env) || has_run) {
                 break;
             }
@@ -270,12 +292,33 @@ impl Worker {
 
     fn hang_up(&mut self, env: &mut Env, is_ended: impl Fn(Host) -> bool) {
         for (server, connection) in self.connections.extract_if(.., |&server, _| is_ended(server)) {
+            env.connections.close(connection);
             let delay = env.up_to(LONGEST_HANGUP);
             env.schedule(delay, Event::Input(server, Input::Hangup(connection)));
         }
     }
 
-    fn send(&mut self, request: Request, env: &mut Env) {
+    /// Sends each server what the routes now have there.
+    fn send(&mut self, requests: Vec<Request>, env: &mut Env) {
+        let mut bursts = BTreeMap::<_, Vec<_>>::new();
+        for request in requests {
+            self.note_request(&request, env);
+            let Some(server) = self.route(request.shard) else { continue };
+            let via = *self.connections.entry(server).or_insert_with(|| {
+                self.last_connection += CONNECTION_STRIDE;
+                env.connections.open(ConnectionId(self.last_connection));
+                ConnectionId(self.last_connection)
+            });
+            if let RequestBody::Read(read) = &request.body {
+                env.oracle.ask(via, request.shard, read);
+            }
+            rules::send(self.attempt.id(), via, &request, env);
+            bursts.entry((via, server)).or_default().push(request);
+        }
+        bursts.into_iter().for_each(|((via, server), burst)| frames::send_requests(via, server, burst, env));
+    }
+
+    fn note_request(&mut self, request: &Request, env: &mut Env) {
         env.trace_at(Trace::Messages, format_args!("{:?} asks {request:?}", self.host()));
         match &request.body {
             RequestBody::Push(push, _) => {
@@ -283,17 +326,11 @@ impl Worker {
                 self.attempt.promises.note_push(request.shard, request.history, push, rows);
             }
             RequestBody::Read(read) => {
-                drop(self.reads.insert((request.shard, read.id), (env.now, read.clone())))
+                self.readers.extend(read.writer.map(|writer| ((request.shard, read.id), writer)));
+                let listener = Listener { tables: request.tables.clone(), heard: request.heard };
+                self.reads.insert((request.shard, read.id), (env.now, read.clone(), listener));
             }
             RequestBody::Open(_) | RequestBody::Close(_) => {}
-        }
-        if let Some(server) = self.route(request.shard) {
-            let via = *self.connections.entry(server).or_insert_with(|| {
-                self.last_connection += CONNECTION_STRIDE;
-                ConnectionId(self.last_connection)
-            });
-            rules::send(self.attempt.id(), via, &request, env);
-            env.send(self.host(), server, Message::Request(via, request.into()));
         }
     }
 
@@ -313,21 +350,29 @@ impl Worker {
                 )
             }
         };
+        self.attempt.is_in_later_history |=
+            matches!(reply.body, ReplyBody::Refused { refusal: Refusal::HistoryChanged, .. });
         self.attempt.may_have_ended |= is_fatal && env.plan.has_rounds();
         let (cache, promises) = (self.attempt.id(), &mut self.attempt.promises);
-        if let ReplyBody::Acknowledged { writer, applied } | ReplyBody::Closed { writer, applied } =
-            reply.body
-        {
+        let (applied, read) = match reply.body {
+            ReplyBody::Acknowledged { writer, applied } | ReplyBody::Closed { writer, applied } => {
+                (Some((writer, applied)), None)
+            }
+            ReplyBody::Rows(ref rows) => {
+                // Heartbeats share one id, and each answer counts. Even a second answer to a read acknowledges pushes.
+                let key = (reply.shard, rows.id);
+                let has_rows = self.reads.get(&key).is_some_and(|it| it.1.rows.count() > 0);
+                let read = if has_rows { self.reads.remove(&key) } else { self.reads.get(&key).cloned() };
+                (self.readers.get(&key).map(|&writer| (writer, rows.applied)), read)
+            }
+            _ => (None, None),
+        };
+        rules::hear(cache, reply, read.as_ref().map(|it| (&it.1, &it.2)), env);
+        if let Some((writer, applied)) = applied {
             promises.note_applied(reply.shard, writer, applied);
+            rules::hear_applied(cache, reply.shard, writer, applied, env);
         }
-        let ReplyBody::Rows(rows) = &reply.body else { return rules::hear(cache, reply, None, env) };
-        // Heartbeats share one id, and each answer counts.
-        let key = (reply.shard, rows.id);
-        let read =
-            if rows.tables.is_empty() { self.reads.get(&key).cloned() } else { self.reads.remove(&key) };
-        rules::hear(cache, reply, read.as_ref().map(|it| &it.1), env);
-        let Some((asked, read)) = read else { return };
-        read.writer.inspect(|&writer| promises.note_applied(reply.shard, writer, rows.applied));
+        let (ReplyBody::Rows(rows), Some((asked, read, _))) = (&reply.body, read) else { return };
         env.count("reads checked", 1);
         env.oracle.check_answer(&read, rows, asked);
     }

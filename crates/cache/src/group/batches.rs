@@ -1,306 +1,361 @@
-//! The batches whose rows the partitions hold on to, from a batch's announcement until its step.
+//! One trainer's packs whose rows the lanes hold on to, from a batch's announcement until its step.
 //!
-//! A lookup gives only ids, so this is the one place that recognises a batch by them. One that is not recognised is
-//! simply a new batch.
+//! A call gives only tables and ids, so this is the one place that recognises a batch by them. One that is not recognised
+//! is simply a new batch. Calls may group their tables in any way, but a step is cheapest if it has gradients for just
+//! what was announced for it.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use embank_rows::Batch;
 
-use crate::batch::{BatchId, SplitBatch};
-use crate::command::{JointStep, Ticket};
-use crate::config::{Handle, HostConfig, Mode, Rank, Table};
-
-/// A trainer has at most so many batches of one table at a time. Beyond that the oldest is released.
-///
-/// That leaves out what a synchronous job has announced. Those rows are read ahead, so after an early release it would
-/// depend on timing whether another trainer is served them or newer ones. It ignores further announcements instead.
-const MAX_BATCHES: usize = 32;
-/// However small they are, a trainer has room for no more further announcements than this, since each lookup searches them.
-const MAX_FURTHER_BATCHES: u64 = 4096;
+use super::by_table::ByTable;
+use super::packer::Packer;
+use super::room::{Room, Share};
+use crate::arena::PackRows;
+use crate::batch::{BatchId, Pack};
+use crate::command::Ticket;
+use crate::config::{Handle, HostConfig, Mode, Table};
 
 pub(super) struct Batches {
     /// Oldest first.
-    known: BTreeMap<(Handle, Rank), Vec<Known>>,
+    known: Vec<Known>,
     /// Without a job there are no step numbers, and a table's batches are taken to be used in order.
     has_job: bool,
-    mode: Mode,
-    shards: u32,
-    last_id: BatchId,
-    released: Vec<BatchId>,
-    discarded: Vec<Ticket>,
-    /// What each trainer's announcements beyond [`MAX_BATCHES`] of a table take, and may take.
-    further_bytes: Vec<u64>,
-    room_bytes: u64,
+    room: Room,
+    /// The fetches up to this one may have older rows of a table than the trainer must now be shown.
+    outdated_through: ByTable<Ticket>,
 }
 
-struct Known {
-    batch: Arc<SplitBatch>,
+pub(super) struct Known {
+    pub pack: Arc<Pack>,
+    /// One for each of its sections.
+    uses: Vec<(Stage, Share)>,
+    /// How many of those are expected, and how many are not over.
+    expected: usize,
+    live: usize,
     /// The step that uses it.
     step: u64,
-    /// The step with which the partitions are told of it, until they have been.
+    /// The step with which the lanes are told of it, until they have been.
     announce_in: Option<u64>,
+    /// Where the lanes may put its rows even before the step that precedes their use.
+    pub prepared: Option<Arc<PackRows>>,
     /// The fetch that gathers its rows before they are asked for.
-    early: Option<Ticket>,
-    is_looked_up: bool,
-    /// It is released as soon as no lookup needs it.
-    is_over: bool,
-    lookups: u32,
-    /// It is not released before its step.
-    is_promised: bool,
-    /// Its share of its trainer's `further_bytes`.
-    bytes: u64,
+    pub early: Option<Ticket>,
+    /// How many lookups under way need it.
+    pub lookups: u32,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Expected,
+    LookedUp,
+    Over,
+}
+
+/// What the lanes must be told to let go of.
+#[derive(Default)]
+pub(super) struct Released {
+    pub packs: Vec<BatchId>,
+    pub fetches: Vec<Ticket>,
 }
 
 impl Batches {
     pub fn new(config: &HostConfig) -> Self {
-        Self {
-            known: BTreeMap::new(),
-            has_job: config.job.is_some(),
-            mode: config.mode(),
-            shards: config.shards,
-            last_id: BatchId::default(),
-            released: Vec::new(),
-            discarded: Vec::new(),
-            further_bytes: vec![0; config.trainers() as usize],
-            // Rows that only pass through may take half of a cache.
-            room_bytes: config.cache.row_budget() / 2 / u64::from(config.trainers()),
-        }
+        let (known, outdated_through) = Default::default();
+        Self { known, has_job: config.job.is_some(), room: Room::new(config), outdated_through }
     }
 
-    pub fn begin_term(&mut self, config: &HostConfig) {
-        self.mode = config.mode();
-    }
-
-    /// A batch that the partitions do not hold on to.
-    pub fn split(&mut self, table: &Table, batch: &Arc<Batch>) -> Arc<SplitBatch> {
-        self.last_id = self.last_id.next();
-        Arc::new(SplitBatch::new(self.last_id, table, batch.clone(), self.shards))
-    }
-
-    /// Notes a batch that a trainer in `step` will use so many `steps_ahead`, unless there is no time or room for that.
+    /// Notes the batches that a trainer in `step` will use so many `steps_ahead`, as far as there is time and room for that.
+    /// Returns their packs.
     pub fn announce(
         &mut self,
-        rank: Rank,
-        table: &Table,
-        batch: &Arc<Batch>,
-        step: u64,
-        steps_ahead: u32,
-    ) -> Option<Arc<SplitBatch>> {
+        batches: &[(&Table, &Arc<Batch>)],
+        (step, steps_ahead): (u64, u32),
+        mode: Mode,
+        packer: &mut Packer,
+    ) -> Vec<Arc<Pack>> {
+        let (used_in, first) = (step + u64::from(steps_ahead), self.known.len());
         if self.has_job && steps_ahead == 0 {
-            return None;
+            return Vec::new();
         }
-        // Rows are read a step before they are used, unless they have to be exact and other hosts change them.
-        let lead = if self.mode != Mode::Solo && table.longest_lease == 0 { 1 } else { 2 };
-        let used_in = step + u64::from(steps_ahead);
-        let announce_in = self.has_job.then_some(step.max(used_in.saturating_sub(lead)));
-        if self.mode != Mode::Synchronous {
-            self.make_room(rank, table);
-            return Some(self.add(rank, table, batch, used_in, announce_in).batch.clone());
-        }
-        let bytes = self.take_room(rank, table, batch, step)?;
-        let it = self.add(rank, table, batch, used_in, announce_in);
-        (it.is_promised, it.bytes) = (true, bytes);
-        Some(it.batch.clone())
-    }
-
-    /// Frees the room of the batches of a step that a trainer has handed over. The others may hand it over at any time.
-    pub fn note_handover(&mut self, rank: Rank, step: u64) {
-        let taken = &mut self.further_bytes[rank.0 as usize];
-        if *taken > 0 {
-            let own = self.known.iter_mut().filter(|(key, _)| key.1 == rank).flat_map(|(_, known)| known);
-            own.filter(|it| it.step <= step).for_each(|it| *taken -= std::mem::take(&mut it.bytes));
-        }
-    }
-
-    /// Finds or adds the batch of a lookup, which must be [ended](Self::end_lookup). Also returns its early fetch.
-    pub fn look_up(
-        &mut self,
-        rank: Rank,
-        table: &Table,
-        batch: &Arc<Batch>,
-        step: u64,
-    ) -> (Arc<SplitBatch>, Option<Ticket>) {
-        let (key, has_job) = ((table.handle, rank), self.has_job);
-        let known = self.known.entry(key).or_default();
-        let is_expected = |it: &Known| !it.is_looked_up && !it.is_over && (!has_job || it.step == step);
-        let found = known.iter().position(|it| is_expected(it) && it.batch.is_of(batch));
-        if !has_job {
-            let skipped = found.unwrap_or(0);
-            known.iter_mut().enumerate().for_each(|(i, it)| it.is_over |= it.is_looked_up || i < skipped);
-        }
-        let it = match found {
-            Some(i) => &mut known[i],
-            None => {
-                self.make_room(rank, table);
-                self.add(rank, table, batch, step, None)
+        let mut share = |&(table, batch): &(&Table, &Arc<Batch>)| match mode {
+            Mode::Synchronous => self.room.promise(table, batch),
+            _ => Some(self.room.take_recent(table.handle)),
+        };
+        let admitted = Vec::from_iter(batches.iter().filter_map(|it| Some((*it, share(it)?))));
+        // Rows are read a step before they are used, unless they have to be exact at once and other hosts change them.
+        let lead_of = |table: &Table| {
+            if mode == Mode::Solo
+                || table.longest_lease > 0
+                || (mode == Mode::Synchronous && table.reads_ahead)
+            {
+                2
+            } else {
+                1
             }
         };
-        (it.is_looked_up, it.lookups) = (true, it.lookups + 1);
-        let found = (it.batch.clone(), it.early.take());
-        // This lookup may show newer versions than rows that were gathered before it.
-        self.discarded
-            .extend(self.known.get_mut(&key).into_iter().flatten().filter_map(|it| it.early.take()));
-        self.sweep(key);
-        found
-    }
-
-    /// Lets a job's lookup that has failed be made again as if for the first time, so that a timeout changes no result.
-    pub fn undo_lookup(&mut self, rank: Rank, batch: &SplitBatch) {
-        if self.has_job
-            && let Some(it) = self.find(rank, batch)
-        {
-            it.is_looked_up = false;
+        for lead in [2, 1] {
+            let (own, shares): (Vec<_>, Vec<_>) =
+                admitted.iter().filter(|it| lead_of(it.0.0) == lead).copied().unzip();
+            let announce_in = self.has_job.then_some(step.max(used_in.saturating_sub(lead)));
+            self.add(&own, &shares, used_in, announce_in, packer);
         }
+        self.known[first..].iter().filter(|it| it.live > 0).map(|it| it.pack.clone()).collect()
     }
 
-    pub fn end_lookup(&mut self, rank: Rank, batch: &SplitBatch) {
-        if let Some(it) = self.find(rank, batch) {
-            it.lookups -= 1;
-            // Another thread may have taken a step meanwhile, and gathered older rows than this lookup has shown.
-            let known = self.known.get_mut(&(batch.table, rank)).into_iter().flatten();
-            self.discarded.extend(known.filter_map(|it| it.early.take()));
-            self.sweep((batch.table, rank));
-        }
-    }
-
-    /// The batch of a trainer's gradients in `step`: the one that it has looked up, if they are for just that.
-    pub fn for_gradients(
+    /// Adds batches that a lookup in `step` has and nobody has announced. Returns each one's pack and section.
+    pub fn add_looked_up(
         &mut self,
-        rank: Rank,
-        table: &Table,
-        batch: &Arc<Batch>,
+        batches: &[(&Table, &Arc<Batch>)],
         step: u64,
-    ) -> Arc<SplitBatch> {
-        let mut known = self.known.get(&(table.handle, rank)).into_iter().flatten();
+        packer: &mut Packer,
+    ) -> Vec<(usize, usize)> {
+        let shares = Vec::from_iter(batches.iter().map(|it| self.room.take_recent(it.0.handle)));
+        let places = self.add(batches, &shares, step, None, packer);
+        for &(known, section) in &places {
+            self.known[known].advance(section, Stage::LookedUp, &mut self.room);
+        }
+        places
+    }
+
+    /// Notes that a batch is looked up in `step`, and returns its pack and section if it was expected.
+    pub fn look_up(&mut self, table: Handle, batch: &Arc<Batch>, step: u64) -> Option<(usize, usize)> {
+        let mut candidates = self
+            .known
+            .iter()
+            .enumerate()
+            .filter(|it| it.1.expected > 0 && (!self.has_job || it.1.step == step));
         let found =
-            known.find(|it| it.is_looked_up && (!self.has_job || it.step == step) && it.batch.is_of(batch));
-        found.map(|it| it.batch.clone()).unwrap_or_else(|| self.split(table, batch))
-    }
-
-    /// Fills in which batches are finished and announced with the step of this `number`, which has gradients for the
-    /// `stepped` tables. Returns each trainer's next batch of each table.
-    pub fn finish_step(
-        &mut self,
-        number: u64,
-        stepped: &[Handle],
-        step: &mut JointStep,
-    ) -> Vec<(Rank, Arc<SplitBatch>)> {
-        let keys = match self.has_job {
-            true => Vec::from_iter(self.known.keys().copied()),
-            false => stepped.iter().map(|&table| (table, Rank(0))).collect(),
-        };
-        let mut next = Vec::<(Rank, Arc<SplitBatch>)>::new();
-        for key in keys {
-            let mut is_first = true;
-            for it in self.known.get_mut(&key).into_iter().flatten() {
-                self.discarded.extend(it.early.take());
-                it.is_over |= if self.has_job { it.step <= number } else { it.is_looked_up };
-                if it.is_over {
-                    continue;
-                }
-                if it.announce_in.take_if(|announce_in| *announce_in <= number).is_some() {
-                    step.announced.push((it.step, it.batch.clone()));
-                }
-                if (!self.has_job || it.step == number + 1) && std::mem::take(&mut is_first) {
-                    next.push((key.1, it.batch.clone()));
+            candidates.find_map(|(number, known)| Some((number, known.find(table, batch, Stage::Expected)?)));
+        if !self.has_job {
+            let skipped = found.map_or(0, |it| it.0);
+            for (number, known) in self.known.iter_mut().enumerate() {
+                let is_over = |&section: &usize| number < skipped || known.uses[section].0 == Stage::LookedUp;
+                if let Some(section) = known.pack.section_of(table).filter(is_over) {
+                    known.advance(section, Stage::Over, &mut self.room);
                 }
             }
-            self.sweep(key);
         }
-        step.next.extend(next.iter().filter(|_| self.has_job).map(|(_, batch)| batch.clone()));
-        step.announced.sort_by_key(|(step, _)| *step);
-        step.finished = self.take_released();
-        step.finished.sort();
-        next
+        found.inspect(|&(known, section)| self.known[known].advance(section, Stage::LookedUp, &mut self.room))
     }
 
-    pub fn note_early(&mut self, rank: Rank, batch: &SplitBatch, ticket: Ticket) {
-        self.find(rank, batch).expect("it was just listed").early = Some(ticket);
+    /// Lets a lookup be made again as if for the first time.
+    pub fn undo_lookup(&mut self, pack: BatchId, section: usize) {
+        if let Some(known) = self.find(pack).filter(|it| it.uses[section].0 == Stage::LookedUp) {
+            (known.uses[section].0, known.expected) = (Stage::Expected, known.expected + 1);
+        }
     }
 
-    pub fn discard_early(&mut self, table: Handle) {
-        let known =
-            self.known.range_mut((table, Rank(0))..(table.next(), Rank(0))).flat_map(|(_, known)| known);
-        self.discarded.extend(known.filter_map(|it| it.early.take()));
+    /// Has none of the fetches so far, which end with `last`, serve a table's later lookups.
+    pub fn outdate(&mut self, table: Handle, last: Ticket) {
+        self.outdated_through[table] = last;
+    }
+
+    pub fn is_outdated(&self, table: Handle, fetch: Ticket) -> bool {
+        fetch <= self.outdated_through[table]
+    }
+
+    /// The packs that were looked up in `step` and that have a gradient for each of their rows, with no table twice.
+    /// `unpacked` has each table's gradients' batch, and loses those that these packs have.
+    pub fn for_gradients(&self, unpacked: &mut ByTable<Option<Arc<Batch>>>, step: u64) -> Vec<Arc<Pack>> {
+        let mut packs = Vec::<Arc<Pack>>::new();
+        for known in
+            self.known.iter().filter(|it| it.expected < it.live && (!self.has_job || it.step == step))
+        {
+            let fits =
+                known.pack.sections.iter().zip(&known.uses).all(|(section, (stage, _))| {
+                    match &unpacked[section.table] {
+                        Some(batch) => *stage == Stage::LookedUp && section.is_of(batch),
+                        None => {
+                            section.batch.distinct().is_empty()
+                                && packs.iter().all(|it| it.section_of(section.table).is_none())
+                        }
+                    }
+                });
+            if fits && known.pack.rows() > 0 {
+                known.pack.sections.iter().for_each(|section| unpacked[section.table] = None);
+                packs.push(known.pack.clone());
+            }
+        }
+        packs
+    }
+
+    /// Frees the room of the batches of a step that the trainer has handed over. The others may hand it over at any time.
+    pub fn note_handover(&mut self, step: u64) {
+        for known in self.known.iter_mut().filter(|it| it.step <= step) {
+            for (section, (_, share)) in
+                known.pack.sections.iter().zip(&mut known.uses).filter(|it| it.1.1 != Share::Recent)
+            {
+                self.room.give_back(section.table, share);
+            }
+        }
+    }
+
+    /// Ends the batches of the step of this `number`, which has gradients for the `stepped` tables.
+    pub fn finish_step(&mut self, number: u64, stepped: &[Handle], last_fetch: Ticket) {
+        if self.has_job {
+            for known in self.known.iter_mut().filter(|it| it.step <= number) {
+                (0..known.uses.len()).for_each(|section| known.advance(section, Stage::Over, &mut self.room));
+            }
+            return;
+        }
+        for &table in stepped {
+            self.outdate(table, last_fetch);
+            self.end_batches(table, |stage| stage == Stage::LookedUp);
+        }
+    }
+
+    /// The packs that the lanes are told of with the step of this `number`, each with its own step. All that was announced
+    /// for one step goes in as few as can be.
+    pub fn take_announced(&mut self, number: u64, packer: &mut Packer) -> Vec<(u64, Arc<Pack>)> {
+        let mut due =
+            Vec::from_iter(self.known.extract_if(.., |it| it.announce_in.is_some_and(|step| step <= number)));
+        due.sort_by_key(|it| it.step);
+        let first = self.known.len();
+        for together in due.chunk_by(|a, b| a.step == b.step) {
+            let packs = match together {
+                [only] if only.live == only.uses.len() => vec![(only.pack.clone(), only.uses.clone())],
+                _ => packer.repack(together.iter().flat_map(Known::live_sections).collect()),
+            };
+            self.known
+                .extend(packs.into_iter().map(|(pack, uses)| Known::new(pack, uses, together[0].step, None)));
+        }
+        self.known[first..].iter().map(|it| (it.step, it.pack.clone())).collect()
+    }
+
+    /// The packs that are expected first, so that no two have the same table: in a job those of `step`, and otherwise those
+    /// whose tables are mostly among the `stepped`.
+    pub fn first_expected(&mut self, step: u64, stepped: &[Handle]) -> Vec<&mut Known> {
+        let (mut is_taken, has_job) = (ByTable::<bool>::default(), self.has_job);
+        let is_concerned = |it: &Known| match has_job {
+            true => it.step == step && it.announce_in.is_none(),
+            false => {
+                2 * stepped.iter().filter(|&&table| it.pack.section_of(table).is_some()).count()
+                    > it.uses.len()
+            }
+        };
+        let mut is_first = |it: &Known| {
+            let is_free = it.pack.sections.iter().all(|section| !is_taken[section.table]);
+            it.pack.sections.iter().for_each(|section| is_taken[section.table] = true);
+            is_free
+        };
+        self.known
+            .iter_mut()
+            .filter(|it| it.expected == it.uses.len() && is_concerned(it) && is_first(it))
+            .collect()
     }
 
     pub fn forget(&mut self, table: Handle) {
-        for key in Vec::from_iter(self.known.keys().copied().filter(|key| key.0 == table)) {
-            self.known.get_mut(&key).into_iter().flatten().for_each(|it| it.is_over = true);
-            self.sweep(key);
-        }
+        self.end_batches(table, |_| true);
     }
 
-    /// The batches that the partitions must be told to let go of.
-    pub fn take_released(&mut self) -> Vec<BatchId> {
-        std::mem::take(&mut self.released)
+    /// Lets go of the packs that are over, and of the early fetches that nobody will use.
+    pub fn sweep(&mut self, released: &mut Released) {
+        self.known.retain_mut(|known| {
+            released.fetches.extend(known.early.take_if(|_| known.expected == 0));
+            let stays = known.live > 0 || known.lookups > 0;
+            if !stays {
+                released.packs.push(known.pack.id);
+            }
+            stays
+        });
     }
 
-    /// The early fetches that nobody will use.
-    pub fn take_discarded(&mut self) -> Vec<Ticket> {
-        std::mem::take(&mut self.discarded)
+    pub fn known(&mut self, number: usize) -> &mut Known {
+        &mut self.known[number]
     }
 
-    /// Whether a batch has not been released.
-    pub fn has(&mut self, rank: Rank, batch: &SplitBatch) -> bool {
-        self.find(rank, batch).is_some()
+    pub fn find(&mut self, pack: BatchId) -> Option<&mut Known> {
+        self.known.iter_mut().rfind(|it| it.pack.id == pack)
     }
 
+    /// Returns each batch's pack and section.
     fn add(
         &mut self,
-        rank: Rank,
-        table: &Table,
-        batch: &Arc<Batch>,
+        batches: &[(&Table, &Arc<Batch>)],
+        shares: &[Share],
         step: u64,
         announce_in: Option<u64>,
-    ) -> &mut Known {
-        let (key, batch) = ((table.handle, rank), self.split(table, batch));
-        let new = Known {
-            batch,
+        packer: &mut Packer,
+    ) -> Vec<(usize, usize)> {
+        let ((packs, layers), first) = (packer.pack(batches), self.known.len());
+        for pack in packs {
+            let uses = vec![(Stage::Expected, Share::None); pack.sections.len()];
+            self.known.push(Known::new(pack, uses, step, announce_in));
+        }
+        let mut places = Vec::with_capacity(batches.len());
+        for (((table, _), layer), &share) in batches.iter().zip(layers).zip(shares) {
+            let known = &mut self.known[first + layer];
+            let section = known.pack.section_of(table.handle).expect("it was just packed");
+            known.uses[section].1 = share;
+            places.push((first + layer, section));
+        }
+        for (table, _) in batches {
+            self.make_room(table.handle);
+        }
+        places
+    }
+
+    fn make_room(&mut self, table: Handle) {
+        for known in &mut self.known {
+            if !self.room.has_too_many(table) {
+                return;
+            } else if let Some(section) =
+                known.pack.section_of(table).filter(|&it| known.uses[it].1 == Share::Recent)
+            {
+                known.advance(section, Stage::Over, &mut self.room);
+            }
+        }
+    }
+
+    fn end_batches(&mut self, table: Handle, is_meant: impl Fn(Stage) -> bool) {
+        for known in &mut self.known {
+            if let Some(section) = known.pack.section_of(table).filter(|&it| is_meant(known.uses[it].0)) {
+                known.advance(section, Stage::Over, &mut self.room);
+            }
+        }
+    }
+}
+
+impl Known {
+    fn new(pack: Arc<Pack>, uses: Vec<(Stage, Share)>, step: u64, announce_in: Option<u64>) -> Self {
+        let count = uses.len();
+        Self {
+            pack,
+            uses,
+            expected: count,
+            live: count,
             step,
             announce_in,
+            prepared: None,
             early: None,
-            is_looked_up: false,
-            is_over: false,
             lookups: 0,
-            is_promised: false,
-            bytes: 0,
-        };
-        self.known.entry(key).or_default().push_mut(new)
-    }
-
-    /// Releases as many of a trainer's oldest batches of a table as it takes for another.
-    fn make_room(&mut self, rank: Rank, table: &Table) {
-        let known = self.known.entry((table.handle, rank)).or_default().iter_mut();
-        known.rev().filter(|it| !it.is_promised).skip(MAX_BATCHES - 1).for_each(|it| it.is_over = true);
-        self.sweep((table.handle, rank));
-    }
-
-    /// The bytes that a trainer in `step` takes for an announcement, if it has room. That follows from its own calls alone.
-    fn take_room(&mut self, rank: Rank, table: &Table, batch: &Batch, step: u64) -> Option<u64> {
-        let known = self.known.get(&(table.handle, rank)).into_iter().flatten();
-        if known.filter(|it| it.is_promised && it.bytes == 0 && it.step >= step).count() < MAX_BATCHES {
-            return Some(0);
         }
-        let bytes = batch.distinct().len() as u64 * u64::from(table.row_bytes);
-        let bytes = bytes.max(self.room_bytes / MAX_FURTHER_BATCHES + 1);
-        let taken = &mut self.further_bytes[rank.0 as usize];
-        *taken = Some(*taken + bytes).filter(|&all| all <= self.room_bytes)?;
-        Some(bytes)
     }
 
-    fn find(&mut self, rank: Rank, batch: &SplitBatch) -> Option<&mut Known> {
-        self.known.get_mut(&(batch.table, rank))?.iter_mut().find(|it| it.batch.id == batch.id)
+    fn find(&self, table: Handle, batch: &Arc<Batch>, stage: Stage) -> Option<usize> {
+        self.pack
+            .section_of(table)
+            .filter(|&it| self.uses[it].0 == stage && self.pack.sections[it].is_of(batch))
     }
 
-    fn sweep(&mut self, key: (Handle, Rank)) {
-        let known = self.known.get_mut(&key).into_iter();
-        for it in known.flat_map(|known| known.extract_if(.., |it| it.is_over && it.lookups == 0)) {
-            self.further_bytes[key.1.0 as usize] -= it.bytes;
-            self.released.push(it.batch.id);
-            self.discarded.extend(it.early);
+    /// A section that is over stays so.
+    fn advance(&mut self, section: usize, to: Stage, room: &mut Room) {
+        let (stage, share) = &mut self.uses[section];
+        if *stage != Stage::Over {
+            self.expected -= usize::from(std::mem::replace(stage, to) == Stage::Expected);
+            if to == Stage::Over {
+                self.live -= 1;
+                room.give_back(self.pack.sections[section].table, share);
+            }
         }
+    }
+
+    /// In the order in which they were given.
+    fn live_sections(&self) -> Vec<(crate::batch::Section, (Stage, Share))> {
+        let all = self.pack.sections.iter().cloned().zip(self.uses.iter().copied());
+        let mut live = Vec::from_iter(all.filter(|it| it.1.0 != Stage::Over));
+        live.sort_by_key(|it| it.0.at);
+        live
     }
 }

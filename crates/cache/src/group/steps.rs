@@ -7,11 +7,13 @@ use embank_planted::planted;
 use embank_rows::ShardId;
 use embank_wire::{Error, Full, Result};
 
-use crate::arena::Values;
-use crate::batch::SplitBatch;
+use super::by_table::ByTable;
+use super::tables::Tables;
+use crate::arena::{Buffer, Values};
+use crate::batch::Pack;
 use crate::call::Gradients;
-use crate::command::{JointStep, TableGradients};
-use crate::config::{Handle, HostConfig, Rank, Table};
+use crate::command::{JointStep, Objection, Part, TableGradients};
+use crate::config::{Handle, HostConfig, Rank};
 
 /// A message names this many hosts or trainers at most.
 const MAX_NAMED: usize = 8;
@@ -22,6 +24,10 @@ pub(super) struct Steps {
     /// The number of the step that is being handed over.
     next: u64,
     trainers: Vec<Trainer>,
+    /// The tables that have gradients in it so far, as a list and by handle.
+    stepped: Vec<Handle>,
+    tables: ByTable<Option<Stepped>>,
+    objection: Objection,
     /// The shards that have not yet said that they can take another step.
     unready: BTreeSet<ShardId>,
     /// For the shards whose open rounds have been said to wait: the step, and the hosts that it waits for.
@@ -37,16 +43,16 @@ pub(super) struct Steps {
 
 #[derive(Default)]
 struct Trainer {
-    handed_over: Option<Vec<Handover>>,
+    handed_over: Option<Vec<Part>>,
     is_gone: bool,
 }
 
-/// One trainer's accepted gradients for one table.
-pub(super) struct Handover {
-    pub table: Arc<Table>,
-    pub batch: Arc<SplitBatch>,
-    pub values: Values,
-    pub lr: f32,
+/// A table's gradients in the step that is being handed over.
+struct Stepped {
+    gradients: TableGradients,
+    /// Whose are the largest.
+    rank: Rank,
+    updates: u64,
 }
 
 impl Steps {
@@ -55,6 +61,9 @@ impl Steps {
             host: config.job.as_ref().map(|job| job.host),
             next: config.first_step(),
             trainers: (0..config.trainers()).map(|_| Trainer::default()).collect(),
+            stepped: Vec::new(),
+            tables: ByTable::default(),
+            objection: Objection::None,
             unready: BTreeSet::new(),
             waiting: BTreeMap::new(),
             full: BTreeMap::new(),
@@ -91,7 +100,7 @@ impl Steps {
 
     /// The tables that any trainer has handed gradients over for.
     pub fn tables(&self) -> impl Iterator<Item = Handle> {
-        self.trainers.iter().flat_map(|it| it.handed_over.iter().flatten()).map(|it| it.table.handle)
+        self.stepped.iter().copied()
     }
 
     pub fn has_handovers(&self) -> bool {
@@ -100,7 +109,7 @@ impl Steps {
 
     /// Whether any trainer has handed over some for the next step.
     pub fn has_gradients_for(&self, table: Handle) -> bool {
-        self.tables().any(|it| it == table)
+        self.tables[table].is_some()
     }
 
     pub fn check_open(&self) -> Result<()> {
@@ -108,9 +117,8 @@ impl Steps {
     }
 
     /// The shards that keep a step on these batches from being accepted.
-    pub fn unready_shards(&self, batches: &[Arc<SplitBatch>]) -> impl Iterator<Item = ShardId> {
-        let is_needed =
-            |shard| self.host.is_some() || batches.iter().any(|it| !it.positions(shard).is_empty());
+    pub fn unready_shards(&self, batches: &[Arc<Pack>]) -> impl Iterator<Item = ShardId> {
+        let is_needed = |shard| self.host.is_some() || batches.iter().any(|it| !it.rows_of(shard).is_empty());
         self.unready.iter().copied().filter(move |&shard| is_needed(shard))
     }
 
@@ -140,43 +148,82 @@ impl Steps {
     }
 
     /// A row takes one optimizer step on the sum of all trainers' gradients, so they must agree on its rate.
-    pub fn check_rates(&self, rank: Rank, tables: &[Arc<Table>], gradients: &[Gradients]) -> Result<()> {
-        let rates =
-            BTreeMap::from_iter(tables.iter().zip(gradients).map(|(table, it)| (table.handle, it.lr)));
-        for (other, trainer) in self.trainers.iter().enumerate() {
-            for Handover { table, lr, .. } in trainer.handed_over.iter().flatten() {
-                if let Some(own) = rates.get(&table.handle).filter(|&own| own != lr) {
-                    return Err(Error::Invalid(format!(
-                        "in step {} trainer {rank} gives table {:?} the learning rate {own}, but trainer {other} of \
-                         the same host gave {lr}: all trainers of a step must use the same rate",
-                        self.next, table.info.name
-                    )));
-                }
+    pub fn check_rates(&self, rank: Rank, gradients: &[Gradients]) -> Result<()> {
+        for own in gradients {
+            if let Some(Stepped { gradients: TableGradients { table, lr, .. }, rank: other, .. }) =
+                &self.tables[own.table]
+                && own.lr != *lr
+            {
+                return Err(Error::Invalid(format!(
+                    "in step {} trainer {rank} gives table {:?} the learning rate {}, but trainer {other} of \
+                     the same host gave {lr}: all trainers of a step must use the same rate",
+                    self.next, table.info.name, own.lr
+                )));
             }
         }
         Ok(())
     }
 
-    pub fn hand_over(&mut self, rank: Rank, parts: Vec<Handover>) {
-        self.trainers[rank.0 as usize].handed_over = Some(parts);
+    /// Takes a trainer's `gradients`, whose batches are in these `packs`.
+    pub fn hand_over(
+        &mut self,
+        rank: Rank,
+        packs: Vec<Arc<Pack>>,
+        mut gradients: Vec<Gradients>,
+        objection: Objection,
+        tables: &Tables,
+    ) {
+        gradients.sort_by_key(|it| it.table);
+        let (scale, none) =
+            (gradients.first().map_or(1.0, |it| it.scale), Values::from(Buffer::from(Vec::new())));
+        let part = |pack: Arc<Pack>| {
+            let mut rest = gradients
+                .iter()
+                .skip(gradients.partition_point(|it| it.table < pack.sections[0].table))
+                .peekable();
+            let own = pack.sections.iter().map(|section| {
+                while rest.next_if(|it| it.table < section.table).is_some() {}
+                rest.next_if(|it| it.table == section.table).map_or(&none, |it| &it.values).clone()
+            });
+            Part { gradients: own.collect(), pack, scale }
+        };
+        self.trainers[rank.0 as usize].handed_over = Some(packs.into_iter().map(part).collect());
+        self.objection = self.objection.max(objection);
+        for Gradients { table, batch, values, lr, scale } in gradients {
+            let rows = batch.distinct().len();
+            if let Some(known) = &mut self.tables[table] {
+                known.updates += rows as u64;
+                if (known.gradients.largest.0.distinct().len(), known.rank) < (rows, rank) {
+                    (known.gradients.largest, known.rank) = ((batch, values, scale), rank);
+                }
+            } else {
+                let (open, largest) =
+                    (tables.get(table).expect("it was checked").clone(), (batch, values, scale));
+                let gradients = TableGradients { table: open, lr, largest, typical: OnceLock::new() };
+                self.tables[table] = Some(Stepped { gradients, rank, updates: rows as u64 });
+                self.stepped.push(table);
+            }
+        }
     }
 
-    /// Joins what has been handed over into one step, and returns it with its number.
-    pub fn take(&mut self) -> (u64, JointStep) {
-        let mut tables = BTreeMap::new();
-        for Handover { table, batch, values, lr } in
-            self.trainers.iter_mut().flat_map(|it| it.handed_over.take()).flatten()
-        {
-            let new = || TableGradients { table, lr, parts: Vec::new(), typical: OnceLock::new() };
-            tables.entry(batch.table).or_insert_with(new).parts.push((batch, values));
-        }
-        planted!(Bug::StepInArrivalOrder, super::planted_bugs::sort_by_arrival(tables.values_mut()));
-        let step = JointStep { tables: tables.into_values().collect(), ..JointStep::default() };
+    /// Joins what has been handed over into one step. Returns it with its number, and how many updates each table has.
+    pub fn take(&mut self) -> (u64, JointStep, Vec<(Handle, u64)>) {
+        let parts = Vec::from_iter(self.trainers.iter_mut().flat_map(|it| it.handed_over.take()).flatten());
+        planted!(Bug::StepInArrivalOrder, let parts = super::planted_bugs::in_order_of_arrival(parts));
+        self.stepped.sort();
+        let stepped = self.stepped.drain(..).filter_map(|table| self.tables[table].take());
+        let (updates, tables) =
+            stepped.map(|it| ((it.gradients.table.handle, it.updates), it.gradients)).unzip();
+        let objection = std::mem::take(&mut self.objection);
+        (self.next, self.has_asked) = (self.next + 1, false);
+        (self.next - 1, JointStep { parts, tables, objection, ..JointStep::default() }, updates)
+    }
+
+    /// Notes that the shards are given a `step`.
+    pub fn give(&mut self, step: &JointStep) {
         let concerned =
             (0..self.shards).map(ShardId).filter(|&shard| self.host.is_some() || step.touches(shard));
         self.unready.extend(concerned);
-        (self.next, self.has_asked) = (self.next + 1, false);
-        (self.next - 1, step)
     }
 
     /// Returns whether the trainer was still there.
@@ -200,6 +247,13 @@ impl Steps {
         let was_open = self.ended.is_none();
         self.ended.get_or_insert(reason);
         was_open
+    }
+
+    /// The shards that may yet tell how the latest step ends.
+    pub fn judges(&self) -> BTreeSet<ShardId> {
+        Some(BTreeSet::from_iter(self.open_rounds()))
+            .filter(|it| !it.is_empty())
+            .unwrap_or_else(|| self.unready.clone())
     }
 
     /// The shards at which a round of this host's is known to be open.

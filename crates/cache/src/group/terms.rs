@@ -138,8 +138,7 @@ impl Group {
     /// The host starts on the term like a new one, except that it keeps its connections, writers and generations.
     fn begin_term(&mut self, job: JobSpec) {
         self.config.job = Some(job);
-        self.tables.handles().into_iter().for_each(|table| self.forget_batches(table));
-        self.batches.begin_term(&self.config);
+        self.forget_batches(&self.tables.handles());
         self.steps.begin_term(&self.config);
         self.generations.begin_term();
         self.terms = Terms::new(self.config.trainers());

@@ -63,7 +63,7 @@ impl Connection {
     /// Makes a call. One that ends before the agent hears of an interruption has its usual result, so that an
     /// update which returns an error was not accepted. One that is given up leaves the connection overdue.
     pub fn call(&mut self, request: &Request, wait: &mut Wait<'_>) -> io::Result<Reply> {
-        let is_step = matches!(request, Request::Call { operation: Operation::Step, .. });
+        let is_step = matches!(request, Request::Call { operation: Operation::Step(_), .. });
         if is_step {
             self.offer.make()?;
         }
@@ -136,7 +136,13 @@ mod tests {
         let offered = Offer::received(offer.file().try_clone().unwrap()).unwrap();
         let mut connection = Connection { channel, offer, is_overdue: false };
         let (parts, ids, transfer) = Default::default();
-        let step = Request::Call { operation: Operation::Step, parts, ids, transfer, timeout: Duration::MAX };
+        let step = Request::Call {
+            operation: Operation::Step(Default::default()),
+            parts,
+            ids,
+            transfer,
+            timeout: Duration::MAX,
+        };
         let has_accepted = std::sync::OnceLock::new();
         // The trainer asks this while it waits, which is the agent's turn.
         let is_lost = || {

@@ -141,7 +141,7 @@ impl Session for AgentSession {
                 self.state.lock().has_failed_write |= answer.is_err();
                 answer
             }
-            Operation::Step => {
+            Operation::Step(_) => {
                 self.exchange(operation, operands, timeout).inspect(|_| self.learn_generations(timeout))
             }
             _ => self.exchange(operation, operands, timeout),
@@ -169,7 +169,7 @@ impl AgentSession {
     /// Makes a call, and keeps track of the updates that are in doubt.
     fn exchange(&self, operation: &Operation, operands: &mut [Operand], timeout: Duration) -> Result<Answer> {
         let updates = match operation {
-            Operation::Step | Operation::Overwrite => {
+            Operation::Step(_) | Operation::Overwrite => {
                 operands.iter().map(|it| it.batch.distinct().len() as u64).sum()
             }
             _ => 0,
@@ -179,7 +179,7 @@ impl AgentSession {
             let mut state = self.state.lock();
             state.is_confirmed |= operation.takes_part();
             match operation {
-                Operation::Step => state.stepped.extend(operands.iter().map(|it| it.table)),
+                Operation::Step(_) => state.stepped.extend(operands.iter().map(|it| it.table)),
                 Operation::Control(Control::Claim(claims)) => {
                     claims.iter().for_each(|(table, _)| _ = state.stepped.remove(table))
                 }
@@ -201,7 +201,7 @@ impl AgentSession {
                     return Err(in_doubt(updates, reason.clone()));
                 }
                 state.accepted += updates;
-                state.steps += u64::from(matches!(operation, Operation::Step));
+                state.steps += u64::from(matches!(operation, Operation::Step(_)));
                 state.settled = state.settled.max((earlier + updates).saturating_sub(pending));
             }
             (Operation::Control(Control::Flush(named)), Ok(_))
@@ -259,7 +259,7 @@ impl AgentSession {
         match operation {
             Operation::Close => Ok(()),
             _ if wait.is_cancelled() => Err(wait.error()),
-            Operation::Step
+            Operation::Step(_)
             | Operation::Overwrite
             | Operation::Control(Control::Flush(_))
             | Operation::Control(Control::Settle | Control::Regroup(_)) => {

@@ -5,7 +5,6 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use embank_cache::{Arena, Buffer, Call, Control, FetchedRows, Gradients, Handle, Rank};
-use embank_rows::Version;
 use embank_wire::Lost;
 use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
@@ -55,7 +54,7 @@ impl Trainer {
         if let Some(table) = table {
             let group = &self.host.shared.state.lock().group;
             (counts.heard, counts.claim) = (group.heard_generation(table), group.claim(self.rank, table));
-            counts.table = group.stats(table).cloned().unwrap_or_default();
+            counts.table = group.stats(table).unwrap_or_default();
             counts.table.rows_moved = group.rows_moved().to_vec();
         }
         counts
@@ -64,7 +63,7 @@ impl Trainer {
     fn all_counts(&self) -> Vec<Counts> {
         let (common, state) = (self.common_counts(), self.host.shared.state.lock());
         let all = (0..).map(Handle).zip(state.group.all_stats()).map(|(table, stats)| Counts {
-            table: stats.clone(),
+            table: stats,
             heard: state.group.heard_generation(table),
             claim: state.group.claim(self.rank, table),
             ..common.clone()
@@ -142,7 +141,9 @@ impl Calls for Trainer {
                 None => Answer::StepsToDrain(shared.state.lock().group.steps_to_drain()),
                 Some(call) => {
                     let outcome = self.timed(operation, || {
-                        shared.call_with_consent(self.rank, call, timeout, self.consent)
+                        shared.call_with(self.rank, call, timeout, |it| {
+                            it.with_consent(self.consent).with_objection(operation.objection())
+                        })
                     })?;
                     if let Operation::Control(Control::Settle) = operation {
                         // A trainer that loses its agent after a drain must know that nothing is in doubt.
@@ -176,11 +177,8 @@ impl Session for Trainer {
         }
         let (answer, fetched) = self.make(operation, given, timeout)?;
         for (rows, operand) in fetched.iter().zip(operands) {
-            let mut versions = Vec::new();
-            if let Floats::Wanted { versions: true } = operand.floats {
-                versions.resize(rows.rows(), Version(0));
-                rows.copy_versions_to(&mut versions);
-            }
+            let wants_versions = matches!(operand.floats, Floats::Wanted { versions: true });
+            let versions = if wants_versions { rows.versions().to_vec() } else { Vec::new() };
             operand.floats = Floats::Found(Rows { values: rows.in_place(), versions });
         }
         Ok(answer)

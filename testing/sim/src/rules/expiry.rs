@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use embank_replica::ConnectionId;
 use embank_rows::{RowId, ShardId, TableId};
-use embank_shard::LogEntry;
 use embank_wire::{
     LogIndex, Push, Read, Refusal, Reply, ReplyBody, Request, RequestBody, Sequence, TableInfo, Time,
     WriterId,
@@ -150,14 +149,15 @@ impl Expiry {
             RequestBody::Close(_) => self.link(cache, request.shard).waits.clear(),
             RequestBody::Push(push, _) => {
                 let mut updates = BTreeMap::new();
-                for (table, _, count) in self.rows_of(push) {
+                for (table, _, count) in rows_of(push) {
                     *updates.entry(table).or_default() += count as u64;
                 }
                 let Link { pushes, unapplied, .. } = self.link(cache, request.shard);
-                pushes.entry((push.writer, push.sequence)).or_insert_with(|| {
+                let new = || {
                     let oldest = unapplied.values().flatten().map(|update| update.made).min();
                     SentPush { sent: now, oldest: oldest.unwrap_or(now), updates }
-                });
+                };
+                pushes.entry((push.writer, push.sequence)).or_insert_with(new);
             }
             RequestBody::Open(_) | RequestBody::Read(_) => {}
         }
@@ -170,8 +170,7 @@ impl Expiry {
             RequestBody::Read(Read { writer: Some(_), progress, .. }) => progress,
             _ => return,
         };
-        let trained =
-            Vec::from_iter(self.tables.keys().copied().filter(|&it| progress.watermarks.get(it).is_some()));
+        let trained = Vec::from_iter(self.tables.keys().copied().filter(|&it| progress.trained.contains(it)));
         let in_service = self.service.of(request.shard);
         let link = self.link(self.connections[&via], request.shard);
         if progress.serial >= link.serial.max(1) {
@@ -182,25 +181,24 @@ impl Expiry {
         }
     }
 
-    pub(super) fn hear(&mut self, now: Time, cache: CacheId, reply: &Reply, read: Option<&Read>) {
+    pub(super) fn hear(&mut self, now: Time, cache: CacheId, reply: &Reply) {
         let link = self.link(cache, reply.shard);
         for wait in link.waits.values_mut().filter(|wait| wait.since <= reply.at.position) {
             wait.covers_from.get_or_insert(now + SPREADING);
         }
-        let (writer, applied) = match (&reply.body, read) {
-            (&(ReplyBody::Acknowledged { writer, applied } | ReplyBody::Closed { writer, applied }), _) => {
-                (writer, applied)
-            }
-            (ReplyBody::Rows(rows), Some(read)) => {
-                let Some(writer) = read.writer else { return };
-                (writer, rows.applied)
-            }
-            (ReplyBody::Refused { refusal: Refusal::Full(_) | Refusal::UnknownWriter, .. }, _) => {
-                self.in_doubt.insert(cache);
-                return;
-            }
-            _ => return,
-        };
+        if let ReplyBody::Refused { refusal: Refusal::Full(_) | Refusal::UnknownWriter, .. } = reply.body {
+            self.in_doubt.insert(cache);
+        }
+    }
+
+    pub(super) fn hear_applied(
+        &mut self,
+        cache: CacheId,
+        shard: ShardId,
+        writer: WriterId,
+        applied: Sequence,
+    ) {
+        let link = self.link(cache, shard);
         let pushes =
             Vec::from_iter(link.pushes.extract_if((writer, Sequence(0))..=(writer, applied), |_, _| true));
         let updates = pushes.iter().flat_map(|(_, push)| push.updates.iter().map(|it| (push.oldest, it)));
@@ -212,7 +210,7 @@ impl Expiry {
     }
 
     pub(super) fn apply(&mut self, now: Time, committed: &Committed, counters: &mut Counters) {
-        if matches!(&committed.entry, LogEntry::Catalog(catalog) if catalog.history.0 > 0) {
+        if committed.is_of_a_later_history() {
             self.in_doubt.extend(self.connections.values());
         }
         for (table, ids, _) in committed.entry.removals() {
@@ -229,7 +227,7 @@ impl Expiry {
         for (cache, push) in committed.pushes() {
             let cache = cache.expect("only workers write");
             let sent = self.link(cache, committed.shard).pushes[&(push.writer, push.sequence)].sent;
-            for (table, id, updates) in self.rows_of(push) {
+            for (table, id, updates) in rows_of(push) {
                 let link = self.links.get_mut(&(cache, committed.shard)).expect("it was just used");
                 let row = self.rows.entry((table, id)).or_default();
                 row.changed = row.changed.max(sent);
@@ -284,12 +282,11 @@ impl Expiry {
         }
         link
     }
+}
 
-    fn rows_of(&self, push: &Push) -> Vec<(TableId, RowId, usize)> {
-        let blocks =
-            push.tables.iter().map(|block| (block.table, block.rows.iter(&self.tables[&block.table].spec)));
-        blocks
-            .flat_map(|(table, rows)| rows.map(move |(row, _)| (table, row.id, row.updates as usize)))
-            .collect()
-    }
+fn rows_of(push: &Push) -> impl Iterator<Item = (TableId, RowId, usize)> {
+    push.rows
+        .blocks()
+        .flat_map(|block| block.iter())
+        .map(|(row, at)| (at.table(), row.id, row.updates as usize))
 }
