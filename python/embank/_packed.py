@@ -33,6 +33,7 @@ __all__ = [
     "push",
     "slot_of",
     "sum_by_row",
+    "verdict",
 ]
 
 
@@ -84,6 +85,7 @@ def push(
     *,
     divisor: float = 1,
     largest: float | None = None,
+    objection: bool | None = None,
     receipts: list[None] | None = None,
 ) -> None:
     """`Job.step`, or without a job `Client.update_many`.
@@ -95,17 +97,26 @@ def push(
             each. What lies in a `buffer` or comes from `sum_by_row` is not copied, and must never change.
         divisor: The cache divides the gradients by this.
         largest: The largest magnitude among them, if it is known.
+        objection: In a job, whether this trainer objects to the step. One objection voids it for all trainers
+            of all hosts: see `verdict`. In any one step either all trainers give `None`, or none does.
         receipts: Without a job, it gets an item if they were accepted, whatever is raised.
     """
+    if objection:
+        gradients = ()
     updates = client._prepare(
         (table for table, _ in _pairs([it[0] for it in gradients])),
         lambda: _native.packed_updates(gradients, 1 / divisor, largest),
     )
     if job:
         job._check_open()
-        job._step.hand_over(updates)
+        job._step.hand_over(updates, objection)
     else:
         client._update(updates, [] if receipts is None else receipts)
+
+
+def verdict(job: "Job") -> bool:
+    """Whether this trainer's latest step is void. It waits for the trainers that could still object."""
+    return job._native.is_step_void()
 
 
 def _pairs(packs: Sequence[Packed]) -> Iterator[tuple[Table, None]]:

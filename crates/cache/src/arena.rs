@@ -10,24 +10,24 @@
 //!
 //! - A buffer's floats lie in a range of the mapping that no other buffer has, or in a vector that it owns. It keeps
 //!   the mapping alive. Any bits are valid floats.
-//! - [`BatchRows`] lets each shard write only the rows at its own positions, under a lock of its own. It lends the
-//!   floats out only after it has taken away every shard's right to write.
+//! - [`PackRows`] lets each shard write only its own rows, through one writer at a time. It lends the floats out
+//!   only after every shard has given up its right to write.
 //! - Another process can write to a shared arena at any time, or lend a range twice, which Rust's rules cannot describe.
 //!   But no length or index comes from these floats, and gradients are made safe as they are read.
 
 #![allow(unsafe_code)]
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Deref, DerefMut, Range};
 use std::ptr::NonNull;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicU8, AtomicU64, AtomicUsize};
+use std::sync::{Arc, Mutex, OnceLock};
 
-use embank_rows::{ShardId, prefetch_at};
+use embank_rows::{ShardId, Version, prefetch_at};
 use memmap2::{MmapOptions, MmapRaw, UncheckedAdvice};
 
-use crate::ahead::{AHEAD, ahead};
-use crate::batch::SplitBatch;
+use crate::batch::{Pack, PackRow, Section};
 
 /// A buffer starts on a cache line.
 const LEAST_FLOATS: usize = 16;
@@ -35,6 +35,11 @@ const LEAST_FLOATS: usize = 16;
 const PAGE_FLOATS: usize = 1024;
 /// A larger buffer gives its pages back after each use, since it is probably for one large read.
 const MOST_KEPT_FLOATS: usize = 64 << 20;
+
+/// A lane reads or writes only a row or two on each small page of a buffer, and finding the page then takes longer than
+/// that. So a buffer of at least this size gets huge pages.
+const LEAST_HUGE_FLOATS: usize = 32 << 10;
+const HUGE_PAGE_FLOATS: usize = 512 << 10;
 
 /// Where one trainer's buffers come from. The default has no mapping, and takes each from the allocator.
 #[derive(Debug, Default)]
@@ -53,6 +58,8 @@ struct Free {
     /// For each size, which is a power of two, the buffers that were given back.
     by_size: BTreeMap<usize, Vec<usize>>,
     never_used: usize,
+    /// The numbers of a shared mapping's huge pages that have been asked for.
+    huge_pages: BTreeSet<usize>,
 }
 
 impl Free {
@@ -102,6 +109,10 @@ impl Arena {
     pub fn take_mapped(self: &Arc<Self>, len: usize) -> Option<Buffer> {
         let (map, mut free) = (self.map.as_ref()?, self.free.lock().expect("it is held for no other code"));
         let offset = free.take(size_for(len), map.len() / size_of::<f32>())?;
+        if self.is_shared && (LEAST_HUGE_FLOATS..=MOST_KEPT_FLOATS).contains(&len) {
+            let pages = offset / HUGE_PAGE_FLOATS..=(offset + len - 1) / HUGE_PAGE_FLOATS;
+            pages.filter(|&page| free.huge_pages.insert(page)).for_each(|page| make_huge(map, page));
+        }
         let start = NonNull::new(map.as_mut_ptr().cast::<f32>().wrapping_add(offset));
         Some(Buffer {
             start: start.expect("it is in the mapping"),
@@ -150,6 +161,23 @@ impl Arena {
         self.free.lock().expect("it is held for no other code").by_size.entry(size).or_default().push(offset);
     }
 }
+
+/// Shared memory gets small pages whatever it is advised, unless it is told to collapse them. If that fails, they stay.
+#[cfg(target_os = "linux")]
+fn make_huge(map: &MmapRaw, page: usize) {
+    const MADV_COLLAPSE: libc::c_int = 25;
+    let bytes = HUGE_PAGE_FLOATS * size_of::<f32>();
+    // There must be a small page to begin with.
+    if (page + 1) * bytes <= map.len()
+        && map.advise_range(memmap2::Advice::PopulateWrite, page * bytes, 1).is_ok()
+    {
+        // SAFETY: the range is in the mapping, and keeps its contents.
+        unsafe { libc::madvise(map.as_mut_ptr().add(page * bytes).cast(), bytes, MADV_COLLAPSE) };
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn make_huge(_: &MmapRaw, _: usize) {}
 
 fn size_for(len: usize) -> usize {
     len.max(LEAST_FLOATS).next_power_of_two()
@@ -262,51 +290,135 @@ impl From<Buffer> for Values {
     }
 }
 
-/// The values of a batch's distinct rows, which all shards fill in at the same time.
+/// The values and versions of a pack's rows, which all shards fill in at the same time.
 #[derive(Debug)]
-pub(crate) struct BatchRows {
-    batch: Arc<SplitBatch>,
+pub(crate) struct PackRows {
+    pack: Arc<Pack>,
     buffer: Arc<Buffer>,
-    /// For each shard, whether it may still write.
-    is_open: Box<[Mutex<bool>]>,
+    /// In the order of [`Pack::all_rows`].
+    versions: Box<[AtomicU64]>,
+    /// The same in the order of the floats, once somebody has asked.
+    sorted_versions: OnceLock<Vec<Version>>,
+    /// For each shard: [`OPEN`], [`WRITING`] or [`FINISHED`].
+    states: Box<[AtomicU8]>,
+    /// How many rows the shards that have not finished have.
+    unfinished: AtomicUsize,
 }
 
-impl BatchRows {
-    pub fn new(batch: Arc<SplitBatch>, arena: &Arc<Arena>) -> Self {
-        let is_open = (0..batch.shard_count()).map(|_| Mutex::new(true)).collect();
-        Self { buffer: arena.take(batch.rows() * batch.dim()).into(), batch, is_open }
-    }
+const OPEN: u8 = 0;
+const WRITING: u8 = 1;
+const FINISHED: u8 = 2;
 
-    pub fn batch(&self) -> &Arc<SplitBatch> {
-        &self.batch
-    }
-
-    /// Has `fill` write these of a shard's `rows`, each with its number, until it returns `None`.
-    #[inline]
-    pub fn write(
-        &self,
-        shard: ShardId,
-        rows: Range<usize>,
-        mut fill: impl FnMut(usize, &mut [f32]) -> Option<()>,
-    ) -> Option<()> {
-        let is_open = self.is_open[shard.0 as usize].lock().ok()?;
-        assert!(*is_open, "no row is written once all have come");
-        let (positions, dim) = (self.batch.positions(shard), self.batch.dim());
-        let row_at = |position: u32| self.buffer.start.as_ptr().wrapping_add(position as usize * dim);
-        for i in rows {
-            for &later in ahead(positions, i, AHEAD / 2) {
-                prefetch_at(row_at(later).cast(), dim * size_of::<f32>());
-            }
-            // SAFETY: the buffer has a row for each position, and the lock makes those of this shard ours.
-            fill(i, unsafe { std::slice::from_raw_parts_mut(row_at(positions[i]), dim) })?;
+impl PackRows {
+    pub fn new(pack: Arc<Pack>, arena: &Arc<Arena>) -> Self {
+        Self {
+            buffer: arena.take(pack.floats()).into(),
+            versions: (0..pack.rows()).map(|_| AtomicU64::new(0)).collect(),
+            sorted_versions: OnceLock::new(),
+            states: (0..pack.shard_count()).map(|_| AtomicU8::new(OPEN)).collect(),
+            unfinished: pack.rows().into(),
+            pack,
         }
-        Some(())
     }
 
-    /// Ends the writing.
+    pub fn pack(&self) -> &Arc<Pack> {
+        &self.pack
+    }
+
+    /// The right to write a shard's rows, which must not have [finished](RowWriter::finish). It can be had many times.
+    #[inline]
+    pub fn writer(&self, shard: ShardId) -> RowWriter<'_> {
+        let (state, rows) = (&self.states[shard.0 as usize], self.pack.rows_of(shard));
+        let taken = state.compare_exchange(OPEN, WRITING, Acquire, Relaxed);
+        assert!(taken.is_ok(), "a shard has one writer at a time, and none once it has finished");
+        let versions = &self.versions[self.pack.first_of(shard)..][..rows.len()];
+        RowWriter { all: self, rows, versions, state, state_afterwards: OPEN }
+    }
+
+    pub fn is_finished(&self, shard: ShardId) -> bool {
+        self.states[shard.0 as usize].load(Acquire) == FINISHED
+    }
+
+    /// All the floats.
+    ///
+    /// # Panics
+    /// If a shard that has rows has not finished.
     pub fn buffer(&self) -> &Arc<Buffer> {
-        self.is_open.iter().for_each(|it| *it.lock().expect("its shard has reported") = false);
+        assert_eq!(self.unfinished.load(Acquire), 0, "rows are lent out only once all have come");
         &self.buffer
+    }
+
+    /// The versions of a section's rows, by position. All shards must have finished.
+    pub fn versions(&self, section: usize) -> &[Version] {
+        let all = self.sorted_versions.get_or_init(|| {
+            let mut sorted = vec![Version(0); self.pack.rows()];
+            for (row, version) in self.pack.all_rows().iter().zip(&self.versions) {
+                let first = self.pack.sections[row.section as usize].first_row;
+                sorted[first + row.position as usize] = Version(version.load(Relaxed));
+            }
+            sorted
+        });
+        let Section { first_row, batch, .. } = &self.pack.sections[section];
+        &all[*first_row..][..batch.distinct().len()]
+    }
+}
+
+/// Writes one shard's rows of a pack. They go by their numbers in [`Pack::rows_of`], and may be written repeatedly.
+pub(crate) struct RowWriter<'a> {
+    all: &'a PackRows,
+    rows: &'a [PackRow],
+    versions: &'a [AtomicU64],
+    state: &'a AtomicU8,
+    state_afterwards: u8,
+}
+
+impl RowWriter<'_> {
+    /// Any floats beyond the row's width are left out.
+    #[inline]
+    pub fn put(&mut self, i: usize, floats: &[f32], version: Version) {
+        let row = self.row_mut(i);
+        row.copy_from_slice(&floats[..row.len()]);
+        self.set_version(i, version);
+    }
+
+    #[inline]
+    pub fn row_mut(&mut self, i: usize) -> &mut [f32] {
+        let (start, dim) = self.place(i);
+        // SAFETY: the buffer has a place for each row, and the shard's state makes those of this shard ours.
+        unsafe { std::slice::from_raw_parts_mut(start, dim) }
+    }
+
+    #[inline]
+    pub fn set_version(&mut self, i: usize, version: Version) {
+        self.versions[i].store(version.0, Relaxed);
+    }
+
+    /// Asks memory for a row that is about to be written, if there is such a row.
+    #[inline]
+    pub fn prefetch(&self, i: usize) {
+        if i < self.rows.len() {
+            let (start, dim) = self.place(i);
+            prefetch_at(start.cast(), dim * size_of::<f32>());
+        }
+    }
+
+    /// Says that all of the shard's rows are as the trainer shall see them. Call it before reporting them.
+    pub fn finish(mut self) {
+        self.state_afterwards = FINISHED;
+        self.all.unfinished.fetch_sub(self.rows.len(), Release);
+    }
+
+    #[inline]
+    fn place(&self, i: usize) -> (*mut f32, usize) {
+        let row = &self.rows[i];
+        let Section { at, dim, .. } = self.all.pack.sections[row.section as usize];
+        (self.all.buffer.start.as_ptr().wrapping_add(at + row.position as usize * dim), dim)
+    }
+}
+
+impl Drop for RowWriter<'_> {
+    fn drop(&mut self) {
+        self.state.store(self.state_afterwards, Release);
     }
 }
 

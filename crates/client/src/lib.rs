@@ -37,7 +37,7 @@ mod table;
 pub use calls::{Fetch, Update, fetch_many, flush_many, harmed, prefetch_later, prefetch_many, update_many};
 pub use client::Client;
 pub use control::ControlClient;
-pub use embank_cache::{Arena, Buffer, CacheConfig, JobSpec, Rank, Stats, Term, Values};
+pub use embank_cache::{Arena, Buffer, CacheConfig, JobSpec, Objection, Rank, Stats, Term, Values};
 pub use embank_wire::{Histogram, Lost};
 pub use error::{Error, Result};
 pub use job::Job;

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_cache::{Buffer, Call, Control, Count, FetchedRows, Gradients, Handle, Outcome, Stats, Values};
+use embank_cache::{
+    Buffer, Call, Control, Count, FetchedRows, Gradients, Handle, Objection, Outcome, Stats, Values,
+};
 use embank_rows::{Batch, Version};
 use embank_wire::activity::Activity;
 use embank_wire::{Claim, Generation};
@@ -57,7 +59,7 @@ pub enum Operation {
     },
     Lookup,
     Read,
-    Step,
+    Step(Objection),
     Overwrite,
     Control(Control),
     /// For [`Answer::StepsToDrain`].
@@ -81,6 +83,11 @@ impl Operation {
         }
     }
 
+    /// That of a step.
+    pub fn objection(&self) -> Objection {
+        if let Self::Step(objection) = self { *objection } else { Objection::None }
+    }
+
     /// What the cache's group is asked, if the operation is for the group to carry out.
     pub fn to_call(&self, Given { batches, mut gradients }: Given) -> Result<Option<Call>> {
         if let Self::Control(Control::Open { table, .. }) = self {
@@ -90,8 +97,8 @@ impl Operation {
             Self::Prefetch { steps_ahead } => Call::Prefetch { batches, steps_ahead },
             Self::Lookup => Call::Lookup(batches),
             Self::Read => Call::Read(batches),
-            Self::Step if batches.is_empty() => Call::Step(gradients),
-            Self::Step => return Err(Error::Invalid("a step's batches need gradients".into())),
+            Self::Step(_) if batches.is_empty() => Call::Step(gradients),
+            Self::Step(_) => return Err(Error::Invalid("a step's batches need gradients".into())),
             Self::Overwrite if gradients.len() == 1 => Call::Overwrite(gradients.remove(0)),
             Self::Overwrite => return Err(Error::Invalid("one call overwrites rows of one table".into())),
             Self::Control(control) => control.into(),
@@ -137,12 +144,15 @@ pub struct Rows {
 
 /// What a call returns, apart from rows.
 #[derive(Debug, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "the first three are described in `embank_cache::Outcome`")]
+#[allow(missing_docs, reason = "the first four are described in `embank_cache::Outcome`")]
 pub enum Answer {
     Done,
     Opened(Handle),
     Accepted {
         pending: u64,
+    },
+    Verdict {
+        is_void: bool,
     },
     /// How many empty steps end every row lease, if the job is a synchronous one of several hosts.
     StepsToDrain(Option<u32>),
@@ -158,6 +168,7 @@ impl Answer {
             Outcome::Done => (Self::Done, Vec::new()),
             Outcome::Opened(handle) => (Self::Opened(handle), Vec::new()),
             Outcome::Accepted { pending } => (Self::Accepted { pending }, Vec::new()),
+            Outcome::Verdict { is_void } => (Self::Verdict { is_void }, Vec::new()),
             Outcome::Rows(rows) => (Self::Done, rows),
         }
     }

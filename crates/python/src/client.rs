@@ -17,6 +17,8 @@ use crate::errors::{Unforked, detached, interrupted};
 use crate::job::Job;
 use crate::table::Table;
 
+const MAX_CACHE_THREADS: usize = 1024;
+
 type MomentAndPast = (String, Option<(u64, u64)>);
 
 #[pyclass(frozen, module = "embank._native")]
@@ -37,6 +39,13 @@ impl Client {
         tls_ca: Option<PathBuf>,
         command: Vec<OsString>,
     ) -> PyResult<Self> {
+        let cache_threads: Option<usize> =
+            cache.hasattr("threads")?.then(|| field(cache, "threads")).transpose()?.flatten();
+        if cache_threads.is_some_and(|threads| !(1..=MAX_CACHE_THREADS).contains(&threads)) {
+            return Err(PyValueError::new_err(format!(
+                "threads must be from 1 to {MAX_CACHE_THREADS}, or None"
+            )));
+        }
         let (timeout, cache) = (config::seconds("timeout", timeout)?, config::cache(cache)?);
         if timeout.is_zero() {
             return Err(PyValueError::new_err("timeout must be more than 0 seconds"));
@@ -50,8 +59,7 @@ impl Client {
                 .filter(|path| !path.as_os_str().is_empty()),
         };
         let client = detached(py, || {
-            let options =
-                Options { timeout, security: credentials.load()?, interrupted, ..Options::default() };
+            let options = Options { timeout, security: credentials.load()?, interrupted, cache_threads };
             embank_client::Client::connect(address, options, cache)
         })?;
         Ok(Self(Unforked::new(client), AgentCommand { command, credentials }))

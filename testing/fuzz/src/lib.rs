@@ -5,16 +5,18 @@ mod host;
 use std::path::Path;
 use std::sync::LazyLock;
 
-use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec};
+use embank_rows::{Basis, Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec};
 use embank_shard::{LogEntry, Round, Shard, ShardConfig, WriterState};
 use embank_wire::{
-    Author, Catalog, Push, PushedRow, PushedRowsBuilder, Retention, Sequence, Staleness, Step, TableInfo,
-    TablePush, WriterId,
+    Author, Catalog, Contents, Push, PushedRow, PushedRowsBuilder, Retention, Sequence, Shape, Staleness,
+    Step, TableInfo, WriterId,
 };
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
 
 pub use crate::host::Host;
+
+static CATALOG: LazyLock<Catalog> = LazyLock::new(catalog);
 
 /// The values at the start of `data`, one after the other, for as long as they decode.
 pub fn values<T: DeserializeOwned>(mut data: &[u8]) -> impl Iterator<Item = T> {
@@ -87,16 +89,27 @@ pub fn push(
     let writer = WriterId(u64::from(writer % 4) + 2);
     let sequence =
         if let WriterState::Open { applied } = shard.writer(writer) { applied.next() } else { Sequence(1) };
-    let mut rows = PushedRowsBuilder::new(Format::F32, 1, lr, 1);
+    let mut rows = rows_of(table, Contents::Updates, lr);
     rows.add(PushedRow { id: RowId(u64::from(id % 8)), updates, occurrences }, &[gradient], 0);
-    let tables = vec![TablePush { table: TableId(u32::from(table % 4)), rows: rows.finish() }];
-    Push { writer, sequence, tag: None, tables, author: Author(writer.0), held: 0 }
+    Push { writer, sequence, rows: rows.finish(), author: Author(writer.0), ..Push::default() }
+}
+
+/// A builder that is ready for rows of one of the first four tables.
+pub fn rows_of(table: u8, contents: Contents, lr: f32) -> PushedRowsBuilder {
+    let (table, mut rows) = (&CATALOG.tables[usize::from(table % 4)], PushedRowsBuilder::default());
+    rows.begin_block(Shape::of(Format::F32, &table.spec), contents, 1, &Basis::default());
+    rows.begin_table(table.id, lr, 0);
+    rows
 }
 
 /// A round of these pushes, at one rate for all tables.
 pub fn round(step: Option<Step>, pushes: Vec<Push>, lr: f32) -> LogEntry {
     let rates = (0..4).map(|table| (TableId(table), lr)).collect();
-    LogEntry::Round(Round { rates, is_exact: false, ..Round::new(step, pushes.len() as u32, pushes) })
+    LogEntry::Round(Round {
+        rates,
+        is_exact: false,
+        ..Round::new(step, pushes.len() as u32, pushes, &CATALOG)
+    })
 }
 
 /// A folder that now holds these files.

@@ -13,10 +13,11 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::fault::Fault;
+use crate::frames::Connections;
 use crate::hosts::Host;
 use crate::loader::Loaders;
 use crate::oracle::Oracle;
-use crate::plan::{Plan, Trace, Training};
+use crate::plan::{Objections, Plan, Trace, Training};
 use crate::removals::Removals;
 use crate::retention::RetentionWatch;
 use crate::rival::Rival;
@@ -38,8 +39,9 @@ pub(crate) fn count(counters: &mut Counters, what: &'static str, times: u64) {
 
 #[derive(Clone, Debug)]
 pub(crate) enum Message {
-    Request(ConnectionId, Box<Request>),
-    Reply(ConnectionId, Box<Reply>),
+    /// One frame each.
+    Requests(ConnectionId, Vec<Request>),
+    Replies(ConnectionId, Vec<Reply>),
     Peer {
         from: ServerId,
         to: ServerId,
@@ -90,6 +92,7 @@ pub(crate) struct Env {
     pub now: Time,
     pub oracle: Oracle,
     pub rules: Rules,
+    pub connections: Connections,
     pub loaders: Loaders,
     pub removals: Option<Removals>,
     pub retention: Option<RetentionWatch>,
@@ -149,6 +152,7 @@ impl Env {
     pub fn new(plan: Plan) -> Self {
         let mut oracle = Oracle::default();
         oracle.counts_versions = plan.training == Training::Undeclared;
+        oracle.expects_objections = plan.objections == Objections::Raised;
         Self {
             rng: SmallRng::seed_from_u64(plan.seed ^ plan.timing),
             now: Time(0),
@@ -158,6 +162,7 @@ impl Env {
             declared_leases: BTreeMap::new(),
             drains: BTreeMap::new(),
             rules: Rules::default(),
+            connections: Connections::default(),
             loaders: Loaders::default(),
             undiallable: BTreeSet::new(),
             calls_init: true,

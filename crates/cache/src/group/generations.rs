@@ -13,6 +13,7 @@ use embank_planted::planted;
 use embank_wire::{Claim, Generation, Time};
 
 use super::Orders;
+use super::by_table::ByTable;
 use crate::command::{Order, Ticket};
 use crate::config::{Handle, Rank};
 
@@ -22,7 +23,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 
 pub(super) struct Generations {
     trainers: usize,
-    tables: BTreeMap<Handle, Standing>,
+    tables: ByTable<Option<Standing>>,
     /// The tables whose claims were replaced since the last step.
     replaced: BTreeSet<Handle>,
     /// The calls that have asked the shards, each with when it did unless one has answered.
@@ -45,17 +46,17 @@ impl Generations {
     /// Has the next step propose a generation of a table that was just opened. Other hosts of the job may train it, and
     /// every shard must hear the same proposal from this one.
     pub fn open(&mut self, table: Handle) {
-        if !self.tables.contains_key(&table) {
+        if self.tables[table].is_none() {
             self.replaced.insert(table);
         }
     }
 
     pub fn claim(&self, rank: Rank, table: Handle) -> Claim {
-        self.tables.get(&table).map_or(Claim::None, |standing| standing.claims[rank.0 as usize].0)
+        self.tables[table].as_ref().map_or(Claim::None, |standing| standing.claims[rank.0 as usize].0)
     }
 
     pub fn heard(&self, table: Handle) -> Generation {
-        self.tables.get(&table).and_then(|standing| standing.heard).unwrap_or_default()
+        self.tables[table].as_ref().and_then(|standing| standing.heard).unwrap_or_default()
     }
 
     /// Replaces the claim of a trainer that is in `step`.
@@ -68,7 +69,7 @@ impl Generations {
 
     /// Every claim is from before the term's first step, whatever number that has.
     pub fn begin_term(&mut self) {
-        self.tables.values_mut().flat_map(|it| &mut it.claims).for_each(|(_, since)| *since = 0);
+        self.tables.values_mut().flatten().flat_map(|it| &mut it.claims).for_each(|(_, since)| *since = 0);
     }
 
     pub fn hear(&mut self, table: Handle, generation: Generation) {
@@ -95,7 +96,7 @@ impl Generations {
 
     /// Whether every trainer has taken a generation of the table.
     pub fn is_taken(&self, table: Handle) -> bool {
-        self.tables.get(&table).is_some_and(Standing::is_taken)
+        self.tables[table].as_ref().is_some_and(Standing::is_taken)
     }
 
     /// Asks the shards for the generations of these `tables`, once for each `call`. Returns whether the call may go on.
@@ -104,7 +105,8 @@ impl Generations {
             out.send(Order::AskGenerations { ticket: call, tables: tables.to_vec() });
             Some(now)
         });
-        let has_heard = |table| self.tables.get(table).is_some_and(|standing| standing.heard.is_some());
+        let has_heard =
+            |&table: &Handle| self.tables[table].as_ref().is_some_and(|standing| standing.heard.is_some());
         unanswered_since.is_none_or(|since| now >= since + PATIENCE && tables.iter().all(has_heard))
     }
 
@@ -156,7 +158,7 @@ impl Generations {
 
     fn standing(&mut self, table: Handle) -> &mut Standing {
         let new = || Standing { heard: None, claims: vec![(Claim::None, 0); self.trainers] };
-        self.tables.entry(table).or_insert_with(new)
+        self.tables[table].get_or_insert_with(new)
     }
 }
 

@@ -1,8 +1,9 @@
 //! The planted bugs that need more than one line.
 
-use crate::command::TableGradients;
+use crate::command::Part;
 
-/// Batches are numbered as they come.
-pub(super) fn sort_by_arrival<'a>(tables: impl Iterator<Item = &'a mut TableGradients>) {
-    tables.for_each(|table| table.parts.sort_by_key(|(batch, _)| batch.id));
+/// Packs are numbered as they come.
+pub(super) fn in_order_of_arrival(mut parts: Vec<Part>) -> Vec<Part> {
+    parts.sort_by_key(|part| part.pack.id);
+    parts
 }

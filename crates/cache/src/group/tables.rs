@@ -1,22 +1,21 @@
 //! A host's open tables: whether each can still be used, its counts, and the losses that trainers must be told of.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use embank_rows::{Batch, ShardId, TableId};
-use embank_wire::{Cause, Error, History, Lost, MAX_ROUND_ENTRY_BYTES, Push, Result, TableInfo};
+use embank_wire::{Cause, Error, History, Lost, MAX_ROUND_ENTRY_BYTES, Push, Rates, Result, TableInfo};
 
 use crate::call::Gradients;
 use crate::config::{Handle, HostConfig, Mode, Rank, Table};
-use crate::stats::{Count, Stats};
+use crate::stats::{LaneCounts, Stats};
 
 #[derive(Default)]
 pub(super) struct Tables {
     /// By handle. A table that has failed stays, so that its handle keeps saying why.
     all: Vec<OpenTable>,
     pub history: History,
-    /// Whether the partitions have a writer in that history, as they may even if all of its tables were dropped.
+    /// Whether the lanes have a writer in that history, as they may even if all of its tables were dropped.
     is_history_in_use: bool,
     /// The updates to all tables that are accepted, and have had no outcome yet.
     pending: u64,
@@ -38,6 +37,7 @@ struct OpenTable {
     /// Its losses are intended.
     is_abandoned: bool,
     stats: Stats,
+    lanes: Vec<Arc<LaneCounts>>,
     /// For each trainer, the losses that it has not been told of. A push does not say whose updates it holds, so
     /// every trainer is told of all.
     untold: Vec<Option<Lost>>,
@@ -46,7 +46,7 @@ struct OpenTable {
 }
 
 impl Tables {
-    /// Returns the table's handle, and the table itself if the partitions do not know it in this form.
+    /// Returns the table's handle, and the table itself if the lanes do not know it in this form.
     pub fn open(
         &mut self,
         info: &TableInfo,
@@ -74,6 +74,7 @@ impl Tables {
                 are_bounds_changed: false,
                 is_abandoned: false,
                 stats: Stats::default(),
+                lanes: Vec::new(),
                 untold: vec![None; config.trainers() as usize],
                 told: vec![None; config.trainers() as usize],
             });
@@ -98,7 +99,7 @@ impl Tables {
     pub fn begin_term(&mut self, config: &HostConfig) -> Vec<Arc<Table>> {
         for OpenTable { table, .. } in &mut self.all {
             let new = Table::new(table.handle, table.info.clone(), table.history, config);
-            // The partitions count on a row's cost staying the same, and none needs more in a later term.
+            // The lanes count on a row's cost staying the same, and none needs more in a later term.
             *table = Arc::new(Table { row_bytes: table.row_bytes, ..new });
         }
         self.steps_to_drain = self.all.iter().map(|it| it.table.longest_lease).max().unwrap_or(0);
@@ -115,7 +116,7 @@ impl Tables {
 
     pub fn for_writing(&self, handle: Handle) -> Result<&Arc<Table>> {
         let table = self.get(handle)?;
-        self.all[handle.0 as usize].failure.clone().map_or(Ok(table), Err)
+        self.all[handle.0 as usize].failure.as_ref().map_or(Ok(table), |failure| Err(failure.clone()))
     }
 
     pub fn for_reading(&self, handle: Handle) -> Result<&Arc<Table>> {
@@ -126,34 +127,46 @@ impl Tables {
         }
     }
 
-    pub fn all_for_reading(&self, batches: &[(Handle, Arc<Batch>)]) -> Result<Vec<Arc<Table>>> {
-        batches.iter().map(|(handle, _)| self.for_reading(*handle).cloned()).collect()
+    pub fn check_readable(&self, batches: &[(Handle, Arc<Batch>)]) -> Result<()> {
+        batches.iter().try_for_each(|(handle, _)| self.for_reading(*handle).map(drop))
     }
 
-    /// The tables of one step's gradients, if those fit them.
-    pub fn all_for_writing(&self, gradients: &[Gradients]) -> Result<Vec<Arc<Table>>> {
-        let mut seen = BTreeSet::new();
-        let checked = gradients.iter().map(|Gradients { table, batch, values, .. }| {
-            let table = self.for_writing(*table)?;
-            let (needed, got) = (batch.distinct().len() * table.spec().dim, values.get().len());
-            if !seen.insert(table.handle) {
-                Err(Error::Invalid("one call updates different tables of one client".into()))
-            } else if got != needed {
-                Err(Error::Invalid(format!("the batch needs {needed} floats of gradients; got {got}")))
-            } else {
-                Ok(table.clone())
+    pub fn all_for_reading<'a>(
+        &'a self,
+        batches: &'a [(Handle, Arc<Batch>)],
+    ) -> Result<Vec<(&'a Table, &'a Arc<Batch>)>> {
+        batches.iter().map(|(handle, batch)| Ok((&**self.for_reading(*handle)?, batch))).collect()
+    }
+
+    /// Fails unless one step's gradients fit their tables.
+    pub fn check_writable(&self, gradients: &[Gradients]) -> Result<()> {
+        for Gradients { table, batch, values, scale, .. } in gradients {
+            let (needed, got) =
+                (batch.distinct().len() * self.for_writing(*table)?.spec().dim, values.get().len());
+            if got != needed {
+                return Err(Error::Invalid(format!(
+                    "the batch needs {needed} floats of gradients; got {got}"
+                )));
+            } else if *scale != gradients[0].scale {
+                return Err(Error::Invalid("all gradients of one call have the same scale".into()));
             }
-        });
-        checked.collect()
+        }
+        let mut tables = Vec::from_iter(gradients.iter().map(|it| it.table));
+        tables.sort();
+        match tables.is_sorted_by(|a, b| a < b) {
+            true => Ok(()),
+            false => Err(Error::Invalid("one call updates different tables of one client".into())),
+        }
     }
 
     pub fn steps_to_drain(&self) -> u32 {
         self.steps_to_drain
     }
 
-    pub fn change_bounds(&mut self, handle: Handle, old_revision: u64) {
+    /// Returns whether that is news.
+    pub fn change_bounds(&mut self, handle: Handle, old_revision: u64) -> bool {
         let open = &mut self.all[handle.0 as usize];
-        open.are_bounds_changed |= open.table.info.revision == old_revision;
+        open.table.info.revision == old_revision && !std::mem::replace(&mut open.are_bounds_changed, true)
     }
 
     /// Returns whether it was still usable.
@@ -224,11 +237,13 @@ impl Tables {
             .map_or(Ok(()), |(_, reason)| Err(Lost { refused: 0, unknown: 0, reason: reason.clone() }.into()))
     }
 
-    pub fn count(&mut self, handle: Handle, shard: ShardId, counts: &Stats) {
-        let stats = &mut self.all[handle.0 as usize].stats;
-        stats.add(counts);
-        self.rows_moved[shard.0 as usize] += counts.rows_pulled + counts.rows_pushed;
-        self.pending -= counts.updates_acknowledged;
+    pub fn add_lane(&mut self, handle: Handle, counts: Arc<LaneCounts>) {
+        self.all[handle.0 as usize].lanes.push(counts);
+    }
+
+    pub fn count(&mut self, acknowledged: u64, moved: &[(ShardId, u64)]) {
+        moved.iter().for_each(|&(shard, rows)| self.rows_moved[shard.0 as usize] += rows);
+        self.pending -= acknowledged;
     }
 
     pub fn count_lookup(&mut self, handle: Handle, batch: &Batch, wait: Duration) {
@@ -243,6 +258,12 @@ impl Tables {
         self.pending += updates as u64;
     }
 
+    /// For the updates of a void step.
+    pub fn take_back(&mut self, handle: Handle, updates: u64) {
+        self.all[handle.0 as usize].stats.updates_accepted -= updates;
+        self.pending -= updates;
+    }
+
     pub fn pending(&self) -> u64 {
         self.pending
     }
@@ -251,8 +272,15 @@ impl Tables {
         self.all.iter().map(|it| it.table.info.id)
     }
 
-    pub fn stats(&self) -> impl Iterator<Item = &Stats> {
-        self.all.iter().map(|it| &it.stats)
+    pub fn stats(&self) -> impl Iterator<Item = Stats> {
+        (0..self.all.len() as u32).filter_map(|table| self.stats_of(Handle(table)))
+    }
+
+    pub fn stats_of(&self, table: Handle) -> Option<Stats> {
+        let open = self.all.get(table.0 as usize)?;
+        let mut stats = open.stats.clone();
+        open.lanes.iter().for_each(|counts| counts.add_to(&mut stats));
+        Some(stats)
     }
 }
 
@@ -262,15 +290,14 @@ fn combine(earlier: Option<Lost>, lost: Lost) -> Lost {
     Lost { refused: earlier.refused + lost.refused, unknown: earlier.unknown + lost.unknown, ..earlier }
 }
 
-/// Both parts of every host name each table's rate, even if they have no rows.
+/// Both parts of every host name the tables' rates, even if they have no rows, and each table may have its own.
 fn check_room_for_rates(tables: usize, config: &HostConfig) -> Result<()> {
     let hosts = config.job.as_ref().map_or(1, |job| job.hosts as usize);
-    if config.mode() == Mode::Synchronous && 2 * hosts * Push::max_empty_bytes(tables) > MAX_ROUND_ENTRY_BYTES
-    {
+    let (none, one) = (Push::max_empty_bytes(&Rates::default()), Push::max_empty_bytes(&Rates::all(0.0)));
+    let most = (MAX_ROUND_ENTRY_BYTES / (2 * hosts)).saturating_sub(none) / (one - none);
+    if config.mode() == Mode::Synchronous && tables > most {
         return Err(Error::Invalid(format!(
-            "a synchronous job of {hosts} hosts has room for at most {} tables: let fields share a table, or use fewer hosts",
-            MAX_ROUND_ENTRY_BYTES.saturating_sub(2 * hosts * Push::max_empty_bytes(0))
-                / (2 * hosts * (Push::max_empty_bytes(1) - Push::max_empty_bytes(0)))
+            "a synchronous job of {hosts} hosts has room for at most {most} tables: let fields share a table, or use fewer hosts"
         )));
     }
     Ok(())

@@ -1,15 +1,12 @@
-//! All that a stream tells its owner.
+//! All that a stream tells its owner, apart from answers.
 
 use embank_rows::TableId;
-use embank_wire::{Claim, Error, Full, Rows, Time};
+use embank_wire::{Claim, Error, Full};
 
-use super::queue::Block;
-use super::reads::Question;
+use super::queue::Receipt;
 
 pub(crate) enum StreamEvent {
-    /// An answer, which holds as of the given time.
-    Answer(Question, Rows, Time),
-    Settled(Block, Fate),
+    Settled(Receipt, Fate),
     /// A part of a round was given up, for this reason. It may have had no rows.
     PartLost(Error),
     /// A synchronous round has closed.
@@ -22,6 +19,8 @@ pub(crate) enum StreamEvent {
     },
     /// The open round is sent again under these generations, on which the job's hosts agree.
     Agreed(Vec<(TableId, Claim)>),
+    /// Another host has objected to the step whose first part is pending.
+    Objected,
     /// Somebody else has changed this table, so its rows go as merged updates.
     NotAlone(TableId),
     /// A server has no room for a push.
@@ -34,7 +33,7 @@ pub(crate) enum StreamEvent {
     Invalid(String),
 }
 
-/// What became of a block.
+/// What became of some pushed rows.
 #[derive(Clone)]
 pub(crate) enum Fate {
     Acknowledged,

@@ -10,12 +10,12 @@ use embank_link::Link;
 use embank_rows::{Format, MAX_DIM, Optimizer};
 use embank_wire::activity::{Activity, WorkerReport};
 use embank_wire::control::Call;
-use embank_wire::{Full, JobId, Part, Refusal, Reply, ReplyBody, RequestBody, RoundTag, WriterId};
+use embank_wire::{Full, JobId, Part, Refusal, ReplyBody, RequestBody, RoundTag, WriterId};
 use rustix::process::Signal;
 use tokio::io::AsyncWriteExt;
 use tokio::time::{sleep, timeout};
 
-use crate::cluster::{Cluster, MIB, Table, connect, exchange};
+use crate::cluster::{Cluster, MIB, Table, connect, exchange, flood, hello_and, receive, send};
 
 const BUDGET_MIB: u64 = 256;
 const SGD: Optimizer = Optimizer::sgd(0.1);
@@ -49,13 +49,13 @@ async fn reads_that_one_push_releases_are_answered_no_faster_than_they_are_taken
     let (table, mut link, writer) = wide_table(&cluster).await;
     let mut requests = vec![table.read(MOST_WIDE_ROWS, writer, 2); 60];
     requests.push(table.push(writer, 2, Format::F32, 0..1));
-    link.sender.send(&requests).await.unwrap();
+    send(&mut link, &requests).await.unwrap();
     sleep(A_WHILE).await;
     assert_unharmed(&cluster, &table, writer).await;
 
     let mut answered = 0;
     while answered < requests.len() {
-        answered += link.receiver.receive::<Vec<Reply>>().await.unwrap().len();
+        answered += receive(&mut link).await.unwrap().len();
     }
 }
 
@@ -66,7 +66,7 @@ async fn many_workers_that_never_take_their_replies_share_one_bound() {
     let mut links = Vec::new();
     for _ in 0..40 {
         let mut link = connect(table.primary()).await;
-        link.sender.send(&vec![table.read(MOST_WIDE_ROWS, writer, 0)]).await.unwrap();
+        send(&mut link, &[table.read(MOST_WIDE_ROWS, writer, 0)]).await.unwrap();
         links.push(link);
     }
     assert_unharmed(&cluster, &table, writer).await;
@@ -76,14 +76,8 @@ async fn many_workers_that_never_take_their_replies_share_one_bound() {
 async fn many_large_frames_that_never_end_share_one_bound() {
     let cluster = Cluster::start([BUDGET_MIB; 2]);
     let (table, mut link, writer) = wide_table(&cluster).await;
-    let largest = vec![table.push(writer, 2, Format::F32, 0..MOST_WIDE_ROWS as u64)];
-    let mut bytes = Vec::new();
-    embank_wire::frame::encode(
-        &embank_wire::Hello { role: embank_wire::Role::Worker, token: Default::default() },
-        &mut bytes,
-    )
-    .unwrap();
-    embank_wire::frame::encode(&largest, &mut bytes).unwrap();
+    let largest = [table.push(writer, 2, Format::F32, 0..MOST_WIDE_ROWS as u64)];
+    let mut bytes = hello_and(&[(&largest[0], 1)]);
     bytes.pop();
     let (bytes, mut senders) = (bytes::Bytes::from(bytes), tokio::task::JoinSet::new());
     for _ in 0..24 {
@@ -106,9 +100,7 @@ async fn a_frame_of_millions_of_tiny_requests_is_not_decoded_all_at_once() {
     (tiny.cluster.0, tiny.shard.0) = (0, 0);
     let mut links = Vec::new();
     for _ in 0..2 {
-        let mut link = connect(table.primary()).await;
-        link.sender.send(&vec![&tiny; 2_000_000]).await.unwrap();
-        links.push(link);
+        links.push(flood(table.primary(), &[(&tiny, 2_000_000)]).await);
     }
     sleep(A_WHILE).await;
     assert_unharmed(&cluster, &table, writer).await;
@@ -125,11 +117,11 @@ async fn a_waiting_push_does_not_keep_its_whole_frame_in_memory() {
     // Without its backup the shard commits nothing. Once it has logged all that it may, further pushes wait.
     cluster.signal_backup(&table, Signal::STOP);
     for sequence in 2..5 {
-        link.sender.send(&vec![wide.push(wide_writer, sequence, Format::F32, 0..44)]).await.unwrap();
+        send(&mut link, &[wide.push(wide_writer, sequence, Format::F32, 0..44)]).await.unwrap();
     }
     for sequence in 1..=30 {
         let frame = vec![table.push(writer, sequence, Format::F32, 0..1), padding.clone()];
-        link.sender.send(&frame).await.unwrap();
+        send(&mut link, &frame).await.unwrap();
     }
     sleep(A_WHILE).await;
     // The primary's lease has run out by now, so it rightly refuses reads. But it must still take them.
@@ -152,7 +144,7 @@ async fn rounds_that_never_close_share_one_bound_and_go_with_their_connection() 
         parts.push([request]);
     }
     for part in &parts {
-        links[0].sender.send(&part[..]).await.unwrap();
+        send(&mut links[0], &part[..]).await.unwrap();
     }
     sleep(A_WHILE).await;
     assert_unharmed(&cluster, &table, writer).await;
@@ -181,18 +173,18 @@ async fn pushes_whose_rows_would_not_fit_on_either_holder_are_refused_before_the
             pushes.push(table.push(table.open_writer(&mut link).await, 1, Format::Int8, first..first + 1000));
         }
         for frame in pushes.chunks(4) {
-            link.sender.send(frame).await.unwrap();
+            send(&mut link, frame).await.unwrap();
         }
         let (mut taken, mut refused) = (0, 0);
         while taken + refused < pushes.len() as u64 {
-            for reply in link.receiver.receive::<Vec<Reply>>().await.unwrap() {
+            for reply in receive(&mut link).await.unwrap() {
                 match reply.body {
                     ReplyBody::Acknowledged { .. } => taken += 1,
                     ReplyBody::Refused { refusal: Refusal::Full(Full::Memory(_)), .. } => refused += 1,
                     // On a busy machine a push may wait too long for its turn. A host then sends it again.
                     ReplyBody::Refused { refusal: Refusal::Busy, subject } => {
                         let push = pushes.iter().find(|it| it.body.subject() == subject).unwrap();
-                        link.sender.send(std::slice::from_ref(push)).await.unwrap();
+                        send(&mut link, std::slice::from_ref(push)).await.unwrap();
                     }
                     other => panic!("{other:?}"),
                 }
@@ -237,8 +229,8 @@ async fn connections_are_bounded_and_those_that_end_make_room() {
     let mut links = Vec::new();
     loop {
         let mut link = connect(table.primary()).await;
-        let _ = link.sender.send(&vec![table.read(0, writer, 0)]).await;
-        if link.receiver.receive::<Vec<Reply>>().await.is_err() {
+        let _ = send(&mut link, &[table.read(0, writer, 0)]).await;
+        if receive(&mut link).await.is_err() {
             break;
         }
         links.push(link);

@@ -175,7 +175,7 @@ impl Agent {
             if let Some(reply) = service.serve(&request) {
                 if let Request::Call { operation, .. } = &request {
                     match (operation, &reply) {
-                        (Operation::Step, Reply { answer: Ok(Answer::Accepted { .. }), .. }) => {
+                        (Operation::Step(_), Reply { answer: Ok(Answer::Accepted { .. }), .. }) => {
                             _ = steps.fetch_add(1, SeqCst)
                         }
                         (Operation::Close, _) => self.write_receipts(),

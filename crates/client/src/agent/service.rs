@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embank_cache::{Control, FetchedRows, Gradients, Handle};
-use embank_rows::{Batch, RowId, Version};
+use embank_rows::{Batch, RowId};
 use parking_lot::Mutex;
 use zerocopy::{FromBytes, IntoBytes};
 
@@ -88,7 +88,7 @@ impl<C: Calls> Service<C> {
         timeout: Duration,
     ) -> Result<(Answer, Found)> {
         match operation {
-            Operation::Step => {}
+            Operation::Step(_) => {}
             // Nothing makes these values safe as it reads them.
             Operation::Overwrite => {
                 given.gradients =
@@ -111,9 +111,7 @@ impl<C: Calls> Service<C> {
         for (part, rows) in parts.iter().zip(fetched) {
             found.rows.push(self.loans.offer(&rows.in_place(), &mut found.buffers)?);
             if part.payload == Payload::Versions {
-                let first = versions.len();
-                versions.resize(first + rows.rows(), Version(0));
-                rows.copy_versions_to(&mut versions[first..]);
+                versions.extend_from_slice(rows.versions());
             }
         }
         if !versions.is_empty() {

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use embank_cache::Stats;
 use embank_rows::{RowId, ShardId, TableId};
-use embank_wire::{LogIndex, Read, Refusal, Reply, ReplyBody, Sequence, TableRows, WriterId};
+use embank_shard::Listener;
+use embank_wire::{Contents, LogIndex, Read, Refusal, Reply, ReplyBody, Sequence, WriterId};
 
 use super::CacheId;
 use super::log::Committed;
@@ -62,8 +63,10 @@ impl Authors {
         }
         for (cache, push) in committed.pushes() {
             let party = cache.map_or(Party::Stranger, |cache| Party::of(cache, plan));
-            for block in push.tables.iter().filter(|block| block.rows.ids().len() > 0) {
-                let table = block.table;
+            let runs =
+                push.rows.blocks().flat_map(|block| block.runs().map(move |run| (block.contents, run)));
+            for (contents, run) in runs.filter(|(_, run)| run.count() > 0) {
+                let table = run.table;
                 if let Some(&first) = cache.and_then(|cache| self.first_reads.get(&(cache, shard, table)))
                     && party.outside_write(self.writes.get(&(shard, table)), index) > first
                 {
@@ -74,8 +77,8 @@ impl Authors {
                         .or_insert(push.sequence);
                 }
                 self.writes.entry((shard, table)).or_default().push((index, party));
-                for id in block.rows.ids() {
-                    if let Some(cache) = cache.filter(|_| block.rows.has_whole_rows()) {
+                for id in run.ids() {
+                    if let Some(cache) = cache.filter(|_| contents == Contents::WholeRows) {
                         count(counters, "whole rows applied", 1);
                         let written = party.outside_write(self.row_writes.get(&(table, id)), index);
                         let read = self.row_reads.get(&(cache, table, id)).copied().unwrap_or_default();
@@ -94,7 +97,7 @@ impl Authors {
         &mut self,
         cache: CacheId,
         reply: &Reply,
-        read: Option<&Read>,
+        read: Option<(&Read, &Listener)>,
         plan: &Plan,
         counters: &mut Counters,
     ) {
@@ -103,21 +106,19 @@ impl Authors {
             (ReplyBody::Refused { refusal: Refusal::NotAlone(_), .. }, _) => {
                 count(counters, "pushes of whole rows refused", 1);
             }
-            (ReplyBody::Acknowledged { writer, applied }, _) => {
-                let late = self.late_pushes.get(&(shard, *writer)).into_iter().flatten();
-                self.must_warn
-                    .extend(late.filter(|(_, first)| *first <= applied).map(|(&table, _)| (cache, table)));
+            (&ReplyBody::Acknowledged { writer, applied }, _) => {
+                self.note_applied(cache, shard, writer, applied)
             }
-            (ReplyBody::Rows(answer), Some(read)) => {
+            (ReplyBody::Rows(answer), Some((read, listener))) => {
+                read.writer.inspect(|&writer| self.note_applied(cache, shard, writer, answer.applied));
                 // A primary that is deposed as it answers names no entry in its reply.
                 let at = at.max(answer.position);
                 let last = self.last_answers.entry((cache, shard)).or_default();
                 *last = at.max(*last);
-                let found = read.tables.iter().zip(&answer.tables);
-                for (wanted, _) in found.filter(|(_, found)| matches!(found, TableRows::Found { .. })) {
-                    let table = wanted.table;
-                    let truth = Party::of(cache, plan).outside_write(self.writes.get(&(shard, table)), at);
-                    let told = reply.news.outside_writes.get(table);
+                let party = Party::of(cache, plan);
+                let truth = |table| party.outside_write(self.writes.get(&(shard, table)), answer.position);
+                for news in answer.changed.iter().filter(|news| !news.is_dropped) {
+                    let (told, truth) = (news.outside_write, truth(news.table));
                     assert!(
                         told >= truth,
                         "unwarned: {cache:?} hears of an outside write at {told}, not {truth}"
@@ -127,11 +128,21 @@ impl Authors {
                         "blamed: {cache:?} hears of an outside write at {told}, not {truth}"
                     );
                     count(counters, "answers that tell of an outside write", (truth.0 > 0).into());
-                    for row in wanted.rows.iter() {
-                        if !plan.has_rounds() {
-                            let read = self.row_reads.entry((cache, table, row.id)).or_default();
-                            *read = at.max(*read);
-                        }
+                }
+                for run in read.rows.runs() {
+                    let (table, news) =
+                        (run.table, answer.changed.iter().find(|news| news.table == run.table));
+                    let is_told = news.is_some()
+                        || truth(table) <= listener.heard
+                        || !listener.tables.ids.contains(table);
+                    assert!(
+                        is_told,
+                        "unwarned: {cache:?} does not hear of an outside write at {}",
+                        truth(table)
+                    );
+                    for id in run.ids().filter(|_| !plan.has_rounds()) {
+                        let read = self.row_reads.entry((cache, table, id)).or_default();
+                        *read = at.max(*read);
                     }
                 }
             }
@@ -170,6 +181,11 @@ impl Authors {
                 || !self.must_warn.contains(&(cache, table)),
             "unwarned: {cache:?} has trained table {table} after an outside write, and counts none"
         );
+    }
+
+    fn note_applied(&mut self, cache: CacheId, shard: ShardId, writer: WriterId, applied: Sequence) {
+        let late = self.late_pushes.get(&(shard, writer)).into_iter().flatten();
+        self.must_warn.extend(late.filter(|(_, first)| **first <= applied).map(|(&table, _)| (cache, table)));
     }
 
     fn note_row_write(&mut self, table: TableId, id: RowId, index: LogIndex, party: Party) {

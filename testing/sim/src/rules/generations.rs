@@ -14,7 +14,7 @@ use embank_wire::{FenceStage, Generation, Refusal, Reply, ReplyBody, TableInfo, 
 use super::CacheId;
 use super::log::Committed;
 use crate::env::{Counters, count};
-use crate::oracle::Oracle;
+use crate::oracle::rows_of;
 use crate::plan::{Plan, Training as Kind};
 use crate::transcript::Caller;
 
@@ -83,15 +83,8 @@ impl Generations {
         self.steps.insert((cache, step), now);
     }
 
-    pub(super) fn apply(
-        &mut self,
-        now: Time,
-        committed: &Committed,
-        oracle: &Oracle,
-        plan: &Plan,
-        counters: &mut Counters,
-    ) {
-        self.is_over |= matches!(&committed.entry, LogEntry::Catalog(catalog) if catalog.history.0 > 0);
+    pub(super) fn apply(&mut self, now: Time, committed: &Committed, plan: &Plan, counters: &mut Counters) {
+        self.is_over |= committed.is_of_a_later_history();
         if self.is_over {
             return;
         }
@@ -118,7 +111,7 @@ impl Generations {
             }
         }
         for (cache, push) in committed.pushes() {
-            for row in oracle.rows_of(push) {
+            for row in rows_of(push) {
                 let Some(&enforced) = self.enforced.get(&(shard, row.table)) else { continue };
                 match cache {
                     Some(cache) => self.check_update(cache, (row.table, row.id), row.updates, enforced, plan),

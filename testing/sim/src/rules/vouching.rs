@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use embank_replica::ConnectionId;
 use embank_rows::{RowId, ShardId, TableId};
 use embank_shard::Shard;
-use embank_wire::{Landmark, LogIndex, Read, Reply, ReplyBody, Request, RequestBody, RequestId};
+use embank_wire::{Landmark, LogIndex, Read, Reply, ReplyBody, Request, RequestBody, RequestId, WantedRow};
 
 use super::CacheId;
 use crate::env::{Counters, count};
@@ -37,14 +37,8 @@ impl Vouching {
         let unvouched = self.copies.get(&(cache, request.shard)).and_then(|it| it.unvouched.as_ref());
         // Until the host shows a later entry, it may not have got round to the warning.
         let Some((_, fresh)) = unvouched.filter(|(at, _)| *at < request.seen.position) else { return };
-        for wanted in &read.tables {
-            for row in wanted.rows.iter().filter(|row| row.held.is_some()) {
-                let id = row.id;
-                assert!(
-                    fresh.contains(&(wanted.table, id)),
-                    "unvouched: {cache:?} keeps its copy of row {id}"
-                );
-            }
+        for WantedRow { table, id, .. } in rows_of(read).filter(|row| row.held.is_some()) {
+            assert!(fresh.contains(&(table, id)), "unvouched: {cache:?} keeps its copy of row {id}");
         }
     }
 
@@ -79,11 +73,11 @@ impl Vouching {
         }
         copies.heard = copies.heard.max(reply.at.position);
         if let (Some((_, fresh)), Some(read)) = (&mut copies.unvouched, read) {
-            for wanted in &read.tables {
-                fresh.extend(
-                    wanted.rows.iter().filter(|row| row.held.is_none()).map(|row| (wanted.table, row.id)),
-                );
-            }
+            fresh.extend(rows_of(read).filter(|row| row.held.is_none()).map(|row| (row.table, row.id)));
         }
     }
+}
+
+fn rows_of(read: &Read) -> impl Iterator<Item = WantedRow> {
+    read.rows.blocks().flat_map(|block| block.iter())
 }
