@@ -97,7 +97,6 @@ impl Shard {
     pub(crate) fn take_round(&mut self, at: ApplyContext, round: &Round) {
         let pushes: Vec<_> = round.pushes.iter().filter(|push| self.writers.take(push)).collect();
         self.overlaps.replace(&round.overlaps);
-        planted!(Bug::AcknowledgedButDropped if at.index.0.is_multiple_of(64), return);
         self.apply_verdicts(at, &pushes);
         let entry_name = self.entry_name();
         pushes.iter().for_each(|push| self.sums.count(&self.tables, push, entry_name));
@@ -145,6 +144,7 @@ impl Shard {
                     if table.has_applied(at, row) {
                         return;
                     }
+                    planted!(Bug::AcknowledgedButDropped if at.index.0.is_multiple_of(64), return);
                     let row = table.change(at, row, 1, guard);
                     planted!(Bug::HalfAppliedPush if at.index.0.is_multiple_of(64), return);
                     let usage = RowUsage::of(row.header);
