@@ -36,5 +36,7 @@ pub use optimizer::{
     copy_gradients, sum_gradients, sum_scaled_gradients,
 };
 pub use precision::{PullPrecision, TypicalGradient};
-pub use simd::{accumulate, accumulate_within, largest_magnitude, mean_square, prefetch, prefetch_at};
+pub use simd::{
+    accumulate, accumulate_within, lanes_holding, largest_magnitude, mean_square, prefetch, prefetch_at,
+};
 pub use table::{MAX_DIM, TableSpec};

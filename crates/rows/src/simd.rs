@@ -135,6 +135,18 @@ pub fn mean_square(floats: &[f32]) -> f32 {
     vectorised!({ mean_of(floats, |x| x * x) })
 }
 
+/// One bit for each of the `lanes` that is `wanted`. The compiler does not vectorise this by itself.
+#[inline(always)]
+pub fn lanes_holding(lanes: &[u32; 8], wanted: u32) -> u32 {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(sse) = pulp::core_arch::x86::Sse2::try_new() {
+        let (wanted, [low, high]) = (sse._mm_set1_epi32(wanted.cast_signed()), pulp::cast(*lanes));
+        let words = sse._mm_packs_epi32(sse._mm_cmpeq_epi32(low, wanted), sse._mm_cmpeq_epi32(high, wanted));
+        return sse._mm_movemask_epi8(sse._mm_packs_epi16(words, sse._mm_setzero_si128())).cast_unsigned();
+    }
+    (0..lanes.len()).fold(0, |bits, lane| bits | u32::from(lanes[lane] == wanted) << lane)
+}
+
 /// Asks the processor to start loading `items`, so that a batch's cache misses overlap.
 #[inline(always)]
 pub fn prefetch<T>(items: &[T]) {

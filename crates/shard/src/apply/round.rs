@@ -4,7 +4,7 @@
 //! that of their arrival. A [`crate::Preview`] shows readers the step before it is logged, with the same arithmetic.
 
 use embank_planted::planted;
-use embank_rows::{Optimizer, ShardSalt, TableId};
+use embank_rows::{Optimizer, RowId, ShardSalt, TableId};
 use embank_wire::transfer::RoundHistory;
 use embank_wire::{Author, Catalog, Forecast, Push, Rates, Step, TableInfo};
 use serde::{Deserialize, Serialize};
@@ -13,9 +13,10 @@ use crate::apply::histories::RoundTerms;
 use crate::apply::lease::{Calendar, RowUsage};
 use crate::apply::overlaps::JobOverlaps;
 use crate::apply::rates::{self, RoundRates};
-use crate::apply::sums::{RowSum, SummedTable};
+use crate::apply::sums::{Finisher, RowSum, SummedTable};
+use crate::persist::copy_on_write::CopyOnWrite;
 use crate::shard::Shard;
-use crate::table::{ApplyContext, ShardTable};
+use crate::table::{ApplyContext, RowBatch, ShardTable};
 
 /// What one job's hosts have pushed to a shard in one step.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -135,23 +136,51 @@ impl Shard {
             Stepper::new(tables.at(it.place), histories.get(it.id).expect("each table has one"), terms)
         };
         let steppers = Vec::from_iter(sums.tables().iter().map(stepper));
-        batch.for_changing(sums.finishing_order().map(|(table, id)| (tables.at(places[table]), id)));
-        let (mut numbers, mut scratch) = (0.., Vec::new());
         tables.change(&places, |tables| {
             snapshots.guard(|guard| {
-                sums.add_up(pushes, |sum| {
-                    let (table, row) =
-                        (&mut tables[places[sum.table]], batch.at(numbers.next().unwrap_or(0), sum.id));
-                    if table.has_applied(at, row) {
-                        return;
-                    }
-                    let row = table.change(at, row, 1, guard);
-                    planted!(Bug::HalfAppliedPush if at.index.0.is_multiple_of(64), return);
-                    let usage = RowUsage::of(row.header);
-                    row.header.usage = steppers[sum.table].step(row.floats, usage, sum, &mut scratch).into();
-                });
+                let (places, steppers, scratch) = (&places[..], &steppers[..], Vec::new());
+                sums.add_up(
+                    pushes,
+                    &mut Steps { at, tables, places, steppers, guard, batch, taken: 0, scratch },
+                );
             });
         });
+    }
+}
+
+/// Takes a round's steps on a shard's rows.
+struct Steps<'a, 'g> {
+    at: ApplyContext,
+    tables: &'a mut [ShardTable],
+    /// These two are for each of the round's tables.
+    places: &'a [usize],
+    steppers: &'a [Stepper<'a>],
+    guard: &'a mut CopyOnWrite<'g>,
+    batch: &'a mut RowBatch,
+    /// How many of the batch's rows have had theirs.
+    taken: usize,
+    scratch: Vec<f32>,
+}
+
+impl Finisher for Steps<'_, '_> {
+    #[inline(never)]
+    fn expect(&mut self, rows: &[(usize, RowId)]) {
+        self.batch.for_changing(rows.iter().map(|&(table, id)| (&self.tables[self.places[table]], id)));
+        self.taken = 0;
+    }
+
+    #[inline(always)]
+    fn finish(&mut self, sum: RowSum<'_>) {
+        let (at, table) = (self.at, &mut self.tables[self.places[sum.table]]);
+        let row = self.batch.at(self.taken, sum.id);
+        self.taken += 1;
+        if table.has_applied(at, row) {
+            return;
+        }
+        let row = table.change(at, row, 1, self.guard);
+        planted!(Bug::HalfAppliedPush if at.index.0.is_multiple_of(64), return);
+        let usage = RowUsage::of(row.header);
+        row.header.usage = self.steppers[sum.table].step(row.floats, usage, sum, &mut self.scratch).into();
     }
 }
 

@@ -4,18 +4,25 @@
 //! [decoded](Sums::add_up) once, and each sum is handed on as soon as it is whole. Most rows come from one host, and go
 //! straight from the decoder to the optimizer.
 
+use std::hint::select_unpredictable;
+
 use embank_rows::{
-    KeptGradient, MAX_PUSHED_GRADIENT, RowId, TableId, Uses, accumulate_within, mean_rate, mix,
+    KeptGradient, MAX_PUSHED_GRADIENT, RowId, TableId, Uses, accumulate_within, mean_rate, mix, prefetch,
+    prefetch_at,
 };
 use embank_wire::{Contents, Push, PushedRow, UpdateAt, Verdict};
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 
+use crate::table::RowBatch;
 use crate::tables::{Tables, hash_of};
 use crate::writers::authors::EntryWrites;
 
 /// Buffers beyond this size are given back once rounds have stopped needing them.
 const KEPT_BYTES: usize = 4 << 20;
+/// How many mentions ahead a sum is prefetched, and how much of it.
+const SUMS_AHEAD: usize = 8;
+const PREFETCHED_FLOATS: usize = 128;
 const NO_FLOATS: usize = usize::MAX;
 
 #[derive(Default)]
@@ -27,8 +34,10 @@ pub(crate) struct Sums {
     /// The distinct rows, in order of first mention.
     rows: Vec<SummedRow>,
     row_numbers: HashTable<u32>,
-    /// Those that have been counted and not yet added up, each with the number of its row.
-    mentions: Vec<(UpdateAt, u32)>,
+    /// Those that have been counted and not yet added up.
+    mentions: Vec<Mention>,
+    /// The rows that the next few mentions finish.
+    finishing: Vec<(usize, RowId)>,
     /// How many of those there were after each block.
     block_ends: Vec<usize>,
     /// The mentions that admit their row, by number.
@@ -49,6 +58,20 @@ pub(crate) struct SummedTable {
     /// Of its admitted rows.
     pub updates: u64,
     pub writes: EntryWrites,
+}
+
+#[derive(Clone, Copy)]
+struct Mention {
+    /// Its number in its block.
+    gradient: u32,
+    row: u32,
+}
+
+/// Takes each row's sum once that is whole.
+pub(crate) trait Finisher {
+    /// These `rows` come next, in this order. Each has its table's place in [`Sums::tables`].
+    fn expect(&mut self, rows: &[(usize, RowId)]);
+    fn finish(&mut self, sum: RowSum<'_>);
 }
 
 struct SummedRow {
@@ -86,28 +109,11 @@ impl Sums {
     pub fn count(&mut self, tables: &Tables, push: &Push, entry_name: u64) {
         let (hash_seed, rows, summed) = (self.hash_seed, &self.rows, &self.tables);
         self.row_numbers.reserve(push.rows.count(), |&number| rows[number as usize].hash(hash_seed, summed));
-        let (mut verdicts, name) = (push.rows.verdicts(), EntryWrites::name(entry_name, push.author));
-        for block in push.rows.blocks() {
-            let (has_own_rates, mut last_table) = (block.contents == Contents::OwnRates, None);
-            for ((pushed, at), verdict) in block.iter().zip(&mut verdicts) {
-                let table = match last_table {
-                    Some((id, number)) if id == at.table() => number,
-                    _ => {
-                        let number = self.number_of(tables, at.table());
-                        number.inspect(|&it| self.tables[it as usize].writes.add(push.author, name));
-                        last_table.insert((at.table(), number)).1
-                    }
-                };
-                match (table, verdict) {
-                    (None, _) | (_, Verdict::Count(_)) => {}
-                    (Some(table), Verdict::Apply) => self.mention(table, pushed, at, has_own_rates),
-                    (Some(table), Verdict::Admit(kept)) => {
-                        self.admissions.push((self.mentions.len(), kept));
-                        self.mention(table, pushed, at, has_own_rates);
-                    }
-                }
-            }
-            self.block_ends.push(self.mentions.len());
+        let name = EntryWrites::name(entry_name, push.author);
+        if push.rows.has_verdicts() {
+            self.count_rows(tables, push, name, push.rows.verdicts());
+        } else {
+            self.count_rows(tables, push, name, std::iter::repeat(Verdict::Apply));
         }
     }
 
@@ -116,17 +122,10 @@ impl Sums {
         &self.tables
     }
 
-    /// The rows in the order in which [`Self::add_up`] finishes them, each with its table's place in [`Self::tables`].
-    pub fn finishing_order(&self) -> impl Iterator<Item = (usize, RowId)> {
-        let rows = self.mentions.iter().map(|&(_, number)| &self.rows[number as usize]).enumerate();
-        rows.filter(|(mention, row)| row.last_mention == *mention)
-            .map(|(_, row)| (row.table as usize, row.id))
-    }
-
-    /// Decodes the `pushes` that have been counted, and shows `finish` the sum of each row. Nothing is kept.
+    /// Decodes the `pushes` that have been counted, and shows the `finisher` the sum of each row. Nothing is kept.
     #[inline]
-    pub fn add_up(&mut self, pushes: &[&Push], finish: impl FnMut(RowSum<'_>)) {
-        self.decode::<false>(pushes, finish);
+    pub fn add_up(&mut self, pushes: &[&Push], finisher: &mut impl Finisher) {
+        self.decode(pushes, Some(finisher));
         self.peak_bytes = self.peak_bytes.max(self.bytes_for(self.floats_used, self.rows.len()));
         self.tables.clear();
         self.table_numbers.clear();
@@ -137,7 +136,7 @@ impl Sums {
 
     /// Decodes the `push` that has just been counted, and keeps the sums for [`Self::find`] and for further pushes.
     pub fn add_and_keep(&mut self, push: &Push) {
-        self.decode::<true>(&[push], |_| {});
+        self.decode(&[push], None::<&mut dyn Finisher>);
     }
 
     /// Gives large buffers back, unless a round has needed them since the last call.
@@ -166,12 +165,43 @@ impl Sums {
         Some((number, row.with(&self.floats[row.start..][..dim])))
     }
 
+    #[inline(always)]
+    fn count_rows(
+        &mut self,
+        tables: &Tables,
+        push: &Push,
+        name: u64,
+        mut verdicts: impl Iterator<Item = Verdict>,
+    ) {
+        for block in push.rows.blocks() {
+            let (has_own_rates, mut last_table) = (block.contents == Contents::OwnRates, None);
+            for (pushed, at) in block.iter() {
+                let table = match last_table {
+                    Some((id, number)) if id == at.table() => number,
+                    _ => {
+                        let number = self.number_of(tables, at.table());
+                        number.inspect(|&it| self.tables[it as usize].writes.add(push.author, name));
+                        last_table.insert((at.table(), number)).1
+                    }
+                };
+                match (table, verdicts.next().expect("they have no end")) {
+                    (None, _) | (_, Verdict::Count(_)) => continue,
+                    (_, Verdict::Admit(kept)) => self.admissions.push((self.mentions.len(), kept)),
+                    (_, Verdict::Apply) => {}
+                }
+                table.inspect(|&table| self.mention(table, pushed, at, has_own_rates));
+            }
+            self.block_ends.push(self.mentions.len());
+        }
+    }
+
     #[inline]
     fn number_of(&mut self, tables: &Tables, id: TableId) -> Option<u32> {
         if let Some(&(_, number)) = self.table_numbers.find(hash_of(id), |it| it.0 == id) {
             return Some(number);
         }
         let (place, number) = (tables.place(id)?, self.tables.len() as u32);
+        prefetch(std::slice::from_ref(tables.at(place)));
         self.tables.push(SummedTable { id, place, updates: 0, writes: EntryWrites::default() });
         self.table_numbers.insert_unique(hash_of(id), (id, number), |it| hash_of(it.0));
         Some(number)
@@ -200,34 +230,56 @@ impl Sums {
                 *entry.get()
             }
         };
-        self.mentions.push((at, number));
+        self.mentions.push(Mention { gradient: at.number(), row: number });
     }
 
+    /// With no `finisher`, all sums are kept.
     #[inline(always)]
-    fn decode<const KEEPS: bool>(&mut self, pushes: &[&Push], mut finish: impl FnMut(RowSum<'_>)) {
-        let Self { rows, floats, floats_used, scratch, .. } = self;
-        let (mut admissions, mut start) = (self.admissions.drain(..).peekable(), 0);
+    fn decode(&mut self, pushes: &[&Push], mut finisher: Option<&mut (impl Finisher + ?Sized)>) {
+        let Self { rows, floats, floats_used, scratch, finishing, .. } = self;
+        let (mut admissions, mut admitted, mut start) = (self.admissions.drain(..).peekable(), Vec::new(), 0);
         for (block, end) in pushes.iter().flat_map(|push| push.rows.blocks()).zip(self.block_ends.drain(..)) {
             let (dim, mut reader) = (block.shape.dim, block.reader());
             scratch.resize(scratch.len().max(dim), 0.0);
             let scratch = &mut scratch[..dim];
             for mention in std::mem::replace(&mut start, end)..end {
-                let (at, number) = self.mentions[mention];
+                if let Some(finisher) =
+                    finisher.as_mut().filter(|_| mention.is_multiple_of(RowBatch::BEST_IDS))
+                {
+                    finishing.clear();
+                    for (next, mention) in
+                        self.mentions[mention..].iter().take(RowBatch::BEST_IDS).zip(mention..)
+                    {
+                        let row = &rows[next.row as usize];
+                        finishing
+                            .extend((row.last_mention == mention).then_some((row.table as usize, row.id)));
+                    }
+                    finisher.expect(finishing);
+                }
+                if let Some(later) = self.mentions.get(mention + SUMS_AHEAD) {
+                    let start = rows[later.row as usize].start;
+                    let start = select_unpredictable(start == NO_FLOATS, *floats_used, start);
+                    prefetch_at(
+                        floats.as_ptr().wrapping_add(start).cast(),
+                        dim.min(PREFETCHED_FLOATS) * size_of::<f32>(),
+                    );
+                }
+                let Mention { gradient, row } = self.mentions[mention];
                 let term = match admissions.next_if(|it| it.0 == mention) {
-                    None => reader.gradient(at, scratch),
+                    None => reader.gradient(gradient, scratch),
                     Some((_, kept)) => {
-                        reader.decode_gradient(at, scratch);
-                        kept.add_to(scratch);
-                        &*scratch
+                        reader.gradient(gradient, scratch).clone_into(&mut admitted);
+                        kept.add_to(&mut admitted);
+                        &admitted
                     }
                 };
-                let row = &mut rows[number as usize];
-                let is_whole = !KEEPS && row.last_mention == mention;
+                let row = &mut rows[row as usize];
+                let finisher = finisher.as_mut().filter(|_| row.last_mention == mention);
                 let sum = if row.start != NO_FLOATS {
                     // The optimizers cannot overflow a row as long as no gradient is larger than one push may be.
                     accumulate_within(&mut floats[row.start..][..dim], term, MAX_PUSHED_GRADIENT);
                     &floats[row.start..][..dim]
-                } else if is_whole {
+                } else if finisher.is_some() {
                     term
                 } else {
                     (row.start, *floats_used) = (*floats_used, *floats_used + dim);
@@ -235,8 +287,8 @@ impl Sums {
                     floats[row.start..][..dim].copy_from_slice(term);
                     continue;
                 };
-                if is_whole {
-                    finish(row.with(sum));
+                if let Some(finisher) = finisher {
+                    finisher.finish(row.with(sum));
                 }
             }
         }
@@ -245,7 +297,7 @@ impl Sums {
 
     /// About what so many `floats` and `rows` take.
     fn bytes_for(&self, floats: usize, rows: usize) -> usize {
-        floats * size_of::<f32>() + rows * (size_of::<SummedRow>() + size_of::<(UpdateAt, u32)>())
+        floats * size_of::<f32>() + rows * (size_of::<SummedRow>() + size_of::<Mention>())
     }
 }
 

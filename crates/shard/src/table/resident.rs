@@ -20,6 +20,9 @@ pub(crate) struct ResidentId<'a> {
 }
 
 impl RowBatch {
+    /// Rows are changed quickest in batches of so many.
+    pub const BEST_IDS: usize = SlotGuesses::CACHED_IDS;
+
     #[inline]
     pub fn for_reading<'a>(&mut self, rows: impl Iterator<Item = (&'a ShardTable, RowId)>) {
         self.0.for_reading(rows.map(|(table, id)| (&table.rows, id)));

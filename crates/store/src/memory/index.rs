@@ -19,8 +19,9 @@ pub(super) const NO_SLOT: u32 = u32::MAX;
 const LANES: usize = 8;
 const BUCKETS: usize = 256;
 
-/// A partition grows or splits at seven eighths full. That halves its load, so an id costs 13 bytes on average.
-const MAX_LANES_USED: usize = LANES - 1;
+/// A partition grows or splits at three quarters full. That halves its load, so an id costs 15 bytes on average. In a
+/// fuller one, the search for a new id often goes beyond the two buckets that were prefetched.
+const MAX_LANES_USED: usize = LANES - 2;
 
 /// Part of an id's hash. Never zero, which marks a free lane.
 #[derive(Clone, Copy)]
@@ -192,19 +193,29 @@ impl Index {
             self.depth = depth;
         }
         let new = self.partitions.push();
-        self.occupancy[old as usize] = Occupancy { entries: 0, depth };
-        self.occupancy.push(Occupancy { entries: 0, depth });
+        self.occupancy.push(Occupancy::default());
 
         let half = 1 << (self.depth - depth);
         let start = self.prefix(tag) / (2 * half) * (2 * half);
         self.directory[start + half..start + 2 * half].fill(new);
 
-        let buckets = <[Bucket; BUCKETS]>::read_from_bytes(self.partitions.get(old)).expect("it is one slot");
-        self.partitions.get_mut(old).fill(0);
+        // The halves are counted apart from their buckets, so that filing an entry need not wait for the last one.
+        let (mut halves, mut filled) = ([[EMPTY; BUCKETS]; 2], [[0u8; BUCKETS]; 2]);
+        let buckets = Partition::ref_from_bytes(self.partitions.get(old)).expect("it is aligned");
         for (tag, slot) in buckets.iter().flat_map(Bucket::entries) {
-            let (partition, occupancy) = self.partition_mut(Tag(tag));
-            occupancy.entries += 1;
-            file_under(partition, Tag(tag), slot);
+            let (half, mut at) =
+                ((tag >> (u32::BITS - u32::from(depth))) as usize & 1, Tag(tag).home(BUCKETS));
+            while usize::from(filled[half][at]) == LANES {
+                at = (at + 1) % BUCKETS;
+            }
+            let (bucket, lane) = (&mut halves[half][at], usize::from(filled[half][at]) % LANES);
+            (bucket.tags[lane], bucket.slots[lane]) = (tag, slot);
+            filled[half][at] += 1;
+        }
+        for ((number, half), filled) in [old, new].into_iter().zip(&halves).zip(filled) {
+            self.partitions.get_mut(number).copy_from_slice(half.as_bytes());
+            self.occupancy[number as usize] =
+                Occupancy { entries: filled.map(u16::from).iter().sum(), depth };
         }
     }
 
@@ -268,10 +279,10 @@ fn file_under(partition: &mut Partition, tag: Tag, slot: u32) {
 }
 
 impl Bucket {
-    /// One bit for each lane that holds `tag`. Compiles to vector compares, with no branch.
+    /// One bit for each lane that holds `tag`.
     #[inline(always)]
     fn lanes_holding(&self, tag: u32) -> u32 {
-        (0..LANES).fold(0, |lanes, lane| lanes | u32::from(self.tags[lane] == tag) << lane)
+        embank_rows::lanes_holding(&self.tags, tag)
     }
 
     /// The first lane, in use or not, whose tag and slot are wanted. It asks about all, with no branch to mispredict.

@@ -41,6 +41,8 @@ const MAX_SLOTS_SELECTED_FROM: usize = 1 << 18;
 const BURST: usize = 64;
 /// How many ids ahead whole rows are prefetched.
 const ROWS_AHEAD: usize = 8;
+/// How many slots ahead of a new row they are.
+const NEW_ROWS_AHEAD: usize = 4;
 /// The processor streams the rest of a wider row by itself.
 const MAX_PREFETCH_BYTES: usize = 640;
 
@@ -228,7 +230,10 @@ impl RowStore {
         }
         let slot = self.free.take(self.rows.len()).unwrap_or_else(|| {
             self.homes.push();
-            Slot(self.rows.push())
+            let slot = self.rows.push();
+            let (row, bytes) = (self.rows.address(slot), self.rows.slot_bytes());
+            prefetch_at(row.wrapping_add(NEW_ROWS_AHEAD * bytes), bytes.min(MAX_PREFETCH_BYTES));
+            Slot(slot)
         });
         self.homes.set(slot.0, Home::NEW);
         self.row_mut(slot).header.id = id;

@@ -162,22 +162,27 @@ fn move_to_huge_pages(chunk: &MmapMut, at_once: bool) {
     if at_once {
         let start = chunk.as_ptr().addr();
         // SAFETY: this advice changes no byte of any mapping, so it does no harm even if the chunk has been freed.
-        let collapse = move || unsafe { libc::madvise(start as *mut _, CHUNK_BYTES, MADV_COLLAPSE) };
-        let _ = std::thread::Builder::new().name("touch-pages".into()).spawn(collapse);
+        let collapse = move || unsafe { libc::madvise(start as *mut _, CHUNK_BYTES, MADV_COLLAPSE) } == 0;
+        let timed = move || collapse().then(|| note_cost(Pages::Huge));
+        let _ = std::thread::Builder::new().name("touch-pages".into()).spawn(timed);
     }
 }
 
 #[cfg(not(target_os = "linux"))]
 fn move_to_huge_pages(_chunk: &MmapMut, _at_once: bool) {}
 
-/// Runs on a new thread, all of whose time is therefore the cost of these pages.
 fn touch(mut chunk: Chunk, pages: Pages) -> Chunk {
     chunk.iter_mut().step_by(SMALL_PAGE_BYTES).for_each(|byte| *std::hint::black_box(byte) = 0);
+    note_cost(pages);
+    chunk
+}
+
+/// For a new thread, all of whose time is the cost of one chunk of these `pages`.
+fn note_cost(pages: Pages) {
     let spent = clock_gettime(ClockId::ThreadCPUTime);
     let cost = if pages == Pages::Huge { &HUGE_COST } else { &SMALL_COST };
     cost.store(
         (3 * cost.load(Relaxed) + spent.tv_sec as u64 * 1_000_000_000 + spent.tv_nsec as u64) / 4,
         Relaxed,
     );
-    chunk
 }

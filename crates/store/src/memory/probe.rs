@@ -30,13 +30,17 @@ struct Guess {
 }
 
 impl SlotGuesses {
+    /// What a batch of so many ids touches stays in the processor's caches.
+    pub const CACHED_IDS: usize = 512;
+
     /// Starts on a batch of rows that are to be read.
     #[inline]
     pub fn for_reading<'a>(&mut self, rows: impl Iterator<Item = (&'a RowStore, RowId)>) {
         self.guess_all::<false>(rows);
     }
 
-    /// Starts on a batch of rows that are to be changed or made.
+    /// Starts on a batch of rows that are to be changed or made. Making one goes back to the index, so that is quicker
+    /// in a batch of at most [`Self::CACHED_IDS`].
     #[inline]
     pub fn for_changing<'a>(&mut self, rows: impl Iterator<Item = (&'a RowStore, RowId)>) {
         self.guess_all::<true>(rows);
@@ -79,9 +83,8 @@ impl SlotGuesses {
                     slot,
                 });
                 if CHANGES {
-                    let other = if slot == NO_SLOT { place.address(0) } else { store.changes.address(slot) };
-                    self.aside
-                        .push([store.homes.address(stand_in), other].map(<*const u8>::expose_provenance));
+                    let aside = [store.homes.address(stand_in), store.changes.address(stand_in)];
+                    self.aside.push(aside.map(<*const u8>::expose_provenance));
                 }
             }
             if next.is_empty() {

@@ -46,6 +46,12 @@ impl UpdateAt {
         self.table
     }
 
+    /// Its number among the block's gradients, for [`UpdateReader::gradient`].
+    #[inline]
+    pub fn number(self) -> u32 {
+        self.row
+    }
+
     /// How many optimizer steps the update stands for, and so raises its row's version by. At least 1.
     #[inline]
     pub fn steps(self) -> u16 {
@@ -127,10 +133,10 @@ impl UpdateReader<'_> {
         self.gradients.decode(at.row as usize, gradient);
     }
 
-    /// The same without a copy, where the decoder has the floats anyway. Otherwise they go to `scratch`.
+    /// The gradient with this [number](UpdateAt::number). It goes to `scratch` unless the decoder has the floats anyway.
     #[inline]
-    pub fn gradient<'a>(&'a mut self, at: UpdateAt, scratch: &'a mut [f32]) -> &'a [f32] {
-        self.gradients.row(at.row as usize, scratch)
+    pub fn gradient<'a>(&'a mut self, number: u32, scratch: &'a mut [f32]) -> &'a [f32] {
+        self.gradients.row(number as usize, scratch)
     }
 
     /// Decodes a row's update into `scratch`, which is as wide as the row with its state.
