@@ -25,13 +25,15 @@ pub(crate) struct Pack {
 }
 
 /// One table's batch in a [`Pack`].
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Section {
     pub table: Handle,
     pub dim: usize,
     pub batch: Arc<Batch>,
     /// Where its first float lies among the pack's rows.
     pub at: usize,
+    /// How many rows lie before that.
+    pub first_row: usize,
     salt: embank_rows::ShardSalt,
 }
 
@@ -58,13 +60,25 @@ struct Split {
 impl Pack {
     /// The rows' floats will lie in the order in which the `batches` are given.
     pub fn new<'a>(id: BatchId, batches: impl Iterator<Item = (&'a Table, Arc<Batch>)>, shards: u32) -> Self {
+        let section = |(table, batch): (&Table, _)| Section {
+            table: table.handle,
+            dim: table.spec().dim,
+            batch,
+            at: 0,
+            first_row: 0,
+            salt: table.salt,
+        };
+        Self::of_sections(id, batches.map(section).collect(), shards)
+    }
+
+    /// The same from sections of other packs.
+    pub fn of_sections(id: BatchId, mut sections: Vec<Section>, shards: u32) -> Self {
         let (mut rows, mut floats) = (0, 0);
-        let mut sections = Vec::from_iter(batches.map(|(table, batch)| {
-            let (dim, at) = (table.spec().dim, floats);
-            rows += batch.distinct().len();
-            floats += batch.distinct().len() * dim;
-            Section { table: table.handle, dim, batch, at, salt: table.salt }
-        }));
+        for section in &mut sections {
+            (section.at, section.first_row) = (floats, rows);
+            rows += section.batch.distinct().len();
+            floats += section.batch.distinct().len() * section.dim;
+        }
         sections.sort_by_key(|it| it.table);
         assert!(sections.is_sorted_by(|a, b| a.table < b.table), "a pack has a table once");
         assert!(u32::try_from(rows).is_ok(), "a pack's rows can be numbered");
@@ -87,7 +101,12 @@ impl Pack {
 
     /// The number of a table's section.
     pub fn section_of(&self, table: Handle) -> Option<usize> {
-        self.sections.binary_search_by_key(&table, |it| it.table).ok()
+        // Most packs have all of a job's tables.
+        let likely = table.0.checked_sub(self.sections.first()?.table.0)? as usize;
+        match self.sections.get(likely) {
+            Some(section) if section.table == table => Some(likely),
+            _ => self.sections.binary_search_by_key(&table, |it| it.table).ok(),
+        }
     }
 
     /// One shard's rows, in order of section and position.

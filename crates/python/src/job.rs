@@ -1,20 +1,30 @@
 //! One trainer's part in a declared job.
 
-use embank_client::Term;
+use embank_client::{Objection, Term};
 use embank_wire::Step;
 use pyo3::prelude::*;
 
 use crate::errors::{Unforked, detached};
-use crate::table::{Gradients, Table, hand_over};
+use crate::table::Table;
+use crate::updates::{Updates, by_table, hand_over};
 
 #[pyclass(frozen, module = "embank._native")]
 pub(crate) struct Job(pub Unforked<embank_client::Job>);
 
 #[pymethods]
 impl Job {
-    fn step(&self, py: Python<'_>, updates: Vec<Gradients<'_>>) -> PyResult<()> {
+    /// With `objects`, any trainer may object to the step, and it says whether this one does.
+    fn step(&self, py: Python<'_>, updates: Vec<Py<Updates>>, objects: Option<bool>) -> PyResult<()> {
         let job = self.0.get()?;
-        hand_over(py, &updates, |updates| job.step(updates))
+        let objection =
+            objects.map_or(Objection::None, |it| if it { Objection::Raised } else { Objection::Possible });
+        let groups = if objection == Objection::Raised { Vec::new() } else { by_table(&updates)? };
+        hand_over(py, &groups, |updates| job.step_with(updates, objection))
+    }
+
+    fn is_step_void(&self, py: Python<'_>) -> PyResult<bool> {
+        let job = self.0.get()?;
+        detached(py, || job.is_step_void())
     }
 
     fn check_dense_step(&self, py: Python<'_>, tables: Vec<(Py<Table>, u64)>) -> PyResult<()> {

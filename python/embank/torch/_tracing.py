@@ -12,6 +12,9 @@ from embank.torch._errors import WeightError
 
 _PROXY = torch._C._TorchDispatchModeKey.PROXY
 
+profiled = torch._C._profiler._RecordFunctionFast
+"""A named range in PyTorch's profiler. It costs under a microsecond while none is running."""
+
 
 def is_in_backward() -> bool:
     return bool(torch._C._current_graph_task_id() != -1)
@@ -54,6 +57,12 @@ def refuse_export() -> None:
             "an exported or traced program would not hold the rows of embank's tables. Give the model "
             "PyTorch's own modules back with embank.torch.revert first, or serve the rows from Client.export."
         )
+
+
+def may_be_traced() -> bool:
+    """Outside the compiler: a quick no, for the usual case that no mode of any kind is active."""
+    modes = torch._C._len_torch_dispatch_stack() + torch._C._len_torch_function_stack()
+    return bool(modes or torch._C._is_tracing())
 
 
 def _is_exporting() -> bool:

@@ -30,7 +30,7 @@ struct Clock {
 impl StepClocks {
     /// Whether a call belongs to a step.
     pub fn times(operation: &Operation) -> bool {
-        matches!(operation, Operation::Prefetch { .. } | Operation::Lookup | Operation::Step)
+        matches!(operation, Operation::Prefetch { .. } | Operation::Lookup | Operation::Step(_))
     }
 
     pub fn begin_call(&mut self, rank: Rank, now: Time) {
@@ -52,7 +52,7 @@ impl StepClocks {
         clock.calls -= 1;
         match operation {
             Operation::Lookup => clock.has_looked_up = true,
-            Operation::Step if has_succeeded => {
+            Operation::Step(_) if has_succeeded => {
                 (clock.times.steps, clock.has_looked_up) = (clock.times.steps + 1, false);
                 self.step_wait_us.record(std::mem::take(&mut clock.waited_us));
             }

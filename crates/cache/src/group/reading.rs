@@ -1,0 +1,271 @@
+//! The group's part in announcements, lookups and reads.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::task::{Poll, ready};
+
+use embank_planted::planted;
+use embank_rows::Batch;
+use embank_wire::{Result, Time};
+
+use super::Group;
+use super::batches::Released;
+use crate::call::{Outcome, Progress, Sources};
+use crate::command::{JointStep, Order, Ticket};
+use crate::config::{Handle, Mode, Rank};
+
+type Wanted = [(Handle, Arc<Batch>)];
+
+impl Group {
+    pub(super) fn prefetch(&mut self, rank: Rank, batches: &Wanted, steps_ahead: u32) -> Result<()> {
+        let (batches, when) =
+            (self.tables.all_for_reading(batches)?, (self.steps.current(rank), steps_ahead));
+        let packs =
+            self.batches[rank.0 as usize].announce(&batches, when, self.config.mode(), &mut self.packer);
+        self.release_batches();
+        if self.config.job.is_none() {
+            self.out.send(Order::Prefetch(packs));
+        }
+        Ok(())
+    }
+
+    pub(super) fn look_up(
+        &mut self,
+        now: Time,
+        rank: Rank,
+        began: Time,
+        batches: &Wanted,
+        progress: &mut Progress,
+    ) -> Poll<Result<Outcome>> {
+        self.tables.check_readable(batches)?;
+        self.check_term(rank, false)?;
+        let horizon = self.horizon(began);
+        // Rows that were gathered in advance are judged when they are used.
+        if let Progress::Fetching(sources) = progress
+            && !sources.fetches.iter().all(|it| self.is_good(it.0, horizon))
+        {
+            self.undo_lookup(rank, sources);
+            self.end_fetching(rank, sources);
+            *sources = self.begin_lookup(rank, batches, horizon)?;
+        } else if let Progress::NotBegun = progress {
+            let is_waiting = self.steps.is_waiting(rank);
+            planted!(Bug::LookupOvertakesStep, let is_waiting = false);
+            if is_waiting {
+                return Poll::Pending;
+            }
+            *progress = Progress::Fetching(self.begin_lookup(rank, batches, horizon)?);
+        }
+        let Progress::Fetching(sources) = progress else { unreachable!("a lookup only fetches") };
+        let rows = ready!(self.fetches.rows(sources));
+        self.end_fetching(rank, sources);
+        if self.fetches.is_empty() && self.config.job.is_some() {
+            self.out.send(Order::RowsTaken);
+        }
+        batches.iter().for_each(|(table, batch)| self.tables.count_lookup(*table, batch, now - began));
+        Poll::Ready(Ok(Outcome::Rows(rows)))
+    }
+
+    pub(super) fn read(
+        &mut self,
+        rank: Rank,
+        batches: &Wanted,
+        progress: &mut Progress,
+    ) -> Poll<Result<Outcome>> {
+        self.tables.check_readable(batches)?;
+        let must_begin = match progress {
+            Progress::Fetching(sources) => {
+                !sources.fetches.iter().all(|it| self.fetches.is_good(it.0, Time::default()))
+            }
+            _ if self.steps.is_waiting(rank) => return Poll::Pending,
+            _ => true,
+        };
+        if must_begin {
+            if let Progress::Fetching(sources) = progress {
+                self.end_fetching(rank, sources);
+            }
+            let (packs, layers) = self.packer.pack(&self.tables.all_for_reading(batches)?);
+            let section = |(&(table, _), layer): (&(Handle, _), usize)| {
+                (layer, packs[layer].section_of(table).expect("it was packed"))
+            };
+            let places = batches.iter().zip(layers).map(section).collect();
+            let fetches = packs.into_iter().map(|pack| {
+                let rows = self.fetches.room_for(rank, &pack);
+                (self.fetches.read(rows, &mut self.out), pack)
+            });
+            *progress = Progress::Fetching(Sources { fetches: fetches.collect(), places });
+        }
+        let Progress::Fetching(sources) = progress else { unreachable!("a read only fetches") };
+        self.fetches.rows(sources).map(|rows| Ok(Outcome::Rows(rows)))
+    }
+
+    /// Lets a lookup that has failed be made again as if for the first time, so that a timeout changes no result.
+    pub(super) fn undo_lookup(&mut self, rank: Rank, Sources { fetches, places }: &Sources) {
+        let batches = &mut self.batches[rank.0 as usize];
+        places.iter().for_each(|&(fetch, section)| batches.undo_lookup(fetches[fetch].1.id, section));
+    }
+
+    /// Lets go of what a lookup or a read holds.
+    pub(super) fn end_fetching(&mut self, rank: Rank, sources: &mut Sources) {
+        let (Sources { fetches, places }, batches) =
+            (std::mem::take(sources), &mut self.batches[rank.0 as usize]);
+        let mut is_lookup = false;
+        for (ticket, pack) in &fetches {
+            self.fetches.drop_user(*ticket, &mut self.out);
+            if let Some(known) = batches.find(pack.id) {
+                (known.lookups, is_lookup) = (known.lookups - 1, true);
+            }
+        }
+        if is_lookup {
+            // It may have shown newer versions than rows that were gathered meanwhile, after another thread's step.
+            for (fetch, section) in places {
+                batches.outdate(fetches[fetch].1.sections[section].table, self.out.last_ticket);
+            }
+            self.release_batches();
+        }
+    }
+
+    /// Fills in which packs are finished, announced and expected with the step of this `number`.
+    pub(super) fn move_batches_on(&mut self, number: u64, stepped: &[Handle], step: &mut JointStep) {
+        let mut released = Released::default();
+        let prepares = self.config.mode() == Mode::Synchronous && !self.config.cache.max_read_delay.is_zero();
+        for (rank, batches) in (0..).map(Rank).zip(&mut self.batches) {
+            batches.finish_step(number, stepped, self.out.last_ticket);
+            batches.sweep(&mut released);
+            if self.config.job.is_some() {
+                step.announced.extend(batches.take_announced(number, &mut self.packer));
+                step.next.extend(
+                    batches.first_expected(number + 1, stepped).into_iter().map(|it| it.pack.clone()),
+                );
+            }
+            if prepares {
+                for known in batches.first_expected(number + 2, stepped) {
+                    let rows = known.prepared.insert(self.fetches.room_for(rank, &known.pack));
+                    step.prepare.push((number + 2, Arc::downgrade(rows)));
+                }
+            }
+        }
+        step.announced.sort_by_key(|(step, _)| *step);
+        released.fetches.into_iter().for_each(|it| self.fetches.drop_user(it, &mut self.out));
+        step.finished = released.packs;
+        step.finished.sort();
+    }
+
+    /// Has the rows of the step after this `number` gathered before anyone asks, so that their lookup only has to take them.
+    pub(super) fn gather_next_rows(&mut self, now: Time, number: u64, stepped: &[Handle]) {
+        if self.config.cache.max_read_delay.is_zero() {
+            return;
+        }
+        let horizon = self.horizon(now);
+        for (rank, batches) in (0..).map(Rank).zip(&mut self.batches) {
+            for known in batches.first_expected(number + 1, stepped) {
+                known.early.take().into_iter().for_each(|it| self.fetches.drop_user(it, &mut self.out));
+                if known.pack.sections.iter().all(|it| self.tables.for_reading(it.table).is_ok()) {
+                    let rows =
+                        known.prepared.take().unwrap_or_else(|| self.fetches.room_for(rank, &known.pack));
+                    known.early = Some(self.fetches.look_up(rows, horizon, &mut self.out));
+                }
+            }
+        }
+    }
+
+    /// Rows of this table that were gathered so far will not be used.
+    pub(super) fn discard_early_rows(&mut self, table: Handle) {
+        self.batches.iter_mut().for_each(|it| it.outdate(table, self.out.last_ticket));
+    }
+
+    /// The same, and nothing waits for those that have yet to come.
+    pub(super) fn abandon_fetches(&mut self, table: Handle) {
+        self.discard_early_rows(table);
+        self.fetches.abandon(table, &mut self.out);
+        self.has_news = true;
+    }
+
+    pub(super) fn forget_batches(&mut self, tables: &[Handle]) {
+        for batches in &mut self.batches {
+            tables.iter().for_each(|&table| batches.forget(table));
+        }
+        self.release_batches();
+        self.has_news = true;
+    }
+
+    /// A batch comes from its pack's early fetch if that is still good. Otherwise its pack is fetched if all of that is
+    /// wanted. The other batches make new packs.
+    fn begin_lookup(&mut self, rank: Rank, wanted: &Wanted, horizon: Time) -> Result<Sources> {
+        let (step, own) = (self.steps.current(rank), rank.0 as usize);
+        let mut places = Vec::from_iter(
+            wanted.iter().map(|(table, batch)| self.batches[own].look_up(*table, batch, step)),
+        );
+        let mut by_pack = BTreeMap::<usize, Vec<usize>>::new();
+        for (number, place) in places.iter().enumerate() {
+            place.iter().for_each(|(known, _)| by_pack.entry(*known).or_default().push(number));
+        }
+        let mut early = BTreeMap::new();
+        for (known, numbers) in by_pack {
+            let found = self.batches[own].known(known);
+            let (ticket, is_whole) = (found.early, numbers.len() == found.pack.sections.len());
+            let serves = |&ticket: &Ticket| {
+                let is_current =
+                    numbers.iter().all(|&it| !self.batches[own].is_outdated(wanted[it].0, ticket));
+                // Outside a job, a shard that is down must hold up no lookup that has none of its rows.
+                let may_wait = || is_whole || self.config.job.is_some() || self.fetches.is_complete(ticket);
+                is_current && self.is_good(ticket, horizon) && may_wait()
+            };
+            match ticket.filter(serves) {
+                Some(ticket) => _ = early.insert(known, ticket),
+                None if is_whole => {}
+                None => numbers.into_iter().for_each(|it| places[it] = None),
+            }
+        }
+        let (all, batches) = (self.tables.all_for_reading(wanted)?, &mut self.batches[own]);
+        let new = Vec::from_iter(all.into_iter().zip(&places).filter(|it| it.1.is_none()).map(|it| it.0));
+        let mut added = batches.add_looked_up(&new, step, &mut self.packer).into_iter();
+        let (mut sources, mut fetch_of) = (Sources::default(), BTreeMap::new());
+        for (number, section) in places.into_iter().filter_map(|place| place.or_else(|| added.next())) {
+            let fetch = *fetch_of.entry(number).or_insert_with(|| {
+                let known = batches.known(number);
+                known.lookups += 1;
+                let ticket =
+                    early.get(&number).copied().inspect(|&it| self.fetches.add_user(it)).unwrap_or_else(
+                        || {
+                            known
+                                .early
+                                .take()
+                                .into_iter()
+                                .for_each(|it| self.fetches.drop_user(it, &mut self.out));
+                            let rows = self.fetches.room_for(rank, &known.pack);
+                            self.fetches.look_up(rows, horizon, &mut self.out)
+                        },
+                    );
+                sources.fetches.push((ticket, known.pack.clone()));
+                sources.fetches.len() - 1
+            });
+            sources.places.push((fetch, section));
+        }
+        // This lookup may show newer versions than rows that were gathered before it.
+        wanted.iter().for_each(|(table, _)| batches.outdate(*table, self.out.last_ticket));
+        self.release_batches();
+        Ok(sources)
+    }
+
+    fn is_good(&self, fetch: Ticket, horizon: Time) -> bool {
+        planted!(Bug::ServesEarlyRows, let horizon = Time::default());
+        self.fetches.is_good(fetch, horizon)
+    }
+
+    fn release_batches(&mut self) {
+        let mut released = Released::default();
+        self.batches.iter_mut().for_each(|it| it.sweep(&mut released));
+        released.fetches.into_iter().for_each(|it| self.fetches.drop_user(it, &mut self.out));
+        if !released.packs.is_empty() {
+            self.out.send(Order::Release(released.packs));
+        }
+    }
+
+    /// The oldest news on which a lookup that began at this time may be served.
+    fn horizon(&self, began: Time) -> Time {
+        // The host's clock may run slow, by as much as the primaries' leases allow for.
+        let delay = u64::try_from(self.config.cache.max_read_delay.as_nanos()).unwrap_or(u64::MAX) / 16 * 15;
+        planted!(Bug::StaleAfterReadDelay, let delay = u64::MAX);
+        Time(began.0.saturating_sub(delay))
+    }
+}

@@ -1,0 +1,141 @@
+//! The ids of many tables of one width, and what follows from them alone. It needs neither Python nor a cluster, so any
+//! thread can work it out, and whoever needs it first does.
+
+use std::sync::{Arc, OnceLock};
+
+use embank_client::Error;
+use embank_rows::{Batch, RowId};
+
+pub(crate) struct Pack {
+    /// One table's after another.
+    pub ids: Vec<RowId>,
+    /// Where each table's end.
+    pub ends: Vec<usize>,
+    /// An id that stands for no row.
+    padding: Option<RowId>,
+    distinct: OnceLock<Distinct>,
+    by_row: OnceLock<ByRow>,
+}
+
+pub(crate) struct Distinct {
+    /// One for each table. A pack's rows are theirs, one batch's after another.
+    pub batches: Vec<Arc<Batch>>,
+    pub rows: usize,
+    /// For each id its row, and for padding the number of rows.
+    pub indices: Vec<u32>,
+}
+
+/// The ids' positions, grouped by row and otherwise in order. Padding is left out.
+pub(crate) struct ByRow {
+    /// Where each row's start, and where the last one's end.
+    pub starts: Vec<u32>,
+    pub positions: Vec<u32>,
+}
+
+impl Pack {
+    /// There must be at most [`Batch::MAX_IDS`], and `ends` must rise to their number.
+    pub fn new(ids: Vec<RowId>, ends: Vec<usize>, padding: Option<RowId>) -> Self {
+        Self { ids, ends, padding, distinct: OnceLock::new(), by_row: OnceLock::new() }
+    }
+
+    /// One that has these rows, and no ids to pool.
+    pub fn of(batches: Vec<Arc<Batch>>) -> Self {
+        let (rows, ends) = (batches.iter().map(|it| it.distinct().len()).sum(), vec![0; batches.len()]);
+        Self {
+            distinct: Distinct { batches, rows, indices: Vec::new() }.into(),
+            ..Self::new(Vec::new(), ends, None)
+        }
+    }
+
+    /// One with the rows of all these, and the places of each one's rows in it.
+    pub fn merge(packs: &[&Self]) -> Result<(Self, Vec<Vec<u32>>), Error> {
+        let tables = packs
+            .first()
+            .map(|it| it.ends.len())
+            .filter(|&tables| packs.iter().all(|it| it.ends.len() == tables));
+        let tables =
+            tables.ok_or_else(|| Error::Invalid("only packs of the same tables can be merged".into()))?;
+        let (mut merged, mut places, mut rows) = (Vec::new(), vec![Vec::new(); packs.len()], 0);
+        for table in 0..tables {
+            let batches = || packs.iter().map(|it| &*it.distinct().batches[table]);
+            let joint = union(batches())?;
+            let mut found = joint.inverse().iter().map(|row| rows + row);
+            places
+                .iter_mut()
+                .zip(batches())
+                .for_each(|(own, it)| own.extend(found.by_ref().take(it.distinct().len())));
+            rows += joint.distinct().len() as u32;
+            merged.push(joint);
+        }
+        Ok((Self::of(merged), places))
+    }
+
+    pub fn has_padding(&self) -> bool {
+        self.padding.is_some()
+    }
+
+    pub fn is_deduplicated(&self) -> bool {
+        self.distinct.get().is_some()
+    }
+
+    pub fn distinct(&self) -> &Distinct {
+        self.distinct.get_or_init(|| {
+            let (mut batches, mut indices) =
+                (Vec::with_capacity(self.ends.len()), Vec::with_capacity(self.ids.len()));
+            let (mut start, mut rows) = (0, 0);
+            for &end in &self.ends {
+                let ids = &self.ids[std::mem::replace(&mut start, end)..end];
+                let batch = match self.padding {
+                    None => Batch::new(ids),
+                    Some(padding) => {
+                        Batch::new(&Vec::from_iter(ids.iter().copied().filter(|&id| id != padding)))
+                    }
+                };
+                let mut real = batch.inverse().iter().map(|row| rows + row);
+                match self.padding {
+                    None => indices.extend(real),
+                    Some(padding) => indices.extend(ids.iter().map(|&id| match id == padding {
+                        true => u32::MAX,
+                        false => real.next().expect("the batch has each real id"),
+                    })),
+                }
+                rows += batch.distinct().len() as u32;
+                batches.push(Arc::new(batch));
+            }
+            if self.has_padding() {
+                indices.iter_mut().for_each(|index| *index = rows.min(*index));
+            }
+            Distinct { batches, rows: rows as usize, indices }
+        })
+    }
+
+    pub fn by_row(&self) -> &ByRow {
+        self.by_row.get_or_init(|| {
+            let Distinct { rows, indices, .. } = self.distinct();
+            // Placing the positions moves each row's start up to the next one's.
+            let mut starts = vec![0; rows + 3];
+            indices.iter().for_each(|&row| starts[row as usize + 2] += 1);
+            (1..starts.len()).for_each(|row| starts[row] += starts[row - 1]);
+            let mut positions = vec![0; indices.len()];
+            for (position, &row) in (0..).zip(indices) {
+                let place = &mut starts[row as usize + 1];
+                positions[*place as usize] = position;
+                *place += 1;
+            }
+            starts.truncate(rows + 1);
+            positions.truncate(starts[*rows] as usize);
+            ByRow { starts, positions }
+        })
+    }
+}
+
+/// The rows of all these batches. The counts are kept, because a row's lease depends on its samples.
+pub(crate) fn union<'a>(batches: impl Iterator<Item = &'a Batch>) -> Result<Arc<Batch>, Error> {
+    let (mut ids, mut counts) = (Vec::new(), Vec::new());
+    for batch in batches {
+        ids.extend_from_slice(batch.distinct());
+        counts.extend_from_slice(batch.counts());
+    }
+    let too_many = || Error::Invalid(format!("one step takes at most {} ids of a table", Batch::MAX_IDS));
+    Batch::counted(&ids, &counts).map(Arc::new).ok_or_else(too_many)
+}
