@@ -113,6 +113,21 @@ impl<T: Copy + PartialEq> TableMap<T> {
         TableMap::of_runs(runs)
     }
 
+    /// Whether each table that has a value in `other` has one here that `agrees` with it. This allocates nothing.
+    pub fn covers<U: Copy>(&self, other: &TableMap<U>, agrees: impl Fn(T, U) -> bool) -> bool {
+        let mut ours = self.as_slice();
+        other.as_slice().iter().all(|&(first, last, their)| {
+            let mut next = u64::from(first.0);
+            while next <= u64::from(last.0) {
+                match stretch(&mut ours, next) {
+                    (Some(our), end) if agrees(our, their) => next = end,
+                    _ => return false,
+                }
+            }
+            true
+        })
+    }
+
     /// The first table that has a value, and that value.
     pub fn first(&self) -> Option<(TableId, T)> {
         self.as_slice().first().map(|&(first, _, value)| (first, value))
@@ -148,6 +163,7 @@ fn append<T: PartialEq>(runs: &mut Vec<Run<T>>, (first, last, value): Run<T>) {
 }
 
 /// The value of the table `id`, and the next id whose value may differ. It passes over the `runs` before that table.
+#[inline(always)]
 fn stretch<T: Copy>(runs: &mut &[Run<T>], id: u64) -> (Option<T>, u64) {
     while let [(first, last, value), later @ ..] = *runs {
         match (u64::from(first.0), u64::from(last.0)) {
@@ -212,6 +228,19 @@ impl<'de, T: Deserialize<'de>> Deserialize<'de> for TableMap<T> {
 mod tests {
     use super::*;
     use crate::frame;
+
+    #[test]
+    fn zip_and_covers_say_what_they_would_table_by_table() {
+        let ids = || [0, 1, 2, 3, u32::MAX].map(TableId).into_iter().enumerate();
+        let value = |number: u32, at: usize| (number / 3u32.pow(at as u32) % 3).checked_sub(1);
+        let map = |number| TableMap::from_iter(ids().filter_map(|(at, id)| Some((id, value(number, at)?))));
+        for (a, b) in (0..243).flat_map(|a| (0..243).map(move |b| (a, b))) {
+            let larger = ids().filter_map(|(at, id)| Some((id, value(a, at).max(value(b, at))?)));
+            assert_eq!(map(a).zip(&map(b), Option::max), larger.collect());
+            let is_covered = ids().all(|(at, _)| value(b, at).is_none() || value(a, at) == value(b, at));
+            assert_eq!(map(a).covers(&map(b), |a, b| a == b), is_covered);
+        }
+    }
 
     #[test]
     fn a_table_can_be_taken_out_of_any_place_in_a_run() {

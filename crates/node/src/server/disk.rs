@@ -28,7 +28,7 @@ pub(super) fn start(server: Arc<Server>, shard: ShardId) {
     let work = move || {
         // Other threads send requests until the process has ended.
         let (queue, requests) = channel();
-        if let Err(error) = run_disk(&server, shard, DiskQueue(queue), &requests) {
+        if let Err(error) = run_disk(&server, shard, DiskQueue::new(queue), &requests) {
             let folder = server.data_dir.replica_path(shard);
             tracing::error!(%error, ?folder, "the disk failed, so the server stops");
             // Each cuts from its log what it could not sync.
@@ -124,7 +124,7 @@ fn run_requests(
         };
         for request in first.into_iter().chain(requests.try_iter()) {
             match request {
-                DiskRequest::Run(command) => commands.push(command),
+                DiskRequest::Run(more) => commands.extend(more),
                 DiskRequest::SetAside => {
                     sets_aside = true;
                     break;

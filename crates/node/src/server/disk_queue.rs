@@ -8,7 +8,7 @@ use embank_replica::Replica;
 use embank_store::Command;
 
 pub(super) enum DiskRequest {
-    Run(Command),
+    Run(Vec<Command>),
     /// Move the files out of the way, and go on in an empty folder.
     SetAside,
     /// The same, but only until the new folder has rows. The old log ends here.
@@ -29,36 +29,53 @@ pub(super) enum Shutdown {
 pub(super) type Ending = fn(Box<Replica>) -> Shutdown;
 
 /// Has no bound of its own, since the replica bounds the bytes that it leaves unanswered.
-pub(super) struct DiskQueue(pub Sender<DiskRequest>);
+pub(super) struct DiskQueue {
+    requests: Sender<DiskRequest>,
+    /// An append and its sync go together, or the thread would wake for each.
+    commands: Vec<Command>,
+}
 
 /// A last sync that is under way.
 pub(super) struct Synced(Receiver<()>);
 
 impl DiskQueue {
-    pub fn run(&self, command: Command) {
-        self.send(DiskRequest::Run(command));
+    pub fn new(requests: Sender<DiskRequest>) -> Self {
+        Self { requests, commands: Vec::new() }
     }
 
-    pub fn set_aside(&self) {
+    /// The disk gets the command with the next [`Self::hand_over`], or before any other request.
+    pub fn run(&mut self, command: Command) {
+        self.commands.push(command);
+    }
+
+    pub fn hand_over(&mut self) {
+        if !self.commands.is_empty() {
+            let commands = std::mem::take(&mut self.commands);
+            self.send(DiskRequest::Run(commands));
+        }
+    }
+
+    pub fn set_aside(&mut self) {
         self.send(DiskRequest::SetAside);
     }
 
-    pub fn supersede(&self, tip: Position) {
+    pub fn supersede(&mut self, tip: Position) {
         self.send(DiskRequest::Supersede(tip));
     }
 
-    pub fn stop(self) -> Synced {
+    pub fn stop(mut self) -> Synced {
         let (done, synced) = channel();
         self.send(DiskRequest::Last(Shutdown::Stop(done)));
         Synced(synced)
     }
 
-    pub fn end(self, how: Ending, replica: Replica) {
+    pub fn end(mut self, how: Ending, replica: Replica) {
         self.send(DiskRequest::Last(how(Box::new(replica))));
     }
 
-    fn send(&self, request: DiskRequest) {
-        assert!(self.0.send(request).is_ok(), "a disk thread outlives its queue");
+    fn send(&mut self, request: DiskRequest) {
+        self.hand_over();
+        assert!(self.requests.send(request).is_ok(), "a disk thread outlives its queue");
     }
 }
 

@@ -22,6 +22,9 @@ use crate::host;
 /// How long an operator's call waits for a commit. In an outage none comes, and its caller has long hung up.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// Requests of fewer bytes than this take less time than waking another thread for them.
+const WORTH_A_WAKE_UP_BYTES: u64 = 8 << 10;
+
 pub(super) struct HostedReplica {
     pub shard: ShardId,
     server: Arc<Server>,
@@ -98,17 +101,19 @@ impl HostedReplica {
     }
 
     /// Gives the replica some input, and leaves the work to its own task. A server's shards then work side by side,
-    /// though their input came on one connection. A replica that only waits for more is not woken.
+    /// though their input came on one connection. A replica that only waits for more is not woken, and
+    /// one that has little to do does it here.
     pub fn wake_with(&self, input: impl FnOnce(&mut Replica, Time)) {
-        let (mut has_output, mut is_due) = (false, false);
+        let (mut has_output, mut is_due, mut is_little) = (false, false, false);
         if let Some(running) = self.running.lock().as_mut() {
             running.follow_map();
             let now = host::now();
             input(&mut running.replica, now);
             (has_output, is_due) = (running.replica.has_output(), running.replica.next_wake() <= now);
+            is_little = is_due && running.replica.stats().held_bytes < WORTH_A_WAKE_UP_BYTES;
         }
         // A refusal must reach its connection's queue at once, since only that holds back a flood of requests.
-        if has_output {
+        if has_output || is_little {
             self.drive(|_, _| ());
         } else if is_due {
             self.sooner.notify_one();
@@ -224,6 +229,7 @@ impl HostedReplica {
                 Output::GoBack => ending = Some(Shutdown::GoBack),
             }
         }
+        running.disk.hand_over();
         ending
     }
 

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use embank_rows::TableId;
 use embank_shard::Shard;
-use embank_wire::{JobId, Part, Push, Rates, Step, TableSet, WriterId};
+use embank_wire::{JobId, Part, Push, Step, TableSet, WriterId};
 
 use crate::interface::ConnectionId;
 use crate::rounds::Rounds;
@@ -19,8 +19,6 @@ struct Holder {
     job: JobId,
     writer: WriterId,
     tables: TableSet,
-    /// The latest, whose tables are among those.
-    rates: Rates,
     /// By this step it will have pushed all the gradients that it has had.
     drained_at: Step,
     step: Step,
@@ -39,18 +37,18 @@ impl Holders {
                 job,
                 writer,
                 tables: TableSet::default(),
-                rates: Rates::default(),
                 drained_at: step,
                 step,
                 first_step: step,
             };
             let holder = self.0.entry(connection).or_insert_with(new);
             holder.drained_at = holder.drained_at.max(Step(step.0.saturating_add(tag.steps_to_drain.into())));
-            if holder.rates != tag.rates {
-                holder.rates = tag.rates.clone();
-                let tables = holder.tables.zip(&tag.rates, |_, _| Some(()));
-                if tables != holder.tables {
-                    holder.tables = shard.catalog().tables_in(&tables).map(|(table, ())| table.id).collect();
+            if !holder.tables.covers(&tag.rates, |(), _| true) {
+                holder.tables = holder.tables.zip(&tag.rates, |_, _| Some(()));
+                // A host may name any number of tables that do not exist.
+                if holder.tables.runs().len() > shard.catalog().tables.len() {
+                    let listed = shard.catalog().tables_in(&holder.tables);
+                    holder.tables = listed.map(|(table, ())| table.id).collect();
                 }
             }
         }

@@ -106,7 +106,7 @@ impl OpenRound {
     }
 
     fn empty(step: Option<Step>, hosts: u32, history: History, opened_at: Time) -> Self {
-        let (parts, members, rates) = Default::default();
+        let (parts, members) = Default::default();
         Self {
             step,
             hosts,
@@ -116,7 +116,7 @@ impl OpenRound {
             parts,
             continuations: 0,
             members,
-            rates,
+            rates: RoundRates::new(step),
             bytes: 0,
             claims_bytes: 0,
             max_growth_bytes: 0,

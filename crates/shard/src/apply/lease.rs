@@ -191,7 +191,13 @@ impl Calendar {
         let period = self.period(usage);
         let phase = id.salted(PHASE_SALT) >> 32;
         planted!(Bug::LeasesInPhase, let phase = 0);
-        let since_due = (step.0.wrapping_add(phase) % u64::from(period)) as u32;
+        let turn = step.0.wrapping_add(phase);
+        // Most rows have a short period, and only the longest need not be a power of two.
+        let since_due = if period.is_power_of_two() {
+            turn as u32 & (period - 1)
+        } else {
+            (turn % u64::from(period)) as u32
+        };
         let (due_in, since_earlier_due) =
             if since_due == 0 { (0, period) } else { (period - since_due, since_due) };
         let batch = if self.is_adaptive { self.batch(usage.past) } else { f32::INFINITY };

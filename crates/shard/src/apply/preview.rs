@@ -49,7 +49,7 @@ impl Preview {
     /// Of a round that has no parts yet.
     pub fn new(step: Option<Step>, hosts: u32) -> Self {
         let terms = RoundTerms { step, hosts, is_exact: false, rules: Round::RULES };
-        let (named_rates, rates) = Default::default();
+        let (named_rates, rates) = (RoundRates::new(step), Rates::default());
         Self { terms, named_rates, rates, sums: None, is_forecast_broken: false, stepped: None }
     }
 
@@ -57,12 +57,10 @@ impl Preview {
     pub fn add(&mut self, shard: &Shard, push: &Push) {
         if let Some(tag) = &push.tag {
             self.named_rates.add(&tag.rates);
-            if tag.rates != self.rates {
-                self.rates = self.named_rates.means();
-            }
+            self.rates = self.named_rates.means();
             self.is_forecast_broken |= tag.breaks_forecast;
         }
-        let sums = self.sums.get_or_insert_with(|| Sums::new(shard.config.hash_seed));
+        let sums = self.sums.get_or_insert_with(|| Sums::borrow(shard.config.hash_seed));
         sums.count(&shard.tables, push, 0);
         sums.add_and_keep(push);
         self.stepped = None;
@@ -97,6 +95,12 @@ impl Preview {
             }
         });
         Some(OpenRows { histories, terms: self.terms, sums, rows, floats, scratch: Vec::new() })
+    }
+}
+
+impl Drop for Preview {
+    fn drop(&mut self) {
+        self.sums.take().into_iter().for_each(Sums::give_back);
     }
 }
 

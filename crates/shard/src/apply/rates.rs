@@ -10,55 +10,65 @@ use embank_wire::{Catalog, Rates, Staleness, Step, TableMap};
 
 const MAX_STRAY_RUNS: usize = 1 << 12;
 
-/// The rates that a round's parts name. A part that names the same as the last costs one comparison.
-#[derive(Clone, Default)]
-pub struct RoundRates {
-    /// Each table's sum and count, without the `repeats` of the `latest`.
-    earlier: TableMap<(f64, u32)>,
-    latest: Rates,
-    repeats: u32,
+/// The rates that a round's parts name. Each part names those of the tables that its host has trained in the step.
+#[derive(Clone)]
+pub enum RoundRates {
+    /// The hosts of a synchronous job must agree, so a part that names no further table costs one comparison.
+    Agreed(Rates),
+    /// Free-running hosts may be at different steps of a schedule. This has each table's sum and count.
+    Averaged(TableMap<(f64, u32)>),
 }
 
 impl RoundRates {
-    /// Adds one part's.
-    pub fn add(&mut self, rates: &Rates) {
-        if rates.is_empty() {
-            return;
-        }
-        if *rates != self.latest {
-            self.earlier = self.with_sums(|sum, count| (sum, count));
-            (self.latest, self.repeats) = (rates.clone(), 0);
-        }
-        self.repeats += 1;
+    /// For a round at this `step`, if it has one.
+    pub fn new(step: Option<Step>) -> Self {
+        if step.is_some() { Self::Agreed(Rates::default()) } else { Self::Averaged(TableMap::default()) }
     }
 
-    /// Forgets the rates of tables that do not exist, if those are so many that they could make an entry outgrow its frame.
-    pub(crate) fn bound_by(&mut self, catalog: &Catalog) {
-        if self.earlier.runs().len() > catalog.tables.len() + MAX_STRAY_RUNS {
-            self.earlier = catalog.tables_in(&self.earlier).map(|(table, sum)| (table.id, sum)).collect();
+    /// Adds one part's.
+    pub fn add(&mut self, rates: &Rates) {
+        match self {
+            Self::Agreed(all) if all.covers(rates, |_, _| true) => {}
+            Self::Agreed(all) => *all = all.zip(rates, Option::or),
+            Self::Averaged(sums) => {
+                *sums = sums.zip(rates, |earlier, rate| {
+                    let (sum, count) = earlier.unwrap_or_default();
+                    Some((sum + rate.map_or(0.0, f64::from), count + u32::from(rate.is_some())))
+                });
+            }
         }
     }
 
     /// Each table's mean. That of equal rates is exactly that rate.
     pub fn means(&self) -> Rates {
-        self.with_sums(|sum, count| (sum / f64::from(count)) as f32)
+        match self {
+            Self::Agreed(all) => all.clone(),
+            Self::Averaged(sums) => {
+                sums.zip(&Rates::default(), |it, _| it.map(|(sum, count)| (sum / f64::from(count)) as f32))
+            }
+        }
     }
 
-    /// A table for which `rates` has another rate than the parts so far, which all agree.
+    /// A table for which `rates` has another rate than the parts so far, if they must agree.
     pub fn conflict(&self, rates: &Rates) -> Option<TableId> {
-        if *rates == self.latest || rates.is_empty() {
+        let Self::Agreed(all) = self else { return None };
+        if all.covers(rates, |ours, theirs| ours == theirs) {
             return None;
         }
-        let conflicts = self.means().zip(rates, |ours, theirs| (ours? != theirs?).then_some(()));
-        conflicts.first().map(|(table, ())| table)
+        all.zip(rates, |ours, theirs| (ours? != theirs?).then_some(())).first().map(|(table, ())| table)
     }
 
-    fn with_sums<T: Copy + PartialEq>(&self, finish: impl Fn(f64, u32) -> T) -> TableMap<T> {
-        self.earlier.zip(&self.latest, |earlier, latest| {
-            let (sum, count) = earlier.unwrap_or_default();
-            let (rate, repeats) = latest.map_or((0.0, 0), |rate| (rate, self.repeats));
-            Some(finish(sum + f64::from(rate) * f64::from(repeats), count + repeats))
-        })
+    /// Forgets the rates of tables that do not exist, if those are so many that they could make an entry outgrow its frame.
+    pub(crate) fn bound_by(&mut self, catalog: &Catalog) {
+        fn bound<T: Copy + PartialEq>(map: &mut TableMap<T>, catalog: &Catalog) {
+            if map.runs().len() > catalog.tables.len() + MAX_STRAY_RUNS {
+                *map = catalog.tables_in(map).map(|(table, value)| (table.id, value)).collect();
+            }
+        }
+        match self {
+            Self::Agreed(all) => bound(all, catalog),
+            Self::Averaged(sums) => bound(sums, catalog),
+        }
     }
 }
 

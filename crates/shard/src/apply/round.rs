@@ -65,7 +65,7 @@ impl Round {
         if forecasts.len() == hosts as usize {
             overlaps.hosts = Forecast::overlaps(&forecasts, |id| salt_of(id).unwrap_or(ShardSalt(0)));
         }
-        let mut rates = RoundRates::default();
+        let mut rates = RoundRates::new(step);
         for tag in pushes.iter_mut().filter_map(|push| push.tag.take()) {
             rates.add(&tag.rates);
             rates.bound_by(catalog);

@@ -4,6 +4,7 @@
 //! [decoded](Sums::add_up) once, and each sum is handed on as soon as it is whole. Most rows come from one host, and go
 //! straight from the decoder to the optimizer.
 
+use std::cell::RefCell;
 use std::hint::select_unpredictable;
 
 use embank_rows::{
@@ -24,6 +25,13 @@ const KEPT_BYTES: usize = 4 << 20;
 const SUMS_AHEAD: usize = 8;
 const PREFETCHED_FLOATS: usize = 128;
 const NO_FLOATS: usize = usize::MAX;
+
+const MAX_SPARE: usize = 8;
+
+thread_local! {
+    /// Every round is peeked at, and for a small one new buffers would cost more than its rows.
+    static SPARE: RefCell<Vec<Sums>> = RefCell::default();
+}
 
 #[derive(Default)]
 pub(crate) struct Sums {
@@ -127,6 +135,26 @@ impl Sums {
     pub fn add_up(&mut self, pushes: &[&Push], finisher: &mut impl Finisher) {
         self.decode(pushes, Some(finisher));
         self.peak_bytes = self.peak_bytes.max(self.bytes_for(self.floats_used, self.rows.len()));
+        self.clear();
+    }
+
+    /// Empty ones, in the buffers of some that were [given back](Self::give_back) on this thread if there are any.
+    pub fn borrow(hash_seed: u64) -> Self {
+        Self { hash_seed, ..SPARE.with_borrow_mut(Vec::pop).unwrap_or_default() }
+    }
+
+    pub fn give_back(mut self) {
+        if self.bytes_for(self.floats.len(), self.rows.capacity()) <= KEPT_BYTES / MAX_SPARE {
+            self.clear();
+            _ = SPARE.try_with(|spare| {
+                let mut spare = spare.borrow_mut();
+                spare.truncate(MAX_SPARE - 1);
+                spare.push(self);
+            });
+        }
+    }
+
+    fn clear(&mut self) {
         self.tables.clear();
         self.table_numbers.clear();
         self.rows.clear();
@@ -246,15 +274,7 @@ impl Sums {
                 if let Some(finisher) =
                     finisher.as_mut().filter(|_| mention.is_multiple_of(RowBatch::BEST_IDS))
                 {
-                    finishing.clear();
-                    for (next, mention) in
-                        self.mentions[mention..].iter().take(RowBatch::BEST_IDS).zip(mention..)
-                    {
-                        let row = &rows[next.row as usize];
-                        finishing
-                            .extend((row.last_mention == mention).then_some((row.table as usize, row.id)));
-                    }
-                    finisher.expect(finishing);
+                    finisher.expect(finished_by(&self.mentions, mention, rows, finishing));
                 }
                 if let Some(later) = self.mentions.get(mention + SUMS_AHEAD) {
                     let start = rows[later.row as usize].start;
@@ -299,6 +319,24 @@ impl Sums {
     fn bytes_for(&self, floats: usize, rows: usize) -> usize {
         floats * size_of::<f32>() + rows * (size_of::<SummedRow>() + size_of::<Mention>())
     }
+}
+
+/// The rows that a batch of `mentions` finishes, from the one numbered `first`. Which they are cannot be predicted, so
+/// this takes no branch on it.
+fn finished_by<'a>(
+    mentions: &[Mention],
+    first: usize,
+    rows: &[SummedRow],
+    buffer: &'a mut Vec<(usize, RowId)>,
+) -> &'a [(usize, RowId)] {
+    let (batch, mut count) = (&mentions[first..mentions.len().min(first + RowBatch::BEST_IDS)], 0);
+    buffer.resize(buffer.len().max(batch.len()), Default::default());
+    for (mention, number) in batch.iter().zip(first..) {
+        let row = &rows[mention.row as usize];
+        buffer[count] = (row.table as usize, row.id);
+        count += usize::from(row.last_mention == number);
+    }
+    &buffer[..count]
 }
 
 impl SummedRow {

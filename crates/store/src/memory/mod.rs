@@ -224,7 +224,11 @@ impl RowStore {
     #[inline(always)]
     pub fn find_or_insert(&mut self, probe: &SlotGuesses, i: usize, id: RowId) -> (Slot, bool) {
         // The search finds a row that an earlier id in this batch made.
-        if let Some(slot) = self.find(probe, i, id).or_else(|| self.search(id)) {
+        let found = match probe.take(i) {
+            Some(guess) if self.holds(guess, id) => Some(guess),
+            _ => self.search(id),
+        };
+        if let Some(slot) = found {
             self.homes.mark_unsaved(slot.0);
             return (slot, false);
         }

@@ -5,7 +5,8 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 use super::pages::{CHUNK_BYTES, Chunk, ChunkAllocator, SMALL_PAGE_BYTES};
 
 /// A chunk costs a mapping and whole pages. A server has thousands of tables, of which most may be smaller than this.
-const MAX_SMALL_BYTES: usize = 64 << 10;
+/// Larger ones would leave holes in the heap as they grow, which nothing counts.
+const MAX_SMALL_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C, align(64))]

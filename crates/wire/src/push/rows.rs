@@ -192,18 +192,22 @@ impl<'a> PushedBlock<'a> {
         let mut ids: &[[u8; 8]] = &[];
         let (table, uses) = (TableId(0), Uses::NOW);
         let mut next = UpdateAt { table, lr: 0.0, state_offset: 0, row: 0, steps: 1, has_state: false, uses };
-        std::iter::from_fn(move || {
-            while ids.is_empty() {
-                let run = runs.next()?;
-                ids = run.ids.as_chunks().0;
-                (next.table, next.lr, next.row) = (run.table, run.lr, run.first_row as u32);
-            }
-            let mut at = next;
-            let row = at.take_counts(RowId(u64::from_le_bytes(*ids.split_off_first()?)), &mut counts)?;
-            next.row = at.row.wrapping_add(1);
-            next.state_offset = at.state_offset.wrapping_add(state_bytes as u32 * u32::from(at.has_state));
-            Some((row, at))
-        })
+        std::iter::from_fn(
+            #[inline(always)]
+            move || {
+                while ids.is_empty() {
+                    let run = runs.next()?;
+                    ids = run.ids.as_chunks().0;
+                    (next.table, next.lr, next.row) = (run.table, run.lr, run.first_row as u32);
+                }
+                let mut at = next;
+                let row = at.take_counts(RowId(u64::from_le_bytes(*ids.split_off_first()?)), &mut counts)?;
+                next.row = at.row.wrapping_add(1);
+                next.state_offset =
+                    at.state_offset.wrapping_add(state_bytes as u32 * u32::from(at.has_state));
+                Some((row, at))
+            },
+        )
     }
 
     /// Decodes its updates.
