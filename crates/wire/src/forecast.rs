@@ -63,7 +63,7 @@ pub struct Overlap {
 
 /// A bit for each row of a list. A row that it says nothing about counts as marked, which is always safe.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Marks(pub(crate) Bytes);
+pub struct Marks(#[serde(with = "crate::zero_copy")] pub(crate) Bytes);
 
 impl Forecast {
     /// The size of its lists.
@@ -89,12 +89,7 @@ impl Forecast {
             pushed.mark(reads.split_off(..forecast.reads.count()).expect("each row has a hash"), &mut marks);
             ends.push((middle, marks.len()));
         }
-        let (marks, mut start) = (Bytes::from(marks), 0);
-        let overlap = |(middle, end)| Overlap {
-            pushes: Marks(marks.slice(std::mem::replace(&mut start, end)..middle)),
-            reads: Marks(marks.slice(middle..end)),
-        };
-        ends.into_iter().map(overlap).collect()
+        Overlap::cut(marks, ends)
     }
 }
 
@@ -154,6 +149,27 @@ impl FromIterator<(TableId, RowId)> for RowList {
 }
 
 impl Overlap {
+    /// Copies of some `overlaps`, which keep no log entry in memory.
+    pub fn copies(overlaps: &[Self]) -> Vec<Self> {
+        let mut marks = Vec::with_capacity(overlaps.iter().map(Self::bytes).sum());
+        let mut add = |more: &Marks| {
+            marks.extend_from_slice(&more.0);
+            marks.len()
+        };
+        let ends = overlaps.iter().map(|it| (add(&it.pushes), add(&it.reads))).collect();
+        Self::cut(marks, ends)
+    }
+
+    /// Those whose `marks` follow each other, and have these `ends`.
+    fn cut(marks: Vec<u8>, ends: Vec<(usize, usize)>) -> Vec<Self> {
+        let (marks, mut start) = (Bytes::from(marks), 0);
+        let overlap = |(middle, end)| Self {
+            pushes: Marks(marks.slice(std::mem::replace(&mut start, end)..middle)),
+            reads: Marks(marks.slice(middle..end)),
+        };
+        ends.into_iter().map(overlap).collect()
+    }
+
     /// The size of its marks.
     pub fn bytes(&self) -> usize {
         self.pushes.bytes() + self.reads.bytes()

@@ -13,7 +13,7 @@
 
 use std::hint::select_unpredictable;
 
-use embank_rows::prefetch_at;
+use embank_rows::{RowId, prefetch_at};
 
 use crate::columns::{self, MAX_ROWS_BYTES, ensure};
 use crate::malformed::Malformed;
@@ -27,6 +27,7 @@ const ELSEWHERE: u8 = 2;
 /// It follows in full.
 const NEW: u8 = 3;
 const JUMP: u8 = u8::MAX;
+const NOWHERE: u32 = u32::MAX;
 
 /// An id that was sent twice is in the ring twice. The index knows only the later place, so these are searched first.
 const NEARBY: usize = 8;
@@ -112,43 +113,61 @@ pub struct IdShortener {
     ring: Ring,
     /// By the low bits of an id's hash, the last one that had them: the rest of its hash, and in those bits its place.
     index: Vec<u32>,
+    /// Room for the place of each id of a column.
+    found: Vec<u32>,
 }
 
 impl IdShortener {
     /// For a new connection.
     pub fn new(size: RingSize) -> Self {
-        Self { size, ring: Ring { ids: vec![0; size.ids()], oldest: 0 }, index: vec![0; size.ids()] }
+        Self {
+            size,
+            ring: Ring { ids: vec![0; size.ids()], oldest: 0 },
+            index: vec![0; size.ids()],
+            found: Vec::new(),
+        }
     }
 
     /// The short form of a `column` of ids, which are eight bytes each.
     pub fn shorten(&mut self, column: &[u8], remember: Remember) -> Vec<u8> {
-        let ids: Vec<_> = columns::ids(column).map(|id| id.0).collect();
-        let mut names = Names::new(self.size, &ids);
+        let mut short = Vec::new();
+        self.append_short(column, remember, &mut short);
+        short
+    }
+
+    /// The same, at the end of `out`.
+    pub fn append_short(&mut self, column: &[u8], remember: Remember, out: &mut Vec<u8>) {
+        let mut names = Names::new(self.size, column, out);
         match remember {
-            Remember::Yes => self.name_and_remember(&ids, &mut names),
-            Remember::No => self.name_in_order(&ids, &mut names),
+            Remember::Yes => self.name_and_remember(column, &mut names),
+            Remember::No => self.name_in_order(column.as_chunks().0, &mut names),
         }
-        names.finish()
+        names.bytes.truncate(names.len);
     }
 
     /// For ids that are scattered over the ring, or new. No loop here branches on which, so their cache misses overlap.
-    fn name_and_remember(&mut self, ids: &[u64], names: &mut Names) {
-        let places: Vec<_> = ids.iter().map(|&id| self.probable_place(id)).collect();
-        let there: Vec<_> = places.iter().map(|&place| self.ring.get(place)).collect();
-        for ((&id, place), there) in ids.iter().zip(places).zip(there) {
+    fn name_and_remember(&mut self, column: &[u8], names: &mut Names<'_>) {
+        let mut found = std::mem::take(&mut self.found);
+        found.extend(columns::ids(column).map(|id| self.probable_place(id.0) as u32));
+        for (place, id) in found.iter_mut().zip(columns::ids(column)) {
+            *place = select_unpredictable(self.ring.get(*place as usize) == id.0, *place, NOWHERE);
+        }
+        for (place, RowId(id)) in found.drain(..).zip(columns::ids(column)) {
             let (named, new) =
-                ((ELSEWHERE, place as u64, self.size.place_bytes()), (NEW, id, names.id_bytes));
-            let (kind, number, bytes) = select_unpredictable(there == id, named, new);
+                ((ELSEWHERE, place.into(), self.size.place_bytes()), (NEW, id, names.id_bytes));
+            let (kind, number, bytes) = select_unpredictable(place != NOWHERE, named, new);
             names.add(kind, number, bytes);
             let (slot, rest) = self.hash(id);
             self.index[slot] = rest | self.ring.add(id) as u32;
         }
+        found.shrink_to(self.size.ids());
+        self.found = found;
     }
 
     /// For ids that are mostly in the order in which they entered the ring.
-    fn name_in_order(&self, ids: &[u64], names: &mut Names) {
+    fn name_in_order(&self, ids: &[[u8; 8]], names: &mut Names<'_>) {
         let (place_bytes, mut cursor) = (self.size.place_bytes(), 0);
-        for (i, &id) in ids.iter().enumerate() {
+        for (i, id) in ids.iter().copied().map(u64::from_le_bytes).enumerate() {
             let place = match self.ring.distance_to(id, cursor) {
                 Some(distance) => cursor + distance,
                 None => self.probable_place(id),
@@ -159,7 +178,10 @@ impl IdShortener {
             } else if distance < JUMP.into() {
                 names.add(if distance == 0 { NEXT } else { AHEAD }, distance as u64, distance.min(1));
                 cursor = place + 1;
-            } else if ids.get(i + 1).is_some_and(|&next| self.ring.distance_to(next, place + 1).is_some()) {
+            } else if ids
+                .get(i + 1)
+                .is_some_and(|&next| self.ring.distance_to(u64::from_le_bytes(next), place + 1).is_some())
+            {
                 names.add(AHEAD, (place as u64) << 8 | u64::from(JUMP), 1 + place_bytes);
                 cursor = place + 1;
             } else {
@@ -186,22 +208,24 @@ impl IdShortener {
 }
 
 /// The short form of a column, while it is written.
-struct Names {
+struct Names<'a> {
     /// It has room for every id in full, and a word to spare.
-    bytes: Vec<u8>,
+    bytes: &'a mut Vec<u8>,
     id_bytes: usize,
     /// In units of two bits.
     next_kind: usize,
     len: usize,
 }
 
-impl Names {
-    fn new(ring: RingSize, ids: &[u64]) -> Self {
-        let id_bytes = ids.iter().fold(1, |all, id| all | id).ilog2() as usize / 8 + 1;
-        let mut bytes = vec![ring.log2 << 3 | (id_bytes - 1) as u8];
-        columns::put(&mut bytes, ids.len() as u64);
-        let (next_kind, len) = (4 * bytes.len(), bytes.len() + ids.len().div_ceil(4));
-        bytes.resize(len + 8 * (ids.len() + 1), 0);
+impl<'a> Names<'a> {
+    fn new(ring: RingSize, column: &[u8], bytes: &'a mut Vec<u8>) -> Self {
+        let (ids, count) = (columns::ids(column), column.len() / 8);
+        let id_bytes = ids.fold(1, |all, id| all | id.0).ilog2() as usize / 8 + 1;
+        bytes.reserve(9 * count + 24);
+        bytes.push(ring.log2 << 3 | (id_bytes - 1) as u8);
+        columns::put(bytes, count as u64);
+        let (next_kind, len) = (4 * bytes.len(), bytes.len() + count.div_ceil(4));
+        bytes.resize(len + 8 * (count + 1), 0);
         Self { bytes, id_bytes, next_kind, len }
     }
 
@@ -211,11 +235,6 @@ impl Names {
         self.bytes[self.next_kind / 4] |= kind << (2 * (self.next_kind % 4));
         self.bytes[self.len..][..8].copy_from_slice(&number.to_le_bytes());
         (self.next_kind, self.len) = (self.next_kind + 1, self.len + bytes);
-    }
-
-    fn finish(mut self) -> Vec<u8> {
-        self.bytes.truncate(self.len);
-        self.bytes
     }
 }
 

@@ -19,6 +19,10 @@ use crate::{Core, DISK_TIMEOUTS};
 /// The follower may get the new map a moment after us, so the first probes come quickly.
 const FIRST_PROBE_GAP: Duration = Duration::from_millis(2);
 
+/// A follower is told at once when so much has been applied. Otherwise it hears with the next entry, which then has to wait
+/// while it applies the last.
+const WORTH_TELLING_BYTES: usize = 16 << 10;
+
 pub(crate) struct Progress {
     pub member: Member,
     epoch: Epoch,
@@ -28,6 +32,8 @@ pub(crate) struct Progress {
     due: Time,
     /// How many reads the last heartbeat covered.
     reads_covered: u64,
+    /// The end of a batch that is [worth telling](WORTH_TELLING_BYTES) of, if nothing has been sent since.
+    large_batch: Option<LogIndex>,
     /// What it last said.
     pub saved: LogIndex,
     pub stamp: Option<LeaseStamp>,
@@ -70,6 +76,7 @@ impl Progress {
             phase: Phase::Probing { gap: FIRST_PROBE_GAP },
             due: core.now,
             reads_covered: 0,
+            large_batch: None,
             saved: LogIndex(0),
             stamp: None,
             round_trip: Duration::ZERO,
@@ -179,6 +186,7 @@ impl Progress {
     fn stream(&mut self, reads_waiting: u64, core: &mut Core) {
         let stamp = LeaseStamp { sent: core.now, reads: core.reads, lease: self.lease(core) };
         let mut wants_answer = core.now >= self.due || self.reads_covered < reads_waiting;
+        wants_answer |= self.large_batch.take_if(|end| Some(*end) <= core.state.applied()).is_some();
         while let Phase::Streaming { sent, in_flight, in_flight_bytes } = &mut self.phase {
             let (after, mut records, mut bytes) = (*sent, Vec::new(), 0);
             while *sent < core.log.tip()
@@ -193,6 +201,7 @@ impl Progress {
             if bytes > 0 {
                 in_flight.push_back((*sent, bytes));
                 *in_flight_bytes += bytes;
+                self.large_batch = (bytes >= WORTH_TELLING_BYTES).then_some(*sent);
             }
             if *sent > self.saved {
                 self.unsaved_since.get_or_insert(core.now);

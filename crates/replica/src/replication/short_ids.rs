@@ -19,6 +19,7 @@ impl PeerShortener {
     /// The `message` must then be sent on this connection, and after all before it.
     pub fn shorten(&mut self, message: &mut PeerMessage) {
         let Message::Append(append) = &mut message.message else { return };
+        let (mut shorts, mut cuts) = (Vec::new(), Vec::new());
         for (number, record) in (0..).zip(&mut append.records) {
             let Ok(entry) = LogEntry::decode(&record.payload) else { continue };
             let columns = entry.pushes().iter().filter_map(|push| push.rows.compact_ids());
@@ -29,18 +30,18 @@ impl PeerShortener {
                 rest.reserve(record.payload.len() - copied);
                 rest.extend_from_slice(&record.payload[copied..start]);
                 copied = start + ids.len();
-                let short = self.0.get_or_insert_with(|| IdShortener::new(RING)).shorten(ids, Remember::Yes);
-                append.cut_ids.push(CutIds {
-                    record: number,
-                    offset: rest.len() as u32,
-                    short: short.into(),
-                });
+                let (shortener, start) = (self.0.get_or_insert_with(|| IdShortener::new(RING)), shorts.len());
+                shortener.append_short(ids, Remember::Yes, &mut shorts);
+                cuts.push((number, rest.len() as u32, start..shorts.len()));
             }
             if copied > 0 {
                 rest.extend_from_slice(&record.payload[copied..]);
                 record.payload = rest.into();
             }
         }
+        let shorts = Bytes::from(shorts);
+        let cut = |(record, offset, short)| CutIds { record, offset, short: shorts.slice(short) };
+        append.cut_ids.extend(cuts.into_iter().map(cut));
     }
 }
 
@@ -60,7 +61,9 @@ impl PeerExpander {
         const MISPLACED: Malformed = Malformed::Content("ids that belong nowhere in a log entry");
         for cuts in std::mem::take(&mut append.cut_ids).chunk_by(|a, b| a.record == b.record) {
             let payload = &mut append.records.get_mut(cuts[0].record as usize).ok_or(MISPLACED)?.payload;
-            let (mut whole, mut copied) = (Vec::with_capacity(payload.len()), 0);
+            // A short name mostly takes a third of its id or more.
+            let ids_bytes = 3 * cuts.iter().map(|cut| cut.short.len()).sum::<usize>();
+            let (mut whole, mut copied) = (Vec::with_capacity(payload.len() + ids_bytes), 0);
             for CutIds { offset, short, .. } in cuts {
                 whole.extend_from_slice(payload.get(copied..*offset as usize).ok_or(MISPLACED)?);
                 copied = *offset as usize;

@@ -53,7 +53,7 @@ impl Overlaps {
                 }
             }
             self.0.drain(..self.0.len().saturating_sub(MAX_JOBS - 1));
-            self.0.push_back(latest.clone());
+            self.0.push_back(JobOverlaps { job: latest.job, hosts: Overlap::copies(&latest.hosts) });
         }
     }
 }

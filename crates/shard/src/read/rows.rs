@@ -10,6 +10,7 @@ use embank_store::Row;
 use embank_wire::{
     FoundRows, FoundRowsBuilder, Malformed, Read, ReadKind, Refusal, RowLease, Step, WantedRow,
 };
+use smallvec::SmallVec;
 
 use crate::apply::lease::{Calendar, RowUsage};
 use crate::apply::preview::OpenRows;
@@ -76,8 +77,8 @@ impl Shard {
     }
 
     /// The table of each run, unless it has been dropped.
-    fn tables_of_runs(&self, read: &Read) -> Result<Vec<Option<&ShardTable>>, Refusal> {
-        let mut tables = Vec::with_capacity(read.rows.count().min(2 * self.catalog.tables.len()));
+    fn tables_of_runs(&self, read: &Read) -> Result<SmallVec<[Option<&ShardTable>; 32]>, Refusal> {
+        let mut tables = SmallVec::with_capacity(read.rows.count().min(2 * self.catalog.tables.len()));
         for block in read.rows.blocks() {
             for run in block.runs() {
                 tables.push(match self.table(run.table) {

@@ -1,6 +1,7 @@
 //! Looks up a batch of ids, of one table or of many, so that their waits for memory overlap.
 
 use embank_rows::{RowId, prefetch_at};
+use smallvec::SmallVec;
 
 use super::index::{NO_SLOT, Place};
 use super::{BURST, MAX_PREFETCH_BYTES, ROWS_AHEAD, RowStore, Slot};
@@ -17,6 +18,8 @@ pub struct SlotGuesses {
     /// If the rows are to be changed: the two other places that each change touches.
     aside: Vec<[Address; 2]>,
 }
+
+type Burst<'a> = SmallVec<[(&'a RowStore, Place<'a>); BURST]>;
 
 /// Only ever prefetched.
 type Address = usize;
@@ -64,7 +67,7 @@ impl SlotGuesses {
         }
         self.guesses.clear();
         self.aside.clear();
-        let [mut asked, mut next] = [(); 2].map(|()| Vec::<(&RowStore, Place<'_>)>::with_capacity(BURST));
+        let (mut asked, mut next) = (&mut Burst::new(), &mut Burst::new());
         loop {
             let places =
                 rows.by_ref().take(BURST).map(|(store, id)| (store, store.index.place(store.tag(id))));
@@ -73,7 +76,7 @@ impl SlotGuesses {
             for spill in 0..2 {
                 next.iter().for_each(|(_, place)| prefetch_at(place.address(spill), 1));
             }
-            for (store, place) in asked.drain(..) {
+            for &(store, place) in asked.iter() {
                 let slot = place.guess();
                 let stand_in = std::hint::select_unpredictable(slot == NO_SLOT, 0, slot);
                 let bytes = store.rows.slot_bytes().min(MAX_PREFETCH_BYTES) as u32;
@@ -90,6 +93,7 @@ impl SlotGuesses {
             if next.is_empty() {
                 break;
             }
+            asked.clear();
             std::mem::swap(&mut asked, &mut next);
         }
         self.prefetch_burst(0);
