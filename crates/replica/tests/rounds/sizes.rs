@@ -173,3 +173,14 @@ fn a_writer_does_not_expire_while_a_frame_is_arriving_on_its_connection() {
     assert_eq!(cluster.push(slow, plain(slow, 1)), [slow.acknowledged(1)]);
     assert!(matches!(cluster.push(silent, plain(silent, 1))[..], [ReplyBody::Closed { .. }]));
 }
+
+#[test]
+fn a_backup_applies_a_large_entry_at_once_but_a_small_one_costs_no_further_message() {
+    let mut cluster = Cluster::with(WIDE, Staleness::default(), ReplicaConfig::default());
+    let [host] = cluster.job(1);
+    for (sequence, rows, lag) in [(1, 1000, 0), (2, 1, 1)] {
+        cluster.push(host, with_rows(plain(host, sequence), WIDE.dim, 0..rows));
+        let backup = cluster.replicas[1 - cluster.primary].0.shard().unwrap();
+        assert_eq!(cluster.shard().applied().0 - backup.applied().0, lag);
+    }
+}
