@@ -294,7 +294,7 @@ class Testbed:
         start(machines[0], "coordinator", f"--listen={address}", f"--servers={len(machines)}", *shards)
         for it in machines:
             place = f"--listen={it.host.address}:7401", f"--machine={it.host.name}"
-            start(it, "server", *place, f"--coordinator={address}", "--threads=2")
+            start(it, "server", *place, f"--coordinator={address}")
         for init in init_commands(address):
             subprocess.run(machines[0].host.command(init), check=True, stdout=subprocess.DEVNULL)
         return address
