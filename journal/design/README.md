@@ -29,6 +29,8 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [control-plane](control-plane.md): where the map lives, and how long a failover takes.
 - [failure-detection](failure-detection.md): a crash, a hang and a bad link told apart, and what "healthy" means.
 - [half-failures](half-failures.md): a bad sector, a slow disk, a partition under a large push, and why the tests had missed them.
+- [slow-servers](slow-servers.md): one rule for a bad disk, link or processor, and how `top` finds a slow loader.
+- [map-changes](map-changes.md): hundreds of new tables, the size of a stored change, and an idle coordinator.
 - [server](server.md): the server's threads, and what a row and a frame cost it.
 - [checkpoints](checkpoints.md): exact while training runs, and loadable at any size.
 - [lost-map](lost-map.md): when the map's store is empty or restored from a backup; one writer for a checkpoint URL.

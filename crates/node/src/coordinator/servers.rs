@@ -194,6 +194,10 @@ fn note_dialled(coordinator: &Coordinator, member: Member, failure: Option<Strin
 }
 
 async fn admit(coordinator: &Coordinator, join: &Join) -> Result<(Identity, Arc<()>), Error> {
+    if coordinator.map().is_blank() {
+        // Another coordinator may have just replaced it, with other settings and under another cluster's id.
+        let _ = timeout(coordinator.map().settings.failure_timeout, coordinator.jobs.read()).await;
+    }
     let map = coordinator.map();
     join.newest_map.iter().try_for_each(|theirs| compare_maps(coordinator, &map, theirs))?;
     let identity = match join.identity {
