@@ -208,6 +208,8 @@ pub(crate) enum Report {
     Answered(Ticket),
     /// The job's hosts have agreed on this generation in the round of this step.
     Adopted { table: Handle, generation: Generation, step: u64 },
+    /// Updates that came after an expiry. No mere count, so that it is never known before the loss that may go with it.
+    Overtaken(Handle, u64),
     /// Updates that will never be acknowledged.
     Lost(Handle, Lost),
     /// The shard says that the table was dropped.

@@ -186,6 +186,6 @@ macro_rules! lane_counts {
 
 lane_counts! {
     host_rows, rows_requested, rows_pulled, rows_unwritten, rows_checked, rows_peeked, updates_acknowledged,
-    updates_overtaken, rows_pushed, pushed_early, cached_rows, dirty_rows, bytes, evictions, foreign_writes,
-    oversized_rounds, unrepeatable_events
+    rows_pushed, pushed_early, cached_rows, dirty_rows, bytes, evictions, foreign_writes, oversized_rounds,
+    unrepeatable_events
 }

@@ -219,6 +219,7 @@ impl Group {
                     self.out.send(Order::Adopt(table, generation));
                 }
             }
+            Report::Overtaken(table, updates) => self.tables.count_overtaken(table, updates),
             Report::Lost(table, lost) => {
                 // A lane that has forgotten the table no longer knows why.
                 let reason = self.tables.for_writing(table).err().unwrap_or(*lost.reason.clone());

@@ -213,6 +213,10 @@ impl Tables {
         open.untold.iter_mut().for_each(|untold| *untold = Some(combine(untold.take(), lost.clone())));
     }
 
+    pub fn count_overtaken(&mut self, handle: Handle, updates: u64) {
+        self.all[handle.0 as usize].stats.updates_overtaken += updates;
+    }
+
     pub fn take_lost(&mut self, rank: Rank, tables: &[Handle]) -> Option<Lost> {
         let untold = tables.iter().filter_map(|handle| {
             let open = &mut self.all[handle.0 as usize];

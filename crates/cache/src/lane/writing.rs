@@ -224,7 +224,7 @@ pub(crate) fn settle(lane: &mut Common, shard: &mut Shard, Receipt { runs, entri
             Fate::Acknowledged => {
                 let verdict = date.map_or(Verdict::InTime, |date| shard.news.judge(handle, date, lane.now));
                 if verdict != Verdict::InTime {
-                    lane.reports.counts(handle).updates_overtaken.add(updates);
+                    lane.reports.add(shard.id, Report::Overtaken(handle, updates));
                 }
                 if verdict != Verdict::Lost {
                     lane.reports.count_acknowledged(handle, updates);
