@@ -162,7 +162,7 @@ def skip_a_nan_after_pushes_in_the_backward_pass(client):
 
 
 def skip_a_nan_in_backward_beside_a_rank_that_uses_no_table(client):
-    """That rank votes only in `step()`. It has the NaN, and then another has, and a barrier comes first."""
+    """That rank pushes only in `step()`. It has the NaN, and then another has, and a barrier comes first."""
     job = Job(client, partial(DistributedDataParallel, find_unused_parameters=True), in_backward=True)
     if job.rank == 0:
         job.model.forward = lambda ids: job.model.top(torch.ones(len(ids), 4)).squeeze(1)
@@ -181,7 +181,9 @@ def skip_a_nan_in_backward_beside_a_rank_that_uses_no_table(client):
 
 
 def name_a_rank_that_has_not_voted(client):
-    job, store = Job(client, lambda it: it, in_backward=True), dist.distributed_c10d._get_default_store()
+    job, store = Job(client, sharded), dist.distributed_c10d._get_default_store()
+    job.train()  # The first vote also makes the process group for them.
+    job.optimizer.zero_grad()
     if client and job.rank == 1:
         store.wait([f"named by {rank}" for rank in (0, 2)])
     elif client:
@@ -193,6 +195,28 @@ def name_a_rank_that_has_not_voted(client):
         store.set(f"named by {job.rank}", "")
     job.optimizer.step()
     return job.weights()
+
+
+def name_a_rank_that_could_still_object(client):
+    """The step that is repeated after the timeout counts once."""
+    store = dist.distributed_c10d._get_default_store()
+    with embank.connect(client.address, timeout=5) if client else nullcontext() as impatient:
+        job = Job(impatient, in_backward=True, wraps_last=True)
+        if client and job.rank == 1:
+            with patch("embank._packed.push", side_effect=embank.Unavailable("not yet")):
+                job.loss().backward()
+            with pytest.raises(embank.Unavailable):
+                job.optimizer.step()
+            store.wait([f"waited for by {rank}" for rank in (0, 2)])
+        else:
+            job.loss().backward()
+            if client:
+                with pytest.raises(embank.Unavailable, match=r"trainers? \W?1"):
+                    job.optimizer.step()
+                store.set(f"waited for by {job.rank}", "")
+        job.optimizer.step()
+        job.train()
+        return job.weights()
 
 
 def skip_a_gradient_that_is_too_large_for_a_table(client):
@@ -610,8 +634,12 @@ def step_zero_and_then_the_rows(client):
     return job.weights()
 
 
-def count_the_collectives_of_a_plain_step(client):
-    job = Job(client)
+def count_the_collectives_of_a_push_in_the_backward_pass(client):
+    return count_the_collectives_of_a_plain_step(client, in_backward=True, wraps_last=True)
+
+
+def count_the_collectives_of_a_plain_step(client, **options):
+    job = Job(client, **options)
     job.train()  # DDP agrees on its buckets in the second pass.
     with torch.profiler.profile(activities=[torch.profiler.ProfilerActivity.CPU]) as profile:
         job.train(steps=1)
@@ -638,6 +666,8 @@ SCRIPTS = [
     skip_a_nan_after_pushes_in_the_backward_pass,
     skip_a_nan_in_backward_beside_a_rank_that_uses_no_table,
     name_a_rank_that_has_not_voted,
+    name_a_rank_that_could_still_object,
+    count_the_collectives_of_a_push_in_the_backward_pass,
     skip_a_gradient_that_is_too_large_for_a_table,
     bring_a_large_gradient_down,
     keep_the_dense_weights_alike_if_only_one_ranks_rows_have_a_nan,

@@ -59,10 +59,10 @@ def _on_wrapping(parallel: Any, name: str, model: nn.Module | None) -> None:
     banks, signals = list(dict.fromkeys(it.source.bank for it in weights.values())), {}
     reducer = Reducer(parallel)
     for number, bank in enumerate(banks):
-        # A signal gets its gradient last, and holds back its bucket. Under `in_backward` the ranks vote.
-        is_voted_on = has_others and bank.trainer and bank.trainer.in_backward
+        # A signal gets its gradient last, and holds back its bucket. Under `in_backward` ranks object.
+        has_objections = has_others and bank.trainer and bank.trainer.in_backward
         weight, bank.signal, bank.reducer = bank.weight(), None, reducer
-        if weight.requires_grad and not is_voted_on:
+        if weight.requires_grad and not has_objections:
             signal = nn.Parameter(torch.zeros(1, dtype=torch.float32, device=weight.device))
             bank.signal = signals[f"embank_signal_{number}"] = signal
         for module in bank.modules:

@@ -34,8 +34,7 @@ class Exchange:
     """Every rank must make it at the same point, and take part in every norm.
 
     Under ``Join`` a rank that has run out of data cannot tell which of the others' batches end in a norm. So
-    those norms go through a group of their own, and are announced in the store, where a thread looks. Under
-    ``in_backward``, which allows no clipping, the ranks' votes go the same way.
+    those norms go through a group of their own, and are announced in the store, where a thread looks.
     """
 
     def __init__(self, tables: Sequence[Table], ranks: Ranks, *, in_backward: bool) -> None:
@@ -97,7 +96,7 @@ class Exchange:
         if (order := self.awaited()) is not None:
             self.powers_in_join([], order)
 
-    def announce(self, order: float = 0) -> None:
+    def announce(self, order: float) -> None:
         """Tells the ranks that have run out of data that they are needed in :meth:`own_group`."""
         self._announced += 1
         dist.distributed_c10d._get_default_store().set(self.name, f"{self._announced} {order}")

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from collections.abc import Callable, Sequence
 from weakref import WeakMethod
 
@@ -11,14 +12,7 @@ from torch import nn
 from embank import Error
 from embank.torch._dense import dense_parameters
 from embank.torch._gradient import Stage, gradient_of
-from embank.torch._tracing import after_backward
-from embank.torch._vote import Vote
 from embank.torch._weight import Weight
-
-# The pass goes on if the other ranks are later than this, and the push then follows DDP's all-reduce.
-_VOTE_IN_PASS_S = 0.02
-# After that they are hardly ever late. If they are, they may be waiting for this rank, so step() pushes.
-_VOTE_AFTER_PASS_S = 1.0
 
 UNSOUND = (
     "gradients must be finite and well below 1e12, but this rank or another has one that is not. "
@@ -32,22 +26,12 @@ ROWS_HAVE_STEPPED = (
 class EarlyPush:
     """Calls the method ``push`` once a backward pass has computed all the weights' gradients.
 
-    With a ``vote``, every rank must first have called ``cast`` and found nothing wrong.
+    Among several ranks nobody waits for the others' consent. A rank with a NaN pushes an objection, which
+    makes the step void for all, and ``step()`` hears the verdict.
     """
 
-    def __init__(
-        self,
-        model: nn.Module,
-        weights: Sequence[Weight],
-        push: Callable[[], None],
-        cast: Callable[[bool], None],
-    ) -> None:
-        self._push, self._cast = WeakMethod(push), WeakMethod(cast)
-        self._tables = weights
-        self.vote: Vote | None = None
-        self.has_agreed = False
-        """Whether the ranks have voted for the step under way, which a retry must not do again."""
-        self._has_pushed = self._awaits_vote = False
+    def __init__(self, model: nn.Module, weights: Sequence[Weight], push: Callable[[], None]) -> None:
+        self._push, self._tables, self._has_pushed = WeakMethod(push), weights, False
         self._error: Exception | None = None
         self._weights, self._has_refused = list(dense_parameters(model)), False
         self._pass, self._awaited = -1, 0
@@ -64,13 +48,8 @@ class EarlyPush:
         for hook in self._hooks:
             hook.remove()
 
-    def end_step(self, is_scaled: bool, timeout: float) -> bool:
+    def end_step(self, is_scaled: bool) -> bool:
         """Says whether the step's gradients have been pushed, or raises the reason why not."""
-        if self.vote:
-            if not (self.vote.is_open or self.has_agreed or self._error):
-                self._cast_vote()
-            if self.vote.is_open and not self._follow_vote(timeout):
-                raise self.vote.not_complete()
         has_pushed, error = self._has_pushed, self._error
         self._has_pushed, self._error = False, None
         if is_scaled:
@@ -90,20 +69,24 @@ class EarlyPush:
             )
         return has_pushed
 
+    def hear_verdict(self, is_void: Callable[[], bool]) -> None:
+        """Raises on all ranks alike if any has a NaN. The step is then repeated, and must not count twice."""
+        self._has_pushed = True
+        if is_void():
+            self._has_pushed, self._has_refused = False, True
+            raise ValueError(UNSOUND)
+        if self.finds_nan():  # It has come late in some rank's pass, and DDP has brought it here.
+            self._has_refused = True
+            raise ValueError(UNSOUND + ROWS_HAVE_STEPPED)
+        self._has_pushed = self._has_refused = False
+
     def finds_nan(self) -> bool:
-        """Whether DDP has brought another rank's NaN. It leaves the tables out, so the other weights tell."""
-        was_refused, self._has_refused = self._has_refused, False
-        return not was_refused and not self._has_finite_gradients()
-
-    def _has_finite_gradients(self) -> bool:
-        """Of the dense weights, so that under DDP all ranks agree."""
-        gradients = [it.grad for it in self._weights if type(it.grad) is torch.Tensor]
-        sums = [it.sum(dtype=torch.float32).to(gradients[0].device) for it in gradients]
-        return not sums or bool(torch.stack(sums).isfinite().all())
-
-    def refuse_step(self, has_pushed: bool) -> None:
-        """The step will be tried again, and must not then count twice."""
-        self._has_pushed, self._has_refused = has_pushed, True
+        """In the dense gradients. After a refusal those may be another optimizer's to clear."""
+        gradients = [found for it in self._weights if type(found := it.grad) is torch.Tensor]
+        if self._has_refused or not gradients:
+            return False
+        sums = [it.sum(dtype=torch.float32) for it in gradients]
+        return not math.isfinite(torch.stack([it.to(sums[0].device) for it in sums]).sum().tolist())  # type: ignore[arg-type]
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _on_accumulated(self) -> None:
@@ -118,32 +101,7 @@ class EarlyPush:
                 "under in_backward=True every backward pass is a step for the rows, but this is the second "
                 "since step(). Turn it off to accumulate gradients, or for reentrant checkpointing."
             )
-        self._has_pushed = True
-        if not self.vote:
-            return self._try_to_push()
-        self._awaits_vote, self._has_refused = True, False
-        self._cast_vote()
-        if not self._follow_vote(_VOTE_IN_PASS_S):
-            after_backward(lambda: self._awaits_vote and self._follow_vote(_VOTE_AFTER_PASS_S))
-
-    def _cast_vote(self) -> None:
-        """After a refusal the dense gradients may be another optimizer's to clear."""
-        if cast := self._cast():
-            cast(self._has_refused or self._has_finite_gradients())
-
-    def _follow_vote(self, seconds: float) -> bool:
-        """Pushes or refuses, and says so, if all ranks vote within this time."""
-        assert self.vote
-        if (outcome := self.vote.outcome(seconds)) is None:
-            return False
-        self.has_agreed, is_due, self._awaits_vote = outcome, self._awaits_vote, False
-        if not outcome:
-            self._error = ValueError(UNSOUND)
-        elif is_due:
-            self._try_to_push()
-        return True
-
-    def _try_to_push(self) -> None:
+        self._has_pushed, self._has_refused = True, False
         try:
             if push := self._push():
                 push()

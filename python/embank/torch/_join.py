@@ -9,9 +9,9 @@ from contextlib import suppress
 from torch.distributed.algorithms.join import JoinHook
 
 import embank
+from embank import Job, _packed
 from embank.torch._exchange import Exchange
 from embank.torch._job import Membership
-from embank.torch._vote import Vote
 
 _LOOK_FOR_A_NORM_EVERY_S = 0.01
 
@@ -22,16 +22,17 @@ class EmptySteps(JoinHook):
     ``Join`` calls a hook once for each of their batches, and not every batch ends in a step: they may
     accumulate gradients, or a ``GradScaler`` may skip one. So a thread takes empty steps as fast as the job
     accepts them, which is one ahead of the other ranks, and all ranks even out at the end. Another thread
-    takes part whenever they clip or vote.
+    takes part whenever they clip.
     """
 
     def __init__(
         self,
         membership: Membership,
-        exchange: Exchange | Vote,
+        exchange: Exchange,
         before_step: Callable[[], None],
+        may_object: bool,
     ) -> None:
-        self._before_step = before_step
+        self._before_step, self._objection = before_step, False if may_object else None
         self._membership, self._exchange = membership, exchange
         self._thread: threading.Thread | None = None
         self._clipping: threading.Thread | None = None
@@ -62,7 +63,10 @@ class EmptySteps(JoinHook):
         if thread:
             thread.join()
         while job.next_step < last_step:
-            job.step()
+            self._step(job)
+
+    def _step(self, job: Job) -> None:
+        _packed.push(job.tables[0].client, job, [], objection=self._objection)
 
     def _keep_clipping(self) -> None:
         try:
@@ -75,6 +79,6 @@ class EmptySteps(JoinHook):
         try:
             while not self._is_over.is_set():
                 with suppress(embank.Unavailable):  # Only the ranks with data know if this takes too long.
-                    self._membership.open_job().step()
+                    self._step(self._membership.open_job())
         except Exception as error:
             self._error = error

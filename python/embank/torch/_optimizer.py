@@ -22,7 +22,7 @@ from embank.torch._exchange import Exchange
 from embank.torch._gradient import Stage, gradient_of, unscale_as_asked
 from embank.torch._groups import Group, Groups, Seen
 from embank.torch._guess import FetchTogether
-from embank.torch._in_backward import ROWS_HAVE_STEPPED, UNSOUND, EarlyPush
+from embank.torch._in_backward import EarlyPush
 from embank.torch._job import Membership, end_earlier_jobs
 from embank.torch._join import EmptySteps
 from embank.torch._loading import add_load_hooks
@@ -69,10 +69,9 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         in_backward: Pushes the rows' gradients as soon as ``backward()`` has computed them, so that the
             cache and the network work on them during DDP's all-reduce and the dense optimizer's step. Every
             backward pass is then a step for the rows: their gradients cannot be accumulated, clipped, scaled
-            or dropped. Call :meth:`step` all the same. It raises any error of the push. The ranks of a
-            synchronous job first agree that all their gradients are finite. If you can, make the optimizer
-            before wrapping ``model`` in DDP: the all-reduce then starts without waiting for the rows'
-            gradients.
+            or dropped. Call :meth:`step` all the same. It raises any error of the push. In a synchronous
+            job, a NaN on any rank makes the step void for all. If you can, make the optimizer before wrapping
+            ``model`` in DDP: the all-reduce then starts without waiting for the rows' gradients.
     """
 
     # GradScaler then calls step() after an overflow too, which lets it drop the bad gradients
@@ -89,9 +88,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         group: dist.ProcessGroup | None = None,
         # Running freely is off by default: see `JobSpec` in crates/cache/src/config.rs.
         synchronous: bool = True,
-        # Off by default. Gain: the push overlaps DDP's all-reduce. Not measured on this design. On the
-        # earlier one, a step took 60 ms against 69 (one run each, on a busy machine). Later fixes, probably
-        # the ranks' vote before the push, made a job with it about 15% slower.
+        # Off by default. Gain: the push overlaps DDP's all-reduce. On an earlier design a step took 60 ms
+        # against 69 (one run each, on a busy machine).
         # Why off: every backward pass is then a step for the rows, so accumulation, clipping and `GradScaler`
         # raise.
         # Turn on: under DDP with a long all-reduce, if you need none of those. Time it both ways.
@@ -145,8 +143,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         FetchTogether.attach_around_all(model, self._table_modules)
         self._early: EarlyPush | None = None
         if in_backward:
-            self._early = EarlyPush(model, self._weights, self._push_early, self._cast_vote)
-            self._early.vote = self._trainer.vote if self._trainer.exchange else None
+            self._early = EarlyPush(model, self._weights, self._push_early)
         self._rows_state = RowsState(self)
         self._pusher.before_push = self._rows_state.before_push
 
@@ -262,8 +259,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 "the rows' gradients are always divided by the number of all ranks, so they cannot follow "
                 "divide_by_initial_world_size=False. Leave that option out."
             )
-        exchange = (self._early and self._early.vote) or self._trainer.exchange
-        return EmptySteps(self._membership, exchange, partial(self._rows_state.before_push, []))
+        before_step = partial(self._rows_state.before_push, [])
+        return EmptySteps(self._membership, self._trainer.exchange, before_step, self._trainer.may_object)
 
     @property
     def join_device(self) -> torch.device:
@@ -326,8 +323,6 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 self._push(skipped={it.source.bank for it in tables_in(dense.param_groups)})
         if dense:
             self._release_gradients(dense)
-        if self._early:
-            self._early.has_agreed = False
         self._last_step.note()
         return result
 
@@ -358,7 +353,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             return self._pusher.skip(present)
         banks = [it.bank for it in pending if it is not it.bank.due and it.has_rows]
         self._check_settings(banks, {self.dense, *(it.holder() for it in banks)})
-        self._pusher.push(pending, present, self._rates())
+        objects = bool(self._early and self._trainer.may_object and self._early.finds_nan())
+        self._pusher.push(pending, present, self._rates(), objects)
 
     def _step_again(self) -> None:
         """The rows have used their gradient up, but the other weights still have theirs, as in PyTorch."""
@@ -400,10 +396,12 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         if not self._early:
             return False
         is_scaled = hasattr(self, "found_inf")  # GradScaler sets it for the length of the call.
-        has_pushed = self._early.end_step(is_scaled, self._pusher.client._options["timeout"])
-        if self._trainer.exchange and self._early.finds_nan():
-            self._early.refuse_step(has_pushed)
-            raise ValueError(UNSOUND + (ROWS_HAVE_STEPPED if has_pushed else ""))
+        has_pushed = self._early.end_step(is_scaled)
+        if self._trainer.may_object:
+            if not has_pushed:  # This rank's pass has used no table.
+                self._push_early()
+            self._early.hear_verdict(self._pusher.is_void)
+            has_pushed = True
         if has_pushed and (self._rates() != self._pushed_rates).any():
             raise WeightError(
                 "the rows' rate was changed between backward() and step(), but in_backward=True had already "
@@ -415,12 +413,6 @@ class Optimizer(torch.optim.Optimizer, Joinable):
     def _push_early(self) -> None:
         self._pushed_rates = self._rates()
         self._push()
-
-    @torch.no_grad()
-    def _cast_vote(self, is_dense_finite: bool) -> None:
-        """Under ``in_backward``: tells the others whether the tables would take this rank's gradients."""
-        is_sound = is_dense_finite and self._pusher.is_sound(self._pusher.pending()[0])
-        self._trainer.vote.cast(is_sound, in_join=self._join_config.enable)
 
     def _rate_groups(self) -> list[Group]:
         """The group from which each table takes its rate."""

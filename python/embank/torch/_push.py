@@ -53,6 +53,7 @@ class Pusher:
         self.client = _only_client(counted) or self._clients[0]
         """That of the tables that are trained."""
         self.has_pushed = self._has_agreed = False
+        self._latest: list[ref[Sparse]] = []
         self._trained_clients = set[Client]()
         self._every_row: dict[tuple[Bank, int | None], Packed] = {}
         self._alone: dict[int, Bank] = {}
@@ -104,7 +105,8 @@ class Pusher:
         """Takes an empty step after an overflow. Other ranks may have had none, and would wait for it."""
         self._send([], present, Stage.USED_UP, None)
 
-    def push(self, pending: list[Sparse], present: list[Sparse], rates: Any) -> None:
+    def push(self, pending: list[Sparse], present: list[Sparse], rates: Any, objects: bool) -> None:
+        """Where ranks may object, this one does so if told to, or if its rows' gradients are not sound."""
         for module in self._modules if is_fsdp_in_use() else ():
             module._follow_fsdp()
         if self._trainer.needs_vote() and not self._has_agreed:
@@ -113,9 +115,21 @@ class Pusher:
                 raise ValueError(UNSOUND)
         # As in PyTorch, all rows also take a step on a gradient that `zero_grad` has left as zeros.
         stepped = dict.fromkeys(it.bank for it in pending if it.bank.steps_all_rows and not it.is_placeholder)
-        self._send(pending + [self._zeros_for_all_rows(it) for it in stepped], present, Stage.PUSHED, rates)
+        sources = pending + [self._zeros_for_all_rows(it) for it in stepped]
+        self._send(sources, present, Stage.PUSHED, rates, objects)
 
-    def _send(self, sources: list[Sparse], present: list[Sparse], stage: Stage, rates: Any) -> None:
+    def is_void(self) -> bool:
+        """Waits to hear whether any rank has objected to the latest step. Its gradients are then kept."""
+        job = self.job_on(self.client)
+        with profiled("embank::wait_for_verdict"):
+            is_void = job is not None and _packed.verdict(job)
+        for source in filter(None, (it() for it in self._latest)) if is_void else ():
+            source.stage = Stage.FRESH
+        return is_void
+
+    def _send(
+        self, sources: list[Sparse], present: list[Sparse], stage: Stage, rates: Any, objects: bool = False
+    ) -> None:
         """Takes the rows' step on ``sources``, which brings the ``present`` gradients to ``stage``."""
         merged, divisor = self.merged(sources), self._trainer.divisor()
         if len(self._clients) > 1:
@@ -127,6 +141,12 @@ class Pusher:
         arrays, largest, largest_of_all = self._in_host_memory(merged, signals)
         if not largest_of_all <= self._limit():
             raise ValueError(UNSOUND)
+        objection = None
+        if self._trainer.may_object:
+            objection = objects or not (
+                self.is_sound(merged) if largest is None else largest <= self._limit()
+            )
+            self._latest = list(map(ref, sources))
 
         self.before_push([it.bank for it in sources if it.has_rows])
         for module in self._modules:
@@ -142,7 +162,13 @@ class Pusher:
             if job or updates:
                 with profiled("embank::push"):
                     _packed.push(
-                        self.client, job, updates, divisor=divisor, largest=largest, receipts=receipts
+                        self.client,
+                        job,
+                        updates,
+                        divisor=divisor,
+                        largest=largest,
+                        objection=objection,
+                        receipts=receipts,
                     )
             self._note_push(stages)
         except BaseException:

@@ -108,6 +108,11 @@ class Trainer:
         norms = [it.max() if order == math.inf else it.sum() ** (1 / order) for it in by_source]
         return list(torch._foreach_div(norms, self.divisor()))
 
+    @property
+    def may_object(self) -> bool:
+        """Whether the ranks push before they can know of another's NaN, and so any may void the step."""
+        return self.in_backward and self.exchange is not None
+
     def needs_vote(self) -> bool:
         """FSDP2 reduces nothing that could tell the other ranks of a NaN in this one's rows."""
         return bool(self.exchange and self.fsdp_units and not self.in_backward)
@@ -116,7 +121,7 @@ class Trainer:
         """After a timeout, a second call waits for the same vote."""
         assert self.exchange
         if not self.vote.is_open:
-            self.vote.cast(is_sound, in_join=False)
+            self.vote.cast(is_sound)
         if (outcome := self.vote.outcome(self.exchange.timeout())) is None:
             raise self.vote.not_complete()
         return outcome

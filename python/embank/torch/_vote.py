@@ -1,8 +1,7 @@
-"""How the ranks agree that every one's gradients are sound, before any pushes during its backward pass.
+"""How ranks under FSDP2 agree that every one's gradients are sound, in a process group of their own.
 
-DDP's all-reduce would tell them too late. So they vote in a process group of their own, and nobody has to
-wait for the outcome at once: a rank whose pass has used no table votes only in ``step()``, which it does not
-reach until the others have let DDP finish.
+An objection in the job's round, as under ``in_backward``, would not do. A ``GradScaler`` needs the outcome
+before the step, and a step that times out must leave gradients that can still be dropped.
 """
 
 from __future__ import annotations
@@ -36,9 +35,7 @@ class Vote:
     def is_open(self) -> bool:
         return self._work is not None
 
-    def cast(self, is_sound: bool, *, in_join: bool) -> None:
-        if in_join:
-            self._exchange.announce()
+    def cast(self, is_sound: bool) -> None:
         self._number += 1
         self._objections = torch.tensor([not is_sound], dtype=torch.int32, device="cpu")
         self._work = self._group.allreduce([self._objections])
@@ -59,13 +56,6 @@ class Vote:
             return None
         self._work = None
         return not self._objections.item()
-
-    def answer(self) -> None:
-        """For a rank that has run out of data: agrees, if the others are waiting with a vote."""
-        if self._exchange.awaited() is not None:
-            self.cast(True, in_join=True)
-            self._work.wait()
-            self._work = None
 
     def not_complete(self) -> Unavailable:
         store, keys = self._store(), map(self._key, range(self._ranks.size))
