@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import math
 from collections.abc import Callable, Collection, Iterable, Sequence
+from functools import partial
 from typing import Any
 from weakref import ref
 
@@ -161,7 +162,8 @@ class Pusher:
         try:
             if job or updates:
                 with profiled("embank::push"):
-                    _packed.push(
+                    push = partial(
+                        _packed.push,
                         self.client,
                         job,
                         updates,
@@ -170,6 +172,7 @@ class Pusher:
                         objection=objection,
                         receipts=receipts,
                     )
+                    members.hand_over(push) if (members := self._trainer.members) else push()
             self._note_push(stages)
         except BaseException:
             # A signal handler may raise after they were taken.
