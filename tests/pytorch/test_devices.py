@@ -225,15 +225,50 @@ def test_an_overflow_shows_only_in_the_table_that_has_it(client, device):
         ]
 
 
-def test_all_tables_share_an_autograd_node(client, make_table, device):
-    def lookup_nodes(outputs):
-        nodes, waiting = set(), [it.grad_fn for it in outputs]
-        while waiting:
-            if (node := waiting.pop()) and node not in nodes:
-                nodes.add(node)
-                waiting += [it for it, _ in node.next_functions]
-        return sum(it.name() == "_LookupBackward" for it in nodes)
+def lookup_nodes(outputs):
+    nodes, waiting = set(), [it.grad_fn for it in outputs]
+    while waiting:
+        if (node := waiting.pop()) and node not in nodes:
+            nodes.add(node)
+            waiting += [it for it, _ in node.next_functions]
+    return sum(it.name() == "_LookupBackward" for it in nodes)
 
+
+class Ragged(nn.Module):
+    def __init__(self):
+        super().__init__()
+        options = {"mode": "sum"}, {"mode": "mean", "padding_idx": 2}, {"mode": "max"}, {"mode": "mean"}
+        self.bags = nn.ModuleList(
+            nn.EmbeddingBag(ROWS, 3 + 2 * (at == 3), **it) for at, it in enumerate(options)
+        )
+
+    def forward(self, features, is_moody=False):
+        return [
+            bag(ids, offsets // 2 if is_moody else offsets)
+            for bag, (ids, offsets) in zip(self.bags, features, strict=True)
+        ]
+
+
+def test_ragged_bags_are_pooled_together_unless_they_get_other_offsets_than_the_batchs(client, device):
+    def feature():
+        lengths = torch.randint(5, (9,))
+        return random_ids(int(lengths.sum())).to(device), (lengths.cumsum(0) - lengths).to(device)
+
+    plain, nodes = Ragged().to(device), []
+    model = convert(copy.deepcopy(plain), client, optimizer=embank.Sgd(0.5))
+    pairs = (plain, torch.optim.SGD(plain.parameters(), 0.5)), (model, Optimizer(model))
+    for step in range(5):
+        features = [feature() for _ in plain.bags]
+        for it, optimizer in pairs:
+            optimizer.zero_grad()
+            sum(map(loss_of, outputs := it(features, is_moody=step == 3))).backward()
+            optimizer.step()
+        nodes.append(lookup_nodes(outputs))
+    assert_same_weights(model, plain)
+    assert nodes == [4, 2, 2, 4, 2], "a maximum is taken of a row for each id, whose number changes"
+
+
+def test_all_tables_share_an_autograd_node(client, make_table, device):
     model, ids = convert(Fields().to(device), client), random_ids(5, 33, 2)
     assert [lookup_nodes(model(ids)) for _ in range(2)] == [5, 1]
     bags = EmbeddingBagCollection(

@@ -5,8 +5,9 @@ from __future__ import annotations
 import threading
 from collections import deque
 from collections.abc import Sequence, Set
+from contextlib import suppress
 from itertools import islice
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 from weakref import ref
 
 from embank import _packed
@@ -14,11 +15,13 @@ from embank.torch import _device
 from embank.torch._autograd import Wanted, attach
 from embank.torch._kernels import Form
 from embank.torch._lookup import Asked, Call, fetch
+from embank.torch._pooling import form_of_offsets
 
 if TYPE_CHECKING:
     from embank.torch._table_module import TableModule
 
-Request = tuple["TableModule", Asked]
+Request = tuple["TableModule", Asked, Any]
+"""A module, its ids, and the offsets of its bags if they are known: as an array, or as its bytes."""
 
 MAX_BATCHES_AHEAD = 32
 # Reentrant activation checkpointing runs its first pass without a graph that could keep the rows.
@@ -44,11 +47,11 @@ class Watch:
         """The modules that were so at the first of the calls."""
         self._watchers[self._owner] = self
 
-    def note(self, module: TableModule, asked: Asked, training: bool) -> None:
-        if module._key in self._modules and (training or not self._only_training):
+    def note(self, request: Request, training: bool) -> None:
+        if request[0]._key in self._modules and (training or not self._only_training):
             if not self.calls:
                 self.in_train_mode = {it for it in self._modules.values() if it.training}
-            self.calls.append((module, asked))
+            self.calls.append(request)
 
     def stop(self) -> bool:
         """Says whether the calls were just those that were expected."""
@@ -126,7 +129,8 @@ class Group:
         by_device: dict[object, list[tuple[Call, Wanted]]] = {}
         for module, call in pairs:
             call.rows = list(islice(rows, len(call.packs)))
-            if (form := module._calls.form) and form.ids == call.packs[0].ids:
+            last = module._calls.form
+            if (form := last and (call.form if last.offsets else last)) and form.ids == call.packs[0].ids:
                 wanted = Wanted(module._banks[0], call.packs[0], call.rows[0], form)
                 by_device.setdefault(module._device, []).append((call, wanted))
         for device, its in by_device.items():
@@ -148,7 +152,7 @@ class Calls(threading.local):
         self.ready: list[Call] = []
         """Those that are in a group."""
         self.form: Form | None = None
-        """That of the latest call, if it followed from the shape of the ids."""
+        """That of the latest call, unless it had weights or was a collection's."""
         if hasattr(self, "_lock"):  # `threading.local` calls this again in each thread.
             return
         self._lock = threading.Lock()
@@ -204,11 +208,16 @@ def new_calls(requests: Sequence[Request]) -> list[Call]:
     """It returns at once. Another thread removes the duplicates."""
     wanted = [
         (bank.packer, ids, ends, module._padding())
-        for module, asked in requests
+        for module, asked, _ in requests
         for bank, (ids, ends) in zip(module._banks, asked, strict=True)
     ]
     packs = iter(_packed.pack(wanted))
-    return [Call(module, list(islice(packs, len(asked)))) for module, asked in requests]
+    calls = [Call(module, list(islice(packs, len(asked)))) for module, asked, _ in requests]
+    for call, (module, asked, offsets) in zip(calls, requests, strict=True):
+        if offsets is not None:
+            with suppress(ValueError):  # The guess is wrong, or the module will raise.
+                call.form = form_of_offsets(module, len(asked[0][0]), offsets)
+    return calls
 
 
 def announce(modules: Sequence[TableModule], calls: Sequence[Call], steps_ahead: int) -> None:

@@ -11,7 +11,7 @@ from __future__ import annotations
 import dataclasses
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import chain
 from threading import get_ident
@@ -42,6 +42,8 @@ class _Recipe:
     path: Path
     index: tuple[Any, ...] = ()
     offset: Ids | None = None
+    bags: tuple[Path, tuple[Any, ...]] | None = None
+    """Where the offsets of its bags are, likewise."""
 
     def ask(self, parts: _Parts) -> Asked | None:
         try:
@@ -51,6 +53,12 @@ class _Recipe:
             found = found if self.offset is None else found + self.offset
             return [(found if found.ndim == 1 else found.reshape(-1), None)]
         except Exception:  # This batch is of another form.
+            return None
+
+    def offsets(self, parts: _Parts) -> Ids | None:
+        try:
+            return parts.array(self.bags[0])[self.bags[1]].reshape(-1) if self.bags else None
+        except Exception:
             return None
 
     def gives(self, parts: _Parts, wanted: Asked) -> bool:
@@ -71,7 +79,11 @@ class Guesser:
 
     def guess(self, batch: Any) -> list[Request]:
         parts = _Parts(batch)
-        return [(it.module, asked) for it in self._recipes if (asked := it.ask(parts)) is not None]
+        return [
+            (it.module, asked, it.offsets(parts))
+            for it in self._recipes
+            if (asked := it.ask(parts)) is not None
+        ]
 
     def learn(self, batch: Any, seen: list[Request]) -> None:
         """Learns from the calls that ``batch`` has led to, unless it would have guessed them."""
@@ -87,7 +99,8 @@ class Guesser:
         # Ids that the model computes are never found, so search less and less often.
         if self._misses.bit_count() == 1:
             parts = _Parts(batch)
-            self._recipes = [found for module, asked in seen if (found := self._search(parts, module, asked))]
+            found = [(self._search(parts, module, asked), offsets) for module, asked, offsets in seen]
+            self._recipes = [replace(it, bags=parts.find(offsets)) for it, offsets in found if it]
 
     def _search(self, parts: _Parts, module: TableModule, asked: Asked) -> _Recipe | None:
         known, ids = [recipe for recipe in self._recipes if recipe.module is module], asked[0][0]
@@ -99,7 +112,7 @@ class Guesser:
                 (it for path in parts.paths if (it := _Recipe(module, path)).gives(parts, asked)), None
             )
         shifted = None
-        for path in parts.id_tensors():
+        for path in parts.id_tensors:
             for index in _slices(parts.array(path).shape, len(ids)):
                 candidate = parts.array(path)[index]
                 difference = np.atleast_1d(ids.reshape(np.shape(candidate)) - candidate)
@@ -203,9 +216,9 @@ class FetchTogether:
 
     @staticmethod
     def _group(wanted: list[Request], training: bool) -> list[Group]:
-        found = [module._calls.take(asked, training) for module, asked in wanted]
+        found = [module._calls.take(asked, training) for module, asked, _ in wanted]
         made = iter(new_calls([it for it, call in zip(wanted, found, strict=True) if call is None]))
-        calls, modules = [it or next(made) for it in found], [module for module, _ in wanted]
+        calls, modules = [it or next(made) for it in found], [it[0] for it in wanted]
         if training and not all(it.is_announced for it in calls):
             # The rows then travel while the model computes whatever comes before its first table.
             announce(modules, calls, 0)
@@ -241,6 +254,16 @@ class _Parts:
         self._add(self._found[()], (), set(), paths)
         return paths
 
+    def find(self, offsets: bytes | None) -> tuple[Path, tuple[Any, ...]] | None:
+        """Where the batch has them, if anywhere."""
+        for path in self.id_tensors if offsets else ():
+            array = self.array(path)
+            for index in _slices(array.shape, len(offsets or ()) // array.itemsize):
+                if array[index].tobytes() == offsets:
+                    return path, index
+        return None
+
+    @cached_property
     def id_tensors(self) -> list[Path]:
         return [path for path in self.paths if self._holds_ids(path)]
 

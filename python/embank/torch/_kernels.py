@@ -30,7 +30,7 @@ from embank.torch._lookup import Ids
 _CHUNK = 64
 
 
-@dataclass(eq=False, slots=True)
+@dataclass(eq=False)
 class Form:
     """What a lookup makes of its rows: an output of ``shape``, with a vector for each bag of its ``ids``."""
 
@@ -45,6 +45,8 @@ class Form:
     columns: Ids | None = None
     """In a collection the bags go by feature and then by sample, and all its lookups share one output. These
     are each feature's first columns there."""
+    offsets: bytes | None = None
+    """Those that the module was given, if the ``lengths`` come from there."""
 
 
 @lru_cache(4096)

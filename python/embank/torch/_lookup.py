@@ -31,7 +31,17 @@ class Call:
     model's kernels, and a remembered call takes no GPU memory.
     """
 
-    __slots__ = ("__weakref__", "group", "is_announced", "module", "packs", "padding", "prepared", "rows")
+    __slots__ = (
+        "__weakref__",
+        "form",
+        "group",
+        "is_announced",
+        "module",
+        "packs",
+        "padding",
+        "prepared",
+        "rows",
+    )
 
     def __init__(self, module: Any, packs: list[Packed]) -> None:
         self.module, self.packs, self.is_announced = module._key, packs, False
@@ -41,6 +51,8 @@ class Call:
         """For each bank, a row for each distinct id."""
         self.group: Any = None
         """The ``Group`` with whose other calls it is to be fetched."""
+        self.form: Any = None
+        """The ``Form`` of its bags, if their offsets have been guessed too."""
         self.prepared: tuple[object, Tensor] | None = None
         """The form in which the module is expected to want its output, and that output."""
 

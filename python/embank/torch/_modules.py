@@ -12,10 +12,10 @@ from torch import Tensor
 from embank import Table
 from embank.torch._bank import Bank
 from embank.torch._device import to_device
-from embank.torch._kernels import Form, regular_form
+from embank.torch._kernels import regular_form
 from embank.torch._lookup import Asked, host_ids
 from embank.torch._operator import new_port, traceable_lookup
-from embank.torch._pooling import bag_lengths, pool
+from embank.torch._pooling import form_of_bags, pool
 from embank.torch._table_module import TableModule, check_table
 
 # PyTorch's options that a table cannot honour: each one's harmless value, and what to do instead.
@@ -124,7 +124,7 @@ class Embedding(_OneTable):
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _eager_forward(self, input: Tensor) -> Tensor:
         asked = [(host_ids(input), None)]
-        return self._pull(asked, [regular_form(input.shape, self._width)], is_regular=True)[0]  # type: ignore[no-any-return]
+        return self._pull(asked, [regular_form(input.shape, self._width)], may_recur=True)[0]  # type: ignore[no-any-return]
 
 
 class EmbeddingBag(_OneTable):
@@ -192,27 +192,22 @@ class EmbeddingBag(_OneTable):
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _eager_forward(self, input: Tensor, offsets: Tensor | None, weights: Tensor | None) -> Tensor:
-        asked, lengths = self._ask(input), bag_lengths(input, offsets, self.include_last_offset)
-        ids, dim, mean = len(asked[0][0]), self._width, self.mode == "mean"
+        asked, form = self._ask(input), form_of_bags(self, input.shape, offsets)
         if weights is not None and self.mode != "sum":
             raise NotImplementedError(f"per_sample_weights need mode='sum', not {self.mode!r}")
-        if isinstance(lengths, int):
-            form = regular_form(input.shape[:1], dim, lengths, mean)
-        else:
-            form = Form((len(lengths), dim), ids, lengths, mean)
         if (self.mode == "max" and form.lengths is not None) or (
             weights is not None and weights.requires_grad
         ):
-            [rows] = self._pull(asked, [regular_form((ids,), dim)], is_regular=True)
+            [rows] = self._pull(asked, [regular_form((form.ids,), self._width)], may_recur=True)
             return self._pool(rows, self._is_padding(input), input, offsets, weights)
         if (
             weights is not None
         ):  # A copy, since the caller may fill its tensor again before the backward pass.
             form = replace(form, weights=weights.to(torch.float32, copy=True).contiguous())
-        return self._pull(asked, [form], is_regular=isinstance(lengths, int) and weights is None)[0]  # type: ignore[no-any-return]
+        return self._pull(asked, [form], may_recur=weights is None)[0]  # type: ignore[no-any-return]
 
     def _traceable_forward(self, input: Tensor, offsets: Tensor | None, weights: Tensor | None) -> Tensor:
-        rows, is_padding = traceable_lookup(self, input, (offsets, self.include_last_offset))
+        rows, is_padding = traceable_lookup(self, input, offsets, is_bag=True)
         return self._pool(rows, is_padding, input, offsets, weights)
 
     def _pool(self, rows: Tensor, is_padding: Tensor, input: Tensor, offsets: Any, weights: Any) -> Tensor:

@@ -24,7 +24,7 @@ from embank.torch._ddp import SIGNAL_SCALE
 from embank.torch._gradient import Sparse, total
 from embank.torch._kernels import Wanted, kernels_for, regular_form
 from embank.torch._lookup import host_ids
-from embank.torch._pooling import bag_lengths
+from embank.torch._pooling import form_of_bags
 from embank.torch._table_module import MODULES
 from embank.torch._tracing import after_backward, profiled, refuse_compiled_autograd, refuse_export
 
@@ -71,17 +71,13 @@ class _Port(torch.autograd.Function):
 
 
 def traceable_lookup(
-    module: Any, ids: Tensor, bags: tuple[Tensor | None, bool] | None = None
+    module: Any, ids: Tensor, offsets: Tensor | None = None, is_bag: bool = False
 ) -> tuple[Tensor, Tensor]:
-    """Returns float32 of shape ``(ids.numel(), dim)``, and which of those ids are padding.
-
-    ``bags`` are the offsets and ``include_last_offset``, if they are to be checked.
-    """
+    """Returns float32 of shape ``(ids.numel(), dim)``, and which ids are padding. It checks a bag's input."""
     refuse_export()
-    offsets, include_last_offset = bags or (None, None)
     training, dim, with_grad = module._is_training_call(), module.embedding_dim, torch.is_grad_enabled()
     rows, is_padding, _ = _lookup(
-        module._port, ids, offsets, include_last_offset, module._key_tensor, dim, training, with_grad
+        module._port, ids, offsets, is_bag, module._key_tensor, dim, training, with_grad
     )
     return rows, is_padding
 
@@ -91,16 +87,16 @@ def _lookup(
     port: Tensor,
     ids: Tensor,
     offsets: Tensor | None,
-    include_last_offset: bool | None,
+    is_bag: bool,
     key: Tensor,
     dim: int,
     training: bool,
     with_grad: bool,
 ) -> tuple[Tensor, Tensor, Tensor]:
-    if include_last_offset is not None:
-        bag_lengths(ids, offsets, include_last_offset)
     flat = host_ids(ids)
     module: Any = MODULES[int(key)]
+    if is_bag:
+        form_of_bags(module, ids.shape, offsets)
     module._weights()
     call = module._call_for([(flat, None)], training, with_grad, has_graph=False)
     call.prepared = module._calls.form = None
@@ -116,7 +112,7 @@ def _lookup(
 
 
 @_lookup.register_fake
-def _(port: Tensor, ids: Tensor, _offsets: Any, _last: Any, _key: Tensor, dim: int, *_modes: bool) -> Any:
+def _(port: Tensor, ids: Tensor, _offsets: Any, _is_bag: bool, _key: Tensor, dim: int, *_modes: bool) -> Any:
     size = ids.numel()
     rows, is_padding = (
         port.new_empty(size, dim, dtype=torch.float32),
@@ -135,7 +131,7 @@ def _lookup_backward(gradient: Tensor, ids: Tensor, key: Tensor, number: int) ->
     refuse_compiled_autograd()
     module, asked = MODULES[int(key)], [(host_ids(ids), None)]
     [packed], [bank] = (
-        (module._calls.find_earlier(asked) or new_calls([(module, asked)])[0]).packs,
+        (module._calls.find_earlier(asked) or new_calls([(module, asked, None)])[0]).packs,
         module._banks,
     )
     wanted = Wanted(bank, packed, np.empty(0, np.float32), regular_form(ids.shape, bank.shape[1]))

@@ -2,38 +2,50 @@
 
 from __future__ import annotations
 
+from collections.abc import Sequence
 from functools import lru_cache
+from typing import Any
+from weakref import WeakValueDictionary
 
 import numpy as np
 import torch
 from torch import Tensor
 from torch.nn import functional
 
+from embank.torch._kernels import Form, regular_form
 from embank.torch._lookup import Ids, host_ids
 
+_RAGGED: WeakValueDictionary[object, Form] = WeakValueDictionary()
 
-def bag_lengths(input: Tensor, offsets: Tensor | None, include_last_offset: bool) -> Ids | int:
-    """How many ids each bag has: one number if the input's shape says it, or if each has one.
 
-    The offsets are checked on the host, as PyTorch's CUDA kernels do not.
-    """
-    shape = input.shape
+def form_of_bags(module: Any, shape: Sequence[int], offsets: Tensor | None) -> Form:
+    """For an ``EmbeddingBag``'s input of this ``shape``. Equal forms are the same object."""
     if len(shape) == 2 and offsets is None:
-        return shape[1]
+        return regular_form((shape[0],), module._width, shape[1], module.mode == "mean")
     if len(shape) != 1 or offsets is None or offsets.dim() != 1:
         raise ValueError("the input must be 2-D without offsets, or 1-D with 1-D offsets")
-    starts, size = host_ids(offsets), shape[0]
-    if len(starts) == size + include_last_offset and starts.tobytes() == _counting(len(starts)):
-        return 1  # Most fields of a click model have one id in every bag.
+    return form_of_offsets(module, shape[0], host_ids(offsets))
+
+
+def form_of_offsets(module: Any, size: int, starts: Ids) -> Form:
+    """They are checked on the host, as PyTorch's CUDA kernels do not."""
+    has_last, as_bytes = module.include_last_offset, starts.tobytes()
+    if len(starts) == size + has_last and as_bytes == _counting(len(starts)):
+        return regular_form((size,), module._width)  # Most fields of a click model have one id in every bag.
+    if form := _RAGGED.get(key := (as_bytes, size, has_last, module._width, module.mode)):
+        return form
     lengths = -starts
     lengths[:-1] += starts[1:]
     lengths[-1:] += size
     if (starts[0] or lengths.min() < 0) if len(starts) else size:
         raise ValueError(f"the offsets must rise from 0 to at most the input's length, {size}")
     # PyTorch lets this pass, and its kernels then disagree on what the last bag holds.
-    if include_last_offset and lengths[-1:].tolist() != [0]:
+    if has_last and lengths[-1:].tolist() != [0]:
         raise ValueError(f"the last offset must be the input's length, {size}")
-    return lengths[:-1] if include_last_offset else lengths
+    lengths = lengths[:-1] if has_last else lengths
+    form = _RAGGED[key] = Form((len(lengths), module._width), size, lengths, module.mode == "mean")
+    form.offsets = as_bytes
+    return form
 
 
 @lru_cache(16)

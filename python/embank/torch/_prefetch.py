@@ -160,9 +160,9 @@ class _Prefetcher(Generic[T]):
         wanted = place.training or {it for it in self._modules if it._is_training_call()}
         for ahead in (it for it in batches if not it.calls):
             inputs = ((module, select) for module, select in self._inputs.items() if module in wanted)
-            given = [(module, module._ask(select(ahead.batch))) for module, select in inputs]
+            given = [(module, module._ask(select(ahead.batch)), None) for module, select in inputs]
             if found := [it for it in given or self._guesser.guess(ahead.batch) if it[0] in wanted]:
-                ahead.modules, ahead.calls = [module for module, _ in found], new_calls(found)
+                ahead.modules, ahead.calls = [it[0] for it in found], new_calls(found)
 
     def _announce(self, batches: deque[_Ahead[T]], place: _Place) -> None:
         """Tells the cache which step will use each batch. The first of them is about to be used."""

@@ -60,7 +60,7 @@ class TableModule(nn.Module):
         Does nothing in evaluation mode, which leaves the cache alone.
         """
         if self.training:
-            [call] = new_calls([(self, self._ask(input))])
+            [call] = new_calls([(self, self._ask(input), None)])
             announce([self], [call], steps_ahead)
             self._calls.expect(call)
 
@@ -189,8 +189,8 @@ class TableModule(nn.Module):
         """The id that gives zeros, and is not looked up."""
         return self.padding_idx if self._pads_with_zeros else None
 
-    def _pull(self, asked: Asked, forms: list[Form], *, is_regular: bool = False) -> Any:
-        """The outputs for these ids, given a form for each bank. A regular one is expected again."""
+    def _pull(self, asked: Asked, forms: list[Form], *, may_recur: bool = False) -> Any:
+        """The outputs for these ids, given a form for each bank. The next call may have its kind."""
         if may_be_traced():
             refuse_export()
         with_grad, has_graph, parameters = torch.is_grad_enabled(), False, self._parameters
@@ -198,15 +198,17 @@ class TableModule(nn.Module):
             if (weight := bank.weight()) is None or parameters.get(name) is not weight:
                 self._weights()
             has_graph |= with_grad and weight.requires_grad
-        call = self._call_for(asked, self.training and with_grad, with_grad, has_graph)
-        self._calls.form = forms[0] if is_regular else None
+        call = self._call_for(asked, self.training and with_grad, with_grad, has_graph, forms[0].offsets)
+        self._calls.form = forms[0] if may_recur else None
         if prepared := call.prepared:
             (made_for, output), call.prepared = prepared, None
             if made_for == (forms[0], _device.place_of(self._device)) and output.requires_grad == has_graph:
                 return [output]
         return attach(list(map(Wanted, self._banks, call.packs, call.rows, forms)), call, self._device)
 
-    def _call_for(self, asked: Asked, training: bool, with_grad: bool, has_graph: bool) -> Call:
+    def _call_for(
+        self, asked: Asked, training: bool, with_grad: bool, has_graph: bool, offsets: bytes | None = None
+    ) -> Call:
         """The call with its rows, which are fetched unless they are at hand."""
         self._before_lookup(training)
         unit, calls = self._follow_fsdp() if is_fsdp_in_use() else None, self._calls
@@ -218,14 +220,14 @@ class TableModule(nn.Module):
             return call
         call = calls.take(asked, training)
         if call is None or (self.padding_idx is not None and call.padding != self._padding()):
-            [call] = new_calls([(self, asked)])
+            [call] = new_calls([(self, asked, None)])
         if call.group:
             call.group.serve(call)
         if not call.rows:
             self._fetch(call, training)
         calls.remember(call, self.training, has_graph)
         for watch in [*WATCHERS.by_id.values()]:
-            watch.note(self, asked, training)
+            watch.note((self, asked, offsets), training)
         return call
 
     def _fetch(self, call: Call, training: bool) -> None:
