@@ -43,7 +43,7 @@ The scripts are now `tests/pytorch/scenarios`, where each outcome other than a m
 | The ranks looked for a NaN in their dense gradients | A NaN in one rank's rows alone, as from normalising a row of zeros, ended the job after the others had stepped. `GradScaler` needed a collective | DDP averages a hidden *signal* for each table: the largest number of this rank's part (`_ddp.py`). It costs no collective, and also tells a rank that used no table to take part in a norm |
 | A step that was repeated ran its hooks again | A hook that scales was applied twice | The gradients are copied when a push fails, and put back at the rule if nothing else has changed them |
 | A subclass that never calls PyTorch's rule was found after its step | The dense weights had moved | It is refused first, if none of its methods names a `step`. This reads the class, and not the call stack |
-| `in_backward` had no vote | Other ranks' parts were pushed beside a NaN | The vote stays. FSDP2 reduces nothing that could carry a signal, so its steps vote too |
+| `in_backward` had no vote | Other ranks' parts were pushed beside a NaN | A rank [objects in the round](packed-layer.md). FSDP2 reduces nothing that could carry a signal, so its steps vote |
 | A table named in two modules had one weight, and so had a copy that shares the rows | Freezing a teacher would freeze the student | Each has its own weight and gradient, and the step adds them up |
 
 We also thought of poisoning a dense gradient in place of the signal. That would make the parameter look used to DDP, and show a NaN where PyTorch has none.
@@ -57,6 +57,18 @@ We also thought of poisoning a dense gradient in place of the signal. That would
 - **That each call of `_init_group` is a step.** The compiler of PyTorch 2.6 calls it twice while it traces, and rows that had stepped first took the gradient again.
 - **That the dispatcher sees only basic operators.** In inference mode it gets `to` and `reshape` whole, and their schemas call them views.
 - **That overriding `data_ptr` in Python is enough.** `to_dlpack` asks in C++, and got a null pointer.
+
+## Five differences that were once listed as limits
+
+| Case | Now | Why |
+|---|---|---|
+| A communication hook that sums | Raises unless `average=` is given | A probe in the signal could measure it, but compression, `Join` and `in_backward` each spoil that |
+| Accumulation under `Join` without `no_sync` | Matches: the earlier part is scaled as DDP's second average scales it | The guide promised accumulation. A rank that runs out in mid-step takes its part along, and that raises |
+| ZeRO under `Join` | Raises on entering `Join` | PyTorch leaves out the shard of a rank that has run out, and a table has no shard |
+| A change to `.grad` before DDP has finished | Raises | With bucket views PyTorch's own result is a race |
+| A second step on one gradient, with no dense holder | Matches if a dense optimizer steps again too, and else raises | One dense gradient tells whether anything was cleared. Raising also for a step that a signal cut short broke a documented retry, so only a step that has returned counts |
+
+`zero_grad()` between a separate dense step and the rows' was no difference: in PyTorch the optimizer that holds the table has moved it by then. Leaving the rows' step out was one, and raises.
 
 ## What is left
 

@@ -4,10 +4,9 @@ from __future__ import annotations
 
 import threading
 from collections import deque
-from collections.abc import Sequence, Set
+from collections.abc import Iterator, Sequence, Set
 from contextlib import suppress
-from itertools import islice
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, TypeVar
 from weakref import ref
 
 from embank import _packed
@@ -20,6 +19,7 @@ from embank.torch._pooling import form_of_offsets
 if TYPE_CHECKING:
     from embank.torch._table_module import TableModule
 
+T = TypeVar("T")
 Request = tuple["TableModule", Asked, Any]
 """A module, its ids, and the offsets of its bags if they are known: as an array, or as its bytes."""
 
@@ -105,14 +105,14 @@ class Group:
         if self._fetched_in is None:
             self._fetch()
         elif self._fetched_in != self._state():
-            call.rows, call.prepared = [], None
+            call.rows, call.prepared = (), None
         call.group, self.taken = None, self.taken + 1
 
     def end(self) -> bool:
         """Says whether all its calls were made."""
         for module, call in zip(self._modules, self._calls, strict=True):
             if call.group is self:  # Its output refers back to it.
-                call.group, call.prepared, call.rows = None, None, []
+                call.group, call.prepared, call.rows = None, None, ()
                 module._calls.ready[:] = [it for it in module._calls.ready if it is not call]
         return self.taken == len(self._calls)
 
@@ -128,7 +128,7 @@ class Group:
         self._fetched_in = self._state()  # type: ignore[assignment]
         by_device: dict[object, list[tuple[Call, Wanted]]] = {}
         for module, call in pairs:
-            call.rows = list(islice(rows, len(call.packs)))
+            call.rows = _take(rows, len(call.packs))
             last = module._calls.form
             if (form := last and (call.form if last.offsets else last)) and form.ids == call.packs[0].ids:
                 wanted = Wanted(module._banks[0], call.packs[0], call.rows[0], form)
@@ -212,12 +212,17 @@ def new_calls(requests: Sequence[Request]) -> list[Call]:
         for bank, (ids, ends) in zip(module._banks, asked, strict=True)
     ]
     packs = iter(_packed.pack(wanted))
-    calls = [Call(module, list(islice(packs, len(asked)))) for module, asked, _ in requests]
+    calls = [Call(module, _take(packs, len(asked))) for module, asked, _ in requests]
     for call, (module, asked, offsets) in zip(calls, requests, strict=True):
         if offsets is not None:
             with suppress(ValueError):  # The guess is wrong, or the module will raise.
                 call.form = form_of_offsets(module, len(asked[0][0]), offsets)
     return calls
+
+
+def _take(items: Iterator[T], count: int) -> tuple[T, ...]:
+    """The garbage collector soon forgets a tuple of these. Lists would bring a full collection nearer."""
+    return (next(items),) if count == 1 else tuple([next(items) for _ in range(count)])
 
 
 def announce(modules: Sequence[TableModule], calls: Sequence[Call], steps_ahead: int) -> None:

@@ -43,11 +43,11 @@ class Call:
         "rows",
     )
 
-    def __init__(self, module: Any, packs: list[Packed]) -> None:
+    def __init__(self, module: Any, packs: Sequence[Packed]) -> None:
         self.module, self.packs, self.is_announced = module._key, packs, False
         self.padding: int | None = module._padding()
         """A load may change that before the call is made."""
-        self.rows: list[Values] = []
+        self.rows: Sequence[Values] = ()
         """For each bank, a row for each distinct id."""
         self.group: Any = None
         """The ``Group`` with whose other calls it is to be fetched."""
@@ -62,7 +62,7 @@ class Call:
         return all(packed.matches(*it) for packed, it in zip(self.packs, asked, strict=True))
 
 
-def fetch(banks: list[Any], packs: list[Packed], for_training: bool) -> list[Values]:
+def fetch(banks: list[Any], packs: Sequence[Packed], for_training: bool) -> list[Values]:
     """In one native call, and one exchange with each server."""
     with profiled("embank::wait_for_rows"):
         if (trainer := banks[0].trainer) and trainer.members:
@@ -71,7 +71,7 @@ def fetch(banks: list[Any], packs: list[Packed], for_training: bool) -> list[Val
         return _fetch(banks, packs, for_training)
 
 
-def _fetch(banks: list[Any], packs: list[Packed], for_training: bool) -> list[Values]:
+def _fetch(banks: list[Any], packs: Sequence[Packed], for_training: bool) -> list[Values]:
     if not for_training:
         flush_before_read([table for it in banks for table in it.tables])
     return _packed.fetch(packs, for_training, torch.get_num_threads())

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import operator
 from collections.abc import Callable, Iterator, Mapping
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -53,8 +54,12 @@ class Untouched:
             arrays = list(map(Tensor.numpy, tensors))
         except (TypeError, RuntimeError):
             return False
-        if max(map(Tensor.numel, tensors), default=0) > 16 * _VALUES_COMPARED:
+        sizes = list(map(Tensor.numel, tensors))
+        if max(sizes, default=0) > 16 * _VALUES_COMPARED:
             return False
+        if sum(sizes) > 16 * _VALUES_COMPARED:
+            step = sum(sizes) // _VALUES_COMPARED | 1
+            arrays = [it[::step] if len(it.shape) else it for it in arrays]
 
         def state() -> object:
             places = list(map(Tensor.data_ptr, tensors)), list(map(Tensor.numel, tensors))
@@ -71,7 +76,8 @@ class Untouched:
             self._checks.append(lambda: _values_of(part) == values)
         elif isinstance(part, list | tuple):
             items = tuple(part)
-            self._checks.append(lambda: len(part) == len(items) and all(map(operator.is_, part, items)))
+            if isinstance(part, list):
+                self._checks.append(partial(_has_items, part, items))
             if not _PLAIN.issuperset(map(type, items[:_MOST_PARTS])):
                 yield from filter(_may_hold_arrays, items[:_MOST_PARTS])
         elif _may_hold_arrays(part):
@@ -86,6 +92,10 @@ class Untouched:
                 lambda: all(map(operator.is_, map(dict(dict.items(entries)).get, inside), inside.values()))
             )
             yield from inside.values()
+
+
+def _has_items(now: list[Any], items: tuple[Any, ...]) -> bool:
+    return len(now) == len(items) and all(map(operator.is_, now, items))
 
 
 def _may_hold_arrays(part: Any) -> bool:
@@ -107,5 +117,7 @@ def _values_of(array: Any) -> object:
             return None if array.is_inference() else array._version
     if array.size > 16 * _VALUES_COMPARED:
         places = (_SPREAD * array.size).astype(np.int64)
-        return array.shape, (array.take(places) if array.flags.c_contiguous else array.flat[places]).tobytes()
+        return array.shape, (
+            array.reshape(-1)[places] if array.flags.c_contiguous else array.flat[places]
+        ).tobytes()
     return array.shape, array.tobytes()
