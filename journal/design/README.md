@@ -38,6 +38,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [memory-budget](memory-budget.md): the ways in which a request could exhaust a server, and sums that stopped growing.
 - [many-writers](many-writers.md): a hundred tables and thousands of workers on one shard, and which shard has a row.
 - [shard-hot-path](shard-hot-path.md): what a row costs a server, and why prefetching it made the processor wait.
+- [flat-shard](flat-shard.md): one pass over all tables, each stage beside its limit, and the fixed cost that is left.
 - [rounds-on-the-server](rounds-on-the-server.md): where parts wait, when hosts may be blamed, what a checkpoint needs for the same bits, and what a round costs.
 
 ## Rules in place of guesses
