@@ -31,6 +31,9 @@ const JUMP: u8 = u8::MAX;
 /// An id that was sent twice is in the ring twice. The index knows only the later place, so these are searched first.
 const NEARBY: usize = 8;
 
+/// How many ids ahead the sender asks memory for what it will need.
+const LOOK_AHEAD: usize = 16;
+
 const DAMAGED: Malformed = Malformed::Content("short names of ids that are cut short or too many");
 
 /// How many ids a ring holds: a power of two. Its sender needs 12 bytes for each, and its receiver 8.
@@ -149,6 +152,11 @@ impl IdShortener {
     fn name_in_order(&self, ids: &[u64], names: &mut Names) {
         let (place_bytes, mut cursor) = (self.size.place_bytes(), 0);
         for (i, &id) in ids.iter().enumerate() {
+            // A row that was held for some steps is out of order, and takes two cache misses to find.
+            if let Some(&later) = ids.get(i + 2 * LOOK_AHEAD) {
+                prefetch_at(std::ptr::from_ref(&self.index[self.hash(later).0]).cast(), 1);
+                self.ring.prefetch(self.probable_place(ids[i + LOOK_AHEAD]));
+            }
             let place = match self.ring.distance_to(id, cursor) {
                 Some(distance) => cursor + distance,
                 None => self.probable_place(id),

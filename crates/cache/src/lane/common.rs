@@ -2,17 +2,21 @@
 
 use std::sync::Arc;
 
-use embank_rows::ShardId;
+use embank_rows::{ShardId, Version};
 use embank_wire::{
     Author, ClusterId, JobId, PushedRowsBuilder, Request, RowListBuilder, Time, WantedRowsBuilder,
 };
 
 use super::directory::{Directory, Share, Slot};
+use super::joint::Sought;
 use super::lookups::Early;
 use super::reports::Reports;
 use super::tables::Tables;
-use super::values::{Buffers, Held};
+use super::values::{Buffer, Buffers, Held};
 use crate::config::{HostConfig, JobSpec, Mode};
+
+/// A list that one huge batch has stretched beyond so many items is not kept.
+const MOST_KEPT_ITEMS: usize = 1 << 15;
 
 pub(crate) struct Common {
     pub config: Arc<HostConfig>,
@@ -41,6 +45,9 @@ pub(crate) struct Common {
     pub pushed: PushedRowsBuilder,
     pub wanted: WantedRowsBuilder,
     pub listed: RowListBuilder,
+    /// Likewise for the lists of one loop, which then stay in the processor's cache.
+    pub sought: Vec<Sought>,
+    pub found: Vec<(u32, Buffer, Version)>,
 }
 
 /// Who the host's requests say that they are from.
@@ -83,6 +90,8 @@ impl Common {
             pushed: PushedRowsBuilder::default(),
             wanted: WantedRowsBuilder::default(),
             listed: RowListBuilder::default(),
+            sought: Vec::new(),
+            found: Vec::new(),
         }
     }
 
@@ -117,4 +126,12 @@ impl Common {
         let held = self.directory[slot].held;
         if held.exists() { self.held.note(held).due } else { u64::MAX }
     }
+}
+
+/// Empties a `list` for its next use.
+pub(crate) fn recycle<T>(list: &mut Vec<T>) {
+    if list.capacity() > MOST_KEPT_ITEMS.max(4 * list.len()) {
+        *list = Vec::new();
+    }
+    list.clear();
 }

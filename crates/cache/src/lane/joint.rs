@@ -8,7 +8,8 @@ use embank_rows::{RowId, ShardId};
 
 use super::blocks::sort_by_table;
 use super::cohorts::{Cohort, CohortId};
-use super::directory::{Directory, Share, Slot, Tag};
+use super::common::{Common, recycle};
+use super::directory::{Share, Slot, Tag};
 use crate::config::Handle;
 use crate::stream::ReadNumber;
 
@@ -54,7 +55,7 @@ pub(crate) struct Source {
 
 /// A pack's row on its way through the index.
 #[derive(Clone, Copy)]
-struct Sought {
+pub(crate) struct Sought {
     id: RowId,
     table: Handle,
     tag: Tag,
@@ -83,10 +84,13 @@ impl Row {
 
 impl Joint {
     /// Finds or makes the entries of a cohort's rows on one `shard`.
-    pub fn new(cohort: &Arc<Cohort>, shard: ShardId, directory: &mut Directory, share: &mut Share) -> Self {
-        let count = cohort.packs.iter().map(|pack| pack.rows_of(shard).len()).sum();
-        let (mut sought, mut starts) =
-            (Vec::with_capacity(count), Vec::with_capacity(cohort.packs.len() + 1));
+    pub fn new(cohort: &Arc<Cohort>, shard: ShardId, lane: &mut Common, share: &mut Share) -> Self {
+        // The first lane that needs a pack splits it, so they begin with different ones.
+        let packs = cohort.packs.iter().cycle().skip(shard.0 as usize % cohort.packs.len().max(1));
+        let count = packs.take(cohort.packs.len()).map(|pack| pack.rows_of(shard).len()).sum();
+        let (Common { directory, sought, .. }, mut starts) =
+            (lane, Vec::with_capacity(cohort.packs.len() + 1));
+        recycle(sought);
         for (number, pack) in (0..).zip(&cohort.packs) {
             let start = *starts.push_mut(sought.len() as u32);
             sought.extend(pack.rows_of(shard).iter().zip(start..).map(|(row, place)| {
@@ -96,11 +100,11 @@ impl Joint {
             }));
         }
         starts.push(count as u32);
-        sort_by_table(&mut sought, |it| it.table);
+        sort_by_table(sought, |it| it.table);
 
         let (mut rows, mut slots) = (Vec::<Row>::with_capacity(count), vec![0; count]);
         for i in 0..count {
-            directory.prefetch_search(&sought, i, |it| it.tag);
+            directory.prefetch_search(sought, i, |it| it.tag);
             let Sought { id, table, tag, count, ref mut place, .. } = sought[i];
             let slot = directory.find_or_add(share, tag, table, id);
             let entry = &mut directory[slot];

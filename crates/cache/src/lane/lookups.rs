@@ -14,7 +14,7 @@ use embank_wire::Time;
 use super::answers::{Arrived, Outcome};
 use super::asking::{Occasion, Wanted};
 use super::cohorts::Cohort;
-use super::common::Common;
+use super::common::{Common, recycle};
 use super::shard::{Clocks, Shard};
 use super::values::kernels::gather;
 use crate::arena::PackRows;
@@ -225,7 +225,7 @@ fn fill(
     is_marked: &mut bool,
 ) -> Option<Filled> {
     let Target { cohort, pack, rows, step, clocks } = target;
-    let Common { tables, directory, copies, .. } = lane;
+    let Common { tables, directory, copies, found, .. } = lane;
     let is_parked = |it: &&Arrived| it.step <= step && (it.was_peek || only.is_none());
     let parked = Vec::from_iter(shard.parked.iter().filter(is_parked));
     for arrived in parked.iter().filter(|_| !*is_marked) {
@@ -239,7 +239,8 @@ fn fill(
     let all = shard.joints.get(cohort.id)?.slots_of(pack);
     let late_slots = only.map(|numbers| Vec::from_iter(numbers.iter().map(|&it| all[it as usize])));
     let slots = late_slots.as_deref().unwrap_or(all);
-    let (mut found, mut late, mut margin) = (Vec::with_capacity(slots.len()), Vec::new(), i64::MAX);
+    let (mut late, mut margin) = (Vec::new(), i64::MAX);
+    recycle(found);
     for (i, &slot) in slots.iter().enumerate() {
         directory.prefetch_ahead(slots, i, |&slot| slot);
         let (entry, number) = (&directory[slot], only.map_or(i as u32, |numbers| numbers[i]));
@@ -270,6 +271,6 @@ fn fill(
         margin = margin.min(good_until.wrapping_sub(shard.news.clocks.of(entry.table)).cast_signed());
         found.push((number, copy, version));
     }
-    gather(copies, &found, &mut rows.writer(shard.id));
+    gather(copies, found, &mut rows.writer(shard.id));
     Some(Filled { changes: shard.changes, late, outdated_at: shard.news.pace.saturating_add_signed(margin) })
 }

@@ -205,7 +205,7 @@ impl Shard {
 
     /// Finds or makes the entries of a cohort's rows.
     pub fn join(&mut self, lane: &mut Common, cohort: &Arc<Cohort>) {
-        let joint = Joint::new(cohort, self.id, &mut lane.directory, &mut self.share);
+        let joint = Joint::new(cohort, self.id, lane, &mut self.share);
         if self.mode == Mode::Solo {
             let mut used = Vec::new();
             if self.step < self.shared_until {

@@ -227,7 +227,7 @@ impl Shard {
         planted!(Bug::DatesStepWhenTaken, let date = Date { position: self.stream.seen.position, time: lane.now });
         let joint = self.joints.take(step.cohort.id).unwrap_or_else(|| {
             self.changes += 1;
-            Joint::new(&step.cohort, self.id, &mut lane.directory, &mut self.share)
+            Joint::new(&step.cohort, self.id, lane, &mut self.share)
         });
         step.replaced.iter().for_each(|&cohort| self.release(lane, cohort));
         let (plan, taken, lost, due) = Default::default();
