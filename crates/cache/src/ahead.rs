@@ -10,3 +10,9 @@ pub(crate) fn ahead<T>(items: &[T], i: usize, distance: usize) -> std::slice::It
     let end = items.len().min(i + distance + 1);
     items[if i == 0 { 0 } else { end.min(i + distance) }..end].iter()
 }
+
+/// Asks for the first few `items` of a short list, or for the place of its next one.
+#[inline]
+pub(crate) fn prefetch_first<T>(items: &[T]) {
+    embank_rows::prefetch_at(items.as_ptr().cast(), size_of::<T>() * items.len().clamp(1, 3));
+}

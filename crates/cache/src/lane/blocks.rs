@@ -49,13 +49,21 @@ pub(crate) fn sort_into_blocks<T: Copy>(
     table_of: impl Fn(&T) -> Handle,
     is_apart: impl Fn(&T) -> bool,
 ) -> Vec<Block> {
+    let (Some(first), Some(last)) = (rows.first().map(&table_of), rows.last().map(&table_of)) else {
+        return Vec::new();
+    };
+    let has_own =
+        |table: Handle, rows: usize| rows >= OWN_BLOCK_ROWS && tables[table].shape.format == Format::Compact;
+    if first == last && !rows.iter().any(&is_apart) {
+        return vec![Block { rows: 0..rows.len(), is_apart: false, is_own: has_own(first, rows.len()) }];
+    }
     // Each kind has two buckets, and so has each table with blocks of its own.
     let shared = 2 * tables.kinds() as usize;
     let (mut next, mut buckets) = (vec![0; shared], Vec::with_capacity(rows.len()));
     for of_table in rows.chunk_by(|a, b| table_of(a) == table_of(b)) {
-        let known = &tables[table_of(&of_table[0])];
-        let mut first = 2 * known.kind;
-        if of_table.len() >= OWN_BLOCK_ROWS && known.shape.format == Format::Compact {
+        let table = table_of(&of_table[0]);
+        let mut first = 2 * tables[table].kind;
+        if has_own(table, of_table.len()) {
             first = next.len() as u32;
             next.extend([0, 0]);
         }

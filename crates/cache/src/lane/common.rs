@@ -40,7 +40,7 @@ pub(crate) struct Common {
     /// Whether a shard has been asked for the verdict on the step under way.
     pub awaits_verdict: bool,
     /// The buffers of lookups that have yet to be ordered.
-    pub early: Vec<Arc<Early>>,
+    pub early: Vec<Early>,
     /// They keep their memory from one message to the next.
     pub pushed: PushedRowsBuilder,
     pub wanted: WantedRowsBuilder,

@@ -170,6 +170,11 @@ impl Joints {
         self.0.iter().filter(move |it| it.step == Some(step))
     }
 
+    /// Asks memory for the oldest.
+    pub fn prefetch(&self) {
+        crate::ahead::prefetch_first(self.0.as_slices().0);
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &Joint> {
         self.0.iter()
     }

@@ -51,6 +51,8 @@ pub struct Lane {
     /// For each of the cluster's shards, its place among those if it is this lane's.
     places: Vec<Option<u32>>,
     schedule: Schedule,
+    /// The shard that had the last turn.
+    last_place: usize,
     cohorts: Cohorts,
     /// The orders that wait for the step under way to be finished on all shards.
     orders: VecDeque<Arc<Order>>,
@@ -75,6 +77,7 @@ impl Lane {
             shards: ids.iter().map(|&id| Shard::new(id, config)).collect(),
             places,
             schedule: Schedule::new(ids.len()),
+            last_place: 0,
             cohorts: Cohorts::default(),
             orders: VecDeque::new(),
             step: None,
@@ -89,6 +92,7 @@ impl Lane {
     pub fn handle_reply(&mut self, now: Time, reply: Reply) {
         if let Some(place) = self.place_of(reply.shard) {
             self.common.now = now;
+            self.prefetch_from(place);
             self.shards[place].handle_reply(&mut self.common, reply);
             self.schedule.wake(place);
         }
@@ -135,6 +139,7 @@ impl Lane {
         let mut has_begun = false;
         while bytes < SENDS_AT_BYTES {
             if let Some(place) = self.schedule.next_woken() {
+                self.prefetch_from(place);
                 self.shards[place].heed_verdict(&mut self.common);
                 self.leave_if_due(place);
                 let shard = &mut self.shards[place];
@@ -163,6 +168,7 @@ impl Lane {
     pub fn do_a_chore(&mut self, now: Time) -> bool {
         self.common.now = now;
         if let Some(place) = self.schedule.next_with_chore() {
+            self.prefetch_from(place);
             self.shards[place].heed_verdict(&mut self.common);
             self.leave_if_due(place);
             let shard = &mut self.shards[place];
@@ -210,6 +216,17 @@ impl Lane {
 
     fn place_of(&self, shard: ShardId) -> Option<usize> {
         self.places.get(shard.0 as usize).copied().flatten().map(|place| place as usize)
+    }
+
+    /// Shards mostly have their turns in order, so the next ones are asked for too.
+    fn prefetch_from(&mut self, place: usize) {
+        let last = std::mem::replace(&mut self.last_place, place);
+        if last == place {
+            return;
+        }
+        let follows = last + 1 == place;
+        self.shards[place..].iter().take(3).skip(if follows { 2 } else { 0 }).for_each(Shard::prefetch_self);
+        self.shards[place..].iter().take(2).skip(follows.into()).for_each(Shard::prefetch_lists);
     }
 
     fn advance_shard(&mut self, place: usize) {

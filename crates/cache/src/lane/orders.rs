@@ -265,7 +265,7 @@ impl Lane {
         for (step, rows) in joint.prepare.iter().filter(|_| self.common.config.mode() == Mode::Synchronous) {
             let Some(rows) = rows.upgrade() else { continue };
             if let Some((cohort, pack)) = self.cohorts.get(rows.pack().id) {
-                self.common.early.push(Arc::new(Early { step: *step, cohort, pack, rows }));
+                self.common.early.push(Early { step: *step, cohort, pack, rows });
             }
         }
 

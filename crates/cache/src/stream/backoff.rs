@@ -11,7 +11,7 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(64);
 const FIRST_TIMEOUT: Duration = Duration::from_secs(2);
 /// The timeout is longer by the time that the unanswered bytes take at this speed, so repeating them can never
 /// use more of a link than this. The speed is low because one link carries the streams of many workers and shards.
-const SLOWEST_BYTES_PER_SECOND: f64 = 25_000.0;
+const SLOWEST_BYTES_PER_SECOND: u64 = 25_000;
 const MAX_TIME_FOR_BYTES: Duration = Duration::from_secs(30);
 
 /// The retry timers of one stream of requests.
@@ -76,8 +76,10 @@ impl Backoff {
     }
 
     fn overdue_at(&self) -> Option<Time> {
-        let for_bytes = Duration::from_secs_f64(self.awaited_bytes as f64 / SLOWEST_BYTES_PER_SECOND);
-        let timeout = FIRST_TIMEOUT * (1 << self.silences.min(8)) + for_bytes.min(MAX_TIME_FOR_BYTES);
-        self.silent_since.map(|since| since + timeout)
+        // It runs for every reply, so it counts in plain nanoseconds.
+        let for_bytes = (self.awaited_bytes as u64).saturating_mul(1_000_000_000 / SLOWEST_BYTES_PER_SECOND);
+        let first = FIRST_TIMEOUT.as_nanos() as u64;
+        let timeout = (first << self.silences.min(8)) + for_bytes.min(MAX_TIME_FOR_BYTES.as_nanos() as u64);
+        self.silent_since.map(|since| Time(since.0.saturating_add(timeout)))
     }
 }

@@ -23,6 +23,7 @@ use self::heartbeat::Heartbeat;
 pub(crate) use self::pushes::Pushes;
 pub(crate) use self::queue::{Outgoing, PushedEntry, PushedRun, Receipt, WholeRows};
 pub(crate) use self::reads::{Answered, Question, ReadNumber, Reads};
+use crate::ahead::prefetch_first;
 
 pub(crate) struct Stream<D> {
     pub pushes: Pushes,
@@ -57,6 +58,13 @@ impl<D> Stream<D> {
             self.heartbeat.spoke_at = Some(now);
         }
         Some(request)
+    }
+
+    /// Asks memory for what is unanswered.
+    pub fn prefetch(&self) {
+        prefetch_first(self.pushes.queue.pushes.as_slices().0);
+        prefetch_first(self.pushes.events.as_slices().0);
+        self.reads.prefetch();
     }
 
     /// The next thing that has happened, in order.

@@ -109,6 +109,10 @@ impl<D> Reads<D> {
         }
     }
 
+    pub(super) fn prefetch(&self) {
+        crate::ahead::prefetch_first(self.pending.as_slices().0);
+    }
+
     pub fn last_number(&self) -> ReadNumber {
         self.last_number
     }

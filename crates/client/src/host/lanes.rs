@@ -44,10 +44,13 @@ pub(super) async fn run(
         let is_urgent = lane.advance(now);
         let has_worked = is_urgent || lane.do_a_chore(now);
         servers.collect(&mut lane);
-        // After a chore, the same server's next shard may add to the frame.
-        let has_sent = servers.send(if has_worked && !is_urgent { FRAME_BYTES } else { 0 });
-        let is_turn_due = last_turn + TURN <= now;
-        if is_urgent || is_turn_due || !has_worked {
+        let (is_turn_due, mut has_sent) = (last_turn + TURN <= now, false);
+        if is_urgent || !has_worked {
+            has_sent = servers.send(0);
+            report(&shared, &mut lane);
+        } else if is_turn_due || servers.unsent_bytes() >= FRAME_BYTES {
+            // After a chore, the same server's next shard may add to the frame.
+            has_sent = servers.send(FRAME_BYTES);
             report(&shared, &mut lane);
         }
         if has_worked {

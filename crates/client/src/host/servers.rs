@@ -101,6 +101,11 @@ impl Servers {
         }
     }
 
+    /// The size of their rows.
+    pub fn unsent_bytes(&self) -> usize {
+        self.frames.iter().map(|frame| frame.2).sum()
+    }
+
     /// Sends them, except for the latest frame if it has under so many `bytes` of rows. Returns whether there were any.
     pub fn send(&mut self, bytes: usize) -> bool {
         let count = self.frames.len() - usize::from(self.frames.last().is_some_and(|frame| frame.2 < bytes));

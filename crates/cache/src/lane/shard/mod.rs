@@ -16,7 +16,7 @@ mod watermark;
 use std::sync::Arc;
 
 use embank_planted::planted;
-use embank_rows::ShardId;
+use embank_rows::{ShardId, prefetch_at};
 use embank_wire::{Error, LogIndex, Request, RequestBody, Retention, Time};
 
 use self::claims::Claims;
@@ -37,6 +37,7 @@ use super::policy::forecast::ExpectedPushes;
 use super::policy::leased::Calendar;
 use super::values::Buffer;
 use super::writing;
+use crate::ahead::prefetch_first;
 use crate::command::{Report, Ticket};
 use crate::config::{Handle, HostConfig, Mode};
 use crate::stream::{Question, ReadNumber, Stream};
@@ -137,6 +138,21 @@ impl Shard {
             unvouched: None,
             wakes_at: None,
         }
+    }
+
+    /// Asks memory for the shard itself. With hundreds of shards and few rows, waiting for one part of it after another is
+    /// most of a lane's work.
+    pub fn prefetch_self(&self) {
+        prefetch_at(std::ptr::from_ref(self).cast(), size_of::<Self>());
+    }
+
+    /// The same for its short lists.
+    pub fn prefetch_lists(&self) {
+        self.stream.prefetch();
+        self.joints.prefetch();
+        self.watermark.prefetch();
+        prefetch_first(&self.lookups);
+        prefetch_first(&self.parked);
     }
 
     /// Does all that can be done, apart from beginning a step and from [chores](Chore).

@@ -173,7 +173,9 @@ impl Shard {
             None => {
                 let is_prepared = self.prepared.as_ref().is_some_and(|it| it.changes == self.changes);
                 let is_due = self.mode == Mode::Synchronous && self.queued.is_none() && !is_prepared;
-                (is_due && self.lookups.is_empty() && self.is_round_over()).then_some(Chore::Prepare)
+                let has_rows = || self.joints.iter().any(|joint| !joint.rows.is_empty());
+                (is_due && self.lookups.is_empty() && self.is_round_over() && has_rows())
+                    .then_some(Chore::Prepare)
             }
         }
     }
@@ -192,12 +194,13 @@ impl Shard {
             plan = Some((joint.cohort.id, self.plan(lane, Some(joint), self.step)));
         }
         drop(joints);
-        let (mut filled, mut is_marked) = (Vec::new(), false);
-        for early in lane.early.clone().iter().filter(|it| it.step == self.step + 1) {
+        let (all, mut filled, mut is_marked) = (std::mem::take(&mut lane.early), Vec::new(), false);
+        for early in all.iter().filter(|it| it.step == self.step + 1) {
             if !early.rows.pack().rows_of(self.id).is_empty() && !early.rows.is_finished(self.id) {
                 filled.extend(early.fill(lane, self, &mut is_marked).map(|it| (early.rows.pack().id, it)));
             }
         }
+        lane.early = all;
         self.prepared = Some(Prepared { changes: self.changes, plan, filled });
     }
 

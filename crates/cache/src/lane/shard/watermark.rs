@@ -59,6 +59,11 @@ pub(crate) enum Verdict {
 }
 
 impl Watermark {
+    /// Asks memory for the dates of the calls.
+    pub fn prefetch(&self) {
+        crate::ahead::prefetch_first(&self.calls);
+    }
+
     pub fn note_call(&mut self, call: Ticket, date: Date) {
         self.calls.insert(self.calls.partition_point(|it| it.0 < call), (call, date));
         (self.progress.calls, self.has_changed) = (self.progress.calls + 1, true);

@@ -10,7 +10,7 @@ use super::pages::Pages;
 /// The processor streams the rest of a wider row by itself.
 const MAX_PREFETCH_FLOATS: usize = 128;
 /// How many takes ahead a free buffer is asked for.
-const AHEAD: usize = 8;
+const AHEAD: usize = 12;
 /// The pools together may outgrow what their buffers need by one part in so many.
 const WASTE_SHARE: usize = 8;
 
@@ -65,6 +65,7 @@ impl<T: Copy + Default> Buffers<T> {
         let Pool { floats, notes, free, .. } = &mut self.pools[pool];
         if let Some(later) = free.len().checked_sub(AHEAD) {
             prefetch(&floats[free[later] as usize * width..][..width.min(MAX_PREFETCH_FLOATS)]);
+            prefetch(std::slice::from_ref(&notes[free[later] as usize]));
         }
         let index = free.pop().unwrap_or_else(|| {
             notes.push(T::default());
