@@ -168,3 +168,24 @@ impl Shared {
         self.stop_router.notify_one();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_shard_gets_one_lane_and_a_server_is_split_only_where_there_are_few() {
+        for (servers, shards, lanes) in [(1, 1, 4), (1, 8, 4), (4, 16, 3), (120, 480, 16), (120, 481, 7)] {
+            let primaries = Vec::from_iter((0..shards).map(|shard| Some(shard % servers)));
+            let dealt = deal_shards(&Routes { primaries, ..Routes::default() }, lanes);
+            let mut all = dealt.concat();
+            all.sort();
+            assert!(all.into_iter().eq((0..shards).map(ShardId)));
+            assert_eq!(dealt.len(), lanes.min(shards as usize));
+            assert!(dealt.iter().all(|own| own.len() <= shards as usize / lanes + 5), "{dealt:?}");
+            let connections =
+                dealt.iter().map(|own| own.chunk_by(|a, b| a.0 % servers == b.0 % servers).count());
+            assert!(connections.sum::<usize>() <= if servers < 120 { servers as usize + lanes } else { 120 });
+        }
+    }
+}

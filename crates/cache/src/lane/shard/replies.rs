@@ -125,7 +125,8 @@ impl Shard {
         if is_peek {
             self.hear_verdict(lane, StepVerdict::Go);
         }
-        if answer.is_forecast_broken || answer.has_forgotten_forecast {
+        let has_exact_rows = || self.parked.iter().any(|arrived| arrived.has_exact_rows);
+        if (answer.is_forecast_broken || answer.has_forgotten_forecast) && has_exact_rows() {
             // Some host may push such a row unforeseen, or in its last part. It is read again after the round.
             let is_exact =
                 Vec::from_iter((0..lane.tables.count()).map(|table| lane.tables[Handle(table)].is_exact));
