@@ -1,6 +1,7 @@
 //! Looks up a batch of ids, of one table or of many, so that their waits for memory overlap.
 
 use embank_rows::{RowId, prefetch_at};
+use smallvec::SmallVec;
 
 use super::index::{NO_SLOT, Place};
 use super::{BURST, MAX_PREFETCH_BYTES, ROWS_AHEAD, RowStore, Slot};
@@ -18,6 +19,8 @@ pub struct SlotGuesses {
     aside: Vec<[Address; 2]>,
 }
 
+type Burst<'a> = SmallVec<[(&'a RowStore, Place<'a>); BURST]>;
+
 /// Only ever prefetched.
 type Address = usize;
 
@@ -30,13 +33,17 @@ struct Guess {
 }
 
 impl SlotGuesses {
+    /// What a batch of so many ids touches stays in the processor's caches.
+    pub const CACHED_IDS: usize = 512;
+
     /// Starts on a batch of rows that are to be read.
     #[inline]
     pub fn for_reading<'a>(&mut self, rows: impl Iterator<Item = (&'a RowStore, RowId)>) {
         self.guess_all::<false>(rows);
     }
 
-    /// Starts on a batch of rows that are to be changed or made.
+    /// Starts on a batch of rows that are to be changed or made. Making one goes back to the index, so that is quicker
+    /// in a batch of at most [`Self::CACHED_IDS`].
     #[inline]
     pub fn for_changing<'a>(&mut self, rows: impl Iterator<Item = (&'a RowStore, RowId)>) {
         self.guess_all::<true>(rows);
@@ -60,7 +67,7 @@ impl SlotGuesses {
         }
         self.guesses.clear();
         self.aside.clear();
-        let [mut asked, mut next] = [(); 2].map(|()| Vec::<(&RowStore, Place<'_>)>::with_capacity(BURST));
+        let (mut asked, mut next) = (&mut Burst::new(), &mut Burst::new());
         loop {
             let places =
                 rows.by_ref().take(BURST).map(|(store, id)| (store, store.index.place(store.tag(id))));
@@ -69,7 +76,7 @@ impl SlotGuesses {
             for spill in 0..2 {
                 next.iter().for_each(|(_, place)| prefetch_at(place.address(spill), 1));
             }
-            for (store, place) in asked.drain(..) {
+            for &(store, place) in asked.iter() {
                 let slot = place.guess();
                 let stand_in = std::hint::select_unpredictable(slot == NO_SLOT, 0, slot);
                 let bytes = store.rows.slot_bytes().min(MAX_PREFETCH_BYTES) as u32;
@@ -79,14 +86,14 @@ impl SlotGuesses {
                     slot,
                 });
                 if CHANGES {
-                    let other = if slot == NO_SLOT { place.address(0) } else { store.changes.address(slot) };
-                    self.aside
-                        .push([store.homes.address(stand_in), other].map(<*const u8>::expose_provenance));
+                    let aside = [store.homes.address(stand_in), store.changes.address(stand_in)];
+                    self.aside.push(aside.map(<*const u8>::expose_provenance));
                 }
             }
             if next.is_empty() {
                 break;
             }
+            asked.clear();
             std::mem::swap(&mut asked, &mut next);
         }
         self.prefetch_burst(0);
