@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use embank_placement::{ClusterMap, CoordinatorId, HeartbeatAck, Incarnation, Mark, Report};
+use embank_placement::{ClusterMap, CoordinatorId, HeartbeatAck, Incarnation, MapChange, Mark, Report};
 use embank_rows::ShardId;
 use embank_wire::status::{ExpiryLag, Usage};
 use embank_wire::{ClusterId, RoundTimes, ServerId};
@@ -51,9 +51,20 @@ pub(crate) struct Joined {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum ServerMessage {
-    Heartbeat(Box<Report>, Usage, Option<RoundTimes>, Vec<(ShardId, ExpiryLag)>),
+    Heartbeat(Box<Report>, Box<Figures>),
     /// Answers a map that is older than the server's own, or conflicts with it.
     OwnMap(#[serde(deserialize_with = "embank_wire::strict")] Arc<ClusterMap>),
+}
+
+/// What a server tells for people's sake. No decision rests on it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Figures {
+    pub usage: Usage,
+    /// It has an entry for each host, so most heartbeats leave it out.
+    pub round_times: Option<RoundTimes>,
+    pub expiry_lags: Vec<(ShardId, ExpiryLag)>,
+    /// Of the replicas that have counted any.
+    pub updates_abandoned: Vec<(ShardId, u64)>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -64,10 +75,12 @@ pub(crate) enum CoordinatorMessage {
     Refused(String),
     /// Answers a heartbeat.
     HeartbeatAck(HeartbeatAck),
-    /// Sent after joining, and at every change.
+    /// Sent after joining.
     Map(#[serde(deserialize_with = "embank_wire::strict")] Arc<ClusterMap>),
     /// Sent after each [`Purpose::Probe`], with why it failed if it did.
     Dialled { by: CoordinatorId, failure: Option<String> },
+    /// Stands for a [`Self::Map`], by what it changes in the last one on this link.
+    MapChange(#[serde(deserialize_with = "embank_wire::strict")] Arc<MapChange>),
 }
 
 /// The first message on a link that another node has opened to a server.

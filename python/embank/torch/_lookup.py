@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Sequence
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -52,9 +53,16 @@ class Call:
 def fetch(banks: list[Any], packs: list[Packed], for_training: bool) -> list[Values]:
     """In one native call, and one exchange with each server."""
     with profiled("embank::wait_for_rows"):
-        if not for_training:
-            flush_before_read([table for it in banks for table in it.tables])
-        return _packed.fetch(packs, for_training, torch.get_num_threads())
+        if (trainer := banks[0].trainer) and trainer.members:
+            rows: list[Values] = trainer.members.look_up(partial(_fetch, banks, packs), for_training)
+            return rows
+        return _fetch(banks, packs, for_training)
+
+
+def _fetch(banks: list[Any], packs: list[Packed], for_training: bool) -> list[Values]:
+    if not for_training:
+        flush_before_read([table for it in banks for table in it.tables])
+    return _packed.fetch(packs, for_training, torch.get_num_threads())
 
 
 def host_ids(input: Tensor) -> Ids:
