@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use embank_cache::{CacheConfig, Control, Count, Handle, Stats};
 use embank_rows::TableId;
 use embank_wire::{Cause, Claim, Generation, History, Routes, TableInfo};
+use hashbrown::HashMap;
 use parking_lot::Mutex;
 
 use crate::control::ControlClient;
@@ -46,7 +47,7 @@ struct State {
     own: Option<Arc<dyn Session>>,
     /// The open jobs, by name.
     jobs: BTreeMap<String, Arc<dyn Session>>,
-    tables: BTreeMap<TableKey, OpenTable>,
+    tables: HashMap<TableKey, Box<OpenTable>>,
     /// Of the jobs that are over.
     past: Counts,
     is_closed: bool,
@@ -106,7 +107,7 @@ impl Caches {
             past: Counts::default(),
             claim: Claim::None,
         };
-        let table = state.tables.entry(key).or_insert_with(new);
+        let table = state.tables.entry(key).or_insert_with(|| new().into());
         if info.fingerprint() != table.info.fingerprint() {
             return Err(Cause::ClusterReplaced.into());
         } else if info.revision > table.info.revision {

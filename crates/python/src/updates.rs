@@ -1,14 +1,15 @@
 //! Gradients on their way from Python to a step: checked, summed by row and table, and put where the cache reads them.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use embank_client::{Error, Update, Values};
 use embank_rows::{Batch, accumulate, check_gradients, check_lr};
+use hashbrown::HashMap;
 use pyo3::exceptions::PyValueError;
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
+use smallvec::{SmallVec, smallvec};
 
 use crate::arrays::Array;
 use crate::errors::detached;
@@ -31,6 +32,9 @@ pub(crate) struct Entry {
     /// They count so many times.
     pub scale: f32,
 }
+
+/// A step's updates of one table.
+type Group<'a> = SmallVec<[&'a Entry; 1]>;
 
 pub(crate) enum Floats {
     /// Some of an array's, which are yet to be checked.
@@ -118,7 +122,7 @@ impl Updates {
 /// Accepts the updates of tables that are in no job.
 #[pyfunction]
 pub(crate) fn update(py: Python<'_>, updates: &Updates) -> PyResult<()> {
-    let groups = Vec::from_iter(updates.0.get()?.iter().map(|entry| vec![entry]));
+    let groups = Vec::from_iter(updates.0.get()?.iter().map(|entry| smallvec![entry]));
     hand_over(py, &groups, embank_client::update_many)
 }
 
@@ -136,15 +140,15 @@ pub(crate) fn count_updates(py: Python<'_>, all: Vec<Py<Updates>>) -> PyResult<u
 }
 
 /// Groups a step's updates by their table, which can have only one rate in it.
-pub(crate) fn by_table(all: &[Py<Updates>]) -> PyResult<Vec<Vec<&Entry>>> {
-    let (mut groups, mut places) = (Vec::<Vec<&Entry>>::new(), BTreeMap::new());
+pub(crate) fn by_table(all: &[Py<Updates>]) -> PyResult<Vec<Group<'_>>> {
+    let (mut groups, mut places) = (Vec::<Group<'_>>::new(), HashMap::new());
     for updates in all {
         for entry in updates.get().0.get()? {
             check_lr(entry.lr).map_err(|why| PyValueError::new_err(why.to_string()))?;
             let table = entry.named.table.get().0.get()?.description();
             let place = *places.entry(table.id).or_insert(groups.len());
             match groups.get_mut(place) {
-                None => groups.push(vec![entry]),
+                None => groups.push(smallvec![entry]),
                 Some(group) if group[0].lr == entry.lr => group.push(entry),
                 Some(group) => {
                     return Err(PyValueError::new_err(format!(
@@ -161,7 +165,7 @@ pub(crate) fn by_table(all: &[Py<Updates>]) -> PyResult<Vec<Vec<&Entry>>> {
 /// Makes one update of each group, and gives them to `accept`, without the GIL.
 pub(crate) fn hand_over(
     py: Python<'_>,
-    groups: &[Vec<&Entry>],
+    groups: &[Group<'_>],
     accept: impl FnOnce(&[Update<'_>]) -> Result<(), Error> + Send,
 ) -> PyResult<()> {
     let tables =
@@ -169,9 +173,9 @@ pub(crate) fn hand_over(
     detached(py, || {
         // A cache takes one scale for all of a trainer's step.
         let scale = groups.first().map_or(1.0, |group| group[0].scale);
-        let is_ready = |group: &Vec<&Entry>| matches!(group[..], [Entry { floats: Floats::InPlace(_), .. }]);
+        let is_ready = |group: &Group<'_>| matches!(group[..], [Entry { floats: Floats::InPlace(_), .. }]);
         let keeps_scale = groups.iter().all(|group| is_ready(group) && group[0].scale == scale);
-        let stays = |group: &Vec<&Entry>| is_ready(group) && (keeps_scale || group[0].scale == 1.0);
+        let stays = |group: &Group<'_>| is_ready(group) && (keeps_scale || group[0].scale == 1.0);
         let batches = groups.iter().map(|group| joint_batch(group)).collect::<Result<Vec<_>, _>>()?;
         let (mut ranges, mut floats) = (Vec::new(), 0);
         for (group, batch) in groups.iter().zip(&batches) {

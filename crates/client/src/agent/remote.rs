@@ -3,7 +3,7 @@
 //! A call that is given up keeps its connection, since the agent takes the end of a trainer's last one for its death.
 //! No later call is sent before the answer to it has come, so calls keep their order, and no loss goes untold.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::io::ErrorKind::{
     self, BrokenPipe, ConnectionAborted, ConnectionRefused, ConnectionReset, UnexpectedEof,
@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use embank_cache::{Buffer, Control, Handle, JobSpec, Rank};
 use embank_wire::{Cause, Claim, Lost};
+use hashbrown::{HashMap, HashSet};
 use parking_lot::Mutex;
 
 use super::connection::Connection;
@@ -47,12 +48,12 @@ struct State {
     memory: Option<Arc<(Memory, Loans)>>,
     /// The last receipt in that.
     receipt: Option<u64>,
-    dims: BTreeMap<Handle, usize>,
+    dims: HashMap<Handle, usize>,
     /// As the agent last told them.
     counts: BTreeMap<Option<Handle>, Counts>,
     rows_moved: Vec<u64>,
     /// The tables in this trainer's steps since it last gave a claim for them.
-    stepped: BTreeSet<Handle>,
+    stepped: HashSet<Handle>,
     /// How many of this trainer's updates the agent has accepted so far.
     accepted: u64,
     /// At least so many of those are acknowledged, or reported as lost. The others are in doubt.
@@ -334,7 +335,7 @@ impl AgentSession {
         if let Ok(Ok(Answer::AllCounts(all))) = told {
             state.counts.extend((0..).map(|table| Some(Handle(table))).zip(all));
         }
-        let tables = state.dims.keys().next_back().map_or(0, |last| last.0 + 1);
+        let tables = state.dims.keys().max().map_or(0, |last| last.0 + 1);
         (0..tables).map(|table| state.last_counts(Some(Handle(table)))).collect()
     }
 
@@ -374,7 +375,7 @@ impl AgentSession {
             }
             Err(error) => Some(error),
         };
-        let first = self.state.lock().dims.keys().next().copied();
+        let first = self.state.lock().dims.keys().min().copied();
         for table in [first, None].into_iter().take_while(|_| self.is_answering()) {
             self.last_counts(table, timeout);
         }

@@ -3,12 +3,12 @@
 //! The trainer may write to the shared memory at any moment, whatever the protocol says. So ids are copied out first
 //! and checked afterwards, gradients are made safe as the partitions read them, and rows are never read back.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use embank_cache::{Control, FetchedRows, Gradients, Handle};
 use embank_rows::{Batch, RowId};
+use hashbrown::HashMap;
 use parking_lot::Mutex;
 use zerocopy::{FromBytes, IntoBytes};
 
@@ -22,7 +22,7 @@ pub struct Service<C> {
     calls: C,
     loans: Loans,
     /// The width of each table that it has opened.
-    dims: Mutex<BTreeMap<Handle, usize>>,
+    dims: Mutex<HashMap<Handle, usize>>,
 }
 
 /// The arrays of a [`Reply`].

@@ -1,7 +1,8 @@
 //! The two passes of embeddings and bags on the CPU, for all the tables of a width at once.
 //!
-//! Each is the other's mirror, and both are one loop: every vector of the output is the sum of some vectors of the input.
-//! It is added up in registers and written once, in an order that depends on neither the processor nor the threads.
+//! Every sum is added up in the order of its ids, so its bits depend on neither the processor nor the threads.
+
+mod kernels;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -11,16 +12,17 @@ use numpy::{PyArray1, PyArrayDyn};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
+use self::kernels::{add_up, copy, scatter};
 use crate::arrays::{Array, show};
 use crate::errors::detached;
 use crate::pack::Pack;
 use crate::packed::Packed;
 use crate::spread;
 
-/// How many terms ahead memory is asked for one.
-const TERMS_AHEAD: usize = 12;
 /// A thread takes about so many floats of terms at a time.
 const FLOATS_IN_A_PIECE: usize = 1 << 18;
+/// So many floats of one table's sums stay in a core's own cache.
+const FLOATS_IN_CACHE: usize = 1 << 17;
 /// An id's worth of work, as [`spread`] counts it.
 const FLOATS_LIKE_AN_ID: usize = 128;
 
@@ -43,8 +45,8 @@ struct Bags<'a> {
     /// What each bag's sum is divided by, unless none is a mean.
     divisors: Option<Vec<f32>>,
     matrix: Array<f32>,
-    /// Where each bag's vector starts there.
-    offsets: Vec<usize>,
+    /// Where each feature begins there.
+    columns: Vec<usize>,
 }
 
 impl<'a> Bags<'a> {
@@ -77,11 +79,7 @@ impl<'a> Bags<'a> {
         if !fits {
             return Err(misfit());
         }
-        let mut offsets = Vec::with_capacity(count);
-        for column in columns {
-            offsets.extend((0..samples).map(|sample| sample * matrix.stride + column));
-        }
-        let mut bags = Self { pack, dim, starts, weights, divisors: None, matrix, offsets };
+        let mut bags = Self { pack, dim, starts, weights, divisors: None, matrix, columns };
         if bags.starts.is_some() && means.contains(&true) {
             let divisor = |bag| if means[bag / samples] { bags.real_ids(bag).max(1) as f32 } else { 1.0 };
             bags.divisors = Some((0..count).map(divisor).collect());
@@ -92,6 +90,27 @@ impl<'a> Bags<'a> {
     #[inline(always)]
     fn ids_of(&self, bag: usize) -> Range<usize> {
         self.starts.as_ref().map_or(bag..bag + 1, |starts| starts[bag] as usize..starts[bag + 1] as usize)
+    }
+
+    fn count(&self) -> usize {
+        self.matrix.shape[0] * self.columns.len()
+    }
+
+    /// These `bags`, each with where its vector starts in the matrix.
+    #[inline(always)]
+    fn placed(&self, bags: Range<usize>) -> impl Iterator<Item = (usize, usize)> {
+        let (samples, stride) = (self.matrix.shape[0], self.matrix.stride);
+        let (mut feature, mut sample) = (bags.start / samples.max(1), bags.start % samples.max(1));
+        bags.map(
+            #[inline(always)]
+            move |bag| {
+                if sample == samples {
+                    (feature, sample) = (feature + 1, 0);
+                }
+                sample += 1;
+                (bag, (sample - 1) * stride + self.columns[feature])
+            },
+        )
     }
 
     fn real_ids(&self, bag: usize) -> usize {
@@ -105,8 +124,9 @@ impl<'a> Bags<'a> {
     }
 
     /// Cuts so many outputs into the pieces that threads take.
-    fn pieces(&self, outputs: usize) -> impl Iterator<Item = Range<usize>> + use<> {
-        let size = outputs.div_ceil((self.floats() / FLOATS_IN_A_PIECE).max(1)).max(1);
+    fn pieces(&self, outputs: usize, may_cut: bool) -> impl Iterator<Item = Range<usize>> + use<> {
+        let size =
+            outputs.div_ceil(if may_cut { (self.floats() / FLOATS_IN_A_PIECE).max(1) } else { 1 }).max(1);
         (0..outputs).step_by(size).map(move |start| start..outputs.min(start + size))
     }
 
@@ -119,13 +139,38 @@ impl<'a> Bags<'a> {
     fn pool(&self, rows: &[f32], bags: Range<usize>) {
         let (indices, dim, span) = (&self.pack.distinct().indices[..], self.dim, self.matrix.span());
         // SAFETY: each bag has a place of its own, and is in one piece.
-        let out = |bag: usize| unsafe { self.matrix.part_mut(span, self.offsets[bag], dim) };
-        let runs = bags.map(|bag| (out(bag), self.ids_of(bag), self.divisors.as_ref().map(|it| it[bag])));
+        let out = |at: usize| unsafe { self.matrix.part_mut(span, at, dim) };
+        if self.starts.is_none() && self.weights.is_none() {
+            return copy(rows, dim, self.placed(bags).map(|(bag, at)| (out(at), indices[bag])));
+        }
+        let runs = self
+            .placed(bags)
+            .map(|(bag, at)| (out(at), self.ids_of(bag), self.divisors.as_ref().map(|it| it[bag])));
         let start = |id: usize| indices.get(id).map_or(0, |&row| row as usize * dim);
         match self.weights.as_ref().map(Array::get) {
             Some(weights) => add_up::<false>(rows, dim, runs, start, |id| weights[id]),
             None => add_up::<false>(rows, dim, runs, start, |_| 1.0),
         };
+    }
+
+    /// Writes all rows' `sums` by adding each bag's gradient to them in turn.
+    fn scatter(&self, sums: &mut [f32]) {
+        let (indices, gradient) =
+            (&self.pack.distinct().indices[..], (self.matrix.get(), self.matrix.stride));
+        let bags = self
+            .placed(0..self.count())
+            .map(|(bag, at)| (at, self.ids_of(bag), self.divisors.as_ref().map_or(1.0, |it| it[bag])));
+        match (self.weights.as_ref().map(Array::get), &self.divisors) {
+            (None, None) => scatter(gradient, self.dim, bags, indices, |_, _| 1.0, sums),
+            (weights, _) => scatter(
+                gradient,
+                self.dim,
+                bags,
+                indices,
+                |id, divisor| weights.map_or(1.0, |it| it[id]) / divisor,
+                sums,
+            ),
+        }
     }
 
     /// For each id in order of row: where its bag's gradient starts, and how much of that it gets unless it is all.
@@ -143,7 +188,8 @@ impl<'a> Bags<'a> {
                 weights.map_or(1.0, |it| it[id]) / divisors.as_ref().map_or(1.0, |it| it[bag(id)])
             })),
         };
-        (positions.map(|id| self.offsets[bag(id)]).collect(), shares.map(Iterator::collect))
+        let offsets = Vec::from_iter(self.placed(0..self.count()).map(|it| it.1));
+        (positions.map(|id| offsets[bag(id)]).collect(), shares.map(Iterator::collect))
     }
 }
 
@@ -164,7 +210,7 @@ pub(crate) fn pool(py: Python<'_>, given: Vec<ToPool<'_>>, threads: usize) -> Py
     let work = work.collect::<PyResult<Vec<_>>>()?;
     py.detach(|| {
         let mut pieces = Vec::from_iter(
-            work.iter().flat_map(|it| it.0.pieces(it.0.offsets.len()).map(move |bags| (it, bags))),
+            work.iter().flat_map(|it| it.0.pieces(it.0.count(), true).map(move |bags| (it, bags))),
         );
         let ids = work.iter().map(|it| it.0.floats()).sum::<usize>() / FLOATS_LIKE_AN_ID;
         spread::for_each(&mut pieces, ids, threads, |((all, rows), bags)| all.pool(rows.get(), bags.clone()));
@@ -191,17 +237,25 @@ pub(crate) fn sum_rows<'py>(py: Python<'py>, given: Vec<ToSum<'py>>, threads: us
     let table = open.first().map(|it| it.get().first()).transpose()?;
     let buffer = detached(py, || {
         let mut buffer = table.map_or(Ok(Vec::new().into()), |it| it.buffer(sizes.iter().sum()))?;
-        let (terms, mut rest, mut pieces) =
-            (Vec::from_iter(work.iter().map(Bags::terms)), &mut buffer[..], Vec::new());
+        let (terms, mut rest, mut pieces) = (
+            Vec::from_iter(work.iter().map(|it| goes_by_row(it.pack, it.dim).then(|| it.terms()))),
+            &mut buffer[..],
+            Vec::new(),
+        );
         for (number, bags) in work.iter().enumerate() {
-            for rows in bags.pieces(bags.pack.distinct().rows) {
+            let all = bags.pack.distinct().rows;
+            for rows in bags.pieces(all, terms[number].is_some()) {
                 let sums = rest.split_off_mut(..rows.len() * bags.dim).expect("the buffer has all rows");
                 pieces.push((number, rows, sums, 0));
             }
         }
         let ids = work.iter().map(Bags::floats).sum::<usize>() / FLOATS_LIKE_AN_ID;
         spread::for_each(&mut pieces, ids, threads, |(number, rows, sums, largest)| {
-            let (Bags { pack, dim, matrix, .. }, (offsets, shares)) = (&work[*number], &terms[*number]);
+            let (bags @ Bags { pack, dim, matrix, .. }, terms) = (&work[*number], &terms[*number]);
+            let Some((offsets, shares)) = terms else {
+                bags.scatter(sums);
+                return *largest = embank_rows::largest_magnitude(sums).to_bits();
+            };
             let starts = pack.by_row().starts[rows.start..=rows.end].windows(2);
             let runs = sums
                 .chunks_exact_mut(*dim)
@@ -224,6 +278,15 @@ pub(crate) fn sum_rows<'py>(py: Python<'py>, given: Vec<ToSum<'py>>, threads: us
     Ok((sums.collect::<PyResult<_>>()?, PyArray1::from_iter(py, largest.into_iter().map(f32::from_bits))))
 }
 
+/// Whether a backward pass takes one row after another, and writes each once. That needs the ids in order of row, and
+/// pays only where adding each bag to its rows in turn would miss the cache.
+pub(crate) fn goes_by_row(pack: &Pack, dim: usize) -> bool {
+    if let Ok(v) = std::env::var("BY_ROW") {
+        return v == "1";
+    }
+    dim >= 8 && pack.distinct().batches.iter().any(|it| it.distinct().len() * dim > FLOATS_IN_CACHE)
+}
+
 /// Where each bag starts and where the last one ends, if their `lengths` add up to so many `ids`.
 fn starts_of(lengths: &[i64], ids: usize) -> Option<Vec<u32>> {
     let (mut starts, mut end) = (Vec::with_capacity(lengths.len() + 1), 0usize);
@@ -233,96 +296,4 @@ fn starts_of(lengths: &[i64], ids: usize) -> Option<Vec<u32>> {
         end as u32
     }));
     (end == ids).then_some(starts)
-}
-
-/// Sets each of the `runs`' vectors to the sum of its terms, over its divisor. A term is `dim` floats of the `source` from
-/// its `start` on, times its `weight`. If it `CHECKS`, it returns the bits of the largest magnitude, or of NaN.
-fn add_up<'a, const CHECKS: bool>(
-    source: &[f32],
-    dim: usize,
-    runs: impl Iterator<Item = (&'a mut [f32], Range<usize>, Option<f32>)>,
-    start: impl Fn(usize) -> usize,
-    weight: impl Fn(usize) -> f32,
-) -> u32 {
-    // Rust never fuses or reorders floating-point operations, so every width of vectors gives the same bits.
-    pulp::Arch::new().dispatch(
-        #[inline(always)]
-        move || {
-            let mut sum = Sum::<_, _, CHECKS> { source, start, weight, largest: [0; 16] };
-            macro_rules! by_width {
-                ($($usual:literal),*) => {
-                    match dim {
-                        $($usual => for (out, terms, divisor) in runs {
-                            sum.columns::<$usual>(out, 0, terms, divisor);
-                        })*
-                        _ => for (out, terms, divisor) in runs {
-                            sum.any_width(out, terms, divisor);
-                        }
-                    }
-                };
-            }
-            by_width!(1, 4, 8, 16, 32, 64, 128);
-            sum.largest.into_iter().max().unwrap_or(0)
-        },
-    )
-}
-
-struct Sum<'a, S, W, const CHECKS: bool> {
-    source: &'a [f32],
-    start: S,
-    weight: W,
-    /// Without their signs, floats sort as their bits do, with NaN above infinity.
-    largest: [u32; 16],
-}
-
-impl<S: Fn(usize) -> usize, W: Fn(usize) -> f32, const CHECKS: bool> Sum<'_, S, W, CHECKS> {
-    #[inline(always)]
-    fn any_width(&mut self, out: &mut [f32], terms: Range<usize>, divisor: Option<f32>) {
-        let mut column = 0;
-        macro_rules! by_chunk {
-            ($($chunk:literal),*) => {$(
-                while out.len() - column >= $chunk {
-                    self.columns::<$chunk>(out, column, terms.clone(), divisor);
-                    column += $chunk;
-                }
-            )*};
-        }
-        by_chunk!(64, 16, 8, 4, 1);
-    }
-
-    #[inline(always)]
-    #[allow(clippy::needless_range_loop, reason = "these loops become single instructions")]
-    fn columns<const N: usize>(
-        &mut self,
-        out: &mut [f32],
-        first: usize,
-        terms: Range<usize>,
-        divisor: Option<f32>,
-    ) {
-        let mut sum = [0.0; N];
-        for term in terms {
-            if N >= 8 {
-                let later = self.source.as_ptr().wrapping_add((self.start)(term + TERMS_AHEAD) + first);
-                embank_rows::prefetch_at(later.cast(), N * size_of::<f32>());
-            }
-            let floats = self.source.get((self.start)(term) + first..).and_then(<[f32]>::first_chunk::<N>);
-            if let Some(floats) = floats {
-                let weight = (self.weight)(term);
-                for i in 0..N {
-                    sum[i] += weight * floats[i];
-                }
-            }
-        }
-        if let Some(divisor) = divisor {
-            for i in 0..N {
-                sum[i] /= divisor;
-            }
-        }
-        if CHECKS {
-            for i in 0..N {
-                self.largest[i % 16] = self.largest[i % 16].max(sum[i].abs().to_bits());
-            }
-        }
-        out[first..][..N].copy_from_slice(&sum);
-    }
 }
