@@ -40,18 +40,17 @@ pub fn prefetch_many(wanted: &[(&Table, &Arc<Batch>)], steps_ahead: u32) -> Resu
     read_only(&Operation::Prefetch { steps_ahead }, wanted, || Floats::None).map(drop)
 }
 
-/// Has another thread of the client that has this `table` call `prepare` and announce the batches that it returns, and
-/// then call `finish`. To the client's later calls it is as if they were announced now. Those also report any error.
+/// Has another thread of the client that has this `table` call `prepare` and announce the batches that it returns.
+/// To the client's later steps it is as if they were announced now. Those also report any error.
 pub fn prefetch_later(
     table: &Table,
     steps_ahead: u32,
     prepare: impl FnOnce() -> Vec<(Arc<Table>, Arc<Batch>)> + Send + 'static,
-    finish: impl FnOnce() + Send + 'static,
 ) -> Result<()> {
     let errand = move || {
         let prepared = prepare();
         let wanted = Vec::from_iter(prepared.iter().map(|(table, batch)| (&**table, batch)));
-        read_only(&Operation::Prefetch { steps_ahead }, &wanted, || Floats::None).map(|_| finish())
+        read_only(&Operation::Prefetch { steps_ahead }, &wanted, || Floats::None).map(drop)
     };
     table.caches.errands.add(table.caches.control.options().interrupted, Box::new(errand))
 }

@@ -14,7 +14,6 @@ pub(crate) struct Pack {
     /// An id that stands for no row.
     padding: Option<RowId>,
     distinct: OnceLock<Distinct>,
-    by_row: OnceLock<ByRow>,
 }
 
 pub(crate) struct Distinct {
@@ -25,17 +24,10 @@ pub(crate) struct Distinct {
     pub indices: Vec<u32>,
 }
 
-/// The ids' positions, grouped by row and otherwise in order. Padding is left out.
-pub(crate) struct ByRow {
-    /// Where each row's start, and where the last one's end.
-    pub starts: Vec<u32>,
-    pub positions: Vec<u32>,
-}
-
 impl Pack {
     /// There must be at most [`Batch::MAX_IDS`], and `ends` must rise to their number.
     pub fn new(ids: Vec<RowId>, ends: Vec<usize>, padding: Option<RowId>) -> Self {
-        Self { ids, ends, padding, distinct: OnceLock::new(), by_row: OnceLock::new() }
+        Self { ids, ends, padding, distinct: OnceLock::new() }
     }
 
     /// One that has these rows, and no ids to pool.
@@ -106,25 +98,6 @@ impl Pack {
                 indices.iter_mut().for_each(|index| *index = rows.min(*index));
             }
             Distinct { batches, rows: rows as usize, indices }
-        })
-    }
-
-    pub fn by_row(&self) -> &ByRow {
-        self.by_row.get_or_init(|| {
-            let Distinct { rows, indices, .. } = self.distinct();
-            // Placing the positions moves each row's start up to the next one's.
-            let mut starts = vec![0; rows + 3];
-            indices.iter().for_each(|&row| starts[row as usize + 2] += 1);
-            (1..starts.len()).for_each(|row| starts[row] += starts[row - 1]);
-            let mut positions = vec![0; indices.len()];
-            for (position, &row) in (0..).zip(indices) {
-                let place = &mut starts[row as usize + 1];
-                positions[*place as usize] = position;
-                *place += 1;
-            }
-            starts.truncate(rows + 1);
-            positions.truncate(starts[*rows] as usize);
-            ByRow { starts, positions }
         })
     }
 }

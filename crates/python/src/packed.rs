@@ -10,7 +10,6 @@ use pyo3::intern;
 use pyo3::prelude::*;
 
 use crate::arrays::{Array, find, show};
-use crate::bags::goes_by_row;
 use crate::batch::{Batch, check_size};
 use crate::errors::detached;
 use crate::named::{Named, helper};
@@ -222,7 +221,7 @@ pub(crate) fn add_up<'py>(
     Ok((added.collect::<PyResult<_>>()?, largest))
 }
 
-/// Has the client's own thread remove the duplicates, announce the batches and prepare their backward pass.
+/// Has the client's own thread remove the duplicates and announce the batches.
 #[pyfunction]
 pub(crate) fn announce(py: Python<'_>, all: Vec<Py<Packed>>, steps_ahead: u32) -> PyResult<()> {
     let share = |it: &Py<Packed>| {
@@ -230,15 +229,11 @@ pub(crate) fn announce(py: Python<'_>, all: Vec<Py<Packed>>, steps_ahead: u32) -
     };
     let shared = all.iter().map(share).collect::<PyResult<Vec<_>>>()?;
     let Some(first) = shared.first().map(|it| it.0[0].clone()) else { return Ok(()) };
-    let packs = Vec::from_iter(shared.iter().map(|it| (it.1.clone(), it.0[0].description().spec.dim)));
     let prepare = move || {
         let pairs = shared.iter().flat_map(|(tables, pack)| tables.iter().zip(&pack.distinct().batches));
         pairs.map(|(table, batch)| (table.clone(), batch.clone())).collect()
     };
-    let finish = move || {
-        packs.iter().filter(|(pack, dim)| goes_by_row(pack, *dim)).for_each(|(pack, _)| _ = pack.by_row())
-    };
-    detached(py, || embank_client::prefetch_later(&first, steps_ahead, prepare, finish))
+    detached(py, || embank_client::prefetch_later(&first, steps_ahead, prepare))
 }
 
 /// Each pack's rows as one matrix.

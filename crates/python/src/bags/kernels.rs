@@ -2,8 +2,12 @@
 
 use std::ops::Range;
 
+use embank_rows::{largest_magnitude, prefetch_at};
+
 /// How many terms or bags ahead memory is asked for one.
 const TERMS_AHEAD: usize = 12;
+/// So many floats of sums stay in the processor's caches.
+const FLOATS_IN_CACHE: usize = 4 << 20;
 /// Sums are zeroed so many floats at a time, just before they are needed.
 const ZEROED_AT_ONCE: usize = 4096;
 
@@ -40,72 +44,109 @@ pub(super) fn copy<'a>(rows: &[f32], dim: usize, outputs: impl Iterator<Item = (
     )
 }
 
-/// Sets `sums` to what the `bags` give their rows. A bag is where its vector starts in the `gradient`, which comes with
-/// the stride of its rows, and its ids and its divisor. The `rows` of the ids are numbered in order of first occurrence.
-pub(super) fn scatter(
-    (gradient, stride): (&[f32], usize),
+/// The backward pass. It reads the gradient in order, and the sums of one table mostly stay in the cache.
+pub(super) struct Scatter<'a> {
+    gradient: &'a [f32],
+    stride: usize,
     dim: usize,
-    bags: impl Iterator<Item = (usize, Range<usize>, f32)>,
-    rows: &[u32],
-    share: impl Fn(usize, f32) -> f32,
-    sums: &mut [f32],
-) {
-    macro_rules! all {
-        ($dim:expr, $copy:expr) => {{
-            let mut zeroed = 0;
-            for (at, ids, divisor) in bags {
-                if stride > 16 {
-                    embank_rows::prefetch_at(
-                        gradient.as_ptr().wrapping_add(at + TERMS_AHEAD * stride).cast(),
-                        $dim * size_of::<f32>(),
-                    );
-                }
-                let term = $copy(&gradient[at..at + $dim]);
-                for id in ids {
-                    let (start, share) = (rows[id] as usize * $dim, share(id, divisor));
-                    if start + $dim > zeroed {
-                        // Padding lies beyond the sums.
-                        if start >= sums.len() {
-                            continue;
-                        }
-                        let end = sums.len().min(start + $dim + ZEROED_AT_ONCE);
-                        sums[std::mem::replace(&mut zeroed, end)..end].fill(0.0);
-                    }
-                    let sum = &mut sums[start..start + $dim];
-                    for i in 0..$dim {
-                        sum[i] += share * term[i];
-                    }
-                }
-            }
-            sums[zeroed..].fill(0.0);
-        }};
+    rows: &'a [u32],
+    sums: &'a mut [f32],
+    /// Rows are numbered in order of first occurrence, so the floats beyond this have had no term yet.
+    zeroed: usize,
+}
+
+impl<'a> Scatter<'a> {
+    /// From a matrix with the stride of its rows, to the `sums` of the ids' `rows`. Padding lies beyond those.
+    pub fn new(
+        (gradient, stride): (&'a [f32], usize),
+        dim: usize,
+        rows: &'a [u32],
+        sums: &'a mut [f32],
+    ) -> Self {
+        Self { gradient, stride, dim, rows, sums, zeroed: 0 }
     }
-    // A copy stays in registers, and cannot overlap the sums.
-    vectorised(
-        #[inline(always)]
-        move || {
-            by_width!(
-                dim,
-                |N| all!(N, |it: &[f32]| <[f32; N]>::try_from(it).expect("it is as wide")),
-                all!(dim, std::convert::identity)
-            )
-        },
-    )
+
+    /// Adds the gradients of the feature that begins in this `column`. Each sample has a bag: its ids, and a share. An id
+    /// gets the bag's gradient times a `weight`, which follows from the id and that share.
+    pub fn add(
+        &mut self,
+        column: usize,
+        bags: impl Iterator<Item = (Range<usize>, f32)>,
+        weight: impl Fn(usize, f32) -> f32,
+    ) {
+        let Self { gradient, stride, dim, rows, mut zeroed, .. } = *self;
+        let sums = &mut *self.sums;
+        macro_rules! all {
+            ($dim:expr, $copy:expr) => {
+                for (sample, (ids, share)) in bags.enumerate() {
+                    let (at, bytes) = (column + sample * stride, $dim * size_of::<f32>());
+                    if $dim >= 4 && stride > $dim {
+                        prefetch_at(gradient.as_ptr().wrapping_add(at + TERMS_AHEAD * stride).cast(), bytes);
+                    }
+                    let term = $copy(&gradient[at..at + $dim]);
+                    for id in ids {
+                        if let Some(&later) =
+                            rows.get(id + TERMS_AHEAD).filter(|_| $dim >= 32 && sums.len() > FLOATS_IN_CACHE)
+                        {
+                            prefetch_at(sums.as_ptr().wrapping_add(later as usize * $dim).cast(), bytes);
+                        }
+                        let (start, weight) = (rows[id] as usize * $dim, weight(id, share));
+                        if start + $dim > zeroed {
+                            if start >= sums.len() {
+                                continue;
+                            }
+                            zeroed = zero_more(sums, zeroed, start + $dim);
+                        }
+                        let sum = &mut sums[start..start + $dim];
+                        for i in 0..$dim {
+                            sum[i] += weight * term[i];
+                        }
+                    }
+                }
+            };
+        }
+        self.zeroed = vectorised(
+            #[inline(always)]
+            move || {
+                // A copy stays in registers, and cannot overlap the sums.
+                by_width!(
+                    dim,
+                    |N| all!(N, |it: &[f32]| <[f32; N]>::try_from(it).expect("it is as wide")),
+                    all!(dim, std::convert::identity)
+                );
+                zeroed
+            },
+        );
+    }
+
+    /// Returns the largest magnitude among the sums, or NaN.
+    pub fn finish(self) -> f32 {
+        self.sums[self.zeroed..].fill(0.0);
+        largest_magnitude(self.sums)
+    }
+}
+
+/// Zeroes the `sums` from `start` to beyond `needed`, and returns how far.
+#[cold]
+fn zero_more(sums: &mut [f32], start: usize, needed: usize) -> usize {
+    let end = sums.len().min(needed + ZEROED_AT_ONCE);
+    sums[start..end].fill(0.0);
+    end
 }
 
 /// Sets each of the `runs`' vectors to the sum of its terms, over its divisor. A term is `dim` floats of the `source` from
-/// its `start` on, times its `weight`. If it `CHECKS`, it returns the bits of the largest magnitude, or of NaN.
-pub(super) fn add_up<'a, const CHECKS: bool>(
+/// its `start` on, times its `weight`.
+pub(super) fn add_up<'a>(
     source: &[f32],
     dim: usize,
     runs: impl Iterator<Item = (&'a mut [f32], Range<usize>, Option<f32>)>,
     start: impl Fn(usize) -> usize,
     weight: impl Fn(usize) -> f32,
-) -> u32 {
+) {
     vectorised(
         #[inline(always)]
         move || {
-            let mut sum = Sum::<_, _, CHECKS> { source, start, weight, largest: [0; 16] };
+            let sum = Sum { source, start, weight };
             by_width!(
                 dim,
                 |N| for (out, terms, divisor) in runs {
@@ -115,7 +156,6 @@ pub(super) fn add_up<'a, const CHECKS: bool>(
                     sum.any_width(out, terms, divisor);
                 }
             );
-            sum.largest.into_iter().max().unwrap_or(0)
         },
     )
 }
@@ -126,17 +166,15 @@ fn vectorised<T>(body: impl FnOnce() -> T) -> T {
     pulp::Arch::new().dispatch(body)
 }
 
-struct Sum<'a, S, W, const CHECKS: bool> {
+struct Sum<'a, S, W> {
     source: &'a [f32],
     start: S,
     weight: W,
-    /// Without their signs, floats sort as their bits do, with NaN above infinity.
-    largest: [u32; 16],
 }
 
-impl<S: Fn(usize) -> usize, W: Fn(usize) -> f32, const CHECKS: bool> Sum<'_, S, W, CHECKS> {
+impl<S: Fn(usize) -> usize, W: Fn(usize) -> f32> Sum<'_, S, W> {
     #[inline(always)]
-    fn any_width(&mut self, out: &mut [f32], terms: Range<usize>, divisor: Option<f32>) {
+    fn any_width(&self, out: &mut [f32], terms: Range<usize>, divisor: Option<f32>) {
         let mut column = 0;
         macro_rules! by_chunk {
             ($($chunk:literal),*) => {$(
@@ -152,7 +190,7 @@ impl<S: Fn(usize) -> usize, W: Fn(usize) -> f32, const CHECKS: bool> Sum<'_, S, 
     #[inline(always)]
     #[allow(clippy::needless_range_loop, reason = "these loops become single instructions")]
     fn columns<const N: usize>(
-        &mut self,
+        &self,
         out: &mut [f32],
         first: usize,
         terms: Range<usize>,
@@ -162,7 +200,7 @@ impl<S: Fn(usize) -> usize, W: Fn(usize) -> f32, const CHECKS: bool> Sum<'_, S, 
         for term in terms {
             if N >= 8 {
                 let later = self.source.as_ptr().wrapping_add((self.start)(term + TERMS_AHEAD) + first);
-                embank_rows::prefetch_at(later.cast(), N * size_of::<f32>());
+                prefetch_at(later.cast(), N * size_of::<f32>());
             }
             let floats = self.source.get((self.start)(term) + first..).and_then(<[f32]>::first_chunk::<N>);
             if let Some(floats) = floats {
@@ -175,11 +213,6 @@ impl<S: Fn(usize) -> usize, W: Fn(usize) -> f32, const CHECKS: bool> Sum<'_, S, 
         if let Some(divisor) = divisor {
             for i in 0..N {
                 sum[i] /= divisor;
-            }
-        }
-        if CHECKS {
-            for i in 0..N {
-                self.largest[i % 16] = self.largest[i % 16].max(sum[i].abs().to_bits());
             }
         }
         out[first..][..N].copy_from_slice(&sum);

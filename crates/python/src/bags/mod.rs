@@ -12,7 +12,7 @@ use numpy::{PyArray1, PyArrayDyn};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
-use self::kernels::{add_up, copy, scatter};
+use self::kernels::{Scatter, add_up, copy};
 use crate::arrays::{Array, show};
 use crate::errors::detached;
 use crate::pack::Pack;
@@ -21,8 +21,6 @@ use crate::spread;
 
 /// A thread takes about so many floats of terms at a time.
 const FLOATS_IN_A_PIECE: usize = 1 << 18;
-/// So many floats of one table's sums stay in a core's own cache.
-const FLOATS_IN_CACHE: usize = 1 << 17;
 /// An id's worth of work, as [`spread`] counts it.
 const FLOATS_LIKE_AN_ID: usize = 128;
 
@@ -124,9 +122,8 @@ impl<'a> Bags<'a> {
     }
 
     /// Cuts so many outputs into the pieces that threads take.
-    fn pieces(&self, outputs: usize, may_cut: bool) -> impl Iterator<Item = Range<usize>> + use<> {
-        let size =
-            outputs.div_ceil(if may_cut { (self.floats() / FLOATS_IN_A_PIECE).max(1) } else { 1 }).max(1);
+    fn pieces(&self, outputs: usize) -> impl Iterator<Item = Range<usize>> + use<> {
+        let size = outputs.div_ceil((self.floats() / FLOATS_IN_A_PIECE).max(1)).max(1);
         (0..outputs).step_by(size).map(move |start| start..outputs.min(start + size))
     }
 
@@ -148,48 +145,36 @@ impl<'a> Bags<'a> {
             .map(|(bag, at)| (out(at), self.ids_of(bag), self.divisors.as_ref().map(|it| it[bag])));
         let start = |id: usize| indices.get(id).map_or(0, |&row| row as usize * dim);
         match self.weights.as_ref().map(Array::get) {
-            Some(weights) => add_up::<false>(rows, dim, runs, start, |id| weights[id]),
-            None => add_up::<false>(rows, dim, runs, start, |_| 1.0),
-        };
-    }
-
-    /// Writes all rows' `sums` by adding each bag's gradient to them in turn.
-    fn scatter(&self, sums: &mut [f32]) {
-        let (indices, gradient) =
-            (&self.pack.distinct().indices[..], (self.matrix.get(), self.matrix.stride));
-        let bags = self
-            .placed(0..self.count())
-            .map(|(bag, at)| (at, self.ids_of(bag), self.divisors.as_ref().map_or(1.0, |it| it[bag])));
-        match (self.weights.as_ref().map(Array::get), &self.divisors) {
-            (None, None) => scatter(gradient, self.dim, bags, indices, |_, _| 1.0, sums),
-            (weights, _) => scatter(
-                gradient,
-                self.dim,
-                bags,
-                indices,
-                |id, divisor| weights.map_or(1.0, |it| it[id]) / divisor,
-                sums,
-            ),
+            Some(weights) => add_up(rows, dim, runs, start, |id| weights[id]),
+            None => add_up(rows, dim, runs, start, |_| 1.0),
         }
     }
 
-    /// For each id in order of row: where its bag's gradient starts, and how much of that it gets unless it is all.
-    fn terms(&self) -> (Vec<usize>, Option<Vec<f32>>) {
-        let positions = self.pack.by_row().positions.iter().map(|&it| it as usize);
-        let mut bag_of = Vec::new();
-        if let Some(starts) = &self.starts {
-            bag_of.reserve(self.pack.ids.len());
-            (0..).zip(&starts[1..]).for_each(|(bag, &end): (u32, _)| bag_of.resize(end as usize, bag));
+    /// Sets the `sums` of all rows, by adding each bag's gradient to them in turn. Returns their largest magnitude, or NaN.
+    fn scatter(&self, sums: &mut [f32]) -> f32 {
+        let (rows, weights) = (&self.pack.distinct().indices[..], self.weights.as_ref().map(Array::get));
+        let mut scatter = Scatter::new((self.matrix.get(), self.matrix.stride), self.dim, rows, sums);
+        let (samples, divisors) = (self.matrix.shape[0], self.divisors.as_deref());
+        for (feature, &column) in self.columns.iter().enumerate() {
+            let bags = feature * samples..(feature + 1) * samples;
+            let Some(starts) = &self.starts else {
+                match weights {
+                    Some(weights) => {
+                        scatter.add(column, bags.map(|id| (id..id + 1, 1.0)), |id, _| weights[id])
+                    }
+                    None => scatter.add(column, bags.map(|id| (id..id + 1, 1.0)), |_, _| 1.0),
+                }
+                continue;
+            };
+            let bags = bags.map(|bag| {
+                (starts[bag] as usize..starts[bag + 1] as usize, divisors.map_or(1.0, |it| 1.0 / it[bag]))
+            });
+            match weights {
+                Some(weights) => scatter.add(column, bags, |id, share| weights[id] * share),
+                None => scatter.add(column, bags, |_, share| share),
+            }
         }
-        let bag = |id: usize| bag_of.get(id).map_or(id, |&bag| bag as usize);
-        let shares = match (self.weights.as_ref().map(Array::get), &self.divisors) {
-            (None, None) => None,
-            (weights, divisors) => Some(positions.clone().map(move |id| {
-                weights.map_or(1.0, |it| it[id]) / divisors.as_ref().map_or(1.0, |it| it[bag(id)])
-            })),
-        };
-        let offsets = Vec::from_iter(self.placed(0..self.count()).map(|it| it.1));
-        (positions.map(|id| offsets[bag(id)]).collect(), shares.map(Iterator::collect))
+        scatter.finish()
     }
 }
 
@@ -209,9 +194,8 @@ pub(crate) fn pool(py: Python<'_>, given: Vec<ToPool<'_>>, threads: usize) -> Py
     });
     let work = work.collect::<PyResult<Vec<_>>>()?;
     py.detach(|| {
-        let mut pieces = Vec::from_iter(
-            work.iter().flat_map(|it| it.0.pieces(it.0.count(), true).map(move |bags| (it, bags))),
-        );
+        let mut pieces =
+            Vec::from_iter(work.iter().flat_map(|it| it.0.pieces(it.0.count()).map(move |bags| (it, bags))));
         let ids = work.iter().map(|it| it.0.floats()).sum::<usize>() / FLOATS_LIKE_AN_ID;
         spread::for_each(&mut pieces, ids, threads, |((all, rows), bags)| all.pool(rows.get(), bags.clone()));
     });
@@ -232,59 +216,25 @@ pub(crate) fn sum_rows<'py>(py: Python<'py>, given: Vec<ToSum<'py>>, threads: us
         )
     });
     let work = work.collect::<PyResult<Vec<_>>>()?;
-    let (sizes, mut largest) =
-        (Vec::from_iter(work.iter().map(|it| it.pack.distinct().rows * it.dim)), vec![0; work.len()]);
+    let sizes = Vec::from_iter(work.iter().map(|it| it.pack.distinct().rows * it.dim));
     let table = open.first().map(|it| it.get().first()).transpose()?;
-    let buffer = detached(py, || {
+    let (buffer, largest) = detached(py, || {
         let mut buffer = table.map_or(Ok(Vec::new().into()), |it| it.buffer(sizes.iter().sum()))?;
-        let (terms, mut rest, mut pieces) = (
-            Vec::from_iter(work.iter().map(|it| goes_by_row(it.pack, it.dim).then(|| it.terms()))),
-            &mut buffer[..],
-            Vec::new(),
-        );
-        for (number, bags) in work.iter().enumerate() {
-            let all = bags.pack.distinct().rows;
-            for rows in bags.pieces(all, terms[number].is_some()) {
-                let sums = rest.split_off_mut(..rows.len() * bags.dim).expect("the buffer has all rows");
-                pieces.push((number, rows, sums, 0));
-            }
-        }
+        let mut rest = &mut buffer[..];
+        let mut sums_of = |size: usize| rest.split_off_mut(..size).expect("the buffer has all rows");
+        let mut packs =
+            Vec::from_iter(work.iter().zip(&sizes).map(|(bags, &size)| (bags, sums_of(size), 0.0)));
         let ids = work.iter().map(Bags::floats).sum::<usize>() / FLOATS_LIKE_AN_ID;
-        spread::for_each(&mut pieces, ids, threads, |(number, rows, sums, largest)| {
-            let (bags @ Bags { pack, dim, matrix, .. }, terms) = (&work[*number], &terms[*number]);
-            let Some((offsets, shares)) = terms else {
-                bags.scatter(sums);
-                return *largest = embank_rows::largest_magnitude(sums).to_bits();
-            };
-            let starts = pack.by_row().starts[rows.start..=rows.end].windows(2);
-            let runs = sums
-                .chunks_exact_mut(*dim)
-                .zip(starts)
-                .map(|(sum, it)| (sum, it[0] as usize..it[1] as usize, None));
-            let start = |term: usize| offsets.get(term).copied().unwrap_or(0);
-            *largest = match shares {
-                Some(shares) => add_up::<true>(matrix.get(), *dim, runs, start, |term| shares[term]),
-                None => add_up::<true>(matrix.get(), *dim, runs, start, |_| 1.0),
-            };
-        });
-        pieces.iter().for_each(|piece| largest[piece.0] = piece.3.max(largest[piece.0]));
-        Ok(Arc::new(buffer))
+        spread::for_each(&mut packs, ids, threads, |(bags, sums, largest)| *largest = bags.scatter(sums));
+        let largest = Vec::from_iter(packs.iter().map(|it| it.2));
+        Ok((Arc::new(buffer), largest))
     })?;
     let mut end = 0;
     let sums = work.iter().zip(sizes).map(|(bags, size)| {
         end += size;
         show(py, Values(buffer.clone(), end - size..end), &[size / bags.dim, bags.dim])
     });
-    Ok((sums.collect::<PyResult<_>>()?, PyArray1::from_iter(py, largest.into_iter().map(f32::from_bits))))
-}
-
-/// Whether a backward pass takes one row after another, and writes each once. That needs the ids in order of row, and
-/// pays only where adding each bag to its rows in turn would miss the cache.
-pub(crate) fn goes_by_row(pack: &Pack, dim: usize) -> bool {
-    if let Ok(v) = std::env::var("BY_ROW") {
-        return v == "1";
-    }
-    dim >= 8 && pack.distinct().batches.iter().any(|it| it.distinct().len() * dim > FLOATS_IN_CACHE)
+    Ok((sums.collect::<PyResult<_>>()?, PyArray1::from_vec(py, largest)))
 }
 
 /// Where each bag starts and where the last one ends, if their `lengths` add up to so many `ids`.
