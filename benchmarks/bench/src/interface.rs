@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
+use embank_client::Buffer;
 use embank_rows::Batch;
 
 use crate::protocol::{Counters, RowsMoved};
@@ -15,6 +16,14 @@ pub trait Store {
     fn lookup(&mut self, batch: &Arc<Batch>) -> Result<&[f32]>;
     /// Ends the step that was last looked up, with its gradients and their learning rate.
     fn update(&mut self, batch: &Arc<Batch>, gradients: &[f32], lr: f32) -> Result<()>;
+    /// Room for the model to write a step's gradients.
+    fn buffer(&mut self, floats: usize) -> Result<Buffer> {
+        Ok(vec![0.0; floats].into())
+    }
+    /// [`Self::update`], from that room, once its gradients are checked.
+    fn update_in_place(&mut self, batch: &Arc<Batch>, gradients: Buffer, lr: f32) -> Result<()> {
+        self.update(batch, &gradients, lr)
+    }
     /// Ends a step in which this worker has no samples, though others do.
     fn skip_step(&mut self) -> Result<()> {
         Ok(())

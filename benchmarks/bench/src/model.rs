@@ -33,14 +33,14 @@ pub(crate) struct Model {
     lengths: Vec<f32>,
     /// For each row, the sum of its samples' errors.
     errors: Vec<f32>,
-    gradients: Vec<f32>,
+    drawn_noise: Vec<f32>,
     noise: Rng,
 }
 
 impl Model {
     pub(crate) fn new(dim: usize, seed: u64) -> Self {
         let (sum, noise) = (vec![0.0; dim], Rng::new(seed));
-        Self { dim, sum, lengths: Vec::new(), errors: Vec::new(), gradients: Vec::new(), noise }
+        Self { dim, sum, lengths: Vec::new(), errors: Vec::new(), drawn_noise: Vec::new(), noise }
     }
 
     /// One logit for each sample.
@@ -49,45 +49,43 @@ impl Model {
         input.inverse.chunks_exact(input.width).map(|sample| self.forward(input.values, sample)).collect()
     }
 
-    /// The summed loss, and its gradient for each row of `input.values`.
-    pub(crate) fn gradients(&mut self, input: Input, labels: &[f32]) -> (f64, &mut [f32]) {
-        let loss = pulp::Arch::new().dispatch(
+    /// Returns the summed loss, and writes its gradient for each row of `input.values`.
+    pub(crate) fn gradients(&mut self, input: Input, labels: &[f32], gradients: &mut [f32]) -> f64 {
+        pulp::Arch::new().dispatch(
             #[inline(always)]
-            || self.backward(input, labels),
-        );
-        (loss, &mut self.gradients)
+            || self.backward(input, labels, gradients),
+        )
     }
 
     /// Gradients for a workload without labels: small noise, drawn once, so that they cost nothing.
     pub(crate) fn noise(&mut self, rows: usize) -> &[f32] {
         let floats = rows * self.dim;
-        if self.gradients.len() < floats {
-            self.gradients.resize_with(floats, || (self.noise.unit() - 0.5) * 0.02);
+        if self.drawn_noise.len() < floats {
+            self.drawn_noise.resize_with(floats, || (self.noise.unit() - 0.5) * 0.02);
         }
-        &self.gradients[..floats]
+        &self.drawn_noise[..floats]
     }
 
     /// A factor's gradient is the error times the sum of the *other* rows. Each row's own share is
     /// taken out once at the end, which saves reading the row again for each of its samples.
     #[inline(always)]
-    fn backward(&mut self, input: Input, labels: &[f32]) -> f64 {
+    fn backward(&mut self, input: Input, labels: &[f32], gradients: &mut [f32]) -> f64 {
         let (dim, mut loss) = (self.dim, 0.0);
         self.measure_lengths(input.values);
         self.errors.clear();
         self.errors.resize(self.lengths.len(), 0.0);
-        self.gradients.clear();
-        self.gradients.resize(input.values.len(), 0.0);
+        gradients.fill(0.0);
         for (sample, label) in input.inverse.chunks_exact(input.width).zip(labels) {
             let logit = self.forward(input.values, sample);
             loss += f64::from(log_loss(logit, *label));
             let error = sigmoid(logit) - label;
             for &i in sample {
                 self.errors[i as usize] += error;
-                add(&mut self.gradients[i as usize * dim..][..dim], error, &self.sum);
+                add(&mut gradients[i as usize * dim..][..dim], error, &self.sum);
             }
         }
         let rows = input.values.chunks_exact(dim).zip(&self.errors);
-        for (gradient, (row, &error)) in self.gradients.chunks_exact_mut(dim).zip(rows) {
+        for (gradient, (row, &error)) in gradients.chunks_exact_mut(dim).zip(rows) {
             add(gradient, -error, row);
             gradient[0] = error;
         }
@@ -164,8 +162,9 @@ mod tests {
         let mut rng = Rng::new(7);
         let values: Vec<f32> = (0..4 * DIM).map(|_| rng.unit() - 0.5).collect();
         let mut model = Model::new(DIM, 0);
-        let (loss, gradients) =
-            model.gradients(Input { values: &values, inverse: &INVERSE, width: 3 }, &LABELS);
+        let mut gradients = vec![f32::NAN; values.len()];
+        let loss =
+            model.gradients(Input { values: &values, inverse: &INVERSE, width: 3 }, &LABELS, &mut gradients);
         assert!((loss - plain_loss(&values)).abs() < 1e-5);
         for (index, &gradient) in gradients.iter().enumerate() {
             let [up, down] = [0.001, -0.001].map(|nudge| {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use embank_admin::Operator;
 use embank_client::agent::AgentCommand;
-use embank_client::{Client, Counts, Fetch, Options, Table, Values, fetch_many};
+use embank_client::{Buffer, Client, Counts, Fetch, Options, Table, Update, Values, fetch_many};
 use embank_link::Security;
 use embank_rows::{Batch, Version};
 use embank_wire::transfer::TableStats;
@@ -122,6 +122,15 @@ impl Store for EmbankStore {
 
     fn update(&mut self, batch: &Arc<Batch>, gradients: &[f32], lr: f32) -> Result<()> {
         Ok(self.training()?.step(&[self.table.copy_update(batch, gradients, Some(lr))?])?)
+    }
+
+    fn buffer(&mut self, floats: usize) -> Result<Buffer> {
+        Ok(self.table.buffer(floats)?)
+    }
+
+    fn update_in_place(&mut self, batch: &Arc<Batch>, gradients: Buffer, lr: f32) -> Result<()> {
+        let (table, batch, gradients) = (&self.table, batch.clone(), gradients.into());
+        Ok(self.training()?.step(&[Update { table, batch, gradients, lr: Some(lr), scale: 1.0 }])?)
     }
 
     fn skip_step(&mut self) -> Result<()> {

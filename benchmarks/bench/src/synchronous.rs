@@ -40,10 +40,11 @@ pub(crate) fn run(job: &Job) -> Result<Report> {
         for (round, (samples, batch)) in (0..).zip(rounds) {
             let Samples { labels, width, .. } = &samples;
             let input = Input { values: &table.read(&batch), inverse: batch.inverse(), width: *width };
-            let (loss, gradients) = model.gradients(input, labels);
+            let mut gradients = vec![0.0; input.values.len()];
+            let loss = model.gradients(input, labels, &mut gradients);
             table.lr = job.lr_at(round, steps);
             update_counter.count(batch.distinct(), round as u32 + 1);
-            table.step(&batch, gradients);
+            table.step(&batch, &gradients);
 
             let distinct = batch.distinct().len() as u64;
             record.updates_acknowledged += distinct;

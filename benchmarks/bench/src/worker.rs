@@ -205,14 +205,15 @@ impl<'a> Worker<'a> {
         let (samples, batch) = self.queue.pop_front().context("a step has no batch")?;
         self.count_lookup(&samples, &batch);
         let mut lookup = Duration::ZERO;
+        let mut gradients = store.buffer(batch.distinct().len() * self.job.table.dim)?;
         let values = timed(&mut lookup, || store.lookup(&batch))?;
         let handover = self.handed_over_at.map(|began| Handover { began, ended: machine_time() });
         self.draw()?;
 
         let cpu_before = usage::thread_cpu_s();
-        let (loss, gradients) = if self.stream.is_labelled() {
+        let loss = if self.stream.is_labelled() {
             let input = Input { values, inverse: batch.inverse(), width: samples.width };
-            let (loss, gradients) = self.model.gradients(input, &samples.labels);
+            let loss = self.model.gradients(input, &samples.labels, &mut gradients);
             if let Some(cold_uses) = training.drop_cold_updates {
                 for (&id, gradient) in
                     batch.distinct().iter().zip(gradients.chunks_exact_mut(self.job.table.dim))
@@ -222,11 +223,16 @@ impl<'a> Worker<'a> {
                     }
                 }
             }
-            (Some(loss), &*gradients)
+            Some(loss)
         } else {
-            (None, self.model.noise(batch.distinct().len()))
+            None
         };
         self.model_cpu_s += usage::thread_cpu_s() - cpu_before;
+        // This is the store's cost and not the model's. The PyTorch layer pays it in its backward pass too.
+        match loss {
+            Some(_) => embank_rows::check_gradients(&gradients)?,
+            None => embank_rows::copy_gradients(self.model.noise(batch.distinct().len()), &mut gradients)?,
+        }
         std::thread::sleep(training.step_ms);
         if self.job.meets_others(self.index) || self.schedule.fault == WorkerFault::Slow {
             let answer = timed(&mut wait, || self.link.ask(&FromWorker::Waiting(*share_done)))?;
@@ -234,7 +240,7 @@ impl<'a> Worker<'a> {
             *share_done = agreed;
         }
         self.handed_over_at = Some(machine_time());
-        timed(&mut wait, || store.update(&batch, gradients, lr))?;
+        timed(&mut wait, || store.update_in_place(&batch, gradients, lr))?;
         self.count_updates(&batch, self.counters["steps"] as u32);
 
         let microseconds = |time: Duration| u32::try_from(time.as_micros()).unwrap_or(u32::MAX);

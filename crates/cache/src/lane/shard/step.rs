@@ -233,8 +233,7 @@ impl Shard {
         let (plan, taken, lost, due) = Default::default();
         let goes_on_at = lane.now + if self.has_time { RIGHT_OF_WAY } else { SHORT_RIGHT_OF_WAY };
         let is_skipped = step.verdict().is_some_and(|verdict| verdict != StepVerdict::Go);
-        let mut stepping =
-            Stepping { step, joint, plan, date, is_skipped, taken, lost, due, goes_on_at };
+        let mut stepping = Stepping { step, joint, plan, date, is_skipped, taken, lost, due, goes_on_at };
         match self.mode {
             Mode::Solo => self.begin_solo_step(lane, &mut stepping),
             Mode::FreeRunning => self.begin_free_step(lane, &mut stepping),
