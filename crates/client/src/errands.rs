@@ -106,6 +106,7 @@ impl Drop for Errands {
 impl Shared {
     fn run(&self) {
         wait_on_behalf(self.interruption.clone());
+        stop_preempting();
         let mut state = self.state.lock();
         loop {
             let Some(errand) = state.queue.pop_front() else {
@@ -123,4 +124,12 @@ impl Shared {
             state.unfinished -= 1;
         }
     }
+}
+
+/// On a host with no idle core, waking this thread would otherwise take the core of the trainer that it is to relieve.
+#[allow(unsafe_code)]
+fn stop_preempting() {
+    #[cfg(target_os = "linux")]
+    // SAFETY: all zeros are a valid priority, and the kernel only reads that. If it refuses, the thread merely preempts.
+    let _ = unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
 }

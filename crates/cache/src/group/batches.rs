@@ -245,6 +245,18 @@ impl Batches {
             .collect()
     }
 
+    /// The next pack that is announced for `step` and has just the tables of a lookup that is over, if there is one.
+    pub fn next_in_step(&self, step: u64, looked_up: &[(Handle, Arc<Batch>)]) -> Option<BatchId> {
+        let is_alike = |it: &&Known| {
+            let has = |(table, _): &(Handle, _)| it.pack.section_of(*table).is_some();
+            it.expected == looked_up.len()
+                && it.expected == it.uses.len()
+                && it.step == step
+                && looked_up.iter().all(has)
+        };
+        self.known.iter().find(is_alike).filter(|it| it.announce_in.is_none()).map(|it| it.pack.id)
+    }
+
     pub fn forget(&mut self, table: Handle) {
         self.end_batches(table, |_| true);
     }

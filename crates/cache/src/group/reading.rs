@@ -10,6 +10,7 @@ use embank_wire::{Result, Time};
 
 use super::Group;
 use super::batches::Released;
+use crate::batch::BatchId;
 use crate::call::{Outcome, Progress, Sources};
 use crate::command::{JointStep, Order, Ticket};
 use crate::config::{Handle, Mode, Rank};
@@ -60,6 +61,10 @@ impl Group {
         self.end_fetching(rank, sources);
         if self.fetches.is_empty() && self.config.job.is_some() {
             self.out.send(Order::RowsTaken);
+        }
+        // As when gradients are accumulated.
+        if let Some(next) = self.batches[rank.0 as usize].next_in_step(self.steps.current(rank), batches) {
+            self.gather_early(now, rank, next);
         }
         batches.iter().for_each(|(table, batch)| self.tables.count_lookup(*table, batch, now - began));
         Poll::Ready(Ok(Outcome::Rows(rows)))
@@ -152,19 +157,22 @@ impl Group {
 
     /// Has the rows of the step after this `number` gathered before anyone asks, so that their lookup only has to take them.
     pub(super) fn gather_next_rows(&mut self, now: Time, number: u64, stepped: &[Handle]) {
-        if self.config.cache.max_read_delay.is_zero() {
-            return;
+        for rank in (0..self.config.trainers()).map(Rank) {
+            let next = self.batches[rank.0 as usize].first_expected(number + 1, stepped);
+            Vec::from_iter(next.iter().map(|it| it.pack.id))
+                .into_iter()
+                .for_each(|it| self.gather_early(now, rank, it));
         }
+    }
+
+    fn gather_early(&mut self, now: Time, rank: Rank, pack: BatchId) {
         let horizon = self.horizon(now);
-        for (rank, batches) in (0..).map(Rank).zip(&mut self.batches) {
-            for known in batches.first_expected(number + 1, stepped) {
-                known.early.take().into_iter().for_each(|it| self.fetches.drop_user(it, &mut self.out));
-                if known.pack.sections.iter().all(|it| self.tables.for_reading(it.table).is_ok()) {
-                    let rows =
-                        known.prepared.take().unwrap_or_else(|| self.fetches.room_for(rank, &known.pack));
-                    known.early = Some(self.fetches.look_up(rows, horizon, &mut self.out));
-                }
-            }
+        let known = self.batches[rank.0 as usize].find(pack).expect("it is expected");
+        known.early.take().into_iter().for_each(|it| self.fetches.drop_user(it, &mut self.out));
+        let is_readable = known.pack.sections.iter().all(|it| self.tables.for_reading(it.table).is_ok());
+        if is_readable && !self.config.cache.max_read_delay.is_zero() {
+            let rows = known.prepared.take().unwrap_or_else(|| self.fetches.room_for(rank, &known.pack));
+            known.early = Some(self.fetches.look_up(rows, horizon, &mut self.out));
         }
     }
 
