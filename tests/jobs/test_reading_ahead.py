@@ -1,4 +1,4 @@
-"""Announcing a batch changes when its rows travel. It must not change an exact job's bits, nor make any job's vary."""
+"""Announcing a batch changes when its rows travel, but no bit of an exact job. Any job still repeats."""
 
 from concurrent.futures import ThreadPoolExecutor
 
@@ -41,7 +41,7 @@ LOADERS = {
 
 
 def train(connect, name, settings, loader, **cache):
-    """Returns the bytes of all rows that were served and of the final ones, and how many rows were peeked at."""
+    """Returns all rows that were served and the final ones, and how many were peeked at."""
 
     def run(host):
         client, served = connect(**cache), []
