@@ -39,6 +39,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [memory-budget](memory-budget.md): the ways in which a request could exhaust a server, and sums that stopped growing.
 - [many-writers](many-writers.md): a hundred tables and thousands of workers on one shard, and which shard has a row.
 - [shard-hot-path](shard-hot-path.md): what a row costs a server, and why prefetching it made the processor wait.
+- [flat-shard](flat-shard.md): one pass over all tables, each stage beside its limit, and the fixed cost that is left.
 - [rounds-on-the-server](rounds-on-the-server.md): where parts wait, when hosts may be blamed, what a checkpoint needs for the same bits, and what a round costs.
 
 ## Rules in place of guesses
@@ -59,6 +60,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 ## Using it and running it
 
 - [pytorch](pytorch.md): making a remote table behave like a parameter.
+- [packed-layer](packed-layer.md): one native call for each stage of a PyTorch step, gradients that stay in the cache's memory, and the GPU's kernels.
 - [pytorch-step](pytorch-step.md): what embank adds to a PyTorch step, why the garbage collector was most of it, and the copies to a GPU.
 - [first-run-on-a-gpu](first-run-on-a-gpu.md): what passed there, two tests that were wrong, and what is still untested.
 - [silent-errors-pytorch](silent-errors-pytorch.md): loading without rows, gradients that outlived their model, and races on a GPU.
