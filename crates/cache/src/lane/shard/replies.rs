@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use embank_planted::planted;
-use embank_wire::{InForecast, LogIndex, News, ReadKind, Reply, Rows};
+use embank_wire::{InForecast, LogIndex, News, ReadKind, Reply, ReplyBody, Rows};
 
 use super::{Shard, claims};
 use crate::command::{Report, StepVerdict, Wait};
@@ -16,7 +16,15 @@ use crate::stream::{Answered, StreamEvent};
 
 impl Shard {
     pub fn handle_reply(&mut self, lane: &mut Common, Reply { body, at, news, .. }: Reply) {
-        let news = if at.history == self.stream.seen.history { news } else { News::default() };
+        let is_ours = at.history == self.stream.seen.history;
+        let news = if is_ours { news } else { News::default() };
+        // An answer that is no longer wanted still acknowledges pushes, which may have followed these writes.
+        let outside_writes = match &body {
+            ReplyBody::Rows(rows) => {
+                Vec::from_iter(rows.changed.iter().map(|it| (it.table, it.outside_write)))
+            }
+            _ => Vec::new(),
+        };
         let host = lane.config.job.as_ref().map_or(0, |job| job.host);
         let answered = self.stream.handle_reply(lane.now, body, at, host, lane.config.full_timeout);
         self.news.hear_of_expiry(&news, &lane.tables, lane.now);
@@ -25,8 +33,14 @@ impl Shard {
             None => answered,
         };
         self.handle_events(lane);
+        let is_believed = is_ours || answered.is_some();
         if let Some(answered) = answered {
             self.handle_answer(lane, answered);
+        }
+        for (id, position) in outside_writes.into_iter().filter(|_| is_believed) {
+            if let Some(table) = lane.tables.find(id) {
+                self.hear_of_outside_write(lane, table, position);
+            }
         }
         for (ids, position) in news.outside_writes.runs() {
             for table in lane.tables.find_all(ids) {
@@ -133,11 +147,6 @@ impl Shard {
             answers::void(lane, self, |table| is_exact[table.0 as usize]);
             // If the lookups asked for them, it would depend on timing which rows share a block.
             self.joints.iter_mut().for_each(|joint| joint.has_unread_rows = true);
-        }
-        for news in &answer.changed {
-            if let Some(table) = lane.tables.find(news.table) {
-                self.hear_of_outside_write(lane, table, news.outside_write);
-            }
         }
     }
 
