@@ -13,7 +13,7 @@ const SEEDS: u64 = 3;
 /// For the next 20 s, every worker trains, no server fills, and no shard changes that server 0 did not hold.
 fn lose_a_server(seed: u64, servers: usize, shards: u32, percent: u64) -> World {
     let mut world = World::new(Plan { spare_servers: 1, ..Plan::calm(seed, servers as u32, shards) });
-    world.run_for(Duration::from_secs(8));
+    world.run_for(Duration::from_secs(8) * shards / 6);
     let budget = (0..servers).map(|server| world.memory_bytes(server)).max().unwrap() * 100 / percent;
     (0..servers).for_each(|server| world.inject(Fault::SetMemoryBudget(server, budget)));
     let pairs = |world: &World| Vec::from_iter(world.map().shards.iter().map(|placement| placement.newest()));
