@@ -6,6 +6,7 @@ import socket
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
@@ -254,3 +255,32 @@ def test_without_an_agent_the_trainers_are_told_why_and_can_be_a_host_each(conne
         table.client.job(name, [table], host=number, hosts=2)
     step(*tables)
     assert (tables[0].read(IDS)[0] == 2).all()
+
+
+@pytest.mark.parametrize("trainers", [1, 2])
+def test_a_flush_does_not_fail_because_another_thread_closes_a_job(connect, name, trainers):
+    clients, is_over, errors = [connect() for _ in range(trainers)], threading.Event(), []
+    tables = [open_table(it, name) for it in clients]
+
+    def flush():
+        while not is_over.is_set():
+            try:
+                clients[0].flush()
+            except embank.Error as error:
+                errors.append(error)
+
+    (thread := threading.Thread(target=flush)).start()
+    try:
+        for attempt in range(10):
+            jobs = [
+                it.client.job(f"{name}-{attempt}", [it], trainer=i, trainers=trainers)
+                for i, it in enumerate(tables)
+            ]
+            step(*tables)
+            for job in jobs:
+                job.close()
+    finally:
+        is_over.set()
+        thread.join()
+    assert not errors
+    assert (tables[0].read(IDS)[1] == 10).all()

@@ -279,9 +279,7 @@ impl Caches {
         drop(state);
         sessions.iter().try_for_each(|session| {
             let successor = spared.iter().find(|route| Arc::ptr_eq(&route.0, session)).map(|route| route.1);
-            session
-                .call(&Operation::Control(Control::Abandon { table, successor }), &mut [], self.timeout())
-                .map(drop)
+            self.call_unless_closing(&**session, Control::Abandon { table, successor }, self.timeout())
         })
     }
 
@@ -292,7 +290,7 @@ impl Caches {
         drop(state);
         let (began, mut left) = (Instant::now(), self.timeout());
         for session in sessions {
-            session.call(&Operation::Control(Control::Flush(None)), &mut [], left)?;
+            self.call_unless_closing(&*session, Control::Flush(None), left)?;
             left = self.timeout().saturating_sub(began.elapsed());
         }
         Ok(())
@@ -345,6 +343,16 @@ impl Caches {
             Some(name) => self.end_job(name, session, timeout),
             None => session.call(&Operation::Close, &mut [], timeout).map(drop),
         })
+    }
+
+    /// For a call on all caches. If another thread is closing this one's job, which flushes it, it waits for that instead.
+    fn call_unless_closing(&self, session: &dyn Session, control: Control, timeout: Duration) -> Result<()> {
+        match session.call(&Operation::Control(control), &mut [], timeout) {
+            Err(Error::Closed) if !self.is_closed() => {
+                session.call(&Operation::Close, &mut [], timeout).map(drop)
+            }
+            answer => answer.map(drop),
+        }
     }
 
     fn give_claims(&self, session: &dyn Session, claims: Vec<(Handle, Claim)>) -> Result<()> {
