@@ -9,6 +9,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [planned-host](planned-host.md): a group that orders calls, partitions that plan each step, and what was left out of the first design.
 - [shorter-rounds](shorter-rounds.md): where a round's time went, and forecasts, by which only rows in two consecutive steps are peeked at.
 - [arenas](arenas.md): rows and gradients pass without a copy in the agent, batches are joined ahead, and bulk work gives way.
+- [lanes](lanes.md): one index and a few passes for all shards and tables, rows prepared ahead, and how long bulk work gives way.
 - [host-step-measured](host-step-measured.md): rounds and the planned host against the design before them, and the aims that they missed.
 - [local-steps](local-steps.md): running the real optimizer in the cache, and copies that follow their row's budget.
 - [cache-policy](cache-policy.md): which rows the cache keeps.
