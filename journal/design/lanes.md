@@ -80,19 +80,20 @@ A host's ns for an id on `clicks`, from stack samples (*busy*). An id is not a r
 
 | | `ab2880d4` | Lanes | Limit |
 |---|--:|--:|---|
-| Join, index, plan and lists | 97 | about 50 | 20 to 35 for a probe that misses the caches |
-| Add gradients and copy rows out | 86 | about 30 | 9 to 18 to read a row from another core, and 27 to 35 to write one |
-| Encode and decode, with their loops | 55 | about 65 | 50 to 58 to encode a row that is sent, and 39 to 46 to decode one |
-| Short names of ids | 24 | about 30 | Two cache misses for an id that is out of order |
-| Wake-ups and sleeps | 44 | about 17 | 28 to 55 µs each |
-| **All, with the trainers' side** | **370 to 435** | **250 to 350** | **75, estimated** |
+| Join, index, plan and lists | 97 | 65 | 20 to 35 for a probe that misses the caches |
+| Add gradients, encode, decode and store | 111 | 75 | For a row that travels, 50 to 58 to encode and 39 to 46 to decode. 9 to 18 to read a gradient from another core |
+| Copy rows to the arenas | 30 | 29 | 27 to 35 to write a row that another core reads |
+| Short names of ids | 24 | 20 | Two cache misses for an id |
+| Sockets, wake-ups, faults and the allocator | 70 | 32 | 28 to 55 µs for a wake-up |
+| **All, with the rest and the trainers' side** | **370 to 435** | **250 to 310** | **75, estimated** |
 
 The two columns come from different hours and group functions a little differently, so read only the large differences.
 
 ## What is missed, and what to try
 
-- **Rows cost 0.7 to 0.8 of what they did, and the aim was 0.6.** The codec and the short names are now two fifths of a lane, and were not part of this change.
-  A push could name a row by the place that its read got, if the entry kept that place. No other function has 5%.
+- **Rows cost 0.7 to 0.8 of what they did, and the aim was 0.6.** The codec, its loops and the short names are now two fifths of a lane.
+  A push could name a row by the place that its read got, if the entry kept that place.
+  Huge pages for all of the allocator's memory, and so for the rings of names, gained nothing that we could tell from noise.
 - **An almost empty step on 480 shards costs 0.7 of what it did, and the aim was 0.55.** A third of it is in the kernel, and a tenth in the allocator. Each server still gets
   a frame for the first parts and one for the last. The first could be left out when nothing is urgent.
 - **16 lanes are 1.5 times as quick as 3, and the aim was 3.** They take 1.22 times the CPU. The wait is 2.5 times shorter, but the rest of that step is not the cache's.
