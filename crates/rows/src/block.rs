@@ -23,7 +23,11 @@ impl BlockBuilder {
         let is_compact = format == Format::Compact;
         Self {
             format,
-            bytes: Vec::with_capacity(rows * if is_compact { dim / 2 + 4 } else { format.row_bytes(dim) }),
+            bytes: Vec::with_capacity(if is_compact {
+                rows * (dim * 3 / 4 + 4) + 48
+            } else {
+                rows * format.row_bytes(dim)
+            }),
             compact: is_compact.then(|| compact::BlockEncoder::new(dim, rows, basis)),
         }
     }

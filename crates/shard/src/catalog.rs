@@ -9,7 +9,7 @@ use crate::shard::Shard;
 use crate::table::ShardTable;
 
 /// It follows from the tables. It is worked out when they change, so that no request has to look at each of them.
-#[derive(Default)]
+#[derive(Debug, Default, PartialEq)]
 pub(crate) struct Overview {
     /// See [`Shard::swept_tables`].
     pub swept: Vec<TableId>,
@@ -21,6 +21,18 @@ pub(crate) struct Overview {
     pub highest_cut: LogIndex,
     /// Unless it is 0.
     pub enforced: TableMap<Generation>,
+}
+
+impl Overview {
+    /// Every table may get a cut each second, so this looks at no other.
+    pub fn note_cut(&mut self, table: TableId, position: LogIndex) {
+        if !table.is_candidates() {
+            self.highest_cut = self.highest_cut.max(position);
+            if let Err(place) = self.expiring.binary_search(&table) {
+                self.expiring.insert(place, table);
+            }
+        }
+    }
 }
 
 impl Shard {
@@ -61,6 +73,10 @@ impl Shard {
     }
 
     pub(crate) fn renew_overview(&mut self) {
+        self.overview = self.survey();
+    }
+
+    pub(crate) fn survey(&self) -> Overview {
         let is_swept = |table: &&ShardTable| {
             (!table.retention.keeps_all() || table.id.is_candidates()) && self.table(table.id.owner()).is_ok()
         };
@@ -71,7 +87,7 @@ impl Shard {
         let expires =
             |table: &&ShardTable| ttl_ms(table).is_some() || table.push_stats.cut.position > LogIndex(0);
         let enforced = listed().map(|table| (table.id, table.push_stats.generations.enforced));
-        self.overview = Overview {
+        Overview {
             swept: self.tables.values().filter(is_swept).map(|table| table.id).collect(),
             expiring: listed().filter(expires).map(|table| table.id).collect(),
             admitting: listed()
@@ -81,7 +97,7 @@ impl Shard {
             ttls_ms: listed().filter_map(|table| Some((table.id, ttl_ms(table)?))).collect(),
             highest_cut: listed().map(|table| table.push_stats.cut.position).max().unwrap_or_default(),
             enforced: enforced.filter(|&(_, enforced)| enforced > Generation(0)).collect(),
-        };
+        }
     }
 
     /// The table may be new.

@@ -289,6 +289,7 @@ impl Shard {
         );
         self.tables.check_invariants();
         self.writers.check_invariants(self.applied, self.config.tombstones);
+        assert_eq!(self.overview, self.survey(), "the overview is that of the tables");
         for table in self.tables.values() {
             table.check_invariants(self.applied, self.applied.max(self.consistent_at));
         }

@@ -35,6 +35,10 @@ pub(crate) fn short_list<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
                 if list.len() == MAX_TABLES_NAMED {
                     return Err(A::Error::invalid_length(list.len() + 1, &self));
                 }
+                // A list that is not tiny mostly has hundreds.
+                if list.len() == 4 {
+                    list.reserve(252);
+                }
                 list.push(item);
             }
             Ok(list)

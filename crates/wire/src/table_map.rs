@@ -106,6 +106,9 @@ impl<T: Copy + PartialEq> TableMap<T> {
             if (our.is_some() || their.is_some())
                 && let Some(value) = combine(our, their)
             {
+                if runs.is_empty() {
+                    runs.reserve(ours.len() + theirs.len());
+                }
                 append(&mut runs, (TableId(start as u32), TableId((end - 1) as u32), value));
             }
             start = end;

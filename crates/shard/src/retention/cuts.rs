@@ -62,7 +62,7 @@ impl Shard {
         let ttl = self.time_to_live(table).unwrap_or_default();
         if let Some(table) = self.tables.get_mut(&table).filter(|it| position > it.push_stats.cut.position) {
             table.push_stats.cut = LoggedCut { position, ttl };
-            self.renew_overview();
+            self.overview.note_cut(table.id, position);
         }
     }
 }

@@ -370,7 +370,7 @@ mod tests {
         for id in 0..5000 {
             let slot = insert_all(&mut store, &[RowId(id)])[0];
             store.row_mut(slot).floats.fill(id as f32);
-            assert!(store.bytes() <= 200 * (id + 2), "{} bytes for row {id}", store.bytes());
+            assert!(store.bytes() <= 250 * (id + 2), "{} bytes for row {id}", store.bytes());
         }
         assert!((0..5000).all(|id| store.row(store.search(RowId(id)).unwrap()).floats == [id as f32; 17]));
     }

@@ -120,7 +120,7 @@ impl Slab {
             chunk[..used_bytes].copy_from_slice(&small.as_bytes()[..used_bytes]);
             self.chunks.push(chunk);
         } else if needed_bytes > size_of_val(&self.small[..]) {
-            let lines = (needed_bytes + needed_bytes / 3).div_ceil(size_of::<Line>());
+            let lines = (2 * needed_bytes).min(MAX_SMALL_BYTES).div_ceil(size_of::<Line>());
             self.small.reserve_exact(lines - self.small.len());
             self.small.resize(lines, Line([0; _]));
         }
