@@ -180,6 +180,7 @@ class Rig:
         # The repair, after which it is trusted at once.
         self.servers[machine].stop()
         self.servers[machine].start()
+        time.sleep(WINDOW_S)  # Until the status shows the restart, the cluster may still look even.
         speeds = self.job.speeds(began, self.args.seconds) / calm
         print(fault, "by the second, in percent:", *(round(100 * it) for it in speeds), flush=True)
         windows = np.convolve(speeds, np.ones(WINDOW_S) / WINDOW_S, "valid")

@@ -16,14 +16,18 @@ A bad path between a server and the trainers alone is therefore not found.
 
 ## Telling who is at fault
 
-[replication.md](../../docs/internals/replication.md#slow-servers) has the rule. Three versions of it were wrong:
+[replication.md](../../docs/internals/replication.md#slow-servers) has the rule. Four versions of it were wrong:
 
 - **Comparing with the peers over 10 s only.** The simulator's network that drops a fifth of all packets for ten minutes moved a shard: TCP's stalls have a heavy tail, and two of one
-  server's links stalled together. With the comparison over 40 s as well, 120 runs of 300 s (3 to 8 servers, 5% to 30% loss everywhere) relieved nobody. That sweep ran before the next two changes.
+  server's links stalled together. With the comparison over 40 s as well, 120 runs of 300 s (3 to 8 servers, 5% to 30% loss everywhere) relieved nobody. That sweep ran before the next three changes.
   The price is a slower verdict soon after all were slow: about 15 s in `decisions.rs`.
 - **Taking any lateness as a sign that a server is still slow.** One that had recovered was named for a minute, since it shared shards with the one that had not.
 - **Charging both ends of a wait.** On a crowded machine every server had reached the limit beforehand, and syncs of 100 ms were judged after 2 s. So could a hiccup have been.
   Lateness now goes to the likelier end, and the median server's is subtracted.
+- **Calling a wait late at three usual ones.** On full links the busiest server has the longest queue: its mean wait was twice the others', it cost 11 s, and it was 2.7 times as late, against a limit of 4.
+  One calm run of 150 s changed 22 pairs, and we did not keep its log: it may have been a false verdict, or the end of the restart before it, which a second run showed the benchmark could count.
+  At six usual waits, no server cost over 3 s or was over 1.6 times as late, in 150 s each at 15 and 30 Mbit/s with the links over 90% full. No shard moved. An hour has not been run.
+  The price is paid on a crowded machine, whose usual wait is long: a quarter of the CPU then took 18 s to find.
 
 ## What is done
 
@@ -36,7 +40,7 @@ A trial is held by learners, for which no commit waits. In the simulator the 45 
 
 ## Figures
 
-These are single runs on four cores of a busy machine, by `python benchmarks ailing`, before the third change above. Calm speeds drifted by half.
+These are single runs on four cores of a busy machine, by `python benchmarks ailing`, and the first four from before the last two changes above. Calm speeds drifted by half.
 
 | Servers | Fault | Relieved after | Back at 80% | Two whole copies |
 |---|---|--:|--:|--:|
@@ -44,6 +48,10 @@ These are single runs on four cores of a busy machine, by `python benchmarks ail
 | Four of 20 MB | A quarter of the CPU | | 6 s | |
 | Six of 3 GB | 35% loss | 11 s | 27 s | 26 s |
 | Six of 3 GB | Syncs of 100 ms | 2 s | 7 s | 9 s |
+| Six of 100 MB | 5% loss | 7 s | 7 s | 8 s |
+| Six of 100 MB | Syncs of 100 ms | 6 s | 6 s | 6 s |
+| Six of 100 MB | A quarter of the CPU | 18 s | The run ended at 22 s | 19 s |
+| Six of 100 MB | 50 Mbit/s | Never | It stayed above 82% | |
 
 On so few cores the rebuild itself held the job at 40% to 90% of its speed.
 

@@ -13,7 +13,8 @@ use embank_wire::ServerId;
 use crate::report::Waits;
 
 /// A wait is late once it has lasted so many usual ones, and this fraction of a failure timeout on top.
-const USUAL_WAITS: f64 = 3.0;
+/// When all links are full, the busiest server's waits are twice the usual ones on average, and its longest far more.
+const USUAL_WAITS: f64 = 6.0;
 const SLACK_SHARE: f64 = 100.0;
 /// A copy of rows may queue this fraction of a failure timeout ahead of the log, on a sound link or disk.
 const COPY_SHARE: f64 = 4.0;
