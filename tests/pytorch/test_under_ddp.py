@@ -645,7 +645,9 @@ def count_the_collectives_of_a_plain_step(client, **options):
         job.train(steps=1)
     names = [it.name for it in profile.events()]
     assert names.count("c10d::allreduce_") == 1
-    return sum(it.startswith("gloo:") for it in names), names.count("aten::_local_scalar_dense")
+    # Gloo's thread may record DDP's all-reduce only after the profile has ended.
+    assert sum(it.startswith("gloo:") for it in names) <= 1
+    return names.count("aten::_local_scalar_dense")
 
 
 SCRIPTS = [
