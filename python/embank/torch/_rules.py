@@ -353,6 +353,14 @@ def _index(_op: Any, args: Any, _kwargs: Options) -> Any:
     return weight.source.whole(weight, "index", ids.cpu().numpy().ravel()).view(*ids.shape, weight.shape[1])
 
 
+def _index_put(_op: Any, args: Any, kwargs: Options) -> Any:
+    """``grad[mask] = number``, which only the newest versions of PyTorch turn into ``masked_fill_``."""
+    rows, (mask, *rest), value, *adds = args
+    is_mask = type(rows) is type(mask) is Rows and mask.dtype == torch.bool and not rest
+    is_number = type(value) is Tensor and value.numel() == 1 and not (any(adds) or kwargs)
+    return rows.masked_fill_(mask, value.item()) if is_mask and is_number else NotImplemented
+
+
 def _new(op: Any, args: Any, kwargs: Options) -> Any:
     """These take only a dtype and a device. Autograd makes its copy of a gradient in this way too."""
     like, size = args[:2]
@@ -385,6 +393,7 @@ _RULES: dict[str, Rule] = {
     "zero_": lambda _op, args, _kwargs: args[0].clear() if type(args[0]) is Rows else NotImplemented,
     "equal": _equal,
     "index": _index,
+    "index_put_": _index_put,
     "_amp_foreach_non_finite_check_and_unscale_": _unscale,
     "allreduce_": _all_reduce,
     "broadcast_": _broadcast,

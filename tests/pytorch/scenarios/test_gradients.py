@@ -101,8 +101,7 @@ CHANGES_OF_ALL_ROWS = {
 }
 
 
-# PyTorch 2.6 does not turn that assignment into `masked_fill_`.
-@each_of("change", CHANGES, {"a boolean index": needs_small_tables} if torch.__version__ < "2.7" else {})
+@each_of("change", CHANGES)
 def test_change_the_gradient(run, change):
     run.start().train(each_gradient(CHANGES[change]))
 
