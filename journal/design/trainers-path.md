@@ -67,7 +67,7 @@ core streams here, each pass has a floor of 0.3 to 0.5 ms, by estimate. They tak
 - **That thread never preempts** (`SCHED_BATCH`). With no idle core, an announcement took 0.35 to 0.9 ms of wall time for 0.03 of CPU, which we put down to its wake-up. The gain was not measured.
 - **No fixed ring.** Buffers come in powers of two and the latest is used first, so a job goes round a few page-aligned slots, which a GPU pins when it first sees them.
   A ring would have to block or copy when activation checkpointing keeps rows.
-- **`step()` on a GPU.** A flag that the device writes and the agent polls was not built. A Python thread can wait for the device's event and then push, since no call holds the GIL.
+- **`step()` on a GPU.** A flag that the device writes and the agent polls was not built, and `step()` still waits: [packed-layer](packed-layer.md) says why.
 - **Exact tables are read two steps ahead, except on `int8`.** That changed their digests on that wire, and not on `f32`.
 - **A host that has left its rounds voids a step that others could object to.** At first it let the step count, so as to lose nothing. The simulator
   (`objections`, seed 64) showed one host taking a step that another had skipped.

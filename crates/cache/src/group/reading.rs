@@ -23,7 +23,7 @@ impl Group {
             (self.tables.all_for_reading(batches)?, (self.steps.current(rank), steps_ahead));
         let packs =
             self.batches[rank.0 as usize].announce(&batches, when, self.config.mode(), &mut self.packer);
-        self.release_batches();
+        self.release_batches(rank);
         if self.config.job.is_none() {
             self.out.send(Order::Prefetch(packs));
         }
@@ -125,7 +125,7 @@ impl Group {
             for (fetch, section) in places {
                 batches.outdate(fetches[fetch].1.sections[section].table, self.out.last_ticket);
             }
-            self.release_batches();
+            self.release_batches(rank);
         }
     }
 
@@ -189,10 +189,10 @@ impl Group {
     }
 
     pub(super) fn forget_batches(&mut self, tables: &[Handle]) {
-        for batches in &mut self.batches {
-            tables.iter().for_each(|&table| batches.forget(table));
+        for rank in (0..self.config.trainers()).map(Rank) {
+            tables.iter().for_each(|&table| self.batches[rank.0 as usize].forget(table));
+            self.release_batches(rank);
         }
-        self.release_batches();
         self.has_news = true;
     }
 
@@ -251,7 +251,7 @@ impl Group {
         }
         // This lookup may show newer versions than rows that were gathered before it.
         wanted.iter().for_each(|(table, _)| batches.outdate(*table, self.out.last_ticket));
-        self.release_batches();
+        self.release_batches(rank);
         Ok(sources)
     }
 
@@ -260,9 +260,9 @@ impl Group {
         self.fetches.is_good(fetch, horizon)
     }
 
-    fn release_batches(&mut self) {
+    fn release_batches(&mut self, rank: Rank) {
         let mut released = Released::default();
-        self.batches.iter_mut().for_each(|it| it.sweep(&mut released));
+        self.batches[rank.0 as usize].sweep(&mut released);
         released.fetches.into_iter().for_each(|it| self.fetches.drop_user(it, &mut self.out));
         if !released.packs.is_empty() {
             self.out.send(Order::Release(released.packs));
