@@ -79,3 +79,28 @@ def test_accumulating_clipping_and_scaling_raise(trainer):
         clip_grad_norm_(embedding, sparse, 1.0)
     with pytest.raises(RuntimeError, match="GradScaler"):
         scaler.step(sparse)
+
+
+def test_two_models_that_share_a_loader_each_push_in_their_own_pass(make_table):
+    models = nn.ModuleList([Embedding(make_table()), Embedding(make_table())])
+    optimizers = [Optimizer(it, in_backward=True) for it in models]
+    for ids in prefetch([torch.tensor([3])] * 5, models):
+        for loss in [it(ids).sum() for it in models]:
+            loss.backward()
+        for optimizer in optimizers:
+            optimizer.step()
+    assert [sum(versions_of(it.table)) for it in models] == [5, 5]
+
+
+def test_so_do_two_passes_of_one_model_in_a_batch(make_table):
+    model = nn.ModuleList([Embedding(make_table()), Embedding(make_table())])
+    optimizer, plain = Optimizer(model, in_backward=True), [plain_embedding(it.table) for it in model]
+    theirs = torch.optim.SGD([it.weight for it in plain], 0.1)
+    for ids in prefetch([torch.tensor([3])] * 5, model):
+        for modules, its_optimizer in (model, optimizer), (plain, theirs):
+            for first, second in (0, 1), (1, 0):
+                its_optimizer.zero_grad()
+                (modules[first](ids) * modules[second](ids).detach()).sum().backward()
+                its_optimizer.step()
+    for ours, its in zip(model, plain, strict=True):
+        assert_close(weight_of(ours.table), its.weight)

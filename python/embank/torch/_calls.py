@@ -91,11 +91,12 @@ class Group:
             module._calls.ready.append(call)
 
     @staticmethod
-    def by_client(modules: Sequence[TableModule], calls: Sequence[Call], training: bool) -> list[Group]:
+    def all_of(modules: Sequence[TableModule], calls: Sequence[Call], training: bool) -> list[Group]:
+        """One for each client, optimizer and DDP. A pass through a node runs all its weights' hooks."""
         found: dict[object, tuple[list[TableModule], list[Call]]] = {}
-        # The rows of one width then lie together, and a GPU takes them in one copy.
-        for module, call in sorted(zip(modules, calls, strict=True), key=lambda it: it[0]._width):
-            its_modules, its_calls = found.get(module._client) or found.setdefault(module._client, ([], []))
+        for module, call in zip(modules, calls, strict=True):
+            key = (bank := module._banks[0]).client, bank.trainer, bank.reducer
+            its_modules, its_calls = found.get(key) or found.setdefault(key, ([], []))
             its_modules.append(module)
             its_calls.append(call)
         return [Group(*it, training) for it in found.values()]
@@ -227,8 +228,8 @@ def _take(items: Iterator[T], count: int) -> tuple[T, ...]:
 
 def announce(modules: Sequence[TableModule], calls: Sequence[Call], steps_ahead: int) -> None:
     by_client: dict[object, list[_packed.Packed]] = {}
-    for module, call in sorted(zip(modules, calls, strict=True), key=lambda it: it[0]._width):
+    for module, call in zip(modules, calls, strict=True):
         call.is_announced = True
-        by_client.setdefault(module._client, []).extend(call.packs)
+        by_client.setdefault(module._banks[0].client, []).extend(call.packs)
     for packs in by_client.values():
         _packed.announce(packs, steps_ahead)

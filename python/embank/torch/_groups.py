@@ -100,8 +100,8 @@ class Seen:
         with suppress(RuntimeError):  # Tensors that are not the same may refuse to be compared.
             if now == self._before:
                 return False
-        # A rate that is a tensor may change in place.
-        is_plain = not any(isinstance(it.get("lr"), torch.Tensor) for it in groups)
+        # A rate that is a tensor or an array may change in place.
+        is_plain = all(isinstance(it.get("lr", 0), int | float | None) for it in groups)
         self._before = (list(map(dict, groups)), *now[1:]) if is_plain else None
         return True
 

@@ -222,7 +222,7 @@ class FetchTogether:
         if training and not all(it.is_announced for it in calls):
             # The rows then travel while the model computes whatever comes before its first table.
             announce(modules, calls, 0)
-        return Group.by_client(modules, calls, training)
+        return Group.all_of(modules, calls, training)
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _finish(self, args: Any, kwargs: Any) -> None:

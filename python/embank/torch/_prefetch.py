@@ -190,7 +190,7 @@ class _Prefetcher(Generic[T]):
                 "the loader, or other code, has overwritten a batch before it was used. To look ahead, "
                 "prefetch needs a loader that yields new tensors, or clones of its buffers and views."
             )
-        groups = Group.by_client(ahead.modules, ahead.calls, training=True) if ahead.announced_for else []
+        groups = Group.all_of(ahead.modules, ahead.calls, training=True) if ahead.announced_for else []
         watch = Watch(place, {it._key: it for it in self._modules}, groups, only_training=True)
         try:
             yield ahead.batch

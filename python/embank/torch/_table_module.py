@@ -26,7 +26,7 @@ from embank.torch._state_dict import entry_for
 from embank.torch._tracing import is_in_backward, may_be_traced, refuse_export
 from embank.torch._weight import Weight, cannot_write, new_weight
 
-_NOT_COPIED = "_calls", "_fsdp", "_port", "_key_tensor", "_client"
+_NOT_COPIED = "_calls", "_fsdp", "_port", "_key_tensor"
 _KEYS = count()
 
 MODULES: WeakValueDictionary[int, TableModule] = WeakValueDictionary()
@@ -104,7 +104,7 @@ class TableModule(nn.Module):
         self._parameters.update(weights)  # type: ignore[arg-type]
         self.tables = tuple(table for it in self._banks for table in it.tables)
         self._table_names = [it.name for it in self.tables]
-        self._client, self._width = self._banks[0].client, self._banks[0].shape[1]
+        self._width = self._banks[0].shape[1]
         self._calls, self._fsdp, self._key = Calls(), UnitFinder(), next(_KEYS)
         MODULES[self._key] = self
         for bank in self._banks:
