@@ -29,6 +29,9 @@ A bad path between a server and the trainers alone is therefore not found.
   At six usual waits, no server cost over 3 s or was over 1.6 times as late, in 150 s each at 15 and 30 Mbit/s with the links over 90% full. No shard moved. An hour has not been run.
   The price is paid on a crowded machine, whose usual wait is long: a quarter of the CPU then took 18 s to find.
 
+Leaving out the worst partner had a hole too. A frozen server reports no waits of its own, so one that was the backup of a single partner was never found, in 1 of 32 seeds.
+The coordinator's own missing it now counts as the second word.
+
 ## What is done
 
 [The old rule](half-failures.md#a-slow-disk) moved shards by learners, so that both copies stayed whole. But commits wait for the slow backup until the last copy ends,

@@ -307,7 +307,12 @@ impl Monitor {
                 }
             }
         }
-        samples.into_iter().for_each(|sample| self.slow_servers.add(sample));
+        for sample in samples {
+            if self.is_silent_for(sample.awaited, self.timeout / 2) {
+                self.slow_servers.note_silent(self.now, sample.awaited);
+            }
+            self.slow_servers.add(sample);
+        }
         if self.slow_servers.is_due(self.now) {
             let in_service = map.servers.values().filter(|it| it.state == ServerState::Up && !it.drained);
             self.slow_servers.judge(self.now, in_service.count());

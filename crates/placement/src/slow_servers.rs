@@ -29,6 +29,8 @@ const LONGEST_BACK_OFF: u32 = 3600;
 const TRIAL: u32 = 10;
 /// It lapses after so long without a copy to be judged by.
 const UNTRIED: u32 = 60;
+/// One partner's word is enough for so long after we have missed a server ourselves.
+const MISSED: u32 = 3;
 /// A server that cannot be relieved is named for so long after it was last found slow.
 const NAMED: u32 = 10;
 
@@ -60,6 +62,9 @@ pub(crate) struct SlowServers {
     /// The servers whose waits were timed in this period, and those of them that were busy with a copy.
     timed: BTreeSet<ServerId>,
     copying: BTreeSet<ServerId>,
+    /// When we last missed each ourselves, while a partner waited for it. One that is frozen cannot report its own
+    /// waits, and may be the backup of only one partner.
+    silent_at: BTreeMap<ServerId, Time>,
     records: BTreeMap<ServerId, Record>,
     /// The slow servers about which nothing is done, each with until when it is named.
     kept: BTreeMap<ServerId, (Culprit, Time)>,
@@ -81,15 +86,19 @@ enum Stage {
 
 impl SlowServers {
     pub fn new(timeout: Duration, now: Time) -> Self {
-        let (timed, copying, records, kept) = Default::default();
+        let (timed, copying, silent_at, records, kept) = Default::default();
         let lateness = Lateness::new(timeout);
-        Self { timeout, lateness, period_ends: now + timeout, timed, copying, records, kept }
+        Self { timeout, lateness, period_ends: now + timeout, timed, copying, silent_at, records, kept }
     }
 
     pub fn add(&mut self, sample: Sample) {
         self.timed.insert(sample.awaited);
         self.copying.extend(sample.is_copying.then_some(sample.awaited));
         self.lateness.add(sample);
+    }
+
+    pub fn note_silent(&mut self, now: Time, server: ServerId) {
+        self.silent_at.insert(server, now);
     }
 
     pub fn handle_restart(&mut self, server: ServerId) {
@@ -107,6 +116,7 @@ impl SlowServers {
     pub fn judge(&mut self, now: Time, servers: usize) {
         self.period_ends = now + self.timeout;
         self.lateness.end_period();
+        self.silent_at.retain(|_, at| now < *at + self.timeout * MISSED);
         self.kept.retain(|_, (_, until)| now < *until);
         let named_until = now + self.timeout * NAMED;
         self.kept
@@ -150,7 +160,8 @@ impl SlowServers {
             .late_servers(is_relieved)
             .into_iter()
             .filter(|&(server, cost)| cost >= limit(server));
-        let weigh = |server| (server, self.lateness.evidence(server, self.is_on_trial(server), is_relieved));
+        let is_suspect = |server| self.is_on_trial(server) || self.silent_at.contains_key(&server);
+        let weigh = |server| (server, self.lateness.evidence(server, is_suspect(server), is_relieved));
         let (server, evidence) =
             costly.map(|(server, _)| weigh(server)).max_by(|a, b| a.1.blame.total_cmp(&b.1.blame))?;
         (evidence.blame >= LEAST_BLAME && evidence.ratio >= ODD_RATIO).then_some((server, evidence))

@@ -135,6 +135,16 @@ fn a_server_that_keeps_freezing_is_relieved() {
 }
 
 #[test]
+fn so_is_one_that_freezes_as_the_backup_of_a_single_partner() {
+    let mut job =
+        Job::start_with(0, 4, |plan| (plan.settings.shards, plan.replica.copy_bytes_per_s) = (1, 30));
+    let backup = job.world.holders(0)[1];
+    job.afflict(backup, Ailment::Freezes(0.8, 1.0));
+    job.run(20.0);
+    assert_eq!(job.relieved(), [backup]);
+}
+
+#[test]
 fn a_slow_server_that_is_repaired_gets_its_share_back() {
     map_seeds(SEEDS, |seed| {
         let mut job = Job::start(seed, 4);
