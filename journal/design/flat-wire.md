@@ -61,11 +61,13 @@ Nothing void is ever logged, and a new primary hears the objection again when th
 ## What the simulator found
 
 It now cuts, loses and repeats frames between real ends, and has a mode with many tables of mixed widths and one with objections. Four planted bugs are caught:
-a block that spans shards, an exception that is left out, one that is ignored, and an objected part that is applied. It found three real ones in the new code:
+a block that spans shards, an exception that is left out, one that is ignored, and an objected part that is applied. It found five real ones:
 
 - A read for news outlived the end of its table's history, and the host was stuck.
 - With `slack=0` on the compact wire, a run after a broken forecast did not repeat.
 - After a host had left, "an objection is still possible" was taken for "go on".
+- An answer that was no longer wanted acknowledged a push, but its news of an outside write was dropped, so nobody was warned. Two seeds in 4,000 showed it.
+- A lane's count of overtaken updates could be seen before the loss that went with it.
 
 ## What a frame costs
 
@@ -79,6 +81,8 @@ a block that spans shards, an exception that is left out, one that is ignored, a
 
 We feared that serde and protobuf would have to give way to a fixed layout. They did not: with 50 hosts or with 480 shards, this crate has 7 to 9% of the profile. The kernel has a third, of which waking threads is the
 largest part, and the allocator about a tenth. So fields can still be added without a new protocol.
+
+Nothing else stands out. Apart from waking threads and copying memory, no function has 3% of a server's time under 50 hosts. The next large gain must come from fewer exchanges, not from cheaper ones.
 
 ## Not built
 

@@ -5,9 +5,9 @@ use std::time::Duration;
 use embank_cache::{CacheConfig, JobSpec};
 use embank_rows::{Optimizer, RowId, ShardId, Version};
 use embank_shard::LogEntry;
-use embank_wire::{Catalog, RemovalCause, Retention, Staleness, Step, TableInfo};
+use embank_wire::{Catalog, RemovalCause, ReplyBody, Retention, Staleness, Step, TableInfo};
 
-use crate::rig::{ROWWISE, Rig, SGD, SHARDS, batch, fixed, shard_of, uncached};
+use crate::rig::{Message, ROWWISE, Rig, SGD, SHARDS, batch, fixed, shard_of, uncached};
 
 #[test]
 fn a_hit_on_a_hot_row_puts_neither_the_row_nor_its_id_on_the_wire() {
@@ -252,4 +252,23 @@ fn what_other_hosts_send_before_a_first_eviction_is_not_taken_for_a_strangers_wr
         assert_eq!(foreign_writes_after(&mut rig, other_host, 0), 0);
         assert!(foreign_writes_after(&mut rig, stranger, 1) > 0);
     }
+}
+
+/// Such an answer may be the only acknowledgement of the host's last push.
+#[test]
+fn an_answer_that_is_no_longer_wanted_still_tells_of_an_outside_write() {
+    let (mut rig, rows) = (Rig::new(SGD, fixed(0, 0), &[uncached(), uncached()]), batch(0..10));
+    for worker in [0, 1] {
+        rig.step(worker, &rows);
+        rig.flush(worker);
+    }
+    rig.stalled.extend((0..SHARDS).map(ShardId));
+    assert_eq!((rig.try_read(0, &rows), rig.workers[0].stats().foreign_writes), (None, 0));
+    while let Some(mut packet) = rig.network.pop_front() {
+        if let Message::Reply(ReplyBody::Rows(answer), news) = &mut packet.message {
+            (answer.id.0, *news) = (answer.id.0 + 1000, Default::default());
+        }
+        rig.deliver(packet);
+    }
+    assert!(rig.workers[0].stats().foreign_writes > 0);
 }
