@@ -15,6 +15,12 @@ class Harms:
         self._warned: set[tuple[str, str]] = set()
         self._updates: dict[str, int] = {}
         self._trained: dict[str, _native.Table] = {}
+        self._harmless: dict[object, int] = {}
+
+    def excuse_earlier_writes(self, name: str, table: _native.Table) -> None:
+        """Others' writes so far harm nobody if this client has only read, as when each rank loads in turn."""
+        if name not in self._trained and _native.harmed([table])[0]:
+            self._harmless[table.identity()] = parse_stats(table.stats(recent=True)).foreign_writes
 
     def note_updates(self, updates: _native.Updates) -> None:
         """Every so often this checks their tables."""
@@ -40,7 +46,7 @@ class Harms:
                 "expired first, and started anew. Flush or drain before a long pause, or use a longer ttl"
             )
             self.warn(name, harm, verb, guide="retention")
-        if stats.foreign_writes:
+        if stats.foreign_writes > self._harmless.get(table.identity(), 0):
             harm = (
                 "someone else is writing it too, and neither sees the other's latest steps. All workers that "
                 "train one model should declare one job, with `Client.job` or `embank.torch.Optimizer`"

@@ -270,6 +270,7 @@ class Table:
             # An update that gets no answer in time goes by the last generation that the cache has heard of.
             with suppress(HistoryChanged, TableDropped, Unavailable):
                 _native.fetch([(self, [0])], None, True, False)
+        self._client._harms.excuse_earlier_writes(self.name, self._open())
 
     _load = _generations.load
     _enforce_load = _generations.enforce_load

@@ -6,7 +6,6 @@ import torch.distributed as dist
 from torch.nn.parallel import DistributedDataParallel as DDP
 
 from embank import StalenessWarning
-from known_issues import expect, known_issue
 from scenarios.run import Model, Place
 
 
@@ -29,10 +28,7 @@ def load_on_every_rank_and_train(run):
             raise warning.message
 
 
-@known_issue("Ranks that all load weights before making the optimizer are warned of another writer")
 def test_every_rank_loads_before_making_the_optimizer(shared_client, rank_pools, name, tmp_path):
     place = Place(shared_client.address, f"{name}.", str(tmp_path), has_large_tables=False)
     verdicts = rank_pools[3].judge(load_on_every_rank_and_train, place)
-    outcomes = {it.outcome for it in verdicts}
-    assert outcomes <= {"matches", "raises StalenessWarning"}, verdicts
-    expect(outcomes == {"matches"}, verdicts)
+    assert {it.outcome for it in verdicts} == {"matches"}, verdicts
