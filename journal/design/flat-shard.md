@@ -61,18 +61,21 @@ Nanoseconds for a row of about 60 floats, from `cargo bench -p embank-shard --be
 So 800 tables cost a third more than four, and work on rows is within twice its limit. Fresh memory took 2.2 to 2.6 ms for 4 MiB, whether it was
 touched page by page or asked for with `MADV_POPULATE_WRITE`. Huge pages took 4.6 to 6.1 ms, and collapsing small ones 6.6 to 8.6.
 
+A `ttl` or a `max_rows` on each of 800 tables adds 6% to 15% to a server under 12 hosts, and a `min_count` adds 55%.
+
 ## What is left: a round's fixed cost
 
 **With hardly any rows, a server's step costs what it did:** 1.4 ms on four servers, and 3.1 ms when 120 share a machine and each starts with cold
 caches. The aim for 800 tables was 3 ms with their rows, so it is missed by about half.
 
-Eight replicas each have a log, a thread and two links. A step makes 38 context switches, 30 socket calls and 40 file calls on a server. Of its
-CPU, 12% goes to futexes, 15% to TCP, 5% to `epoll`, 6% to files and 9% to the allocator, and no function of ours has 4%. A large gain needs
+Eight replicas each have a log, a thread and two links. For each server, a step makes 40 file calls and, with the hosts' ends, 30 socket calls and 38
+context switches. Of a server's CPU, 12% goes to futexes, 15% to TCP, 5% to `epoll`, 6% to files and 9% to the allocator, and no function of ours has 4%. A large gain needs
 fewer of those things: one log and one sync for all of a server's shards, and one link in both directions between two servers.
 
 ## Tried, or weighed, and left
 
 - **`mimalloc`,** preloaded: from 3% slower to a quarter faster (*busy*), which is within the noise. The memory budget would have to be proved again.
+- **A faster codec.** It is a tenth of a server, at 43 to 50 ns to encode a row of 64 floats and 28 to 34 to decode it. Fitting directions is 1%.
 - **A table's hot fields side by side:** no gain that could be measured.
 - **Heap slabs up to 64 kB:** the holes that they left as they grew were 16% of the memory of 2,000 small tables, and uncounted. The limit is 16 kB.
 - **Syncing on the data thread when the disk is quick** would save a wake-up for each replica, and hang every shard when the disk stalls.
