@@ -33,6 +33,17 @@ The same code varied by half, so these only rank the changes. [performance.md](.
 
 A model that was converted in parts, or built from embank's modules, had no hooks, and made a round trip for each table: 9.5 ms without `prefetch`. `Optimizer` now adds them: 2.7 ms.
 
+On a quiet machine, in one run at `fd461d59` with nothing beside it to compare, the three columns were 3.0, 3.6 and 2.2 ms, and at batch 512 they were 3.4, 11.4 and 9.3.
+The same run timed whole steps against PyTorch's sparse tables. **The aim of no slower is missed in seven cases of eight:**
+
+| Converted over original | Attention | 100 ragged tables | Width 1 | Accumulation |
+|---|--:|--:|--:|--:|
+| SGD | 1.23 | 1.14 | 4.09 | 1.77 |
+| Adagrad | 1.17 | 0.64 | 1.16 | 1.28 |
+
+At width 1 a step took 6.4 ms, while the trainer's thread had used 3 to 4 on the busy machine. The rest is probably the cache's step, which lies between `step()` and the
+next lookup and costs as much for a row of one float as its bookkeeping does. That was not profiled.
+
 **The floor for separate modules** is about 45 µs each, or 1.2 ms for 26, by adding up timings of the parts. PyTorch takes 8 µs to store a gradient of a tensor subclass, since it
 calls `detach` in Python, and 3 µs to make one. Calling the module, reading its ids and making its output take 6. The rest is spread over forty small functions.
 
