@@ -53,6 +53,8 @@ We did not isolate the cause. Row by row reads the gradient at random, and mispr
 Rows are numbered by first occurrence, so sums can be zeroed just ahead of their first use, while a table's are still in the cache. The check is then
 one more pass over them. Both add in the order of the ids, so the bits are the same.
 
+Prefetching the forward pass's strided output did not pay: 400 tables of 8 floats went from 0.9 and 1.0 ms to 1.3 and 1.7, and wider ones did not change.
+
 **Beside the limit.** 13,312 ids of 64 floats are 3.4 MB to write forward and to read backward, and about 1.5 MB of rows. At the 10 to 15 GB/s that one
 core streams here, each pass has a floor of 0.3 to 0.5 ms, by estimate. They take 0.31 and 0.39. One table's pass cannot be split over threads.
 
