@@ -378,12 +378,10 @@ impl OpenRound {
     pub fn close(self, shard: &Shard) -> LogEntry {
         assert!(!self.is_set_aside, "it has no rows to log");
         let mut pushes: Vec<_> = self.parts.into_iter().map(|part| part.push).collect();
-        planted!(
-            Bug::RoundInArrivalOrder,
-            return LogEntry::Round(shard.round_of(self.step, self.hosts, pushes))
-        );
+        let round = |pushes| LogEntry::Round(shard.round_of(self.step, self.hosts, pushes));
+        planted!(Bug::RoundInArrivalOrder, return round(pushes));
         pushes.sort_by_key(|push| (tag_of(push).host, push.sequence));
-        LogEntry::Round(shard.round_of(self.step, self.hosts, pushes))
+        round(pushes)
     }
 
     pub fn check_invariants(&self) {
