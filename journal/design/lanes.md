@@ -62,8 +62,10 @@ A step's second half sends the bulk of its gradients. It waits until the trainer
 | 4 ms | 44.3 | 38.0 | 90.7 | 51.4 |
 | 40 ms | 41.3 | 35.0 | 80.0 | 47.0 |
 | 40 ms if the last round was over when the step came, or else 4 | 36.3 | 34.9 | | |
+| The same in a later build, over 140 steps in place of 100 | 44.1 | 32.8 | 83.3 | 46.2 |
 
-We took the last. A shard whose round is late is bound by its link, which must not stand idle. One that had time to spare is bound by the wait.
+We took the last rule: a shard whose round is late is bound by its link, which must not stand idle, and one that had time to spare is bound by the wait.
+**Its gain on `equal-250` did not repeat,** so that line is undecided. There a host's link is busy for 28 ms of the 44.
 
 ## Wrong guesses
 
@@ -97,5 +99,7 @@ The two columns come from different hours and group functions a little different
 - **An almost empty step on 480 shards costs 0.7 of what it did, and the aim was 0.55.** A third of it is in the kernel, and a tenth in the allocator. Each server still gets
   a frame for the first parts and one for the last. The first could be left out when nothing is urgent.
 - **16 lanes are 1.5 times as quick as 3, and the aim was 3.** They take 1.22 times the CPU. The wait is 2.5 times shorter, but the rest of that step is not the cache's.
-- With 200 ids a sample, and at a GPU's pace, the servers' CPU bounds the step. On `equal-250` and `equal-1000` it is the trainers' own threads and their all-reduce.
+- **Against all-to-all** we have 1.40 on `equal-250` (aim 2.0), 1.00 on `equal-1000` (1.25), 1.07 on `exact` (1.1), 1.37 with 200 ids (2.5), 1.36 on `many-tables` (2.0)
+  and 2.14 at a GPU's pace (2.0). On `equal-1000` a trainer waits 1.5 ms for its rows, but its own thread takes 25 ms of CPU, against 17 with free rows.
+  With 200 ids and with many tables, the servers take 359 and 232 ms of CPU for a step, and the caches 112 and 141.
 - Not built: preparing ahead for a lone trainer, and a list of patched rows by which a GPU could copy the others early. Not tried: stores that pass the processor's caches by.
