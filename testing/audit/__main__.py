@@ -10,7 +10,7 @@ from pathlib import Path
 from testing.audit import background, chaos, clocks, deltas, fleeting, large, remote, workers
 from testing.audit.cluster import ROLES
 from testing.audit.episodes import SCENARIOS
-from testing.audit.jobs import episodes, trainers
+from testing.audit.jobs import episodes, members, trainers
 from testing.audit.jobs.kinds import KINDS, Attempt
 from testing.audit.plan import Plan
 from testing.audit.record import Recorder
@@ -49,6 +49,10 @@ def main() -> bool:
                 trainers.Trainer(recorder, options.attempt, (host, trainer)).run(options.address, options.out)
             else:
                 trainers.Onlooker(recorder, options.attempt, None).run(options.address)
+            return True
+        case "member":
+            recorder = Recorder(options.out, options.name, options.beacon)
+            members.Member(recorder, options.seat, options.out).run(options.address)
             return True
         case "attend":
             remote.attend(_plan(options), options.batches, options.address, options.beacon)
@@ -145,7 +149,11 @@ def _parser() -> argparse.ArgumentParser:
     )
     train.add_argument("--place", type=int, nargs=2, help="its host and trainer; an onlooker has none")
 
-    for each in (work, attend, drive, train):
+    member = command("member", "be one recording trainer of a job whose members change", loaded=False)
+    member.add_argument("--name", required=True, help="unique in the run")
+    member.add_argument("--seat", type=lambda text: members.Seat(**json.loads(text)), required=True)
+
+    for each in (work, attend, drive, train, member):
         each.add_argument("--address", required=True, help="of the coordinators")
         each.add_argument("--beacon", type=_address, required=True, help="HOST:PORT")
     for each in (attend, drive):

@@ -16,7 +16,7 @@ import numpy as np
 
 from testing.audit import fleeting, forgetting, hosts, large, liveness, record, remote, safety, timeline
 from testing.audit.history import History, by_table
-from testing.audit.jobs import counting, exactness, tally, waiting
+from testing.audit.jobs import counting, exactness, tally, terms, waiting
 from testing.audit.jobs.kinds import KINDS
 from testing.audit.plan import Plan
 from testing.audit.verdict import PROMISES, Verdict, headline
@@ -40,6 +40,8 @@ PLANTED = {
     "waits-for-slow-worker": ("9", ["pause_worker"]),
     "trusts-stored-map": ("R", ["roll_back_map_in_power_cut"]),
     "removed-row-returns": ("2", ["power_cut_after_logs_were_trimmed"] * 4),
+    "copy-outlives-term": ("11", ["change_members"]),
+    "term-ends-unflushed": ("11", ["change_members"]),
 }
 """Each deliberate bug of a `planted` build, the promise that it breaks, and scenarios that show it."""
 
@@ -138,6 +140,7 @@ def verdict_on(histories: dict[str | None, History]) -> Verdict:
         if table is None:
             safety.check(history, verdict)
             liveness.check(history, verdict)
+            terms.check(history, verdict)
             safety.check_deltas(history, verdict.about("deltas", history))
             continue
         kind = history.attempts[0].kind if history.attempts else None

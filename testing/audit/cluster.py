@@ -5,6 +5,7 @@ import signal
 import subprocess
 import sys
 from collections import Counter
+from functools import cached_property
 from pathlib import Path
 
 from testing.audit import deltas, fleeting, large, oracle, workers
@@ -87,6 +88,11 @@ class Cluster:
     def clients(self) -> list[Process]:
         members = [process for crew in self.crews.values() for process in crew.team.processes]
         return [*self.workers.values(), *members]
+
+    @cached_property
+    def spare_hosts(self) -> list[Host]:
+        """For a scenario that starts trainers of its own."""
+        return self._hosts("spare", 3)
 
     @property
     def spare_writers(self) -> int:

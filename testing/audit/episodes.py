@@ -17,6 +17,7 @@ from testing.audit import workers
 from testing.audit.cluster import SHARDS, Cluster
 from testing.audit.faults import Faults
 from testing.audit.hosts import Process
+from testing.audit.jobs.launcher import EXACT, HELD, Launcher
 from testing.audit.liveness import SLACK_S
 from testing.audit.operations import CommandFailed
 
@@ -273,6 +274,17 @@ class Episode:
             return self.pause_worker()
         with self._faults.kill_worker(self._role):
             time.sleep(SLACK_S + 2)
+
+    # A job of its own, whose hosts are killed, paused, cut off, given notice and replaced.
+
+    def change_members(self) -> None:
+        Launcher(self._cluster, self._draw, synchronous=True).play(HELD)
+
+    def change_members_of_exact_job(self) -> None:
+        Launcher(self._cluster, self._draw, synchronous=True).play(EXACT)
+
+    def change_members_of_free_job(self) -> None:
+        Launcher(self._cluster, self._draw, synchronous=False).play(HELD)
 
     # Faults in the middle of something else.
 

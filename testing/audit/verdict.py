@@ -20,6 +20,7 @@ PROMISES = {
     "8": "checkpoints",
     "9": "nobody waits for a stranger",
     "10": "exact and repeatable",
+    "11": "a change of members",
     "R": "recovers unaided",
 }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use embank_planted::planted;
 use embank_rows::{Format, Init, Invalid, TableSpec, mix, number, require};
 use embank_wire::{Author, History, JobId, Step, TableInfo};
 use serde::{Deserialize, Serialize};
@@ -190,6 +191,7 @@ impl JobSpec {
     /// What the shards call the rounds of this term.
     pub(crate) fn id(&self) -> JobId {
         let of_name = Self::id_of(&self.name);
+        planted!(Bug::RoundMixesTerms, return of_name);
         self.term.filter(|&term| term > 0).map_or(of_name, |term| JobId(mix(of_name.0 ^ mix(term))))
     }
 

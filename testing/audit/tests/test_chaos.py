@@ -19,6 +19,7 @@ def test_every_promise_holds_through_a_few_faults(tmp_path: Path) -> None:
         "wipe_disk",
         "outage",
         "pause_worker",
+        "change_members",
     ]
     outcome = campaign.run_plan(Plan(tmp_path / "run", seed=0, scenarios=scenarios))
     assert not outcome.broken.total(), outcome.report

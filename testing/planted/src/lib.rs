@@ -72,6 +72,8 @@ bugs! {
     CopiesFromDrainedServer = "copies-from-drained-server",
     /// Removing rows does not raise the table's clock, so caches go on serving them.
     CopyOutlivesRow = "copy-outlives-row",
+    /// A host keeps its copies when its job's next term begins.
+    CopyOutlivesTerm = "copy-outlives-term",
     /// A coordinator places a blank map's shards without an operator's call.
     CreatesClusterUnasked = "creates-cluster-unasked",
     /// An expiry does not log its cut, so no acknowledgement shows it.
@@ -166,6 +168,8 @@ bugs! {
     RoundInArrivalOrder = "round-in-arrival-order",
     /// A synchronous round closes though its parts name different generations.
     RoundMixesGenerations = "round-mixes-generations",
+    /// All terms of a job share their rounds.
+    RoundMixesTerms = "round-mixes-terms",
     /// A solo cache pushes its rows as they are, though it has heard of another's write.
     RowsAsIsAfterForeignWrite = "rows-as-is-after-foreign-write",
     /// A host hands out rows that it looked up in advance, however long ago that was.
@@ -176,6 +180,8 @@ bugs! {
     StepInArrivalOrder = "step-in-arrival-order",
     /// A primary takes rows as they are, overlooking another's write that is not applied yet.
     TakesRowsOverForeignWrite = "takes-rows-over-foreign-write",
+    /// A host begins its job's next term without waiting for its flush.
+    TermEndsUnflushed = "term-ends-unflushed",
     /// A restarted server is trusted to hold all that it acknowledged before.
     TrustsOwnDisk = "trusts-own-disk",
     /// A slow server's back-off does not grow.

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use embank_cache::{Call, Control, Handle, HostConfig, JobSpec, Outcome, PendingCall, Rank, Stats};
+use embank_cache::{Call, Control, Handle, HostConfig, JobSpec, Outcome, PendingCall, Rank, Stats, Term};
 use embank_rows::{Batch, TableId};
 use embank_wire::{Catalog, Cause, Claim, Error, Step, TableInfo, Time};
 use rand::Rng;
 
 use crate::cache::Cache;
 use crate::env::Env;
+use crate::launcher::{Membership, first_checked_step};
 use crate::plan::Training;
 use crate::promises::AllPromises;
 use crate::rules::{self, CacheId};
@@ -24,6 +25,7 @@ pub(crate) struct Attempt {
     pub number: u64,
     pub cache: Cache,
     pub is_job: bool,
+    pub membership: Option<Membership>,
     /// The names of its tables, with those that can be used.
     pub tables: Vec<(String, Option<OpenTable>)>,
     /// The table of each handle that the cache has given out.
@@ -63,12 +65,20 @@ impl Attempt {
             trainers: plan.trainers(worker),
             is_synchronous: plan.training != Training::FreeRunning,
             first_step: Step(plan.first_step),
-            host_timeout: None,
+            host_timeout: plan.host_timeout,
             term: None,
         };
+        let term = env.launcher.as_ref().and_then(|launcher| launcher.term_of(worker));
         let job = match plan.training {
             Training::Undeclared => None,
             Training::OneHostJobs => Some(job(format!("{worker}.{number}"), 0, 1)),
+            Training::Synchronous if let Some(Term { number, host, hosts, first_step }) = term => {
+                Some(JobSpec {
+                    term: Some(number),
+                    first_step,
+                    ..job("members".into(), host as _, hosts as _)
+                })
+            }
             // No result may depend on the job's name.
             Training::Synchronous => Some(job(format!("{}.{number}", plan.timing), worker, plan.workers)),
             Training::FreeRunning => Some(job("free".into(), worker, plan.workers)),
@@ -81,6 +91,7 @@ impl Attempt {
             number,
             cache: Cache::new(&config, env),
             is_job: config.job.is_some(),
+            membership: term.map(|term| Membership { term, trainers_behind: 0 }),
             tables: names.into_iter().map(|name| (name, None)).collect(),
             handles: Vec::new(),
             handed_over: BTreeMap::new(),
@@ -89,7 +100,7 @@ impl Attempt {
             may_have_ended: false,
             is_in_later_history: false,
             is_finishing: false,
-            first_trainers_step: plan.first_step,
+            first_trainers_step: first_checked_step(term.map_or(0, |it| it.number), &plan),
             steps: 0,
             longest_wait: Duration::ZERO,
         }
@@ -124,6 +135,11 @@ impl Attempt {
         let is_one_missing = self.tables.iter().any(|(_, open)| open.is_none());
         self.must_reopen = self.has_no_table() || (is_one_missing && !self.is_job);
         self.cache.pass_on(env);
+    }
+
+    /// Hosts that train together have the same: that of their term, or else of their attempt.
+    pub fn company(&self) -> u64 {
+        self.membership.as_ref().map_or(self.number, |it| it.term.number)
     }
 
     pub fn id(&self) -> CacheId {
@@ -201,7 +217,8 @@ impl Attempt {
 
     /// Whether waiting any longer for the other hosts is in vain.
     pub fn has_lost_a_host(&self, env: &Env) -> bool {
-        let is_over = env.next_attempt > self.number || (self.is_finishing && env.plan.script.is_none());
+        let is_replaced = env.next_attempt > self.number && !env.plan.has_launcher;
+        let is_over = is_replaced || (self.is_finishing && env.plan.script.is_none());
         env.plan.training == Training::Synchronous && is_over
     }
 }

@@ -15,6 +15,7 @@ use rand::{Rng, SeedableRng};
 use crate::fault::Fault;
 use crate::frames::Connections;
 use crate::hosts::Host;
+use crate::launcher::Launcher;
 use crate::loader::Loaders;
 use crate::oracle::Oracle;
 use crate::plan::{Objections, Plan, Trace, Training};
@@ -97,6 +98,7 @@ pub(crate) struct Env {
     pub removals: Option<Removals>,
     pub retention: Option<RetentionWatch>,
     pub rival: Option<Rival>,
+    pub launcher: Option<Launcher>,
     pub counters: Counters,
     pub transcript: Transcript,
     /// The attempt at a synchronous job that a host joins when it starts again.
@@ -169,6 +171,7 @@ impl Env {
             removals: None,
             retention: None,
             rival: None,
+            launcher: plan.has_launcher.then(|| Launcher::new(&plan)),
             counters: Counters::new(),
             cuts: BTreeSet::new(),
             mishaps: plan.mishaps,

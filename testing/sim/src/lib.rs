@@ -16,6 +16,7 @@ mod frames;
 mod half_broken;
 mod hosts;
 mod inject;
+mod launcher;
 mod loader;
 mod mode;
 mod nemesis;

@@ -1,6 +1,7 @@
 //! The kinds of random run: each is a way to draw a plan, an attack on it, and what is compared afterwards.
 
 use std::panic::catch_unwind;
+use std::time::Duration;
 
 use embank_placement::ClusterSettings;
 use embank_rows::mix;
@@ -68,6 +69,8 @@ pub enum Mode {
     Objections,
     /// One server's disk or link is bad throughout, and other faults strike from when it is relieved.
     HalfBroken,
+    /// A synchronous job that goes on with other hosts whenever some die, pause or are cut off. Some object to steps.
+    Members,
 }
 
 impl Mode {
@@ -139,6 +142,12 @@ impl Mode {
                 };
                 plan
             }
+            Self::Members => Plan {
+                has_launcher: true,
+                host_timeout: [None, Some(100), Some(1000)][seed as usize % 3].map(Duration::from_millis),
+                objections: if seed % 4 == 3 { Objections::Raised } else { Objections::Never },
+                ..Self::Restarts.draw(seed)
+            },
             Self::Watermarks => Self::Loads.draw(seed).with_ttl(),
             Self::ManyTables => Self::model_of_many_tables(seed).draw(seed).with_many_tables(),
             Self::Objections => {
@@ -186,6 +195,7 @@ impl Mode {
             Self::Watermarks => nemesis::attack_watermarks(&mut world),
             Self::Loads => nemesis::attack_with_loads(&mut world),
             Self::HalfBroken => half_broken::attack(&mut world),
+            Self::Members => nemesis::attack_members(&mut world),
             _ => nemesis::attack(&mut world),
         }
         let (mut counters, transcript) = world.finish_with_transcript();

@@ -204,6 +204,21 @@ pub(crate) fn attack_with_rival(world: &mut World) {
     attack_with(world, &[pause_worker, pause_worker, pause_worker, last]);
 }
 
+/// Attacks the hosts of a job whose launcher changes its members, with cause and without.
+pub(crate) fn attack_members(world: &mut World) {
+    let reshuffle: Attack = |world, _| {
+        let env = &mut world.env;
+        let kept = env.rng.random_range(0..env.plan.workers);
+        let workers = (0..env.plan.workers).filter(|&it| it == kept || env.chance(0.7)).collect();
+        env.launcher.iter_mut().next().expect("the plan has one").announce(workers, &mut env.rng);
+    };
+    attack_with(
+        world,
+        &[reshuffle, reshuffle, reshuffle, hit_worker, pause_worker, cut_worker_off, kill_trainer],
+    );
+    world.env.launcher.iter_mut().for_each(|launcher| launcher.expels = false);
+}
+
 /// Attacks while rows are removed and written again, and also some that are `in_use` by the workers.
 pub(crate) fn attack_with_removals(world: &mut World, in_use: bool) {
     begin_removals(world, in_use);

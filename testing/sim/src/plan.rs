@@ -74,6 +74,10 @@ pub struct Plan {
     pub script: Option<u64>,
     /// Whether they object to steps.
     pub objections: Objections,
+    /// Whether a launcher changes the members of their synchronous job, where it would otherwise start it again.
+    pub has_launcher: bool,
+    /// How long its hosts then wait for one that is silent.
+    pub host_timeout: Option<Duration>,
     /// The number of a job's first step.
     pub first_step: u64,
     /// The tables that are trained, beside the one that counts.
@@ -131,6 +135,8 @@ impl Plan {
             training: Training::Undeclared,
             script: None,
             objections: Objections::Never,
+            has_launcher: false,
+            host_timeout: None,
             first_step: 0,
             varies_lr: false,
             has_readers: false,

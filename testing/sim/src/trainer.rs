@@ -13,6 +13,7 @@ use embank_wire::{Cause, Claim, Error, Lost, Time};
 
 use crate::attempt::{Attempt, OpenTable};
 use crate::env::Env;
+use crate::launcher::{WATCH_INTERVAL, first_checked_step};
 use crate::plan::Trace;
 use crate::rules;
 use crate::transcript::{Caller, Kind, Rows};
@@ -35,6 +36,8 @@ pub(crate) struct Trainer {
     call: Option<Calling>,
     /// The step that it is in.
     step: u64,
+    /// The [`Attempt::company`] that it has joined.
+    company: u64,
     /// How it takes its next step, and whether any trainer objects to that.
     objection: (Objection, bool),
     /// The true time at which it first tried its current action.
@@ -63,10 +66,17 @@ impl Trainer {
         Self {
             rank,
             is_reader: false,
-            workload: Workload::new(&env.plan, attempt.worker, rank.0, attempt.number, attempt.tables.len()),
+            workload: Workload::new(
+                &env.plan,
+                attempt.worker,
+                rank.0,
+                attempt.company(),
+                attempt.tables.len(),
+            ),
             actions: VecDeque::new(),
             call: None,
-            step: env.plan.first_step,
+            step: attempt.first_trainers_step,
+            company: attempt.company(),
             objection: (Objection::None, false),
             waits_since: None,
             wakes_at: env.now,
@@ -129,10 +139,16 @@ impl Trainer {
                     attempt.cache.group.leave_now(now, self.rank);
                 }
             }
-            if env.now < deadline {
+            if let Err(missing) = self.check_hosts(now, &call, attempt, env) {
+                drop(attempt.cache.group.cancel(call.pending));
+                self.handle_error(missing, attempt, env);
+            } else if env.now < deadline {
                 self.wakes_at = if env.now < halfway { halfway } else { deadline };
                 if call.is_first_update {
                     self.wakes_at = self.wakes_at.min(env.now + PAUSE);
+                }
+                if env.plan.has_launcher {
+                    self.wakes_at = self.wakes_at.min(env.now + WATCH_INTERVAL);
                 }
                 self.call = Some(call);
             } else {
@@ -149,6 +165,32 @@ impl Trainer {
             Ok(outcome) => self.complete(&call, outcome, attempt, env),
             Err(error) => self.handle_error(error, attempt, env),
         }
+    }
+
+    fn check_hosts(&self, now: Time, call: &Calling, attempt: &mut Attempt, env: &Env) -> Result<(), Error> {
+        if env.plan.has_launcher { attempt.cache.group.check_hosts(now, &call.pending) } else { Ok(()) }
+    }
+
+    /// Whether its host has taken up a new term, for which it has then planned to regroup.
+    fn plan_regroup(&mut self, attempt: &mut Attempt, env: &mut Env) -> bool {
+        let is_trainer = !self.is_reader && !self.is_leaving;
+        let Some(membership) = attempt.membership.as_mut().filter(|_| is_trainer) else { return false };
+        membership.update(attempt.worker, env);
+        if membership.term.number == self.company {
+            return false;
+        }
+        // Under torchft a step that the hosts have committed is handed over in any case.
+        let step = self.actions.pop_front().filter(|it| matches!(it, Action::Step(_)) && env.chance(0.5));
+        self.actions = step.into_iter().flat_map(|step| [Action::LeaveRounds, step]).collect();
+        if self.actions.is_empty() {
+            self.objection = Default::default();
+        }
+        self.actions.push_back(Action::Regroup(membership.term));
+        true
+    }
+
+    fn is_regrouping(&self) -> bool {
+        matches!(self.actions.back(), Some(Action::Regroup(_)))
     }
 
     /// Begins the next call, unless the next action is none.
@@ -193,6 +235,8 @@ impl Trainer {
                 attempt.end_job(env);
                 Call::Control(Control::Leave)
             }
+            Action::LeaveRounds => Control::LeaveRounds.into(),
+            Action::Regroup(term) => Control::Regroup(term).into(),
             Action::Stop => Call::Stop(Error::Closed),
             Action::Verdict(_) => Control::Verdict.into(),
             Action::Object(objection, is_void) => {
@@ -226,12 +270,14 @@ impl Trainer {
     }
 
     fn plan_iteration(&mut self, attempt: &mut Attempt, env: &mut Env) {
-        match env.plan.script {
+        let script = env.plan.script;
+        match script {
             Some(iterations) if self.workload.iterations() == iterations => {
                 (self.actions, self.is_leaving) = ([Action::Drain, Action::Leave].into(), true);
             }
             None if attempt.is_finishing => self.leave(),
             _ if attempt.has_no_table() => self.actions.push_back(Action::Think),
+            _ if self.plan_regroup(attempt, env) => {}
             _ if self.is_reader => self.actions = self.workload.next_reading(&mut env.rng).into(),
             _ => {
                 self.actions = self.workload.next_iteration().into();
@@ -292,8 +338,10 @@ impl Trainer {
             }
             (&Action::Verdict(expected), Outcome::Verdict { is_void }) => {
                 env.count("void steps heard of", is_void.into());
-                let is_cut_short =
-                    attempt.may_have_ended || attempt.has_lost_a_host(env) || attempt.is_in_later_history;
+                let is_cut_short = attempt.may_have_ended
+                    || attempt.has_lost_a_host(env)
+                    || attempt.is_in_later_history
+                    || attempt.company() != self.company;
                 assert!(
                     is_void == expected || (is_void && is_cut_short),
                     "verdict: a step is void: {is_void}"
@@ -321,10 +369,22 @@ impl Trainer {
                     attempt.first_trainers_step = self.step;
                 }
             }
+            (&Action::Regroup(term), _) => {
+                env.count("regroups", 1);
+                (self.company, self.step) = (term.number, first_checked_step(term.number, &env.plan));
+                self.workload =
+                    Workload::new(&env.plan, attempt.worker, self.rank.0, term.number, attempt.tables.len());
+                attempt.membership.iter_mut().for_each(|it| it.trainers_behind -= 1);
+                let caller = Caller { step: self.step, ..caller };
+                attempt.promises.all().for_each(|promises| promises.check_flush(caller));
+                if self.rank == Rank(0) {
+                    attempt.first_trainers_step = self.step;
+                }
+            }
             (Action::Flush(None) | Action::Settle(_), _) => {
                 let mut caller = caller;
                 if let Action::Settle(began) = action {
-                    let ended = *env.drains.entry((attempt.number, began)).or_insert(self.step);
+                    let ended = *env.drains.entry((self.company, began)).or_insert(self.step);
                     assert_eq!(ended, self.step, "unequal: the drain of step {began} ends in two steps");
                     caller.step = began;
                 }
@@ -400,7 +460,28 @@ impl Trainer {
                 attempt.must_reopen = true;
                 self.wakes_at = env.now + PAUSE;
             }
+            Error::HostMissing(absence) => self.handle_absence(&absence.hosts, attempt, env),
             _ => panic!("worker {} failed: {error}", attempt.worker),
+        }
+    }
+
+    /// No `hosts` are named if another trainer of this host has stopped waiting for them.
+    fn handle_absence(&mut self, hosts: &[u32], attempt: &mut Attempt, env: &mut Env) {
+        let term = attempt.membership.as_ref().expect("only under a launcher is a host missed").term;
+        if !hosts.is_empty() && attempt.membership.as_ref().is_some_and(|it| it.trainers_behind == 0) {
+            env.count("hosts missed", 1);
+            let is_another = |&host| host != term.host && host < term.hosts;
+            assert!(hosts.iter().all(is_another), "misnamed: with {term}, hosts {hosts:?} are missing");
+            env.launcher.iter_mut().for_each(|launcher| launcher.expel(term, hosts, &mut env.rng));
+        }
+        self.wakes_at = env.now + PAUSE;
+        if attempt.is_finishing || attempt.may_have_ended {
+            self.leave();
+        } else if self.is_regrouping() {
+            self.actions.drain(..self.actions.len() - 1);
+            self.objection = Default::default();
+        } else {
+            self.plan_regroup(attempt, env);
         }
     }
 
@@ -423,7 +504,8 @@ impl Trainer {
             }
             Action::Leave => {}
             _ if attempt.has_lost_a_host(env) => self.leave(),
-            _ => {}
+            _ if self.is_regrouping() => {}
+            _ => drop(self.plan_regroup(attempt, env)),
         }
     }
 

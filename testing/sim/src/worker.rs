@@ -96,8 +96,9 @@ impl Worker {
     pub fn restart(&mut self, env: &mut Env) {
         self.attempt.end_job(env);
         self.end_attempt(env);
+        env.launcher.iter_mut().for_each(|launcher| launcher.admit(self.attempt.worker, &mut env.rng));
         let number = match env.plan.training {
-            Training::Synchronous => env.next_attempt,
+            Training::Synchronous if !env.plan.has_launcher => env.next_attempt,
             _ => self.attempt.number + 1,
         };
         let next = Attempt::new(self.attempt.worker, number, env);

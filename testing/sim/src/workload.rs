@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use embank_cache::Objection;
+use embank_cache::{Objection, Term};
 use embank_rows::{Batch, RowId, TableSpec, mix};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -34,6 +34,9 @@ pub(crate) enum Action {
     /// The end of a drain that began in this step.
     Settle(u64),
     Think,
+    /// Stops waiting for the other hosts.
+    LeaveRounds,
+    Regroup(Term),
     Leave,
     Stop,
 }

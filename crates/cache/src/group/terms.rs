@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::task::Poll;
 
+use embank_planted::planted;
 use embank_rows::ShardId;
 use embank_wire::{Absence, Error, Result, Time};
 
@@ -105,7 +106,9 @@ impl Group {
             self.out.send(Order::Flush { ticket, tables: self.tables.handles() });
             ticket
         });
-        if !self.unfinished[&flush].is_empty() {
+        let is_flushed = self.unfinished[&flush].is_empty();
+        planted!(Bug::TermEndsUnflushed, let is_flushed = true);
+        if !is_flushed {
             return Poll::Pending;
         }
         self.unfinished.remove(&flush);

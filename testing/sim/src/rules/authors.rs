@@ -43,8 +43,8 @@ impl Party {
     fn of(cache: CacheId, plan: &Plan) -> Self {
         match plan.training {
             Training::Undeclared | Training::OneHostJobs => Self::Solo(cache),
-            Training::Synchronous => Self::Job(cache.attempt),
-            Training::FreeRunning => Self::Job(0),
+            Training::Synchronous if !plan.has_launcher => Self::Job(cache.attempt),
+            Training::Synchronous | Training::FreeRunning => Self::Job(0),
         }
     }
 

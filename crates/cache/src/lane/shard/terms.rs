@@ -1,5 +1,6 @@
 //! Leaving a job's rounds, and beginning those of its next term.
 
+use embank_planted::planted;
 use embank_wire::ReadKind;
 
 use super::Shard;
@@ -37,6 +38,7 @@ impl Shard {
 
     /// Drops all copies, since one may hold a step that was peeked at and never taken.
     pub fn end_term(&mut self, lane: &mut Common) {
+        planted!(Bug::CopyOutlivesTerm, return);
         writing::drop_copies(lane, self, &Vec::from_iter(lane.tables.handles()));
     }
 
