@@ -5,7 +5,8 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 use super::pages::{CHUNK_BYTES, Chunk, ChunkAllocator, SMALL_PAGE_BYTES};
 
 /// A chunk costs a mapping and whole pages. A server has thousands of tables, of which most may be smaller than this.
-const MAX_SMALL_BYTES: usize = 64 << 10;
+/// Larger ones would leave holes in the heap as they grow, which nothing counts.
+const MAX_SMALL_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C, align(64))]
@@ -119,7 +120,7 @@ impl Slab {
             chunk[..used_bytes].copy_from_slice(&small.as_bytes()[..used_bytes]);
             self.chunks.push(chunk);
         } else if needed_bytes > size_of_val(&self.small[..]) {
-            let lines = (needed_bytes + needed_bytes / 3).div_ceil(size_of::<Line>());
+            let lines = (2 * needed_bytes).min(MAX_SMALL_BYTES).div_ceil(size_of::<Line>());
             self.small.reserve_exact(lines - self.small.len());
             self.small.resize(lines, Line([0; _]));
         }
