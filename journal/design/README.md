@@ -116,5 +116,6 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [cache-speed](cache-speed.md): making that cache faster, the aims that it still misses, and why.
 - [worker-speed](worker-speed.md): what a step costs the worker.
 - [joint-steps](joint-steps.md): who is waited for in a joint step, so that no rank can stall the others in silence.
+- [changing-members](changing-members.md): a job that goes on when it loses a trainer host, under torchft or torchrun.
 - [full-links](full-links.md): why capped links stood a third idle, and how late reads got ahead of cold rows.
 - [pytorch-job](pytorch-job.md): the example under DDP on capped links, and the chain that bounds its step.

@@ -119,7 +119,7 @@ def _calls_end_at_their_timeout(history: History, verdict: Verdict, calls: list[
             early = call.seconds < 0.95 * timeout
             verdict.calls("6", "a call waits out its timeout before it raises", early, call)
         elif call.error == "HostMissing":
-            claim = "no host is called missing in a whole job on a calm cluster"
+            claim = "no host is called missing while all are well, whatever befalls the servers"
             verdict.calls("9", claim, not _may_miss_a_host(history, call, timeout), call)
         elif call.error not in (None, OPEN):
             expected = (
@@ -133,7 +133,8 @@ def _calls_end_at_their_timeout(history: History, verdict: Verdict, calls: list[
 
 def _may_miss_a_host(history: History, call: Call, timeout: float) -> bool:
     return history.broken_at(_job_of(call)) < call.latest or any(
-        _disturbs(it, call.who) and _overlap(it, call) > -timeout for it in history.of("episode")
+        "worker" in it.data and _disturbs(it, call.who) and _overlap(it, call) > -timeout
+        for it in history.of("episode")
     )
 
 

@@ -1,5 +1,8 @@
 """Saves that leave the rows on the cluster, and resuming from those by skipping ahead."""
 
+import contextlib
+import itertools
+
 import pytest
 import torch
 from ranks import on_ranks
@@ -112,3 +115,52 @@ def test_the_job_is_neither_drained_nor_ended_and_resumes_after_the_skipped_step
     first, second = on_ranks(2, SavesInMidJob(tmp_path / "run"), table, tmp_path)
     goes_on, ahead, next_step = first
     assert first == second and goes_on and 6 <= ahead <= 10 and next_step == 4 + ahead
+
+
+class Counter(nn.Module):
+    """Batch s has only id s, whose row counts how often it was trained. The two tables may take turns."""
+
+    def __init__(self, client, name, kind):
+        super().__init__()
+        settings = {"optimizer": embank.Sgd(1), "init": embank.Zeros()}
+        self.tables, self.kind = [client.table(f"{name}-{it}", 1, **settings) for it in "ab"], kind
+        if kind == "turns in a collection":
+            self.both = embank.torch.EmbeddingBagCollection(dict(zip("ab", self.tables, strict=True)))
+        else:
+            self.each = nn.ModuleList(map(embank.torch.Embedding, self.tables))
+
+    def forward(self, step):
+        ids = torch.tensor([step])
+        if self.kind == "turns in a collection":
+            bags = {key: ids[None, : int(step % 2 == turn)] for turn, key in enumerate("ab")}
+            return -sum(it.sum() for it in self.both(bags).values())
+        is_spoiled = self.kind == "overflows" and step % 3 == 1
+        return -self.each[step % 2 * (self.kind == "turns")](ids).sum() * (torch.nan if is_spoiled else 1)
+
+
+@pytest.mark.parametrize("kind", ["plain", "trained before", "overflows", "turns", "turns in a collection"])
+def test_no_batch_is_trained_twice_however_soon_each_attempt_ends(table, tmp_path, kind):
+    def attempt(client):
+        model = Counter(client, table.name, kind)
+        state = {"model": model, "optimizer": (optimizer := embank.torch.Optimizer(model))}
+        saved = embank.torch.resume(tmp_path, state, tables="skip ahead")
+        first = saved["step"] + saved.steps_ahead if saved else 0
+        embank.torch.save(tmp_path, state | {"step": first}, tables=False)
+        for step in range(first, first + 20):
+            optimizer.zero_grad()
+            model(step).backward()
+            with contextlib.suppress(ValueError):
+                optimizer.step()
+        return first
+
+    tables = Counter(table.client, table.name, "plain").tables
+    if kind == "trained before":
+        for it in tables:
+            it.update([999], torch.ones(1, 1).numpy())
+            it.flush()
+    firsts = []
+    for _ in range(4):
+        with embank.connect(table.client.address) as client:
+            firsts.append(attempt(client))
+    assert all(20 <= later - first <= 26 for first, later in itertools.pairwise(firsts)), firsts
+    assert sum(it.read(range(200))[0] for it in tables).max() == 1

@@ -10,6 +10,7 @@ from __future__ import annotations
 import io
 import os
 import pickle
+import uuid
 from collections.abc import Iterable, Mapping
 from contextlib import ExitStack
 from functools import partial
@@ -23,6 +24,7 @@ from torch import nn
 from embank import CheckpointNotFound, Table, _native
 from embank.torch import _per_rank, _save_folder, _sharded
 from embank.torch._bank import Bank
+from embank.torch._gaps import watch_gaps
 from embank.torch._job import drain_declared_jobs, is_in_step_with_others
 from embank.torch._moments import moments_of
 from embank.torch._ranks import Ranks
@@ -96,8 +98,10 @@ def save(
             "plain": {key: value for key, value in whole.items() if key not in stateful},
             "by_rank": differences,
             "tables": reference if tables_url else reference | {"url": None},
+            "token": (token := uuid.uuid4().hex),
         }
         _save_folder.replace_file(path, partial(_save_folder.write_with_checksums, saved), check)
+        watch_gaps(client, notes.moments, folder, token)
         if tables:
             _save_folder.remove_file(folder / DENSE_ALONE_FILE)  # It would pass for the later one.
         if tables and not tables_url:

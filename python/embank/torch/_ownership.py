@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import json
 from collections.abc import Collection, Iterable, Mapping, Sequence
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, replace
 from typing import Any
 
 from embank import Client, Moment
@@ -64,6 +64,12 @@ class Notes:
 
     def __str__(self) -> str:
         return _NOTES + json.dumps(asdict(self), separators=(",", ":"))
+
+    def after_training(self, names: set[str]) -> Notes:
+        """These tables have moved on since the save. If the job was to train one, it is taken to have."""
+        begun = names.intersection(self.to_be_trained)
+        waiting = [it for it in self.to_be_trained if it not in begun]
+        return replace(self, trained=sorted(begun.union(self.trained)), to_be_trained=waiting)
 
     def own(self, banks: Sequence[Bank], trains: Collection[str] | None, ranks: Ranks) -> set[str]:
         """The tables that the job is known to train, unless the caller has said which it ``trains``."""

@@ -13,7 +13,7 @@ import torch
 
 from embank import Batch, Client, Job, Table, _packed
 from embank._packed import Packed
-from embank.torch import _device
+from embank.torch import _device, _gaps
 from embank.torch._bank import Bank
 from embank.torch._dense import tables_in
 from embank.torch._fsdp import is_fsdp_in_use
@@ -113,6 +113,7 @@ class Pusher:
         if self._trainer.needs_vote() and not self._has_agreed:
             self._has_agreed = self._trainer.all_agree(self.is_sound(pending))
             if not self._has_agreed:
+                self._count_step([])
                 raise ValueError(UNSOUND)
         # As in PyTorch, all rows also take a step on a gradient that `zero_grad` has left as zeros.
         stepped = dict.fromkeys(it.bank for it in pending if it.bank.steps_all_rows and not it.is_placeholder)
@@ -124,8 +125,10 @@ class Pusher:
         job = self.job_on(self.client)
         with profiled("embank::wait_for_verdict"):
             is_void = job is not None and _packed.verdict(job)
-        for source in filter(None, (it() for it in self._latest)) if is_void else ():
-            source.stage = Stage.FRESH
+        if is_void:
+            self._count_step([])
+            for source in filter(None, (it() for it in self._latest)):
+                source.stage = Stage.FRESH
         return is_void
 
     def _send(
@@ -141,6 +144,7 @@ class Pusher:
         )
         arrays, largest, largest_of_all = self._in_host_memory(merged, signals)
         if not largest_of_all <= self._limit():
+            self._count_step([])
             raise ValueError(UNSOUND)
         objection = None
         if self._trainer.may_object:
@@ -150,6 +154,7 @@ class Pusher:
             self._latest = list(map(ref, sources))
 
         self.before_push([it.bank for it in sources if it.has_rows])
+        self._count_step(merged)
         for module in self._modules:
             module._calls.forget()
         updates = [
@@ -178,7 +183,13 @@ class Pusher:
             # A signal handler may raise after they were taken.
             if receipts or (job and job._native.handovers() != handovers):
                 self._note_push(stages)
+            else:
+                self._count_step([])
             raise
+
+    def _count_step(self, sources: list[Sparse]) -> None:
+        stepped = (np.extract(it.terms[0][0].sizes(), self._places[it.bank]) for it in sources)
+        _gaps.note_step(self, self.client, self.tables, stepped)
 
     def _in_host_memory(
         self, sources: list[Sparse], signals: list[Any]

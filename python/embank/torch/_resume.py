@@ -28,6 +28,7 @@ from embank.torch._checkpoint import (
     without_guests,
 )
 from embank.torch._errors import RowsMismatch, is_accepting
+from embank.torch._gaps import gaps_since, watch_gaps
 from embank.torch._moments import describe, is_at, is_trained_on, moments_of
 from embank.torch._ownership import Notes, on_any_rank
 from embank.torch._ranks import Ranks
@@ -172,11 +173,17 @@ class _Resuming:
             it for it in self._banks() if it not in models and loaded.get(it, it.weight().requires_grad)
         ]
         ahead = max(ahead, self._steps_ahead(inside, skips))
+        ahead += (self._ranks.on_first(self._take_over_gaps) or 0) if skips else 0
         reference = self._reference | {"step": self._reference.get("step", 0) + (ahead if skips else 0)}
         with between_jobs(banks := self._banks()):
             go_on_from(banks, reference, self._notes, self._trains, self._ranks)
         self._finish()
         return ahead
+
+    def _take_over_gaps(self) -> int:
+        if token := self._saved.get("token"):
+            watch_gaps(self._banks()[0].client, self._notes.moments, self._folder, token)
+        return gaps_since(self._folder, token)
 
     def _banks(self) -> list[Bank]:
         return without_guests(self._visit.banks, self._targets)
@@ -253,13 +260,17 @@ class _Resuming:
         own = self._notes.own(self._banks(), self._trains, self._ranks)
         names = on_any_rank((name for it in banks for name in it.names), self._ranks)
         names = [it for it in names if self._trains is None or it in own]
+        if skips and self._trains is None and not self._notes.trained:  # It had yet to take a step.
+            trainable = (name for it in banks if it.weight().requires_grad for name in it.names)
+            own.update(on_any_rank(trainable, self._ranks))
 
-        def compare() -> int:
-            ahead = 0
+        def compare() -> tuple[int, set[str]]:
+            ahead, moved = 0, set()
             for name, now in zip(names, client.moments(names) if names else (), strict=True):
                 if name in saved and now.follows(then := embank.Moment.parse(saved[name])):
                     uncounted = _UNCOUNTED_STEPS if skips and now != then else 0
                     ahead = max(ahead, now.steps - then.steps + uncounted if name in own else 0)
+                    moved.update([name] * (now != then))
                 elif is_accepting() or (not saved and self._continues_old_save(client, name, now)):
                     continue
                 elif saved and name not in saved:
@@ -274,9 +285,11 @@ class _Resuming:
                         'tables="roll back" to bring the saved rows back. If these rows do continue the '
                         f"saved ones, {_ACCEPT}"
                     )
-            return ahead
+            return ahead, moved
 
-        return self._ranks.on_first(compare) or 0
+        ahead, moved = self._ranks.on_first(compare) or (0, set())
+        self._notes = self._notes.after_training(moved)
+        return ahead
 
     def _continues_old_save(self, client: embank.Client, name: str, now: embank.Moment) -> bool:
         if _migration.continues_save(client, name, self._saved, self._folder):

@@ -46,6 +46,7 @@ class Launcher:
         self._job, self._synchronous = f"changing-{draw.getrandbits(24)}", synchronous
         self._free = list(cluster.spare_hosts)
         self._members: list[_Life] = []
+        self._log_starts: dict[Process, int] = {}
         self._term = self._lives = self._columns = 0
 
     def play(self, staleness: embank.Staleness) -> None:
@@ -59,6 +60,7 @@ class Launcher:
             for index, lose in enumerate(self._draw.sample(losses, len(losses))):
                 time.sleep(self._draw.uniform(0, 0.3))
                 victim = self._members.pop(self._draw.randrange(_HOSTS))
+                self._forget_alarms()
                 with lose(victim):
                     self._go_on_without_one(self._server_fault() if index % 2 else None)
                 self._fill_up()
@@ -148,6 +150,10 @@ class Launcher:
             if status := trainer.stop(number=0):
                 self._cluster.recorder.note("exit", name=trainer.obituary(status), excused=False)
 
+    def _forget_alarms(self) -> None:
+        """The others may have missed a host of this term while it was starting."""
+        self._log_starts = {it: len(it.log.read_text()) for life in self._members for it in life.trainers}
+
     def _announce(self) -> None:
         self._term += 1
         path = terms_file(self._cluster.plan.out, self._job)
@@ -159,7 +165,7 @@ class Launcher:
         deadline, line = time.monotonic() + _PATIENCE_S, f"{words} in term {self._term}."
         with self._cluster.recorder.call(kind, name=f"{self._term} of {self._job}"):
             for trainer in [it for life in self._members for it in life.trainers]:
-                while line not in trainer.log.read_text():
+                while line not in trainer.log.read_text()[self._log_starts.get(trainer, 0) :]:
                     if time.monotonic() > deadline or trainer.exit_status() is not None:
                         raise RuntimeError(f"it never {words}: {trainer.obituary(trainer.exit_status())}")
                     time.sleep(0.02)

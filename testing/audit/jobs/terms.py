@@ -38,7 +38,10 @@ def _the_table_ends_exact(history: History, verdict: Verdict, last: Call) -> Non
         accepted, unsure = (sum(c.who == who and c.error == error for c in steps) for error in (None, OPEN))
         found = last.data["values"][:, column]
         if who in dead:
-            claim, least = "a dead trainer loses at most S updates, and has none twice", accepted - WRITE_BOUND
+            claim, least = (
+                "a dead trainer loses at most S updates, and has none twice",
+                accepted - WRITE_BOUND,
+            )
         else:
             claim, least = "a trainer that lives has every update once", accepted
         why = f"{who} has {found.min():g} to {found.max():g} of {accepted} steps"

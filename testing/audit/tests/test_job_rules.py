@@ -8,6 +8,7 @@ import pytest
 
 from testing.audit import campaign, oracle
 from testing.audit.history import by_table
+from testing.audit.jobs import members
 from testing.audit.jobs.kinds import ADAGRAD_LR, ADAGRAD_START, Attempt
 from testing.audit.record import Call
 
@@ -63,6 +64,10 @@ class Story:
         if who != self.onlooker:
             self.start(f"calm-{who}", replace(self.attempt, calm=True), (0, 0))
             self.add(f"calm-{who}", kind, **facts)
+
+    def member(self, kind: str, count: int = 0, **facts: Any) -> None:
+        seat = members.Seat("changing", synchronous=True, life=1, trainer=0, trainers=1, column=0)
+        self.add("member", kind, seat=seat, values=np.full((1, 1), count), **facts)
 
     def joint_step(self) -> None:
         for who, gradient in [(self.ann, 0.25), (self.cat, 0.5)]:
@@ -200,6 +205,30 @@ def leased_a_timeout_names_the_wrong_host(story: Story, wrong: bool) -> str:
     message = f"step 1 still waits for hosts 0, {1 + wrong}"
     story.add(story.ann, "lookup", seconds=5, error="Unavailable", message=message)
     return "9"
+
+
+def leased_a_term_begins_with_an_old_copy(story: Story, wrong: bool) -> str:
+    story.member("served rows", count=5 - wrong, steps=5, in_term=0)
+    return "11"
+
+
+def leased_a_regroup_doubles_an_update(story: Story, wrong: bool) -> str:
+    story.member("flushed rows", count=5 + wrong, steps=5)
+    return "11"
+
+
+def leased_a_dead_member_loses_too_much(story: Story, wrong: bool) -> str:
+    for _ in range(members.WRITE_BOUND + 1):
+        story.member("counted step")
+    story.add("operator", "death", name="member")
+    story.member("last rows", count=1 - wrong, name="changing")
+    return "11"
+
+
+def leased_a_living_member_loses_an_update(story: Story, wrong: bool) -> str:
+    story.member("counted step")
+    story.member("last rows", count=1 - wrong, name="changing")
+    return "11"
 
 
 def leased_a_host_is_missed_without_cause(story: Story, wrong: bool) -> str:

@@ -17,7 +17,7 @@ use crate::plan::Training;
 use crate::promises::AllPromises;
 use crate::rules::{self, CacheId};
 use crate::transcript::Caller;
-use crate::workload::Batches;
+use crate::workload::{Batches, Workload};
 
 pub(crate) struct Attempt {
     pub worker: usize,
@@ -32,6 +32,8 @@ pub(crate) struct Attempt {
     handles: Vec<TableId>,
     /// The updates of the steps to which nobody objects.
     pub handed_over: BTreeMap<Handle, u64>,
+    /// How many of those were [taken back](Self::taken_back) before the present term.
+    taken_back_earlier: BTreeMap<TableId, u64>,
     pub promises: AllPromises,
     /// A trainer has found that a table was changed.
     pub must_reopen: bool,
@@ -91,10 +93,11 @@ impl Attempt {
             number,
             cache: Cache::new(&config, env),
             is_job: config.job.is_some(),
-            membership: term.map(|term| Membership { term, trainers_behind: 0 }),
+            membership: term.map(|term| Membership { term, trainers_behind: 0, begun: term.number }),
             tables: names.into_iter().map(|name| (name, None)).collect(),
             handles: Vec::new(),
             handed_over: BTreeMap::new(),
+            taken_back_earlier: BTreeMap::new(),
             promises: AllPromises::default(),
             must_reopen: false,
             may_have_ended: false,
@@ -142,6 +145,20 @@ impl Attempt {
         self.membership.as_ref().map_or(self.number, |it| it.term.number)
     }
 
+    pub fn workload(&self, rank: Rank, env: &Env) -> Workload {
+        Workload::new(&env.plan, self.worker, rank.0, self.company(), self.tables.len())
+            .in_term(self.membership.as_ref().map(|it| it.term))
+    }
+
+    /// Notes that a trainer has begun a term. When the first does, all earlier steps have had their verdicts.
+    pub fn note_regroup(&mut self) {
+        let membership = self.membership.as_mut().expect("it has a launcher");
+        membership.trainers_behind -= 1;
+        if std::mem::replace(&mut membership.begun, membership.term.number) != membership.begun {
+            self.taken_back_earlier = self.taken_back().collect();
+        }
+    }
+
     pub fn id(&self) -> CacheId {
         CacheId { worker: self.worker, attempt: self.number }
     }
@@ -173,10 +190,10 @@ impl Attempt {
     /// For each table, the updates of a step that the host took back because it left its rounds without a verdict.
     pub fn taken_back(&self) -> impl Iterator<Item = (TableId, u64)> {
         self.handed_over.iter().filter_map(|(&handle, &count)| {
-            Some((
-                self.handles[handle.0 as usize],
-                count.saturating_sub(self.cache.group.stats(handle)?.updates_accepted),
-            ))
+            let (table, stats) = (self.handles[handle.0 as usize], self.cache.group.stats(handle)?);
+            // A step that awaits its verdict counts as accepted, and would hide those.
+            let earlier = self.taken_back_earlier.get(&table).copied().unwrap_or(0);
+            Some((table, count.saturating_sub(stats.updates_accepted).max(earlier)))
         })
     }
 

@@ -3,10 +3,12 @@
 //! It is as bad a launcher as is allowed. It expels hosts that are well, hosts hear of terms late or skip them, and each
 //! term takes the step numbers of the last again.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embank_cache::Term;
-use embank_wire::Step;
+use embank_rows::ShardId;
+use embank_wire::{JobId, RoundTag, Step};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
@@ -22,6 +24,8 @@ pub(crate) struct Launcher {
     terms: Vec<(Step, Vec<usize>)>,
     /// Once it no longer does, the job has to go on with all its hosts.
     pub expels: bool,
+    /// The term in which each round has had a part.
+    rounds: BTreeMap<(ShardId, JobId, Step), u64>,
 }
 
 /// Where one host stands.
@@ -30,11 +34,20 @@ pub(crate) struct Membership {
     pub term: Term,
     /// How many of them have yet to. It takes up no later term before they have.
     pub trainers_behind: u32,
+    /// The number of the term that its cache is in.
+    pub begun: u64,
 }
 
 impl Launcher {
     pub fn new(plan: &Plan) -> Self {
-        Self { terms: vec![(Step(plan.first_step), (0..plan.workers).collect())], expels: true }
+        let terms = vec![(Step(plan.first_step), (0..plan.workers).collect())];
+        Self { terms, expels: true, rounds: BTreeMap::new() }
+    }
+
+    /// Checks a part as it leaves a cache that is in this `term`.
+    pub fn check_part(&mut self, term: u64, shard: ShardId, tag: &RoundTag) {
+        let first = *self.rounds.entry((shard, tag.job, tag.step)).or_insert(term);
+        assert_eq!(first, term, "mixed: the round of step {} has parts of two terms", tag.step);
     }
 
     /// The latest term, unless it leaves this `worker` out.
@@ -75,7 +88,7 @@ impl Membership {
         let Some(launcher) = env.launcher.as_mut().filter(|_| self.trainers_behind == 0) else { return };
         match launcher.term_of(worker) {
             Some(term) if term != self.term => {
-                *self = Self { term, trainers_behind: env.plan.trainers(worker) };
+                (self.term, self.trainers_behind) = (term, env.plan.trainers(worker));
             }
             None if asks_to_return => launcher.admit(worker, &mut env.rng),
             _ => {}

@@ -66,13 +66,7 @@ impl Trainer {
         Self {
             rank,
             is_reader: false,
-            workload: Workload::new(
-                &env.plan,
-                attempt.worker,
-                rank.0,
-                attempt.company(),
-                attempt.tables.len(),
-            ),
+            workload: attempt.workload(rank, env),
             actions: VecDeque::new(),
             call: None,
             step: attempt.first_trainers_step,
@@ -352,6 +346,12 @@ impl Trainer {
                 let counted = if is_void { &[] } else { &call.batches[..] };
                 for (table, batch) in counted {
                     *attempt.handed_over.entry(table.handle).or_default() += batch.distinct().len() as u64;
+                }
+                // A host that has left its rounds takes a step back at once.
+                if attempt.company() != self.company {
+                    attempt.note_losses();
+                }
+                for (table, batch) in counted {
                     let (id, ids) = (table.info.id, batch.distinct().to_vec());
                     attempt.promises.of(id).check_update(caller, &ids);
                     env.oracle.accept(attempt.worker, id, &ids);
@@ -372,9 +372,8 @@ impl Trainer {
             (&Action::Regroup(term), _) => {
                 env.count("regroups", 1);
                 (self.company, self.step) = (term.number, first_checked_step(term.number, &env.plan));
-                self.workload =
-                    Workload::new(&env.plan, attempt.worker, self.rank.0, term.number, attempt.tables.len());
-                attempt.membership.iter_mut().for_each(|it| it.trainers_behind -= 1);
+                self.workload = attempt.workload(self.rank, env);
+                attempt.note_regroup();
                 let caller = Caller { step: self.step, ..caller };
                 attempt.promises.all().for_each(|promises| promises.check_flush(caller));
                 if self.rank == Rank(0) {

@@ -323,6 +323,11 @@ impl Worker {
         env.trace_at(Trace::Messages, format_args!("{:?} asks {request:?}", self.host()));
         match &request.body {
             RequestBody::Push(push, _) => {
+                if let (Some(launcher), Some(membership), Some(tag)) =
+                    (&mut env.launcher, &self.attempt.membership, &push.tag)
+                {
+                    launcher.check_part(membership.begun, request.shard, tag);
+                }
                 let rows = env.oracle.send(self.attempt.worker, request.shard, push);
                 self.attempt.promises.note_push(request.shard, request.history, push, rows);
             }

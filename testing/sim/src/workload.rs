@@ -79,6 +79,11 @@ impl Workload {
         }
     }
 
+    /// In a `term`, whole hosts object, since only its members can.
+    pub fn in_term(self, term: Option<Term>) -> Self {
+        Self { place: term.map_or(self.place, |it| (it.host.into(), it.hosts.into())), ..self }
+    }
+
     /// How many iterations it has handed out.
     pub fn iterations(&self) -> u64 {
         self.iteration

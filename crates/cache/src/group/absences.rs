@@ -18,6 +18,8 @@ use crate::config::Mode;
 
 /// A question about a round repeats its first part, so it is asked no more often than this.
 const QUESTION_INTERVAL: Duration = Duration::from_millis(250);
+/// What has ended this host's connection may have ended the others' too, and they get as long as ever to come back.
+const TIME_TO_REDIAL: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Absences {
@@ -55,7 +57,8 @@ impl Absences {
         let notices = shards.iter().map(naming).collect::<Option<Vec<_>>>()?;
         // Later rounds may be waiting only because the earliest is.
         let step = notices.iter().map(|it| it.0.step).min()?;
-        let mut hosts = BTreeSet::from_iter(notices.iter().flat_map(|it| others(&it.0.gone)));
+        let settled = notices.iter().filter(|it| self.relinked_at + TIME_TO_REDIAL <= it.1);
+        let mut hosts = BTreeSet::from_iter(settled.flat_map(|it| others(&it.0.gone)));
         let mut why = "whose connections have ended".to_owned();
         if hosts.is_empty() {
             let timeout = timeout.filter(|_| self.unlinked.is_empty())?;

@@ -1,6 +1,6 @@
 //! The promises hold for every kind of job, and the random runs really reach what they are meant to test.
 
-use embank_sim::Host::Worker;
+use embank_sim::Host::{Server, Worker};
 use embank_sim::{Counters, Fault, Mode, Plan, Stop, Training};
 
 use crate::seeds::all_seeds;
@@ -126,4 +126,27 @@ fn a_synchronous_job_waits_for_a_paused_host_through_timeouts_and_a_failover() {
         assert!(trains(world, 5.0) && world.updates_lost() == (0, 0));
     });
     assert!(counters["calls timed out"] > 100 && !counters.contains_key("jobs started again"));
+}
+
+#[test]
+fn a_job_keeps_the_promises_while_its_members_change() {
+    let counters = run_seeds(Mode::Members, 150);
+    assert!(counters["regroups"] > 5000 && counters["hosts missed"] > 1000);
+    assert!(counters["updates taken back for lack of a verdict"] > 100);
+}
+
+#[test]
+fn hosts_that_have_all_lost_their_connections_do_not_take_each_other_for_gone() {
+    let adjust = |plan: &mut Plan| (plan.training, plan.has_launcher) = (Training::Synchronous, true);
+    let counters = stage(2, adjust, |world, primary, _| {
+        let links = |it| vec![(Server(primary), Worker(it)), (Worker(it), Server(primary))];
+        world.inject(Fault::Cut((0..3).flat_map(links).collect()));
+        world.run_for(seconds(12.0));
+        for worker in 0..3 {
+            world.inject(Fault::Mend(links(worker)));
+            world.run_for(seconds(1.0));
+        }
+        assert!(trains(world, 5.0));
+    });
+    assert_eq!(counters.get("hosts missed"), None);
 }

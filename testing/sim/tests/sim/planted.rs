@@ -167,3 +167,10 @@ fn a_late_copy_of_a_deletion_that_is_applied_again_is_caught() {
 fn an_outage_that_ages_rows_is_caught() {
     assert_caught_in(Mode::LateRetention, Bug::OutageAgesRows, &["aged:"]);
 }
+
+#[test]
+fn whatever_outlives_its_term_is_caught() {
+    assert_caught_in(Mode::Members, Bug::TermEndsUnflushed, &["unflushed:"]);
+    assert_caught_in(Mode::Members, Bug::CopyOutlivesTerm, &["own updates:"]);
+    assert_caught_in(Mode::Members, Bug::RoundMixesTerms, &["mixed:"]);
+}

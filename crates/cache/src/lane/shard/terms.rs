@@ -38,6 +38,8 @@ impl Shard {
 
     /// Drops all copies, since one may hold a step that was peeked at and never taken.
     pub fn end_term(&mut self, lane: &mut Common) {
+        // Their answers would wait for a step of the old term, which the new one may have yet to reach.
+        self.cancel_reads(lane, |_, question| !question.destination.purpose.rows().is_empty());
         planted!(Bug::CopyOutlivesTerm, return);
         writing::drop_copies(lane, self, &Vec::from_iter(lane.tables.handles()));
     }

@@ -1,0 +1,35 @@
+# Changing a job's members
+
+A job that lost a trainer host waited until its `timeout`, and then had to start again from a roll-back. The aim was a job that goes on,
+under a launcher that exists already. [members.md](../../docs/internals/members.md) describes the result.
+
+## Choices
+
+| Question | Chosen | Against |
+|---|---|---|
+| Who names the members | The launcher: torchft's quorum, or the user's numbers | Membership on the servers, a second authority that can disagree with the one for the dense weights |
+| The step in flight | Each host flushes its part as a plain push | Agreeing on the last step across shards. Exactly-once rests on writers' sequence numbers, so none is needed |
+| Regrouping | In place, keeping connections, writers and the agent | `close()` and a new job, which restarts a host's shared cache |
+| The term on the wire | Hashed into the job's id, so rounds cannot mix | A field that every shard must order and compare |
+| A missing host | Only on the shards' word, from a notice newer than the deadline | A timer in the host, which takes a slow server for a dead peer |
+| torchft | Wrap the manager's `start_quorum` and `should_commit` | A second loop for users to write. The price is four private attributes, so the version is pinned |
+| Restarting all ranks | Save the dense state alone, and skip the batches that the rows have seen | Replaying them, which shows the rows their labels twice |
+
+Objections were modelled together with terms before they were built (three stories, 4.0 million states). The rule: a host has one verdict for all shards,
+and a step whose verdict is open when the host leaves is void. Each of seven weaker rules applies a part that an objection had voided, or loses an older sum.
+
+## Measured
+
+[performance.md](../../docs/reference/performance.md#losing-hosts) has the figures and their commands.
+
+## What went wrong
+
+- **A host that is cut off from the servers, but not from the lighthouse, rejoined every quorum** if it had nothing to flush. Each time cost the others 6.2 s.
+  It now reads a few rows before it asks for a quorum. That leaves 4.2 s, since the lighthouse waits for a host whose heartbeats go on.
+  At least one of 16 such cuts still took 6.2 s: the survivors' lookup gave up after 4.1 s, twice `host_timeout`. The cause is not known.
+- **A regroup could hang for ever.** A read made after leaving the rounds was parked until its step of the old term, which a new term that begins lower never reaches.
+  No test and no benchmark met it. The simulator's third seed did, because its launcher takes the same step numbers again in each term.
+- **Skipping ahead replayed batches** in two ways. A save from before the job's first step named no table as its own, so none counted. And a table's moment
+  does not count steps without gradients, as after an overflow. Counting those on the shards would have changed leases and the bits of skipped steps,
+  so the first rank keeps a bound on them in a file beside the save.
+- **A replaced host's `torchrun` never joined.** That is torchrun's shared store, and one variable turns it off.
