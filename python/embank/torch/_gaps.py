@@ -1,7 +1,7 @@
 """The steps since a save that had no gradient for its tables, as after an overflow.
 
-Skipping ahead counts steps by the tables' moments, which those have not moved. So the first rank keeps a bound on
-them beside the save, and raises it before it hands over a step that would exceed it.
+Skipping ahead counts steps by the tables' moments, which those have not moved. So the first rank keeps a
+bound on them beside the save, and raises it before it hands over a step that would exceed it.
 """
 
 from __future__ import annotations
