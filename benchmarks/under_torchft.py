@@ -104,7 +104,8 @@ def steady():
     """The share of its calm speed that a job keeps while it loses a server or a trainer host in turn.
 
     Each is killed, and replaced 10 s later by a new one, which has an empty disk or no weights. Only samples
-    of committed steps count. The calm speed is measured before the first fault and after the last rebuild.
+    of committed steps count. The calm speed is the better of two: before the first fault, and after the last
+    rebuild. So a job that stays slow cannot lower its own mark.
 
     The exit status is 1 under 95%. It needs 32 cores, 40 GB of memory, nftables and torchft.
     """
@@ -134,10 +135,10 @@ def steady():
     job.check_counts()
     for number in range(args.seconds // args.every):
         seconds = [job.speed(began + number * args.every + it, 10) for it in range(0, args.every, 10)]
-        print("host  " if number % 2 else "server", *(f"{2 * it / (before + after):.2f}" for it in seconds))
+        print("host  " if number % 2 else "server", *(f"{it / max(before, after):.2f}" for it in seconds))
     row = {"hosts": args.hosts, "rows": args.rows, "seconds": args.seconds, "crashes": job.crashes}
     row |= {"calm_before": before, "calm_after": after, "samples_per_s": kept}
-    row |= {"longest_stall_s": max(map(max, job.stalls().values())), "share": 2 * kept / (before + after)}
+    row |= {"longest_stall_s": max(map(max, job.stalls().values())), "share": kept / max(before, after)}
     save("steady", row)
     return row["share"] < SPEED_MARK
 
