@@ -9,6 +9,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [planned-host](planned-host.md): a group that orders calls, partitions that plan each step, and what was left out of the first design.
 - [shorter-rounds](shorter-rounds.md): where a round's time went, and forecasts, by which only rows in two consecutive steps are peeked at.
 - [arenas](arenas.md): rows and gradients pass without a copy in the agent, batches are joined ahead, and bulk work gives way.
+- [trainers-path](trainers-path.md): packs, lent buffers and one backward pass, so that a trainer's thread copies no row and does nothing in Python for a table.
 - [lanes](lanes.md): one index and a few passes for all shards and tables, rows prepared ahead, and how long bulk work gives way.
 - [host-step-measured](host-step-measured.md): rounds and the planned host against the design before them, and the aims that they missed.
 - [local-steps](local-steps.md): running the real optimizer in the cache, and copies that follow their row's budget.
@@ -115,5 +116,6 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [cache-speed](cache-speed.md): making that cache faster, the aims that it still misses, and why.
 - [worker-speed](worker-speed.md): what a step costs the worker.
 - [joint-steps](joint-steps.md): who is waited for in a joint step, so that no rank can stall the others in silence.
+- [changing-members](changing-members.md): a job that goes on when it loses a trainer host, under torchft or torchrun.
 - [full-links](full-links.md): why capped links stood a third idle, and how late reads got ahead of cold rows.
 - [pytorch-job](pytorch-job.md): the example under DDP on capped links, and the chain that bounds its step.

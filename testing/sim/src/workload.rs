@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use embank_cache::Objection;
+use embank_cache::{Objection, Term};
 use embank_rows::{Batch, RowId, TableSpec, mix};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -34,6 +34,9 @@ pub(crate) enum Action {
     /// The end of a drain that began in this step.
     Settle(u64),
     Think,
+    /// Stops waiting for the other hosts.
+    LeaveRounds,
+    Regroup(Term),
     Leave,
     Stop,
 }
@@ -74,6 +77,11 @@ impl Workload {
             place: (trainers_of(worker) + u64::from(rank), trainers_of(plan.workers)),
             iteration: 0,
         }
+    }
+
+    /// In a `term`, whole hosts object, since only its members can.
+    pub fn in_term(self, term: Option<Term>) -> Self {
+        Self { place: term.map_or(self.place, |it| (it.host.into(), it.hosts.into())), ..self }
     }
 
     /// How many iterations it has handed out.
