@@ -5,18 +5,19 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use embank_cache::{Call, Control, Handle, HostConfig, JobSpec, Outcome, PendingCall, Rank, Stats};
+use embank_cache::{Call, Control, Handle, HostConfig, JobSpec, Outcome, PendingCall, Rank, Stats, Term};
 use embank_rows::{Batch, TableId};
 use embank_wire::{Catalog, Cause, Claim, Error, Step, TableInfo, Time};
 use rand::Rng;
 
 use crate::cache::Cache;
 use crate::env::Env;
+use crate::launcher::{Membership, first_checked_step};
 use crate::plan::Training;
 use crate::promises::AllPromises;
 use crate::rules::{self, CacheId};
 use crate::transcript::Caller;
-use crate::workload::Batches;
+use crate::workload::{Batches, Workload};
 
 pub(crate) struct Attempt {
     pub worker: usize,
@@ -24,12 +25,15 @@ pub(crate) struct Attempt {
     pub number: u64,
     pub cache: Cache,
     pub is_job: bool,
+    pub membership: Option<Membership>,
     /// The names of its tables, with those that can be used.
     pub tables: Vec<(String, Option<OpenTable>)>,
     /// The table of each handle that the cache has given out.
     handles: Vec<TableId>,
     /// The updates of the steps to which nobody objects.
     pub handed_over: BTreeMap<Handle, u64>,
+    /// How many of those were [taken back](Self::taken_back) before the present term.
+    taken_back_earlier: BTreeMap<TableId, u64>,
     pub promises: AllPromises,
     /// A trainer has found that a table was changed.
     pub must_reopen: bool,
@@ -63,12 +67,20 @@ impl Attempt {
             trainers: plan.trainers(worker),
             is_synchronous: plan.training != Training::FreeRunning,
             first_step: Step(plan.first_step),
-            host_timeout: None,
+            host_timeout: plan.host_timeout,
             term: None,
         };
+        let term = env.launcher.as_ref().and_then(|launcher| launcher.term_of(worker));
         let job = match plan.training {
             Training::Undeclared => None,
             Training::OneHostJobs => Some(job(format!("{worker}.{number}"), 0, 1)),
+            Training::Synchronous if let Some(Term { number, host, hosts, first_step }) = term => {
+                Some(JobSpec {
+                    term: Some(number),
+                    first_step,
+                    ..job("members".into(), host as _, hosts as _)
+                })
+            }
             // No result may depend on the job's name.
             Training::Synchronous => Some(job(format!("{}.{number}", plan.timing), worker, plan.workers)),
             Training::FreeRunning => Some(job("free".into(), worker, plan.workers)),
@@ -81,15 +93,17 @@ impl Attempt {
             number,
             cache: Cache::new(&config, env),
             is_job: config.job.is_some(),
+            membership: term.map(|term| Membership { term, trainers_behind: 0, begun: term.number }),
             tables: names.into_iter().map(|name| (name, None)).collect(),
             handles: Vec::new(),
             handed_over: BTreeMap::new(),
+            taken_back_earlier: BTreeMap::new(),
             promises: AllPromises::default(),
             must_reopen: false,
             may_have_ended: false,
             is_in_later_history: false,
             is_finishing: false,
-            first_trainers_step: plan.first_step,
+            first_trainers_step: first_checked_step(term.map_or(0, |it| it.number), &plan),
             steps: 0,
             longest_wait: Duration::ZERO,
         }
@@ -126,6 +140,25 @@ impl Attempt {
         self.cache.pass_on(env);
     }
 
+    /// Hosts that train together have the same: that of their term, or else of their attempt.
+    pub fn company(&self) -> u64 {
+        self.membership.as_ref().map_or(self.number, |it| it.term.number)
+    }
+
+    pub fn workload(&self, rank: Rank, env: &Env) -> Workload {
+        Workload::new(&env.plan, self.worker, rank.0, self.company(), self.tables.len())
+            .in_term(self.membership.as_ref().map(|it| it.term))
+    }
+
+    /// Notes that a trainer has begun a term. When the first does, all earlier steps have had their verdicts.
+    pub fn note_regroup(&mut self) {
+        let membership = self.membership.as_mut().expect("it has a launcher");
+        membership.trainers_behind -= 1;
+        if std::mem::replace(&mut membership.begun, membership.term.number) != membership.begun {
+            self.taken_back_earlier = self.taken_back().collect();
+        }
+    }
+
     pub fn id(&self) -> CacheId {
         CacheId { worker: self.worker, attempt: self.number }
     }
@@ -157,10 +190,10 @@ impl Attempt {
     /// For each table, the updates of a step that the host took back because it left its rounds without a verdict.
     pub fn taken_back(&self) -> impl Iterator<Item = (TableId, u64)> {
         self.handed_over.iter().filter_map(|(&handle, &count)| {
-            Some((
-                self.handles[handle.0 as usize],
-                count.saturating_sub(self.cache.group.stats(handle)?.updates_accepted),
-            ))
+            let (table, stats) = (self.handles[handle.0 as usize], self.cache.group.stats(handle)?);
+            // A step that awaits its verdict counts as accepted, and would hide those.
+            let earlier = self.taken_back_earlier.get(&table).copied().unwrap_or(0);
+            Some((table, count.saturating_sub(stats.updates_accepted).max(earlier)))
         })
     }
 
@@ -201,7 +234,8 @@ impl Attempt {
 
     /// Whether waiting any longer for the other hosts is in vain.
     pub fn has_lost_a_host(&self, env: &Env) -> bool {
-        let is_over = env.next_attempt > self.number || (self.is_finishing && env.plan.script.is_none());
+        let is_replaced = env.next_attempt > self.number && !env.plan.has_launcher;
+        let is_over = is_replaced || (self.is_finishing && env.plan.script.is_none());
         env.plan.training == Training::Synchronous && is_over
     }
 }
