@@ -41,8 +41,8 @@ The same run timed whole steps against PyTorch's sparse tables. **The aim of no 
 | SGD | 1.23 | 1.14 | 4.09 | 1.77 |
 | Adagrad | 1.17 | 0.64 | 1.16 | 1.28 |
 
-At width 1 a step took 6.4 ms, while the trainer's thread had used 3 to 4 on the busy machine. The rest is probably the cache's step, which lies between `step()` and the
-next lookup and costs as much for a row of one float as its bookkeeping does. That was not profiled.
+At width 1 the gap is the cache's step, which lies between `step()` and the next lookup. On the busy machine, waiting in `fetch` and `push` was 15.6 ms of a step of 20.6, and
+both kernels 0.7. With attention it was 4.0 of 20.3, more than the whole gap. With accumulation it was 2.8 of 22.6, so there the gap is mostly the Python of 48 calls of modules.
 
 **The floor for separate modules** is about 45 µs each, or 1.2 ms for 26, by adding up timings of the parts. PyTorch takes 8 µs to store a gradient of a tensor subclass, since it
 calls `detach` in Python, and 3 µs to make one. Calling the module, reading its ids and making its output take 6. The rest is spread over forty small functions.
