@@ -219,6 +219,7 @@ def test_revert(run):
 
 def test_a_hook_after_revert_and_convert(run):
     run.start().model.users.weight.register_hook(lambda it: it).remove()
+    run.sparse = None  # Its tables are about to be replaced, so it could not be drained.
     run.start(model=run.revert())
     run.model.users.weight.register_hook(lambda it: it / 2)
     run.train()
