@@ -2,7 +2,7 @@
 //!
 //! A server's shards finish a synchronous round at about the same moment, and a host needs all of them before it goes on.
 //! A write and a wake-up for each would cost both ends more than the rows do. So the answers to one frame's segments go
-//! together. Whatever is not part of a synchronous step goes at once, as refusals do, and takes along all that waits.
+//! together, except that none waits for a less urgent one. Whatever is not part of a synchronous step goes at once, as refusals do, and takes along all that waits.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -30,8 +30,8 @@ pub struct Gatherer {
     awaited: Vec<Awaited>,
     /// The number of the frame whose requests are being noted.
     frame: u32,
-    /// Whether that frame's answers have begun to come.
-    has_answers_for_frame: bool,
+    /// The frames that have just had answers, and how urgent those were.
+    answered: Vec<(u32, Urgency)>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -39,7 +39,18 @@ struct Awaited {
     shard: ShardId,
     answer: Answer,
     frame: u32,
+    urgency: Urgency,
     ticks: u8,
+}
+
+/// The most urgent comes first.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+enum Urgency {
+    /// The host sends its last part only after this answer, so the others may depend on it.
+    Peek,
+    /// A trainer waits.
+    Current,
+    Bulk,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -60,24 +71,27 @@ impl Gatherer {
 
     /// Notes one of a frame's requests, before its shard gets it.
     pub fn expect(&mut self, request: &Request) {
-        let answer = match &request.body {
+        let (answer, urgency) = match &request.body {
             RequestBody::Push(push, _) if push.tag.as_ref().is_some_and(|tag| tag.part == Part::Last) => {
-                Answer::Acknowledgement(push.sequence)
+                (Answer::Acknowledgement(push.sequence), Urgency::Bulk)
             }
-            RequestBody::Read(read) if !matches!(read.kind, ReadKind::Plain | ReadKind::Free { .. }) => {
-                Answer::Rows(read.id)
-            }
+            RequestBody::Read(read) => match read.kind {
+                ReadKind::Peek { .. } => (Answer::Rows(read.id), Urgency::Peek),
+                ReadKind::Current { .. } => (Answer::Rows(read.id), Urgency::Current),
+                ReadKind::Ahead { .. } => (Answer::Rows(read.id), Urgency::Bulk),
+                ReadKind::Plain | ReadKind::Free { .. } => return,
+            },
             _ => return,
         };
         if self.awaited.len() < MAX_AWAITED {
-            self.awaited.push(Awaited { shard: request.shard, answer, frame: self.frame, ticks: 0 });
+            self.awaited.push(Awaited { shard: request.shard, answer, frame: self.frame, urgency, ticks: 0 });
         }
     }
 
     /// Notes that the frame has no more requests.
     pub fn end_frame(&mut self) {
-        self.is_due |= std::mem::take(&mut self.has_answers_for_frame) && !self.awaits_frame(self.frame);
         self.frame = self.frame.wrapping_add(1);
+        self.review_answers();
     }
 
     /// Adds a reply.
@@ -87,7 +101,7 @@ impl Gatherer {
             ReplyBody::Acknowledged { applied, .. } => (None, Some(*applied)),
             _ => (None, None),
         };
-        let mut frames = None;
+        let awaited = self.awaited.len();
         self.awaited.retain(|it| {
             let is_over = it.shard == reply.shard
                 && match (it.answer, applied) {
@@ -96,19 +110,18 @@ impl Gatherer {
                     (Answer::Acknowledgement(sequence), Some(applied)) => sequence <= applied,
                     (answer, _) => Some(answer) == rows,
                 };
-            if is_over {
-                frames = Some((frames.map_or(it.frame, |(first, _)| first), it.frame));
+            if is_over && !self.answered.contains(&(it.frame, it.urgency)) {
+                self.answered.push((it.frame, it.urgency));
             }
             !is_over
         });
-        let is_complete = |frame| frame != self.frame && !self.awaits_frame(frame);
-        self.is_due |= match (frames, &reply.body) {
-            (Some((first, last)), _) => applied.is_none() || is_complete(first) || is_complete(last),
+        self.review_answers();
+        self.is_due |= match (self.awaited.len() < awaited, &reply.body) {
+            (true, _) => applied.is_none(),
             // It repeats what an answer has said, or is for a first part.
-            (None, ReplyBody::Acknowledged { .. }) => self.replies.is_empty(),
-            (None, _) => true,
+            (false, ReplyBody::Acknowledged { .. }) => self.replies.is_empty(),
+            (false, _) => true,
         };
-        self.has_answers_for_frame |= frames.is_some_and(|(_, last)| last == self.frame);
         let bytes = Self::bytes_of(&reply);
         self.replies.push_back((reply, bytes));
         self.bytes += bytes;
@@ -157,7 +170,10 @@ impl Gatherer {
         taken
     }
 
-    fn awaits_frame(&self, frame: u32) -> bool {
-        self.awaited.iter().any(|it| it.frame == frame)
+    /// Lets the replies go if a frame that has ended lacks no answer as urgent as one that it has just had.
+    fn review_answers(&mut self) {
+        for (frame, urgency) in self.answered.extract_if(.., |it| it.0 != self.frame) {
+            self.is_due |= !self.awaited.iter().any(|it| it.frame == frame && it.urgency <= urgency);
+        }
     }
 }
