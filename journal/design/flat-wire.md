@@ -51,6 +51,9 @@ Three ways to decide when a connection's replies go:
 A refusal, any answer that was not awaited, or 16 KiB sends what waits. So large steps on slow links flow as before. A tick of 50 ms bounds the harm that a lagging shard does to the others' replies,
 and in a steady job it never fires. The simulator runs the same `Gatherer`.
 
+At first every answer waited for all others of its frame. But a host sends its last part only once its peek is answered, so a peek that shared a frame with a read for a later step could wait for the tick.
+Now an answer waits only for those that are at least as urgent. We found that by reading, and have not measured how often it happened.
+
 ## An objection needs no entry in the log
 
 The plan logged the other hosts' first parts as *void*: numbered, but not applied. That would have been a new kind of entry, and a verdict that must survive a failover.

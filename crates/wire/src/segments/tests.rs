@@ -275,3 +275,15 @@ fn a_large_answer_does_not_wait() {
     let large = Reply::new(ShardId(0), ReplyBody::Rows(Rows { id: RequestId(5), found, ..Rows::default() }));
     assert_eq!(sent(&mut gatherer(), [large]), [1]);
 }
+
+#[test]
+fn an_answer_that_a_trainer_needs_waits_for_none_that_is_less_urgent() {
+    let (mut gatherer, tables, step) = (Gatherer::default(), every_other_table(1), Step(5));
+    step_on(1, 5, 0, &tables).iter().for_each(|request| gatherer.expect(request));
+    for (shard, kind) in (1..).zip([ReadKind::Peek { step }, ReadKind::Peek { step }, ReadKind::Current { step }]) {
+        let read = Read { id: RequestId(5), kind, ..Read::default() };
+        gatherer.expect(&request(shard, &tables, RequestBody::Read(read)));
+    }
+    gatherer.end_frame();
+    assert_eq!(sent(&mut gatherer, [1, 2, 3, 0].map(|shard| answer(shard, 5))), [0, 2, 1, 1]);
+}
