@@ -280,7 +280,9 @@ fn a_large_answer_does_not_wait() {
 fn an_answer_that_a_trainer_needs_waits_for_none_that_is_less_urgent() {
     let (mut gatherer, tables, step) = (Gatherer::default(), every_other_table(1), Step(5));
     step_on(1, 5, 0, &tables).iter().for_each(|request| gatherer.expect(request));
-    for (shard, kind) in (1..).zip([ReadKind::Peek { step }, ReadKind::Peek { step }, ReadKind::Current { step }]) {
+    for (shard, kind) in
+        (1..).zip([ReadKind::Peek { step }, ReadKind::Peek { step }, ReadKind::Current { step }])
+    {
         let read = Read { id: RequestId(5), kind, ..Read::default() };
         gatherer.expect(&request(shard, &tables, RequestBody::Read(read)));
     }
