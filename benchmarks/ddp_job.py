@@ -261,6 +261,7 @@ def train(job, contender, address=None, counters=dict):
 
         # Importing PyTorch leaves a full collection nearly due, which would stop one rank in one early step.
         gc.collect()
+        np.empty(31 << 20, np.uint8)  # Every contender's heap then keeps its pages, as embank's does.
         dist.barrier()
         note("start")
         for step, batch in enumerate(rows.batches(batches[: job.steps])):

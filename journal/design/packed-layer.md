@@ -62,3 +62,8 @@ calls `detach` in Python, and 3 µs to make one. Calling the module, reading its
 
 **The garbage collector is a cost of each container that lives for a few steps.** With 100 ragged tables, 750 objects a step reached the oldest generation, which brings a
 full collection of PyTorch's 350,000 about every 120 steps. Tuples in place of lists and closures made that 310.
+
+**Page faults cost more than both kernels.** On `equal-1000` a rank's thread had 8.5 ms more CPU than with free rows, of which the kernels were one. `perf` showed faults and
+`zap_vma_range`: glibc gives the top of its heap back once that exceeds twice the largest mapped block freed so far. That was our output of 3.4 MB, so each step returned its
+temporaries and faulted them in again. Freeing one untouched block of 31 MiB raises that limit. In one pair of runs on the busy machine, a rank had 1,700 fewer faults a step,
+and its backward pass took 9.8 ms of CPU in place of 13.0. The scoreboard does the same for every contender. Steps that free over 62 MiB at once still fault.

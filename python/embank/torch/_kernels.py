@@ -10,7 +10,7 @@ from __future__ import annotations
 import math
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from functools import lru_cache
+from functools import cache, lru_cache
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -71,8 +71,19 @@ def kernels_for(wanted: Sequence[Wanted], device: torch.device) -> OnHost | OnDe
     return OnHost(wanted) if _device.is_host(device) else OnDevice(wanted, device)
 
 
+@cache
+def _keep_freed_memory() -> None:
+    """Has glibc keep the pages of a step's outputs and their gradients for the next step.
+
+    It returns free memory to the kernel beyond twice the largest block that it has seen freed. That block is
+    often our output, and every step then faults several of its size in again. This one is never touched.
+    """
+    np.empty(31 << 20, np.uint8)
+
+
 class OnHost:
     def __init__(self, wanted: Sequence[Wanted]) -> None:
+        _keep_freed_memory()
         self._wanted = wanted
 
     def forward(self) -> list[Tensor]:
