@@ -26,7 +26,7 @@ and a step whose verdict is open when the host leaves is void. Each of seven wea
 
 - **A host that is cut off from the servers, but not from the lighthouse, rejoined every quorum** if it had nothing to flush. Each time cost the others 6.2 s.
   It now reads a few rows before it asks for a quorum. That leaves 4.2 s, since the lighthouse waits for a host whose heartbeats go on.
-  At least one of 16 such cuts still took 6.2 s: the survivors' lookup gave up after 4.1 s, twice `host_timeout`. The cause is not known.
+  At least one of 16 such cuts still took 6.2 s: the survivors' lookup gave up after 4.1 s, twice `host_timeout`. A shard that moves meanwhile would start the count anew, but that is a guess.
 - **A regroup could hang for ever.** A read made after leaving the rounds was parked until its step of the old term, which a new term that begins lower never reaches.
   No test and no benchmark met it. The simulator's third seed did, because its launcher takes the same step numbers again in each term.
 - **Skipping ahead replayed batches** in two ways. A save from before the job's first step named no table as its own, so none counted. And a table's moment

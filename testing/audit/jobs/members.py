@@ -57,6 +57,9 @@ class Member:
         options: dict[str, Any] = {"trainer": seat.trainer, "trainers": seat.trainers} | self._place()
         options |= {"synchronous": seat.synchronous, "host_timeout": HOST_TIMEOUT_S}
         self._table = _again(lambda: client.table(seat.job))
+        # The job's own reads would wait for its pushes, and so hide a flush that has not.
+        onlooker = _again(lambda: embank.connect(address, timeout=5))
+        self._as_others_see_it = _again(lambda: onlooker.table(seat.job))
         self._job = _again(lambda: client.job(seat.job, [self._table], **options))
         agent = self._table.stats().agent
         print("ready", agent.pid if agent else "", flush=True)
@@ -68,6 +71,7 @@ class Member:
             self._job.close()
         _again(self._read)
         client.close()
+        onlooker.close()
 
     def _place(self) -> dict[str, int]:
         """Empty for a host that has been left out, which goes on trying in its old term."""
@@ -84,7 +88,7 @@ class Member:
 
     def _read(self) -> None:
         with self._recorder.call("flushed rows", seat=self._seat, steps=self._steps) as got:
-            got["values"] = self._table.read(IDS)[0]
+            got["values"] = self._as_others_see_it.read(IDS)[0]
 
     def _step(self) -> None:
         gradients = np.zeros((len(IDS), COLUMNS), np.float32)
