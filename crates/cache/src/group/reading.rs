@@ -117,6 +117,8 @@ impl Group {
         for (ticket, pack) in &fetches {
             self.fetches.drop_user(*ticket, &mut self.out);
             if let Some(known) = batches.find(pack.id) {
+                // A lookup that overtakes a step may find its pack made anew by that step.
+                planted!(Bug::LookupOvertakesStep, known.lookups = known.lookups.max(1));
                 (known.lookups, is_lookup) = (known.lookups - 1, true);
             }
         }
