@@ -144,7 +144,7 @@ class Job:
         given to `update` since the last `step`. Its cached rows and announced batches are dropped. The call
         waits for this host's trainers and for the servers, but for no other host. If it raises, repeat it.
 
-        A host that joins gives the same numbers to `Client.job`. `docs/guide/jobs.md` has an example.
+        A host that joins gives the same numbers to `Client.job`. See `docs/guide/losing-hosts.md`.
 
         Args:
             term: The same for all hosts that now train together, and new for each change.

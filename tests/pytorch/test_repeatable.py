@@ -180,7 +180,7 @@ def train_with_each_evaluation(table, rank):
         announced, announce = [], embank._packed.announce
 
         def note(packs, steps_ahead):
-            announced.extend((steps_ahead, hash(it.batches()[0].distinct.tobytes())) for it in packs)
+            announced.extend((steps_ahead, hash(it.distinct.tobytes())) for p in packs for it in p.batches())
             announce(packs, steps_ahead)
 
         embank._packed.announce = note

@@ -1,4 +1,4 @@
-//! The buffers in which rows and gradients pass between a trainer and the partitions, without being copied on the way.
+//! The buffers in which rows and gradients pass between a trainer and the lanes, without being copied on the way.
 //!
 //! A trainer has an [`Arena`]. The cache writes its rows straight into a [`Buffer`] there, where the model reads them, and
 //! reads its gradients from the one that the backward pass has written. Buffers are used again, the latest first, so a

@@ -2,7 +2,7 @@
 //!
 //! A [`Client`] opens [`Table`]s, and trains them through a cache of its own. A [`Job`] trains some of them through
 //! the job's cache instead, which lives in an [`agent`] if the host has several trainers. Each cache is the state
-//! machines of `embank-cache`, with a thread for each partition and one for the sockets.
+//! machines of `embank-cache`, with a thread for each lane and one that follows the routes.
 //!
 //! ```no_run
 //! # use std::sync::Arc;

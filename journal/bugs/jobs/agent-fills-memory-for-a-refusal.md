@@ -14,6 +14,6 @@ For an area, the agent asks only the shared memory.
 
 ## The test
 
-The input is `testing/fuzz/seeds/agent/area-beyond-the-memory`, on which `make fuzz-agent` fails at once without the fix.
+The fuzzer's input went with that request. `e2620a9d` has it, as `testing/fuzz/seeds/agent/area-beyond-the-memory`.
 `a_buffer_that_must_be_mapped_is_refused_without_taking_memory_elsewhere` in `crates/cache/src/arena.rs` pins the new call,
-and `crates/client/tests/agent_memory.rs` measures what the agent takes for such a request. Both are part of `make test`.
+and `crates/client/tests/agent_memory.rs` measures what the agent takes for a call beyond its memory. Both are part of `make test`.

@@ -135,6 +135,12 @@ impl SentPush {
         let (was_whole, is_whole) = (whole(&self.push.rows), whole(&retry.rows));
         let has_cause = may_merge || was_whole.iter().any(|&table| may_lack(table));
         if has_cause && is_whole.len() < was_whole.len() && is_whole.is_subset(&was_whole) {
+            // Tables may change blocks then, but all others keep their bits.
+            let tables = BTreeSet::from_iter(self.push.rows.runs().map(|run| run.table));
+            for table in tables.into_iter().filter(|it| was_whole.contains(it) == is_whole.contains(it)) {
+                let [old, new] = [&self.push, retry].map(|push| push.rows.without_tables(|it| it != table));
+                assert_eq!(old, new, "a retry changed");
+            }
             self.push.rows = retry.rows.clone();
         }
         let Push { tag, rows: blocks, author, is_solo, held, writer: _, sequence: _ } = &self.push;
@@ -281,11 +287,8 @@ impl Oracle {
             let is_taken_back = |first: &SentPush| {
                 let is_open =
                     first.push.tag.as_ref().is_some_and(|tag| tag.part == Part::First && !tag.is_skipped);
-                let is_void = push
-                    .tag
-                    .as_ref()
-                    .map_or(self.expects_objections && rows.is_empty(), |tag| tag.is_skipped);
-                is_open && is_void && !first.was_plain
+                let is_void = push.tag.as_ref().map_or(rows.is_empty(), |tag| tag.is_skipped);
+                self.expects_objections && is_open && is_void && !first.was_plain
             };
             if pushes.sent.get(&push.sequence).is_some_and(is_taken_back) {
                 pushes.sent.remove(&push.sequence);

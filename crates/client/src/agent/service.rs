@@ -1,7 +1,7 @@
 //! The agent's side of one trainer's calls. It trusts nothing that the trainer sends.
 //!
 //! The trainer may write to the shared memory at any moment, whatever the protocol says. So ids are copied out first
-//! and checked afterwards, gradients are made safe as the partitions read them, and rows are never read back.
+//! and checked afterwards, gradients are made safe as the lanes read them, and rows are never read back.
 
 use std::sync::Arc;
 use std::time::Duration;
