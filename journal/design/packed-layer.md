@@ -33,6 +33,17 @@ The same code varied by half, so these only rank the changes. [performance.md](.
 
 A model that was converted in parts, or built from embank's modules, had no hooks, and made a round trip for each table: 9.5 ms without `prefetch`. `Optimizer` now adds them: 2.7 ms.
 
+On a quiet machine, in one run at `fd461d59` with nothing beside it to compare, the three columns were 3.0, 3.6 and 2.2 ms, and at batch 512 they were 3.4, 11.4 and 9.3.
+The same run timed whole steps against PyTorch's sparse tables. **The aim of no slower is missed in seven cases of eight:**
+
+| Converted over original | Attention | 100 ragged tables | Width 1 | Accumulation |
+|---|--:|--:|--:|--:|
+| SGD | 1.23 | 1.14 | 4.09 | 1.77 |
+| Adagrad | 1.17 | 0.64 | 1.16 | 1.28 |
+
+At width 1 the gap is the cache's step, which lies between `step()` and the next lookup. On the busy machine, waiting in `fetch` and `push` was 15.6 ms of a step of 20.6, and
+both kernels 0.7. With attention it was 4.0 of 20.3, more than the whole gap. With accumulation it was 2.8 of 22.6, so there the gap is mostly the Python of 48 calls of modules.
+
 **The floor for separate modules** is about 45 µs each, or 1.2 ms for 26, by adding up timings of the parts. PyTorch takes 8 µs to store a gradient of a tensor subclass, since it
 calls `detach` in Python, and 3 µs to make one. Calling the module, reading its ids and making its output take 6. The rest is spread over forty small functions.
 

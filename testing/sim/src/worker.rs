@@ -96,8 +96,9 @@ impl Worker {
     pub fn restart(&mut self, env: &mut Env) {
         self.attempt.end_job(env);
         self.end_attempt(env);
+        env.launcher.iter_mut().for_each(|launcher| launcher.admit(self.attempt.worker, &mut env.rng));
         let number = match env.plan.training {
-            Training::Synchronous => env.next_attempt,
+            Training::Synchronous if !env.plan.has_launcher => env.next_attempt,
             _ => self.attempt.number + 1,
         };
         let next = Attempt::new(self.attempt.worker, number, env);
@@ -322,6 +323,11 @@ impl Worker {
         env.trace_at(Trace::Messages, format_args!("{:?} asks {request:?}", self.host()));
         match &request.body {
             RequestBody::Push(push, _) => {
+                if let (Some(launcher), Some(membership), Some(tag)) =
+                    (&mut env.launcher, &self.attempt.membership, &push.tag)
+                {
+                    launcher.check_part(membership.begun, request.shard, tag);
+                }
                 let rows = env.oracle.send(self.attempt.worker, request.shard, push);
                 self.attempt.promises.note_push(request.shard, request.history, push, rows);
             }
