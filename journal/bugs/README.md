@@ -223,6 +223,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A job that waited for a missing host blocked other jobs](jobs/stalled-job-blocks-other-jobs.md)
 - [A step beside another thread's flush was lost in silence when the agent died](jobs/step-during-a-flush-is-lost-in-silence.md)
 - [A timeout blamed a trainer that was itself only waiting](jobs/timeout-blames-a-waiting-trainer.md)
+- [An exact job served rows a step late once its table's bounds were loosened](jobs/looser-bounds-served-rows-a-step-late.md)
 
 ## Retention
 

@@ -2,6 +2,7 @@
 
 A new wire, cache and PyTorch path meant rewriting many tests. A model that had written none of them read every change to a test or checker since `e2620a9d`,
 as was [done before](tests-changed-with-the-new-rules.md). No planted bug lost its line or its test. No count of seeds and no limit on time was relaxed.
+Running the stricter checks turned up [one wrong answer](../bugs/jobs/looser-bounds-served-rows-a-step-late.md), which an unchanged rule caught.
 
 ## Weaker, and restored
 
@@ -10,6 +11,7 @@ as was [done before](tests-changed-with-the-new-rules.md). No planted bug lost i
 | When a retry merged one table's whole rows, the simulator let every other table's gradients change too | The others must keep their bits |
 | A retry could turn a first part into a skipped one in any run | Only in runs with objections |
 | The test that evaluation changes no announcement compared only the first table of each pack | It compares all |
+| The audit let any fault of a server excuse `HostMissing`, where an early `Unavailable` had been convicted | Only trouble of the job's own hosts does |
 
 ## Changed seeds, timing or workload, and as strict
 
@@ -33,6 +35,5 @@ as was [done before](tests-changed-with-the-new-rules.md). No planted bug lost i
 
 ## Still thin
 
-- The audit has no rule for promise 11, and never regroups. Only `tests/jobs/test_members.py` and the torchft tests do.
 - The fuzzers' seeds for `agent` and `replies` predate the new calls and answers, so they may no longer reach the bugs that they were kept for.
 - After a restore, the simulator excuses accepted updates that no count of the cache has.

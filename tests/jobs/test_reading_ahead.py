@@ -1,5 +1,6 @@
 """Announcing a batch changes when its rows travel, but no bit of an exact job. Any job still repeats."""
 
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -78,3 +79,25 @@ def test_a_compact_job_repeats_with_any_number_of_threads(connect, name, setting
         train(connect, name, settings, LOADERS[loader], wire="compact", threads=it) for it in (1, 2, 3, 8)
     ]
     assert len({rows for rows, _ in runs}) == 1
+
+
+def test_an_exact_job_lacks_no_step_once_its_table_has_looser_bounds(connect, name):
+    settings, ids = {"optimizer": embank.Sgd(1), "init": embank.Zeros()}, np.arange(40)
+    looser, meeting = embank.Staleness(slack=1, adaptive=False), threading.Barrier(HOSTS)
+
+    def run(host):
+        client, served = connect(), []
+        table = client.table(name, 1, **settings, **EXACT)
+        with client.job(name, [table], host=host, hosts=HOSTS) as job:
+            for step in range(STEPS):
+                if step == 4:
+                    meeting.wait(60)
+                    table = client.table(name, 1, **settings, staleness=looser)
+                served.append(set(table.lookup(ids)[:, 0]))
+                table.prefetch(ids, 2)
+                job.step([(table, ids, np.full((len(ids), 1), -1, np.float32))])
+            job.drain()
+        return served
+
+    with ThreadPoolExecutor(HOSTS) as pool:
+        assert list(pool.map(run, range(HOSTS))) == [[{HOSTS * step} for step in range(STEPS)]] * HOSTS

@@ -60,6 +60,8 @@ impl Tables {
         let handle = Handle(same.unwrap_or(self.all.len()) as u32);
         let mut table = Table::new(handle, info.clone(), history, config);
         if same.is_some() && config.mode() == Mode::Synchronous {
+            // If only the drain makes it exact, the shards do not know that, and would send rows ahead that lack a step.
+            table.reads_ahead &= table.longest_lease == 0;
             table.longest_lease = table.longest_lease.min(self.steps_to_drain);
         }
         let table = Arc::new(table);
