@@ -22,6 +22,7 @@ Running the stricter checks turned up [one wrong answer](../bugs/jobs/looser-bou
 - **`top` names a slow disk among two servers, not three,** since a third would relieve it. Its partner must still go unnamed.
 - **The twin's penalty is a softplus.** At a ReLU's kink, rounding decided a whole step. Its tolerance is the same.
 - **The memory budget's floods are as large,** in the new frames. Short names can no longer stay in a request, so that test now floods with forecasts that expand.
+- **The audit dates a job's end from the lookup before its `UpdatesLost`,** one call earlier. The guarantees say that this lookup may lack the refused step.
 - **`compact` has new digests.** Those of `f32` and `int8` were pinned before the rewrite, and held.
 
 ## Looser, by a decision
