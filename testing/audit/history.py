@@ -128,11 +128,7 @@ class History:
     def broken_at(self, attempt: str) -> float:
         """When the operator, or a loss that it reported, may first have cut a job short."""
         causes = [call for call in self.of("abandon") if call.data["name"] == attempt]
-        losses = [c for c in self.calls if c.error == "UpdatesLost" and is_part_of(c.who, attempt)]
-        # The job ends while a trainer waits for its rows, and only its next update reports that.
-        for loss in losses:
-            lookups = [c for c in self.of("lookup") if c.who == loss.who and c.begin < loss.begin]
-            causes += [loss, *lookups[-1:]]
+        causes += [c for c in self.calls if c.error == "UpdatesLost" and is_part_of(c.who, attempt)]
         return min([self.ends, *(call.earliest for call in causes)])
 
     def of(self, *kinds: str) -> list[Call]:

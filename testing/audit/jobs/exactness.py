@@ -24,6 +24,9 @@ def check(history: History, verdict: Verdict) -> None:
     # A step raises once the one before it was refused. Only its lookup is excused, which trains nothing.
     refused = {(call.who, call.data.get("batch", -1)) for call in calls if call.error == "UpdatesLost"}
     served = [c for c in served if c.kind == "read" or (c.who, c.data.get("batch")) not in refused]
+    # The hosts flush during such a lookup, and a `read` may show that before any of them has raised.
+    last = [c.earliest for c in calls if c.kind == "lookup" and (c.who, c.data.get("batch")) in refused]
+    served = [c for c in served if c.kind != "read" or c.latest < min(last, default=until)]
     if attempt.kind.oracle == "reference":
         steps = [call for call in calls if call.kind == "update" and call.error in (None, OPEN)]
         _against_the_reference(verdict, steps, served, attempt.kind.is_solo)
