@@ -67,3 +67,8 @@ full collection of PyTorch's 350,000 about every 120 steps. Tuples in place of l
 `zap_vma_range`: glibc gives the top of its heap back once that exceeds twice the largest mapped block freed so far. That was our output of 3.4 MB, so each step returned its
 temporaries and faulted them in again. Freeing one untouched block of 31 MiB raises that limit. In one pair of runs on the busy machine, a rank had 1,700 fewer faults a step,
 and its backward pass took 9.8 ms of CPU in place of 13.0. The scoreboard does the same for every contender. Steps that free over 62 MiB at once still fault.
+
+## Checks
+
+At `4514e65f`, the twins passed 120 new seeds in each of their three tests (`make twin SEEDS=32000-32119`), and 504 tests of DDP, `in_backward`, gradients and devices passed on
+PyTorch 2.6. The GPU's kernels have run only on the CPU. Pinning, streams, NCCL and CUDA graphs have not run at all.
