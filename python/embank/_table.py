@@ -108,7 +108,8 @@ class Table:
 
         Args:
             ids: The rows wanted.
-            versions: Also return the version of each row, as uint64.
+            versions: Also return the version of each row, as uint64. With `slack=0` in a job of several
+                hosts, the call then waits until the last step is saved.
             out: A C-contiguous float32 array to fill and return, such as pinned memory.
 
         Returns:

@@ -297,8 +297,10 @@ pub(crate) struct PackRows {
     buffer: Arc<Buffer>,
     /// In the order of [`Pack::all_rows`].
     versions: Box<[AtomicU64]>,
-    /// The same in the order of the floats, once somebody has asked.
-    sorted_versions: OnceLock<Vec<Version>>,
+    /// The same in the order of the floats, once somebody has asked, with whether each row is previewed.
+    sorted_versions: OnceLock<Vec<(Version, bool)>>,
+    /// Each shard's rows that are [previewed](embank_wire::RowLease::is_previewed), if it has any.
+    previewed: Mutex<BTreeMap<ShardId, Vec<u32>>>,
     /// For each shard: [`OPEN`], [`WRITING`] or [`FINISHED`].
     states: Box<[AtomicU8]>,
     /// How many rows the shards that have not finished have.
@@ -315,6 +317,7 @@ impl PackRows {
             buffer: arena.take(pack.floats()).into(),
             versions: (0..pack.rows()).map(|_| AtomicU64::new(0)).collect(),
             sorted_versions: OnceLock::new(),
+            previewed: Mutex::default(),
             states: (0..pack.shard_count()).map(|_| AtomicU8::new(OPEN)).collect(),
             unfinished: pack.rows().into(),
             pack,
@@ -348,13 +351,37 @@ impl PackRows {
         &self.buffer
     }
 
-    /// The versions of a section's rows, by position. All shards must have finished.
-    pub fn versions(&self, section: usize) -> &[Version] {
+    /// Says which of the rows that a shard has just written are previewed. It has written all, or `only_more`.
+    pub fn note_previewed(&self, shard: ShardId, rows: Vec<u32>, only_more: bool) {
+        let mut all = self.previewed.lock().expect("it is held for no other code");
+        if !only_more {
+            all.remove(&shard);
+        }
+        if !rows.is_empty() {
+            all.entry(shard).or_default().extend(rows);
+        }
+    }
+
+    /// The shards that have given a previewed row of a section that `is_meant`. All must have finished.
+    pub fn previewing_shards(&self, is_meant: impl Fn(usize) -> bool) -> Vec<ShardId> {
+        let has_one = |shard, rows: &[u32]| {
+            rows.iter().any(|&i| is_meant(self.pack.rows_of(shard)[i as usize].section as usize))
+        };
+        let all = self.previewed.lock().expect("it is held for no other code");
+        all.iter().filter(|(shard, rows)| has_one(**shard, rows)).map(|(shard, _)| *shard).collect()
+    }
+
+    /// The versions of a section's rows by position, and whether each is previewed. All shards must have finished.
+    pub fn versions(&self, section: usize) -> &[(Version, bool)] {
         let all = self.sorted_versions.get_or_init(|| {
-            let mut sorted = vec![Version(0); self.pack.rows()];
+            let place =
+                |row: &PackRow| self.pack.sections[row.section as usize].first_row + row.position as usize;
+            let mut sorted = vec![(Version(0), false); self.pack.rows()];
             for (row, version) in self.pack.all_rows().iter().zip(&self.versions) {
-                let first = self.pack.sections[row.section as usize].first_row;
-                sorted[first + row.position as usize] = Version(version.load(Relaxed));
+                sorted[place(row)].0 = Version(version.load(Relaxed));
+            }
+            for (&shard, rows) in &*self.previewed.lock().expect("it is held for no other code") {
+                rows.iter().for_each(|&i| sorted[place(&self.pack.rows_of(shard)[i as usize])].1 = true);
             }
             sorted
         });

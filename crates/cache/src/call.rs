@@ -134,6 +134,8 @@ impl Gradients {
 pub struct FetchedRows {
     pub(crate) rows: Arc<PackRows>,
     pub(crate) section: usize,
+    /// Whether the steps of its previewed rows are known to be committed.
+    pub(crate) is_committed: bool,
 }
 
 impl FetchedRows {
@@ -147,9 +149,12 @@ impl FetchedRows {
         Values(self.rows.buffer().clone(), self.rows.pack().sections[self.section].floats())
     }
 
-    /// The version of each of those.
-    pub fn versions(&self) -> &[Version] {
-        self.rows.versions(self.section)
+    /// The version of each of those. It counts a step that was peeked at only in a call [with versions](PendingCall::with_versions).
+    pub fn versions(&self) -> impl Iterator<Item = Version> {
+        let versions = self.rows.versions(self.section).iter().copied();
+        versions.map(|(version, is_previewed)| {
+            Version(version.0.saturating_add((is_previewed && self.is_committed).into()))
+        })
     }
 
     /// Writes those.
@@ -157,7 +162,7 @@ impl FetchedRows {
     /// # Panics
     /// If there is no room for them.
     pub fn copy_versions_to(&self, versions: &mut [Version]) {
-        versions[..self.versions().len()].copy_from_slice(self.versions());
+        self.versions().enumerate().for_each(|(i, version)| versions[i] = version);
     }
 }
 
@@ -171,6 +176,7 @@ pub struct PendingCall {
     pub(crate) progress: Progress,
     pub(crate) consent: fn() -> bool,
     pub(crate) objection: Objection,
+    pub(crate) wants_versions: bool,
     /// How many reports of losses the group had made when it first saw this call.
     pub(crate) earlier_reports: Option<u64>,
 }
@@ -200,6 +206,8 @@ pub(crate) struct Sources {
     pub fetches: Vec<(Ticket, Arc<Pack>)>,
     /// For each of the call's batches, which of those has it, and in which section.
     pub places: Vec<(usize, usize)>,
+    /// Once the rows have come, it may wait for some shards to commit the step that they have previewed.
+    pub commit: Option<Ticket>,
 }
 
 impl PendingCall {
@@ -212,6 +220,7 @@ impl PendingCall {
             progress: Progress::NotBegun,
             consent: || true,
             objection: Objection::None,
+            wants_versions: false,
             earlier_reports: None,
         }
     }
@@ -219,6 +228,12 @@ impl PendingCall {
     /// Has a step make this `objection`, or allow for another's.
     pub fn with_objection(self, objection: Objection) -> Self {
         Self { objection, ..self }
+    }
+
+    /// Has a lookup in an exact table give each row's exact version. It then waits until the step that it has peeked at is
+    /// committed, since a version must not fall if that step's round is cut short.
+    pub fn with_versions(self, wants_versions: bool) -> Self {
+        Self { wants_versions, ..self }
     }
 
     /// Has a step ask for `consent` once nothing else can keep it from being accepted. Without that it fails with

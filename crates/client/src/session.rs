@@ -48,6 +48,8 @@ pub struct Given {
     pub batches: Vec<(Handle, Arc<Batch>)>,
     /// The others.
     pub gradients: Vec<Gradients>,
+    /// See [`embank_cache::PendingCall::with_versions`].
+    pub wants_versions: bool,
 }
 
 /// A call without its arrays.
@@ -89,7 +91,7 @@ impl Operation {
     }
 
     /// What the cache's group is asked, if the operation is for the group to carry out.
-    pub fn to_call(&self, Given { batches, mut gradients }: Given) -> Result<Option<Call>> {
+    pub fn to_call(&self, Given { batches, mut gradients, .. }: Given) -> Result<Option<Call>> {
         if let Self::Control(Control::Open { table, .. }) = self {
             table.spec.check().and_then(|()| table.staleness.check())?;
         }

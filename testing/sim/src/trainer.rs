@@ -256,7 +256,9 @@ impl Trainer {
         let may_leave_now = matches!(call, Call::Control(Control::Leave));
         Some(Calling {
             is_first_update: matches!(call, Call::Step(_)) && !attempt.has_taken_generations(self.rank),
-            pending: PendingCall::new(now, self.rank, call).with_objection(self.objection.0),
+            pending: PendingCall::new(now, self.rank, call)
+                .with_objection(self.objection.0)
+                .with_versions(self.rank.0 % 2 == 1),
             began: env.now,
             batches,
             may_leave_now,

@@ -1,6 +1,6 @@
 //! The packs whose rows are coming in from the lanes, for lookups and reads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::task::Poll;
 
@@ -85,7 +85,7 @@ impl Fetches {
     }
 
     /// A call's rows, once all have come.
-    pub fn rows(&self, Sources { fetches, places }: &Sources) -> Poll<Vec<FetchedRows>> {
+    pub fn rows(&self, Sources { fetches, places, commit }: &Sources) -> Poll<Vec<FetchedRows>> {
         if !fetches.iter().all(|it| self.is_complete(it.0)) {
             return Poll::Pending;
         }
@@ -93,9 +93,22 @@ impl Fetches {
         Poll::Ready(
             places
                 .iter()
-                .map(|&(fetch, section)| FetchedRows { rows: rows[fetch].clone(), section })
+                .map(|&(fetch, section)| FetchedRows {
+                    rows: rows[fetch].clone(),
+                    section,
+                    is_committed: commit.is_some(),
+                })
                 .collect(),
         )
+    }
+
+    /// The shards that have given a call previewed rows. All its rows must have come.
+    pub fn previewing_shards(&self, Sources { fetches, places, .. }: &Sources) -> BTreeSet<ShardId> {
+        let places = &BTreeSet::from_iter(places.iter().copied());
+        let of_fetch = |(fetch, (ticket, _)): (usize, &(Ticket, _))| {
+            self.all[ticket].rows.previewing_shards(move |section| places.contains(&(fetch, section)))
+        };
+        fetches.iter().enumerate().flat_map(of_fetch).collect()
     }
 
     pub fn missing_shards(&self, ticket: Ticket) -> impl Iterator<Item = ShardId> {

@@ -39,7 +39,7 @@ use self::terms::Terms;
 use self::turns::Turns;
 use self::verdicts::Verdicts;
 use crate::arena::Arena;
-use crate::call::{Call, Control, Outcome, PendingCall, Progress};
+use crate::call::{Call, Control, Outcome, PendingCall, Progress, Sources};
 use crate::command::{Command, Event, Order, Report, Ticket};
 use crate::config::{Handle, HostConfig, Mode, Rank};
 use crate::stats::Stats;
@@ -151,6 +151,7 @@ impl Group {
                 }
             }
             Progress::Judging => self.steps.judges(),
+            Progress::Fetching(Sources { commit: Some(ticket), .. }) => self.unfinished[ticket].clone(),
             Progress::Fetching(all) => {
                 all.fetches.iter().flat_map(|it| self.fetches.missing_shards(it.0)).collect()
             }
@@ -309,11 +310,14 @@ impl Group {
     }
 
     fn advance(&mut self, now: Time, pending: &mut PendingCall) -> Poll<Result<Outcome>> {
-        let PendingCall { rank, call, began, progress, consent, objection, earlier_reports } = pending;
+        let PendingCall { rank, call, began, progress, consent, objection, wants_versions, earlier_reports } =
+            pending;
         let (rank, earlier_reports) = (*rank, *earlier_reports.get_or_insert(self.tables.reports()));
         match call {
             Call::Prefetch { batches, steps_ahead } => self.prefetch(rank, batches, *steps_ahead)?,
-            Call::Lookup(batches) => return self.look_up(now, rank, *began, batches, progress),
+            Call::Lookup(batches) => {
+                return self.look_up(now, rank, (*began, *wants_versions), batches, progress);
+            }
             Call::Read(batches) => return self.read(rank, batches, progress),
             Call::Step(gradients) => {
                 return self.hand_over(now, rank, *began, gradients, progress, (*consent, *objection));

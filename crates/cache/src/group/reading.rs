@@ -34,7 +34,7 @@ impl Group {
         &mut self,
         now: Time,
         rank: Rank,
-        began: Time,
+        (began, wants_versions): (Time, bool),
         batches: &Wanted,
         progress: &mut Progress,
     ) -> Poll<Result<Outcome>> {
@@ -43,7 +43,8 @@ impl Group {
         let horizon = self.horizon(began);
         // Rows that were gathered in advance are judged when they are used.
         if let Progress::Fetching(sources) = progress
-            && !sources.fetches.iter().all(|it| self.is_good(it.0, horizon))
+            && (!sources.fetches.iter().all(|it| self.is_good(it.0, horizon))
+                || self.may_be_cut_short(sources))
         {
             self.undo_lookup(rank, sources);
             self.end_fetching(rank, sources);
@@ -58,6 +59,9 @@ impl Group {
         }
         let Progress::Fetching(sources) = progress else { unreachable!("a lookup only fetches") };
         let rows = ready!(self.fetches.rows(sources));
+        if wants_versions {
+            ready!(self.await_commit(sources));
+        }
         self.end_fetching(rank, sources);
         if self.fetches.is_empty() && self.config.job.is_some() {
             self.out.send(Order::RowsTaken);
@@ -97,22 +101,27 @@ impl Group {
                 let rows = self.fetches.room_for(rank, &pack);
                 (self.fetches.read(rows, &mut self.out), pack)
             });
-            *progress = Progress::Fetching(Sources { fetches: fetches.collect(), places });
+            *progress = Progress::Fetching(Sources { fetches: fetches.collect(), places, commit: None });
         }
         let Progress::Fetching(sources) = progress else { unreachable!("a read only fetches") };
         self.fetches.rows(sources).map(|rows| Ok(Outcome::Rows(rows)))
     }
 
     /// Lets a lookup that has failed be made again as if for the first time, so that a timeout changes no result.
-    pub(super) fn undo_lookup(&mut self, rank: Rank, Sources { fetches, places }: &Sources) {
+    pub(super) fn undo_lookup(&mut self, rank: Rank, Sources { fetches, places, .. }: &Sources) {
         let batches = &mut self.batches[rank.0 as usize];
         places.iter().for_each(|&(fetch, section)| batches.undo_lookup(fetches[fetch].1.id, section));
     }
 
     /// Lets go of what a lookup or a read holds.
     pub(super) fn end_fetching(&mut self, rank: Rank, sources: &mut Sources) {
-        let (Sources { fetches, places }, batches) =
+        let (Sources { fetches, places, commit }, batches) =
             (std::mem::take(sources), &mut self.batches[rank.0 as usize]);
+        if let Some(ticket) =
+            commit.filter(|it| self.unfinished.remove(it).is_some_and(|shards| !shards.is_empty()))
+        {
+            self.out.send(Order::Cancel(ticket));
+        }
         let mut is_lookup = false;
         for (ticket, pack) in &fetches {
             self.fetches.drop_user(*ticket, &mut self.out);
@@ -253,6 +262,29 @@ impl Group {
         wanted.iter().for_each(|(table, _)| batches.outdate(*table, self.out.last_ticket));
         self.release_batches(rank);
         Ok(sources)
+    }
+
+    /// Is ready once the step that any of a lookup's rows have previewed is acknowledged. All rows must have come.
+    fn await_commit(&mut self, sources: &mut Sources) -> Poll<()> {
+        if sources.commit.is_none() {
+            let shards = self.fetches.previewing_shards(sources);
+            if shards.is_empty() {
+                return Poll::Ready(());
+            }
+            let ticket = *sources.commit.insert(self.out.ticket());
+            self.unfinished.insert(ticket, shards);
+            self.out.send(Order::Settle(ticket));
+        }
+        if self.is_settled(sources) { Poll::Ready(()) } else { Poll::Pending }
+    }
+
+    fn is_settled(&self, sources: &Sources) -> bool {
+        sources.commit.is_some_and(|ticket| self.unfinished[&ticket].is_empty())
+    }
+
+    /// Whether the job has ended, so that the step which a lookup has waited for may not have been taken as it was previewed.
+    fn may_be_cut_short(&self, sources: &Sources) -> bool {
+        self.is_settled(sources) && self.steps.check_open().is_err()
     }
 
     fn is_good(&self, fetch: Ticket, horizon: Time) -> bool {

@@ -46,7 +46,7 @@ pub(crate) struct Answer {
     pub outcome: Outcome,
     pub copy: Buffer,
     pub version: Version,
-    lease: RowLease,
+    pub lease: RowLease,
     /// The step in which the host pushes the gradients that the row held when it was asked for.
     pub pushed_in: u64,
 }
@@ -278,6 +278,7 @@ impl Arrived {
                 if is_taken {
                     let (lease, is_rowless) = (row.lease, is_solo && row.outcome == Outcome::Unwritten);
                     entry.clock = clock;
+                    entry.flags.set(Flags::PREVIEWED, lease.is_previewed);
                     entry.flags.set(Flags::URGENT, lease.is_urgent || (is_rowless && !admits_all));
                     let may_change = self.was_peek || !lease.is_lasting || lease.is_urgent;
                     entry.flags.set(Flags::LEASE_IN_DOUBT, decays && may_change);

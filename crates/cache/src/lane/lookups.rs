@@ -15,6 +15,7 @@ use super::answers::{Arrived, Outcome};
 use super::asking::{Occasion, Wanted};
 use super::cohorts::Cohort;
 use super::common::{Common, recycle};
+use super::directory::Flags;
 use super::shard::{Clocks, Shard};
 use super::values::kernels::gather;
 use crate::arena::PackRows;
@@ -239,7 +240,7 @@ fn fill(
     let all = shard.joints.get(cohort.id)?.slots_of(pack);
     let late_slots = only.map(|numbers| Vec::from_iter(numbers.iter().map(|&it| all[it as usize])));
     let slots = late_slots.as_deref().unwrap_or(all);
-    let (mut late, mut margin) = (Vec::new(), i64::MAX);
+    let (mut late, mut previewed, mut margin) = (Vec::new(), Vec::new(), i64::MAX);
     recycle(found);
     for (i, &slot) in slots.iter().enumerate() {
         directory.prefetch_ahead(slots, i, |&slot| slot);
@@ -247,16 +248,16 @@ fn fill(
         let answer = parked.iter().rev().find_map(|arrived| {
             Some((arrived, arrived.rows.get(entry.place as usize).filter(|row| row.slot == slot)?))
         });
-        let (copy, version, clock) = match answer {
+        let (copy, version, clock, is_previewed) = match answer {
             Some((arrived, row))
                 if row.copy.exists() && !(arrived.was_for_later && row.version < entry.version) =>
             {
-                (row.copy, row.version, arrived.clocks.of(entry.table))
+                (row.copy, row.version, arrived.clocks.of(entry.table), row.lease.is_previewed)
             }
             Some((arrived, row)) if row.outcome == Outcome::Unchanged && entry.copy.exists() => {
-                (entry.copy, entry.version, arrived.clocks.of(entry.table))
+                (entry.copy, entry.version, arrived.clocks.of(entry.table), false)
             }
-            _ if step < entry.expires => (entry.copy, entry.version, entry.clock),
+            _ if step < entry.expires => (entry.copy, entry.version, entry.clock, entry.is(Flags::PREVIEWED)),
             Some((_, row)) if row.outcome == Outcome::Deferred => {
                 late.push(number);
                 continue;
@@ -270,7 +271,11 @@ fn fill(
         }
         margin = margin.min(good_until.wrapping_sub(shard.news.clocks.of(entry.table)).cast_signed());
         found.push((number, copy, version));
+        if is_previewed {
+            previewed.push(number);
+        }
     }
+    rows.note_previewed(shard.id, previewed, only.is_some());
     gather(copies, found, &mut rows.writer(shard.id));
     Some(Filled { changes: shard.changes, late, outdated_at: shard.news.pace.saturating_add_signed(margin) })
 }

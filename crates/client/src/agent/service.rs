@@ -75,6 +75,7 @@ impl<C: Calls> Service<C> {
                 given.gradients.push(Gradients::in_place(part.table, batch, values, lr, scale)?);
             } else {
                 given.batches.push((part.table, batch));
+                given.wants_versions |= part.payload == Payload::Versions;
             }
         }
         Ok(given)
@@ -111,7 +112,7 @@ impl<C: Calls> Service<C> {
         for (part, rows) in parts.iter().zip(fetched) {
             found.rows.push(self.loans.offer(&rows.in_place(), &mut found.buffers)?);
             if part.payload == Payload::Versions {
-                versions.extend_from_slice(rows.versions());
+                versions.extend(rows.versions());
             }
         }
         if !versions.is_empty() {

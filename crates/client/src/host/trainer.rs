@@ -124,7 +124,7 @@ impl Calls for Trainer {
         given: Given,
         timeout: Duration,
     ) -> Result<(Answer, Vec<FetchedRows>)> {
-        let shared = &self.host.shared;
+        let (shared, wants_versions) = (&self.host.shared, given.wants_versions);
         let answer = match operation {
             Operation::Counts(table) => Answer::Counts(self.counts(*table).into()),
             Operation::AllCounts => Answer::AllCounts(self.all_counts()),
@@ -142,7 +142,9 @@ impl Calls for Trainer {
                 Some(call) => {
                     let outcome = self.timed(operation, || {
                         shared.call_with(self.rank, call, timeout, |it| {
-                            it.with_consent(self.consent).with_objection(operation.objection())
+                            it.with_consent(self.consent)
+                                .with_objection(operation.objection())
+                                .with_versions(wants_versions)
                         })
                     })?;
                     if let Operation::Control(Control::Settle) = operation {
@@ -173,12 +175,13 @@ impl Session for Trainer {
                 )?);
             } else {
                 given.batches.push((*table, batch.clone()));
+                given.wants_versions |= matches!(floats, Floats::Wanted { versions: true });
             }
         }
         let (answer, fetched) = self.make(operation, given, timeout)?;
         for (rows, operand) in fetched.iter().zip(operands) {
             let wants_versions = matches!(operand.floats, Floats::Wanted { versions: true });
-            let versions = if wants_versions { rows.versions().to_vec() } else { Vec::new() };
+            let versions = if wants_versions { rows.versions().collect() } else { Vec::new() };
             operand.floats = Floats::Found(Rows { values: rows.in_place(), versions });
         }
         Ok(answer)

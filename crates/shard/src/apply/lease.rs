@@ -204,6 +204,7 @@ impl Calendar {
         RowLease {
             due_in: due_in as u16,
             is_lasting: since_earlier_due > steps_lacked,
+            is_previewed: false,
             is_urgent: self.is_adaptive && (usage.pace == 0.0 || usage.pace >= self.urgent_share * batch),
             max_occurrences: if due_in == 0 { 0 } else { batch as u32 },
         }

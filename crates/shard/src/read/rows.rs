@@ -149,13 +149,14 @@ impl TableReader<'_> {
         let awaits_admission = stored.is_none() && table.retention.has_admission();
         let is_inexact =
             awaits_admission && calendar.is_exact() && open.as_ref().is_some_and(|it| it.has(table, id));
+        let mut is_previewed = false;
         if let Some(open) = open.filter(|_| !awaits_admission)
             && let Some((stepped_floats, stepped_usage)) = open.row(table, id, stored)
         {
             (floats, is_unchanged) = (Some(stepped_floats), false);
             // A free-running round has only some of its occurrences yet, which would understate the row's pace.
             if let ReadKind::Peek { .. } = kind {
-                usage = stepped_usage;
+                (usage, is_previewed) = (stepped_usage, calendar.is_exact());
             }
         }
         match (self.lease(id, usage, awaits_admission, may_be_pushed), floats) {
@@ -172,7 +173,14 @@ impl TableReader<'_> {
                 let state = if with_state { state } else { &[] };
                 // Not the whole version: a restore does not keep the era in which new rows begin.
                 let noise = mix(id.0 ^ mix(version.age()));
-                found.row((&spec.init, id, version), lease, values, state, precision, noise);
+                found.row(
+                    (&spec.init, id, version),
+                    RowLease { is_previewed, ..lease },
+                    values,
+                    state,
+                    precision,
+                    noise,
+                );
             }
         }
         is_inexact

@@ -27,6 +27,9 @@ pub struct RowLease {
     pub is_urgent: bool,
     /// A host that holds the gradients of more occurrences than this pushes them at once. 0 if `due_in` is.
     pub max_occurrences: u32,
+    /// Whether it is of an exact table, and has the open round's step, which its version does not count. Such a row is due
+    /// at once, and travels as if it were due 0 steps later.
+    pub is_previewed: bool,
 }
 
 /// What a shard found for one wanted row.
@@ -109,7 +112,10 @@ impl<'a> FoundBlock<'a> {
             let mut lease = RowLease { is_lasting, is_urgent, ..RowLease::default() };
             if flags & IS_DUE_LATER != 0 {
                 lease.due_in = columns::take(&mut counts)?.try_into().ok()?;
-                lease.max_occurrences = columns::take(&mut counts)?.try_into().ok()?;
+                lease.is_previewed = lease.due_in == 0;
+                if lease.due_in > 0 {
+                    lease.max_occurrences = columns::take(&mut counts)?.try_into().ok()?;
+                }
             }
             Some(match flags & KIND {
                 UNWRITTEN if flags & HAS_VERSION == 0 => Found::Unwritten { version: Version(0), lease },
@@ -216,12 +222,14 @@ impl FoundRowsBuilder {
 
     #[inline]
     fn begin_row(&mut self, flags: u8, lease: RowLease) {
-        let RowLease { due_in, is_lasting, is_urgent, max_occurrences } = lease;
+        let RowLease { due_in, is_lasting, is_urgent, max_occurrences, is_previewed } = lease;
         self.rows_left = self.rows_left.saturating_sub(1);
         let flags = flags | (IS_LASTING * u8::from(is_lasting)) | (IS_URGENT * u8::from(is_urgent));
-        self.counts.push(flags | (IS_DUE_LATER * u8::from(due_in > 0)));
-        if due_in > 0 {
+        self.counts.push(flags | (IS_DUE_LATER * u8::from(due_in > 0 || is_previewed)));
+        if due_in > 0 || is_previewed {
             columns::put(&mut self.counts, due_in.into());
+        }
+        if due_in > 0 {
             columns::put(&mut self.counts, max_occurrences.into());
         }
     }

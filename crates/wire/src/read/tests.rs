@@ -170,7 +170,13 @@ fn corrections_have_no_bias_and_ordinary_rows_need_few() {
 
 #[test]
 fn only_the_floats_that_are_sent_take_room() {
-    let lease = RowLease { due_in: u16::MAX, is_lasting: true, is_urgent: true, max_occurrences: u32::MAX };
+    let lease = RowLease {
+        due_in: u16::MAX,
+        is_lasting: true,
+        is_urgent: true,
+        max_occurrences: u32::MAX,
+        is_previewed: false,
+    };
     let (version, none) = (Version::new(2, 300), RowLease::default());
     let (wanted, row) = (read_of(NARROW, (0..6).map(plain)), (&Init::Zeros, RowId(7), version));
     let mut builder = answer_to(&wanted);

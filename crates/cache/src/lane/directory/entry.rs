@@ -52,6 +52,8 @@ bitflags::bitflags! {
         const ROWLESS = 32;
         /// Its row decays, and its lease may be from before a round that changes the row's period.
         const LEASE_IN_DOUBT = 64;
+        /// See [`embank_wire::RowLease::is_previewed`].
+        const PREVIEWED = 128;
     }
 }
 
