@@ -71,6 +71,9 @@ core streams here, each pass has a floor of 0.3 to 0.5 ms, by estimate. They tak
   A ring would have to block or copy when activation checkpointing keeps rows.
 - **`step()` on a GPU.** A flag that the device writes and the agent polls was not built, and `step()` still waits: [packed-layer](packed-layer.md) says why.
 - **Exact tables are read two steps ahead, except on `int8`.** That changed their digests on that wire, and not on `f32`.
+- **An exact lookup that asks for versions waits for the commit.** Reading exact tables ahead made them peek, and a peeked row came with its committed version, one below its
+  value. The audit found that. Counting the step at once would let a version fall when a change of members cuts the round short, and a floor under the version would part it from
+  the value again. So a shard flags such rows, and only a lookup that wants versions waits until their round is acknowledged. The PyTorch layer never asks.
 - **A host that has left its rounds voids a step that others could object to.** At first it let the step count, so as to lose nothing. The simulator
   (`objections`, seed 64) showed one host taking a step that another had skipped.
 - **What a lone process still waits for.** A model with next to no dense part cannot hide its cache. For 80,000 ids of width 1 the lanes took about 21 ms of CPU a step,

@@ -216,6 +216,11 @@ fn a_peek_shows_the_values_and_the_lease_that_the_round_will_leave_and_changes_n
     }
 }
 
+/// The lease of an exact table's row that has the open round's step.
+fn previewed() -> embank_wire::RowLease {
+    embank_wire::RowLease { is_previewed: true, ..Default::default() }
+}
+
 #[test]
 fn a_peek_says_that_a_copy_is_unchanged_only_if_no_first_part_has_the_row() {
     let mut logged = Logged::new(config(), SGD, EXACT);
@@ -228,8 +233,8 @@ fn a_peek_says_that_a_copy_is_unchanged_only_if_no_first_part_has_the_row() {
         [(1, 1), (2, 1), (3, 0), (4, 0)].map(peek),
         [
             Answer::Unchanged(none),
-            Answer::Row(1, [-2.0; 2], none),
-            Answer::Row(0, [-1.0; 2], none),
+            Answer::Row(1, [-2.0; 2], previewed()),
+            Answer::Row(0, [-1.0; 2], previewed()),
             Answer::Unwritten(none)
         ]
     );
@@ -238,14 +243,14 @@ fn a_peek_says_that_a_copy_is_unchanged_only_if_no_first_part_has_the_row() {
 #[test]
 fn a_peek_builds_on_what_another_writer_has_pushed_since_the_last_peek() {
     let mut logged = Logged::new(config(), SGD, EXACT);
-    let ([host, stranger], none) = ([(); 2].map(|()| logged.open()), Default::default());
+    let [host, stranger] = [(); 2].map(|()| logged.open());
     let mut preview = Preview::new(Some(Step(0)), 1);
     preview.add(&logged.shard, &logged.part(host, Some(1.0), vec![block(TABLE, 1, &[(7, 1.0)])]));
     let mut peek =
         |logged: &Logged| logged.ask(ReadKind::Peek { step: Step(1) }, 7, None, Some(&mut preview));
-    assert_eq!(peek(&logged), Answer::Row(0, [-1.0; 2], none));
+    assert_eq!(peek(&logged), Answer::Row(0, [-1.0; 2], previewed()));
     logged.apply(push(TABLE, stranger, 1, &[(7, 1.0)]));
-    assert_eq!(peek(&logged), Answer::Row(1, [-2.0; 2], none));
+    assert_eq!(peek(&logged), Answer::Row(1, [-2.0; 2], previewed()));
 }
 
 /// A shard whose table has rows of 64 floats, and is `loading` or not.
