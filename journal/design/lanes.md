@@ -65,7 +65,17 @@ A step's second half sends the bulk of its gradients. It waits until the trainer
 | The same in a later build, over 140 steps in place of 100 | 44.1 | 32.8 | 83.3 | 46.2 |
 
 We took the last rule: a shard whose round is late is bound by its link, which must not stand idle, and one that had time to spare is bound by the wait.
-**Its gain on `equal-250` did not repeat,** so that line is undecided. There a host's link is busy for 28 ms of the 44.
+**Its gain on `equal-250` was noise.** The 44.1 looked like a loss against `ab2880d4`, so we ran that line three times each, in turn:
+
+| | Step, ms |
+|---|--:|
+| `ab2880d4` | 43.8 (42.7 to 45.9) |
+| Lanes | 36.3 (36.0 to 39.8) |
+| Lanes that never merge large frames | 38.3 (37.0 to 38.4) |
+| That, with a right of way of always 4 ms; always 40; none (one run) | 37.0 (35.1 to 37.0); 37.0 (36.9 to 41.6); 37.2 |
+| That, with one lane; with replies that are not gathered (one run) | 36.6 (36.0 to 38.4); 36.6 |
+
+No variant stands out. A host's link is busy for 28 ms, and the slow runs are those in which the trainers' own threads ran slowly.
 
 ## Wrong guesses
 
