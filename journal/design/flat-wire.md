@@ -64,13 +64,17 @@ Nothing void is ever logged, and a new primary hears the objection again when th
 ## What the simulator found
 
 It now cuts, loses and repeats frames between real ends, and has a mode with many tables of mixed widths and one with objections. Four planted bugs are caught:
-a block that spans shards, an exception that is left out, one that is ignored, and an objected part that is applied. It found five real ones:
+a block that spans shards, an exception that is left out, one that is ignored, and an objected part that is applied. It found six real ones:
 
 - A read for news outlived the end of its table's history, and the host was stuck.
 - With `slack=0` on the compact wire, a run after a broken forecast did not repeat.
 - After a host had left, "an objection is still possible" was taken for "go on".
 - An answer that was no longer wanted acknowledged a push, but its news of an outside write was dropped, so nobody was warned. Two seeds in 4,000 showed it.
 - A lane's count of overtaken updates could be seen before the loss that went with it.
+- An exact job whose table got looser bounds went on reading ahead, and was served rows that lacked a step.
+
+The aim was 50,000 new seeds, and we ran about 17,000, on several commits. After the last fix none failed: 3,840 in 16 modes on `4514e65f`, and 4,160 on `5c44b21c`, in all modes but `operator`.
+Seven fuzzers of frames, entries and replies ran for three to five minutes each, and found nothing.
 
 ## What a frame costs
 
