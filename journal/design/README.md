@@ -18,6 +18,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [faster-codec](faster-codec.md): why the codec now takes 32 rows at a time through stages, and what that saved a server.
 - [compact-suspected](compact-suspected.md): two bad runs on that wire, and why timing is the likelier cause.
 - [short-ids](short-ids.md): why a connection, and not a shard, remembers the ids that it has seen.
+- [flat-wire](flat-wire.md): one frame and one reply for each server, blocks that mix tables, clocks by exception, and an objection that needs no entry in the log.
 
 ## Keeping the rows
 
@@ -29,6 +30,8 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [control-plane](control-plane.md): where the map lives, and how long a failover takes.
 - [failure-detection](failure-detection.md): a crash, a hang and a bad link told apart, and what "healthy" means.
 - [half-failures](half-failures.md): a bad sector, a slow disk, a partition under a large push, and why the tests had missed them.
+- [slow-servers](slow-servers.md): one rule for a bad disk, link or processor, and how `top` finds a slow loader.
+- [map-changes](map-changes.md): hundreds of new tables, the size of a stored change, and an idle coordinator.
 - [server](server.md): the server's threads, and what a row and a frame cost it.
 - [checkpoints](checkpoints.md): exact while training runs, and loadable at any size.
 - [lost-map](lost-map.md): when the map's store is empty or restored from a backup; one writer for a checkpoint URL.
@@ -36,6 +39,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [memory-budget](memory-budget.md): the ways in which a request could exhaust a server, and sums that stopped growing.
 - [many-writers](many-writers.md): a hundred tables and thousands of workers on one shard, and which shard has a row.
 - [shard-hot-path](shard-hot-path.md): what a row costs a server, and why prefetching it made the processor wait.
+- [flat-shard](flat-shard.md): one pass over all tables, each stage beside its limit, and the fixed cost that is left.
 - [rounds-on-the-server](rounds-on-the-server.md): where parts wait, when hosts may be blamed, what a checkpoint needs for the same bits, and what a round costs.
 
 ## Rules in place of guesses
@@ -56,6 +60,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 ## Using it and running it
 
 - [pytorch](pytorch.md): making a remote table behave like a parameter.
+- [packed-layer](packed-layer.md): one native call for each stage of a PyTorch step, gradients that stay in the cache's memory, and the GPU's kernels.
 - [pytorch-step](pytorch-step.md): what embank adds to a PyTorch step, why the garbage collector was most of it, and the copies to a GPU.
 - [first-run-on-a-gpu](first-run-on-a-gpu.md): what passed there, two tests that were wrong, and what is still untested.
 - [silent-errors-pytorch](silent-errors-pytorch.md): loading without rows, gradients that outlived their model, and races on a GPU.
