@@ -22,7 +22,7 @@ Running the stricter checks turned up [one wrong answer](../bugs/jobs/looser-bou
 - **`top` names a slow disk among two servers, not three,** since a third would relieve it. Its partner must still go unnamed.
 - **The twin's penalty is a softplus.** At a ReLU's kink, rounding decided a whole step. Its tolerance is the same.
 - **The memory budget's floods are as large,** in the new frames. Short names can no longer stay in a request, so that test now floods with forecasts that expand.
-- **The audit dates a job's end from the lookup before its `UpdatesLost`,** one call earlier. The guarantees say that this lookup may lack the refused step.
+- **Two tests of peeks expect a new flag** on an exact table's stepped rows. Their values and versions are the same.
 - **`compact` has new digests.** Those of `f32` and `int8` were pinned before the rewrite, and held.
 
 ## Looser, by a decision
@@ -32,6 +32,7 @@ Running the stricter checks turned up [one wrong answer](../bugs/jobs/looser-bou
 | A disk that is slow half of the time used to be left alone, and one that stayed slow was emptied by learners | Both are [relieved as in a failover](slow-servers.md). A stall of 2 s in 42 must move nothing |
 | A read ahead of an exact table was never deferred | It is, unless forecasts show that nobody pushes the row |
 | Old pushes and rounds were compared field by field | Nothing builds them now. They must decode and encode to their bytes, and archives of formats 4 to 6 give their old rows |
+| The audit compared every `read` with the reference until a job raised `UpdatesLost` | It stops one call earlier, at the lookup before that step. The hosts flush during it |
 | A second `step()` on one gradient, a load into another's frozen table, and a hook that sums passed or warned | They raise |
 
 ## Still thin
