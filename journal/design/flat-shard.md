@@ -47,6 +47,9 @@ Two changes shorten a step and save no CPU. **Neither gain was measured alone,**
   server's work, in the path of every answer. Now it is told once the primary has answered, if the entry has 16 kB.
 - The scoreboard gave each server two threads, even on a host with six cores. It now leaves the default, under every build.
 
+With all of these and the hosts' changes of the same hour, single runs on a quiet machine went from 245 ms a step to 160 on bags, and from 43 to 31 on
+`gpu-pace`. A server's CPU on bags was 359 ms there and 165 on the busy machine. We suspect memory that the virtual machine had never touched, but did not show it.
+
 ## Each stage beside the machine's limit
 
 Nanoseconds for a row of about 60 floats, from `cargo bench -p embank-shard --bench fan_in` (*busy*). Limits are plain loops on small pages, on the same machine.
@@ -71,6 +74,21 @@ caches. The aim for 800 tables was 3 ms with their rows, so it is missed by abou
 Eight replicas each have a log, a thread and two links. For each server, a step makes 40 file calls and, with the hosts' ends, 30 socket calls and 38
 context switches. Of a server's CPU, 12% goes to futexes, 15% to TCP, 5% to `epoll`, 6% to files and 9% to the allocator, and no function of ours has 4%. A large gain needs
 fewer of those things: one log and one sync for all of a server's shards, and one link in both directions between two servers.
+
+## Quality on `compact`
+
+Mixed blocks change that wire's bits. At 4514e65f, `python benchmarks quality "^NAME, 8 hosts$" --keep-rates` gave:
+
+| | Pairs | Rise in log loss | Upper limit | Saving |
+|---|--:|--:|--:|--:|
+| shop | 6 | -0.012% | -0.010% | **1.15, under its 1.2** |
+| search | 6 | -0.025% | -0.022% | 1.20 |
+| news | 6 | +0.008% | +0.013% | 1.02 |
+| rides | 16 | +0.008% | +0.021% | 1.07 |
+| tutor | 16 | -0.010% | -0.003% | 1.04 |
+| clicks, stopped early | 3 of 6 | -0.002% | | 2.03 |
+
+`ab2880d4` saves 1.15 on shop too, in two pairs at the same rate. Real data, more hosts, schedules and free-running jobs were not run.
 
 ## Tried, or weighed, and left
 
