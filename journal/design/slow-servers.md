@@ -32,6 +32,12 @@ A bad path between a server and the trainers alone is therefore not found.
 Leaving out the worst partner had a hole too. A frozen server reports no waits of its own, so one that was the backup of a single partner was never found, in 1 of 32 seeds.
 The coordinator's own missing it now counts as the second word.
 
+Two of the simulator's tests failed later, when changes elsewhere had shifted its timing. Both were faults of the rule:
+
+- **Four times as late as the rest was too little.** With loss on every link, 4 of 48 new seeds relieved a server, and the verdicts that we printed had ratios of 4.0 to 4.2. At six times none of the 48 did, and every ailment is still found in time.
+  Asking for more cost where the median server's is high helped less: 3 of 48 at twice that cost, and 1 at four times. The figures below predate this change.
+- **A server that froze during a sync was named for its disk.** One that the coordinator has missed in the last 40 s no longer is.
+
 ## What is done
 
 [The old rule](half-failures.md#a-slow-disk) moved shards by learners, so that both copies stayed whole. But commits wait for the slow backup until the last copy ends,
@@ -56,7 +62,10 @@ These are single runs on four cores of a busy machine, by `python benchmarks ail
 | Six of 100 MB | A quarter of the CPU | 18 s | The run ended at 22 s | 19 s |
 | Six of 100 MB | 50 Mbit/s | Never | It stayed above 82% | |
 
-On so few cores the rebuild itself held the job at 40% to 90% of its speed.
+On ten cores of a quiet machine, at `3e81a922`, six servers of 3 GB were back at 80% after 26 s (5% loss), 5 s (35% loss), 5 s (syncs of 100 ms) and 9 s (a quarter of the CPU).
+At 50 Mbit/s that job never fell below 80%. Each ran once, before the rule's last three changes.
+
+On four cores the rebuild itself held the job at 40% to 90% of its speed.
 
 ## A slow loader
 

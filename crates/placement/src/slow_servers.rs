@@ -20,7 +20,7 @@ const RELAPSE_COST: f64 = 1.0;
 /// No less of it must be recent, and its own.
 const LEAST_BLAME: f64 = 1.0;
 /// And it must be so many times as late as the rest of the cluster.
-const ODD_RATIO: f64 = 4.0;
+const ODD_RATIO: f64 = 6.0;
 /// The first back-off, how it grows with each relapse, and the longest.
 const FIRST_BACK_OFF: u32 = 30;
 const BACK_OFF_GROWTH: u32 = 4;
@@ -31,6 +31,8 @@ const TRIAL: u32 = 10;
 const UNTRIED: u32 = 60;
 /// One partner's word is enough for so long after we have missed a server ourselves.
 const MISSED: u32 = 3;
+/// For so long after that its disk is not blamed, since a freeze during a sync looks like a slow sync.
+const FROZEN: u32 = 40;
 /// A server that cannot be relieved is named for so long after it was last found slow.
 const NAMED: u32 = 10;
 
@@ -116,14 +118,15 @@ impl SlowServers {
     pub fn judge(&mut self, now: Time, servers: usize) {
         self.period_ends = now + self.timeout;
         self.lateness.end_period();
-        self.silent_at.retain(|_, at| now < *at + self.timeout * MISSED);
+        self.silent_at.retain(|_, at| now < *at + self.timeout * FROZEN);
         self.kept.retain(|_, (_, until)| now < *until);
         let named_until = now + self.timeout * NAMED;
         self.kept
             .extend(self.lateness.slow_disks().map(|server| (server, (Culprit::Disk, now + self.timeout))));
         // One at a time, since its partners look late too until its part is left out.
-        if let Some((server, evidence)) = self.odd_one_out() {
-            let culprit = if evidence.is_disk { Culprit::Disk } else { Culprit::Other };
+        if let Some((server, evidence)) = self.odd_one_out(now) {
+            let is_disk = evidence.is_disk && !self.silent_at.contains_key(&server);
+            let culprit = if is_disk { Culprit::Disk } else { Culprit::Other };
             let others = self.records.iter().filter(|&(&other, it)| other != server && it.is_out()).count();
             planted!(Bug::RelievesAnyNumber, let others = 0);
             if others < most_relieved(servers) {
@@ -149,7 +152,7 @@ impl SlowServers {
         self.lateness.held_up(server)
     }
 
-    fn odd_one_out(&self) -> Option<(ServerId, Evidence)> {
+    fn odd_one_out(&self, now: Time) -> Option<(ServerId, Evidence)> {
         let stage = |server| self.records.get(&server).map(|record| record.stage);
         let is_relieved = |server| matches!(stage(server), Some(Stage::Relieved { .. }));
         let limit = |server| {
@@ -160,7 +163,9 @@ impl SlowServers {
             .late_servers(is_relieved)
             .into_iter()
             .filter(|&(server, cost)| cost >= limit(server));
-        let is_suspect = |server| self.is_on_trial(server) || self.silent_at.contains_key(&server);
+        let is_missed =
+            |server| self.silent_at.get(&server).is_some_and(|&at| now < at + self.timeout * MISSED);
+        let is_suspect = |server| self.is_on_trial(server) || is_missed(server);
         let weigh = |server| (server, self.lateness.evidence(server, is_suspect(server), is_relieved));
         let (server, evidence) =
             costly.map(|(server, _)| weigh(server)).max_by(|a, b| a.1.blame.total_cmp(&b.1.blame))?;
