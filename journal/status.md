@@ -1,52 +1,67 @@
 # Status
 
-The latest figure for each mark, as of `30c7de4f`.
+The latest figure for each mark, as of `026107df`.
 
-## The core
+## Speed
 
-| Mark | Figure | |
-|---|---|---|
-| No known issue gives wrong rows | 0, from 19, of which some are now stated limits. [Ten issues](../docs/reference/known-issues.md) are open, from 45 | met |
-| The simulator catches a planted bug for each rule | 23 of 23 | met |
-| 50,000 new seeds pass | 50,600 ran, over nine commits. Of the last 39,100 one failed, by a mistake in a check. None of these ran after `f02c4079` | partly |
-| An hour of independent breaking | Five faults found and fixed. Afterwards, every promise held through 133 faults | met |
-| Stored data of formats 4 and 5 opens whole | In tests | met |
-| `crates/` has under 76,933 lines | 78,469. Moments, resets and whole rows were not in the estimate | **missed** |
-| The demo, MovieLens, and the digest of `ab2880d4` | Both train from a fresh clone. Four synchronous jobs had equal digests, before the last fixes | met |
-
-## The PyTorch layer
+[The runs](design/speed-of-the-flat-step.md) have every figure, and say which are single.
 
 | Mark | Figure | |
 |---|---|---|
-| None of 284 scenarios is silently wrong | None, outside the [documented limits](../docs/reference/pytorch-compatibility.md#limits). Those are more than was planned: see below | partly |
-| Saves and state dicts of `ab2880d4` load | In tests. Whole pickled models do not | met |
-| Two hours of ordinary scripts | About 650 cases, and about 25 faults fixed | met |
-| 1,000 new twin seeds on two versions | 800 on PyTorch 2.16, and 900 on 2.6. Six failed: see below | partly |
-| About 6,000 lines | 9,913, from 9,959. [Where they are](design/real-weights.md) | **missed** |
-| A plain step has no collective | None under DDP. One small vote under FSDP2 | partly |
-| `equal-1000` is no slower | [34.5 ms a step, against 36.0](design/speed-of-the-new-rules.md), at `dd5daf29` | met |
-| Tests on a GPU | Not run. `scripts/test-on-gpu` is ready | open |
+| `exact` at 1.1 times all-to-all | 1.15 | met |
+| `equal-1000` at 1.25 | 1.25, and 1.10 in the worst run | barely |
+| `equal-250` at 2.0 | 1.88, level with `ab2880d4` | **missed** |
+| `gpu-pace` at 2.0 | 2.14, once | met |
+| Bags at 2.5; `many-tables` at 2.0; `uncapped` at 0.85 of free rows | 1.37; 1.36; 0.69, once and before a later fix | **missed** |
+| A host's CPU with 260 and 800 tables, at 0.11 and 0.06 | 0.10 and 0.045 | met |
+| A server's, at 0.17 and 0.06 | 0.25 and 0.079 | **missed** |
+| A host on 480 shards at 0.55, and with 8 trainers at 0.45; a server under 50 hosts at 0.7 | 0.63, 0.55; 0.76 | **missed** |
+| The base job: a host at 0.6; servers at 0.75 | 0.72 to 0.84; 0.41 to 0.84 | **missed** |
+| 800 tables at 1.5 times the cost of 26; a first step in 5 s | 1.04; 0.2 s | met |
+| 16 threads three times as quick as 3 | 1.5 times | **missed** |
+| The wait at 0.4 on a mature table, and 0.6 on new ones | 0.50; 0.51 to 0.62 | partly |
+| The trainer's thread at 0.33 on 26 modules, and 0.067 on 400 tables | 0.30 to 0.37; 0.03 to 0.11 | partly |
+| A converted model is no slower than PyTorch's sparse tables | 0.70 to 2.54 times; slower in 7 of 8 | **missed** |
+| No collective in a step | None under DDP. One vote under FSDP2 | partly |
+| A GPU | Never run. `step()` waits for the backward pass | open |
+| The quality gate on `compact` | The loss passes where it [ran](design/flat-shard.md#quality-on-compact). `shop` saves 1.15 against 1.2, as `ab2880d4` does | partly |
 
-## The house
+## Jobs that outlive machines
+
+Each of these ran once.
 
 | Mark | Figure | |
 |---|---|---|
-| `.ci/run` in under 15 minutes | [10.9](design/quick-test-run.md), from 50 | met |
-| `make check` in under 3 minutes | 92 s after a change to `shard` and to the package. 274 s from cold, on a busy machine | met |
-| `make test` on two cores | A sample of 183 passed | sampled |
-| README of 800 words, changelog under 1,000 | 780 and 999 | met |
-| A manual of 25,000 words | 36,800. Jobs, replication and rounds await their redesigns | open |
-| Restructurings B to F | Not begun | open |
+| 200 events under torchft | Exact counts, and loss +0.034%. A cut from the servers alone stalled up to 6.2 s, against 4.5 | partly |
+| A regroup of 64 hosts in five steps | 1.1 steps, on a busy machine. No mature table | partly |
+| Elastic `torchrun` | Loss +0.019%. Survivors exit in 4.2 s, against 3, on a busy machine | partly |
+| 95% of the speed over 12 minutes | 89%, on a machine that lost its CPUs near the end | unconfirmed |
+| A half-broken server: 80% within 30 s | [5 to 26 s](design/slow-servers.md#figures), before the rule's last three changes | to repeat |
+| An hour of calm load moves no shard | Two runs of 150 s moved none | open |
+
+## Correctness and the house
+
+| Mark | Figure | |
+|---|---|---|
+| No known issue gives wrong rows | None of [ten](../docs/reference/known-issues.md) does | met |
+| No silent difference from PyTorch beyond the planned limits | None known | met |
+| The audit | [146 faults](design/audit-runs.md#after-the-flat-step), and no wrong row. Slow drains refuted promises 6 and 9 | **open** |
+| 50,000 new simulator seeds | 8,000 after the last fix of the data path, and none since the last change to `placement` | **missed** |
+| 1,000 new twin seeds on two versions | 360 cases since the layer was packed | **missed** |
+| `f32` and `int8` digests of `ab2880d4`; stored data of formats 4 to 6 | In tests. But see below | partly |
+| `crates/` under 76,933 lines; the layer about 6,000 | 91,800; 11,300 | **missed** |
+| `.ci/run` in under 15 minutes | About 11 | met |
+| A changelog of 1,000 words; a manual of 25,000 | 1,300; 40,900 | **missed** |
+| Restructurings | A to D are done, E is begun, and F is not | partly |
 
 ## Loose ends
 
-- **Silent differences from PyTorch that were not planned as limits.** They are a communication hook that sums, accumulation under `Join` without `no_sync`, a callback that changes `.grad` before DDP's own,
-  a table that no dense optimizer holds, and `zero_grad()` between two optimizers' steps. None has an expected failure.
-- **A job can still replace rows that another trains,** in two documented ways: by rolling back to a save of step 0 in which that table was not frozen, and by loading into it before it has an `Optimizer`.
-- **Twin seeds 20444, 20713, 20717, 21461 and 21625 fail by rounding.** PyTorch has -5e-11 where embank has 0, and `penalise_negative_parameters` turns that into 0.001. The habit is unchanged, and needs a smooth penalty.
-  Seed 21174 met a documented refusal, and the twin now passes `trains=`.
-- `Join` with ZeRO, bucket views and `zero_grad(set_to_none=False)` raises over several epochs. It has no test.
-- `save` or `load_state_dict` on one rank alone waits for the others without end.
+- With a small cache, or a partial or wrong prefetch, eight random jobs gave other `f32` or `int8` digests than `ab2880d4`. Each repeats itself. The cause was not traced.
+- The simulator's `retention` seed 500002064 ran out of time at `e2620a9d`: its plan copies at 1 KiB/s, and a copy carries a growing trail of checksums. It comes to rest if given longer.
+- A save from before the first step claims the optimizer's unfrozen tables that nobody has trained yet, even if another job trains one later.
+- A bad path between two servers alone, or between one server and the trainers, is not found.
+- The fuzzers' seeds for `agent`, `entries` and `replies` predate the new encodings.
+- Each trainer opens each table by its own call to the coordinator, which will not do for 2,000 trainers of 800 tables.
+- `save` or `load_state_dict` on one rank alone waits until the process group's timeout.
+- `_dense.py` judges an optimizer's subclass by whether its code names `step`.
 - A restore's hold against pruning can lapse for 2 s if another restore of that checkpoint ends. It has no test.
-- After a failover, `expiry_lag` does not name a host that is still silent. A restore that another has overtaken says only that its table was dropped.
-- A full garbage collection can add 10 ms to the mean step of a short scoreboard run. Collect before the clock starts.

@@ -34,3 +34,6 @@ The simulator's `members` mode passed seeds 0 to 749, with over 75,000 regroups.
   does not count steps without gradients, as after an overflow. Counting those on the shards would have changed leases and the bits of skipped steps,
   so the first rank keeps a bound on them in a file beside the save.
 - **A replaced host's `torchrun` never joined.** That is torchrun's shared store, and one variable turns it off.
+
+A second run of `steady`, on a busy machine, lost and replaced three servers and three hosts with no crash, and stalled for 2.2 s at most. Its speed followed the other load: it was twice as high
+afterwards as before. So the lasting slowdown did not come back, but that run says nothing about the aim of 95%.

@@ -6,7 +6,7 @@ missed their aims ([cache-speed](cache-speed.md), [host-step-measured](host-step
 [Architecture](../../docs/internals/architecture.md) describes the result.
 
 Figures marked *busy* are from a 32-core virtual machine that other jobs overloaded. The others are from a quiet one, but are **one run each**, so a
-difference under a tenth says little. [Performance](../../docs/reference/performance.md) has repeated runs against the last release.
+difference under a tenth says little. [Later runs](speed-of-the-flat-step.md) against the last release replace the scoreboard's ratios here. In them the gain on `equal-250` is gone.
 
 ## What replaced what
 
