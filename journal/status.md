@@ -57,7 +57,6 @@ Each of these ran once.
 ## Loose ends
 
 - With a small cache, or a partial or wrong prefetch, eight random jobs gave other `f32` or `int8` digests than `ab2880d4`. Each repeats itself. The cause was not traced.
-- The simulator's `retention` seed 500002064 ran out of time at `e2620a9d`: its plan copies at 1 KiB/s, and a copy carries a growing trail of checksums. It comes to rest if given longer.
 - A save from before the first step claims the optimizer's unfrozen tables that nobody has trained yet, even if another job trains one later.
 - A bad path between two servers alone, or between one server and the trainers, is not found.
 - The fuzzers' seeds for `agent`, `entries` and `replies` predate the new encodings.
