@@ -46,7 +46,7 @@ Each of these ran once.
 | No known issue gives wrong rows | None of [ten](../docs/reference/known-issues.md) does | met |
 | No silent difference from PyTorch beyond the planned limits | None known | met |
 | The audit | [146 faults](design/audit-runs.md#after-the-flat-step), and no wrong row. Slow drains refuted promises 6 and 9 | **open** |
-| 50,000 new simulator seeds | 8,000 after the last fix of the data path, and none since the last change to `placement` | **missed** |
+| 50,000 new simulator seeds | 11,400 after the last fix of the data path, over three commits. Of those, 3,400 in 16 modes ran on the last | **missed** |
 | 1,000 new twin seeds on two versions | 360 cases since the layer was packed | **missed** |
 | `f32` and `int8` digests of `ab2880d4`; stored data of formats 4 to 6 | In tests. But see below | partly |
 | `crates/` under 76,933 lines; the layer about 6,000 | 91,800; 11,300 | **missed** |
