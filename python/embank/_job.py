@@ -26,7 +26,7 @@ _LONGEST_HOST_TIMEOUT = 10**9
 class Job:
     """One trainer's part in a job, made by `Client.job`. Use it in a `with` block, which closes it.
 
-    Every trainer of a host, and every trainer of a synchronous job, calls `step` and `drain` equally often.
+    Every trainer of a host, and every trainer of a synchronous job, calls `step` and `drain` in one order.
     `docs/guide/jobs.md` has a worked example.
 
     Attributes:
@@ -119,8 +119,8 @@ class Job:
         """Return once the updates of all steps so far are acknowledged. Every trainer calls it.
 
         A synchronous job of several hosts takes empty steps until it holds no gradient, so `next_step` rises.
-        Unlike `flush`, that keeps the job repeatable. The timeout applies to each of those steps. After an
-        error, calling it again goes on from there.
+        Unlike `flush`, that keeps the job repeatable. It sends those steps all at once, and the timeout
+        starts anew while updates are being acknowledged. After an error the call can be repeated.
 
         Raises:
             ValueError: Gradients were given to `update` since the last `step`.

@@ -28,6 +28,9 @@ pub enum Call {
     /// Hands over the trainer's gradients for its current step, if it has any: [`Outcome::Accepted`]. The host takes
     /// the step once all of its trainers have. A table's first step waits for a shard to name its generation.
     Step(Vec<Gradients>),
+    /// Hands over all [empty steps](crate::Group::steps_to_drain) that end a synchronous job's leases, as one:
+    /// [`Outcome::Accepted`]. All trainers must do so in the same step.
+    Drain,
     /// Sends what is held of a table, gives these rows the "gradients" as their values, and waits until that is
     /// acknowledged. Each row counts as an update. Once begun, it goes on even if it is cancelled.
     Overwrite(Gradients),

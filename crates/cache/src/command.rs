@@ -93,6 +93,8 @@ pub(crate) struct JointStep {
     pub prepare: Vec<(u64, Weak<PackRows>)>,
     /// For the shards to check that all hosts agree on it.
     pub steps_to_drain: u32,
+    /// Whether it stands for that many empty steps.
+    pub is_drain: bool,
     /// From the [call](Order::Date) that dates it, to the first one that a later step may need.
     pub calls: Range<Ticket>,
     /// The claims that change with it, in order of handle.
@@ -148,6 +150,11 @@ pub(crate) struct TableGradients {
 }
 
 impl JointStep {
+    /// By how much it raises the step's number.
+    pub fn steps(&self) -> u64 {
+        if self.is_drain { self.steps_to_drain.into() } else { 1 }
+    }
+
     /// Its verdict, once that is known.
     pub fn verdict(&self) -> Option<StepVerdict> {
         match self.objection {

@@ -14,7 +14,7 @@ use crate::table::Table;
 
 /// A job, as [`crate::Client::job`] has declared it. Dropping it closes it.
 ///
-/// Every trainer of a host, and of a synchronous job, calls [`Self::step`] and [`Self::drain`] equally often.
+/// Every trainer of a host, and of a synchronous job, calls [`Self::step`] and [`Self::drain`] in the same order.
 pub struct Job {
     caches: Arc<Caches>,
     session: Arc<dyn Session>,
@@ -25,8 +25,8 @@ pub struct Job {
 struct Progress {
     spec: JobSpec,
     next_step: Step,
-    /// How many empty steps there have been since the last one with gradients, in drains.
-    drained: u32,
+    /// Whether a drain has been handed over since the last step.
+    is_drained: bool,
     handovers: u64,
 }
 
@@ -36,7 +36,7 @@ impl Job {
             caches,
             session,
             name: spec.name.clone(),
-            progress: Mutex::new(Progress { next_step: spec.first_step, drained: 0, handovers: 0, spec }),
+            progress: Mutex::new(Progress { next_step: spec.first_step, is_drained: false, handovers: 0, spec }),
         }
     }
 
@@ -108,7 +108,7 @@ impl Job {
         let mut progress = self.progress.lock();
         match &stepped {
             Ok(_) => {
-                (progress.next_step, progress.drained) = (progress.next_step.next(), 0);
+                (progress.next_step, progress.is_drained) = (progress.next_step.next(), false);
                 progress.handovers += 1;
             }
             Err(Error::UpdatesLost(lost))
@@ -131,8 +131,8 @@ impl Job {
 
     /// Returns once every update so far is acknowledged.
     ///
-    /// A synchronous job takes empty steps until all row leases have ended, so it stays repeatable and no round is
-    /// larger than usual. The timeout applies to each of those steps. If the call fails, repeating it goes on from where it stopped.
+    /// A synchronous job takes empty steps until all row leases have ended, so it stays repeatable. It sends them all at
+    /// once, and the timeout starts anew while updates are being acknowledged. If the call fails, it can be repeated.
     /// Other jobs simply flush.
     pub fn drain(&self) -> Result<()> {
         self.caches.catch_up()?;
@@ -140,12 +140,31 @@ impl Job {
         let Answer::StepsToDrain(Some(steps)) = call(Operation::StepsToDrain)? else {
             return call(Operation::Control(Control::Flush(None))).map(drop);
         };
-        while self.progress.lock().drained < steps {
-            call(Operation::Step(Objection::None))?;
-            let mut progress = self.progress.lock();
-            (progress.next_step, progress.drained) = (progress.next_step.next(), progress.drained + 1);
+        if steps == 0 || self.progress.lock().is_drained {
+            return self.settle();
         }
-        call(Operation::Control(Control::Settle)).map(drop)
+        call(Operation::Drain)?;
+        let mut progress = self.progress.lock();
+        (progress.next_step, progress.is_drained) = (Step(progress.next_step.0 + u64::from(steps)), true);
+        drop(progress);
+        // The first wait is short, or the sound shards' answers would give one that is down a second timeout.
+        let (mut timeout, mut pending) = (self.caches.timeout() / 50, u64::MAX);
+        loop {
+            let settled = self.session.call(&Operation::Control(Control::Settle), &mut [], timeout);
+            let Err(Error::Unavailable(_)) = settled else { return settled.map(drop) };
+            let Ok(Answer::AllCounts(all)) = call(Operation::AllCounts) else { return settled.map(drop) };
+            let still_pending = all.iter().map(|it| it.table.updates_pending()).sum();
+            if still_pending >= pending {
+                return settled.map(drop);
+            }
+            (timeout, pending) = (self.caches.timeout(), still_pending);
+        }
+    }
+
+    /// Returns once all that this host has sent is acknowledged, so that the round of its last step is closed. It sends
+    /// nothing that is held.
+    pub fn settle(&self) -> Result<()> {
+        self.session.call(&Operation::Control(Control::Settle), &mut [], self.caches.timeout()).map(drop)
     }
 
     /// Stops waiting for the other hosts. This trainer may hand over one more step, which is applied without them, and
@@ -161,8 +180,8 @@ impl Job {
         self.session.call(&Operation::Control(Control::Regroup(term)), &mut [], self.caches.timeout())?;
         let mut progress = self.progress.lock();
         if progress.spec.term() != term {
-            (progress.spec, progress.next_step, progress.drained) =
-                (progress.spec.next(term)?, term.first_step, 0);
+            (progress.spec, progress.next_step, progress.is_drained) =
+ (progress.spec.next(term)?, term.first_step, false);
         }
         Ok(())
     }

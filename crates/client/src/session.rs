@@ -62,6 +62,7 @@ pub enum Operation {
     Lookup,
     Read,
     Step(Objection),
+    Drain,
     Overwrite,
     Control(Control),
     /// For [`Answer::StepsToDrain`].
@@ -101,6 +102,7 @@ impl Operation {
             Self::Read => Call::Read(batches),
             Self::Step(_) if batches.is_empty() => Call::Step(gradients),
             Self::Step(_) => return Err(Error::Invalid("a step's batches need gradients".into())),
+            Self::Drain => Call::Drain,
             Self::Overwrite if gradients.len() == 1 => Call::Overwrite(gradients.remove(0)),
             Self::Overwrite => return Err(Error::Invalid("one call overwrites rows of one table".into())),
             Self::Control(control) => control.into(),

@@ -56,6 +56,11 @@ impl Job {
         Ok(self.0.get()?.handovers())
     }
 
+    fn settle(&self, py: Python<'_>) -> PyResult<()> {
+        let job = self.0.get()?;
+        detached(py, || job.settle())
+    }
+
     fn drain(&self, py: Python<'_>) -> PyResult<()> {
         let job = self.0.get()?;
         detached(py, || job.drain())

@@ -74,6 +74,10 @@ bugs! {
     CopyOutlivesRow = "copy-outlives-row",
     /// A host keeps its copies when its job's next term begins.
     CopyOutlivesTerm = "copy-outlives-term",
+    /// A drain leaves the rows of every other step held.
+    DrainLeavesRows = "drain-leaves-rows",
+    /// A shard logs a drain's later steps before every host has come to them.
+    DrainOutrunsHost = "drain-outruns-host",
     /// A coordinator places a blank map's shards without an operator's call.
     CreatesClusterUnasked = "creates-cluster-unasked",
     /// An expiry does not log its cut, so no acknowledgement shows it.

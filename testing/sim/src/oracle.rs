@@ -268,8 +268,15 @@ impl Oracle {
     /// Notes a push as it leaves its worker, and returns its rows.
     pub fn send(&mut self, worker: usize, shard: ShardId, push: &Push) -> Vec<SentRow> {
         let rows = rows_of(push);
-        if let Some(tag) = push.tag.as_ref().filter(|tag| tag.part == Part::Last) {
-            self.rounds.entry((shard, tag.job, tag.step)).or_default().hosts.insert(tag.host);
+        if let Some(tag) = &push.tag {
+            let ended_steps = match tag.part {
+                Part::First | Part::Free => 0,
+                Part::Last => 1,
+                Part::Drain { steps_left } => tag.steps_to_drain - steps_left,
+            };
+            for step in (0..ended_steps).map(|back| Step(tag.step.0 - u64::from(back))) {
+                self.rounds.entry((shard, tag.job, step)).or_default().hosts.insert(tag.host);
+            }
         }
         let pushes = self.writers.entry((shard, push.writer)).or_insert_with(|| WriterPushes {
             worker,

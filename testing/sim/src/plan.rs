@@ -72,6 +72,8 @@ pub struct Plan {
     pub training: Training,
     /// With this, every trainer runs so many iterations, drains and closes. None dies or gives up.
     pub script: Option<u64>,
+    /// Whether trainers take a drain's empty steps one by one.
+    pub drains_step_by_step: bool,
     /// Whether they object to steps.
     pub objections: Objections,
     /// Whether a launcher changes the members of their synchronous job, where it would otherwise start it again.
@@ -134,6 +136,7 @@ impl Plan {
             workers: 3,
             training: Training::Undeclared,
             script: None,
+            drains_step_by_step: false,
             objections: Objections::Never,
             has_launcher: false,
             host_timeout: None,
@@ -354,6 +357,8 @@ impl Plan {
             mishaps: 0.0,
             disk_latency: calm.disk_latency,
             drift: 0.0,
+            // On the compact wire a push is rounded by the state that was last read, which single steps go on reading.
+            drains_step_by_step: self.lossy_wire != Format::Compact || self.is_lossless(),
             ..self.clone()
         }
     }

@@ -224,6 +224,7 @@ impl Trainer {
             Action::Reopen => Call::Control(Control::Claim(
                 attempt.tables.iter().flat_map(|it| &it.1).map(|it| (it.handle, Claim::None)).collect(),
             )),
+            Action::EmptySteps(_) => Call::Drain,
             Action::Settle(_) => Call::Control(Control::Settle),
             Action::Leave => {
                 attempt.end_job(env);
@@ -247,7 +248,14 @@ impl Trainer {
                 env.count("drains", 1);
                 let steps = attempt.cache.group.steps_to_drain();
                 self.actions[0] = steps.map_or(Action::Flush(None), |_| Action::Settle(self.step));
-                (0..steps.unwrap_or(0)).for_each(|_| self.actions.push_front(Action::Step(Batches::new())));
+                if let Some(steps @ 1..) = steps {
+                    // A drain must give the bits of its steps taken one by one, which is how the calm run takes them.
+                    // But a batch may be announced for after a short one, and would then be read ahead.
+                    match env.plan.drains_step_by_step && steps > 4 {
+                        true => (0..steps).for_each(|_| self.actions.push_front(Action::Step(Batches::new()))),
+                        false => self.actions.push_front(Action::EmptySteps(steps)),
+                    }
+                }
                 return None;
             }
         };
@@ -366,7 +374,8 @@ impl Trainer {
                 rules::accept_step(attempt.id(), Caller { began: first_tried, ..caller }, &updates, env);
                 attempt.promises.check_in_doubt(pending);
                 self.trace(format_args!("has handed its step over"), attempt, env);
-                (self.step, attempt.steps) = (self.step + 1, attempt.steps + 1);
+                let steps = if let Action::EmptySteps(steps) = action { steps.into() } else { 1 };
+                (self.step, attempt.steps) = (self.step + steps, attempt.steps + steps);
                 if self.rank == Rank(0) {
                     attempt.first_trainers_step = self.step;
                 }

@@ -31,6 +31,8 @@ pub(crate) enum Action {
     /// Trains on from whatever has been loaded into the tables.
     Reopen,
     Drain,
+    /// So many of a drain, which are handed over as one.
+    EmptySteps(u32),
     /// The end of a drain that began in this step.
     Settle(u64),
     Think,

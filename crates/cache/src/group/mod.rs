@@ -40,7 +40,7 @@ use self::turns::Turns;
 use self::verdicts::Verdicts;
 use crate::arena::Arena;
 use crate::call::{Call, Control, Outcome, PendingCall, Progress, Sources};
-use crate::command::{Command, Event, Order, Report, Ticket};
+use crate::command::{Command, Event, Objection, Order, Report, Ticket};
 use crate::config::{Handle, HostConfig, Mode, Rank};
 use crate::stats::Stats;
 
@@ -320,7 +320,11 @@ impl Group {
             }
             Call::Read(batches) => return self.read(rank, batches, progress),
             Call::Step(gradients) => {
-                return self.hand_over(now, rank, *began, gradients, progress, (*consent, *objection));
+                return self.hand_over(now, rank, *began, gradients, progress, (*consent, *objection, false));
+            }
+            Call::Drain => {
+                let terms = (*consent, Objection::None, self.steps_to_drain() > Some(0));
+                return self.hand_over(now, rank, *began, &mut Vec::new(), progress, terms);
             }
             Call::Overwrite(rows) => ready!(self.overwrite(now, rank, rows, progress, earlier_reports))?,
             Call::Control(control) => return self.control(now, rank, control, progress, earlier_reports),

@@ -23,7 +23,7 @@ impl Group {
         began: Time,
         gradients: &mut Vec<Gradients>,
         progress: &mut Progress,
-        (consent, objection): (fn() -> bool, Objection),
+        (consent, objection, is_drain): (fn() -> bool, Objection, bool),
     ) -> Poll<Result<Outcome>> {
         self.steps.check_present(rank)?;
         self.tables.check_writable(gradients)?;
@@ -50,6 +50,7 @@ impl Group {
             return Poll::Pending;
         }
         self.steps.check_rates(rank, gradients)?;
+        self.steps.check_kind(rank, is_drain)?;
         self.check_all_rows(gradients)?;
         // A trainer that comes later may have loaded the table, so the last one asks for all of them.
         if self.steps.lacks_one() {
@@ -72,6 +73,7 @@ impl Group {
         self.turns.take(now, *ticket);
         self.batches[rank.0 as usize].note_handover(self.steps.current(rank));
         self.dates.accept(*ticket);
+        self.steps.is_drain = is_drain;
         self.steps.hand_over(
             rank,
             std::mem::take(batches),
@@ -134,16 +136,16 @@ impl Group {
     }
 
     pub(super) fn take_step(&mut self, now: Time) {
-        let (number, mut step, updates) = self.steps.take();
+        let (number, mut step, updates) = self.steps.take(self.steps_to_drain().unwrap_or(0));
         self.judge(number, &mut step, updates);
         self.steps.give(&step);
-        step.steps_to_drain = self.steps_to_drain().unwrap_or(0);
         step.calls = self.dates.take_step(&mut self.out);
         let stepped = Vec::from_iter(step.tables.iter().map(|it| it.table.handle));
         step.claims = self.generations.take_step(&stepped);
-        self.move_batches_on(number, &stepped, &mut step);
+        let last = number + step.steps() - 1;
+        self.move_batches_on(last, &stepped, &mut step);
         self.out.send(Order::Step(Arc::new(step)));
-        self.gather_next_rows(now, number, &stepped);
+        self.gather_next_rows(now, last, &stepped);
         self.has_news = true;
     }
 

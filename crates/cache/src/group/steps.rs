@@ -28,6 +28,8 @@ pub(super) struct Steps {
     stepped: Vec<Handle>,
     tables: ByTable<Option<Stepped>>,
     objection: Objection,
+    /// Whether what has been handed over is a drain.
+    pub is_drain: bool,
     /// The shards that have not yet said that they can take another step.
     unready: BTreeSet<ShardId>,
     /// For the shards whose open rounds have been said to wait: the step, and the hosts that it waits for.
@@ -64,6 +66,7 @@ impl Steps {
             stepped: Vec::new(),
             tables: ByTable::default(),
             objection: Objection::None,
+            is_drain: false,
             unready: BTreeSet::new(),
             waiting: BTreeMap::new(),
             full: BTreeMap::new(),
@@ -164,6 +167,17 @@ impl Steps {
         Ok(())
     }
 
+    pub fn check_kind(&self, rank: Rank, is_drain: bool) -> Result<()> {
+        let other = self.trainers.iter().position(|it| it.handed_over.is_some());
+        let Some(other) = other.filter(|_| is_drain != self.is_drain) else { return Ok(()) };
+        let [draining, stepping] = if is_drain { [rank.0, other as u32] } else { [other as u32, rank.0] };
+        Err(Error::Invalid(format!(
+            "trainer {draining} drains in step {}, but trainer {stepping} of the same host takes that step: all \
+             trainers must drain after the same step",
+            self.next
+        )))
+    }
+
     /// Takes a trainer's `gradients`, whose batches are in these `packs`.
     pub fn hand_over(
         &mut self,
@@ -207,7 +221,7 @@ impl Steps {
     }
 
     /// Joins what has been handed over into one step. Returns it with its number, and how many updates each table has.
-    pub fn take(&mut self) -> (u64, JointStep, Vec<(Handle, u64)>) {
+    pub fn take(&mut self, steps_to_drain: u32) -> (u64, JointStep, Vec<(Handle, u64)>) {
         let parts = Vec::from_iter(self.trainers.iter_mut().flat_map(|it| it.handed_over.take()).flatten());
         planted!(Bug::StepInArrivalOrder, let parts = super::planted_bugs::in_order_of_arrival(parts));
         self.stepped.sort();
@@ -215,8 +229,10 @@ impl Steps {
         let (updates, tables) =
             stepped.map(|it| ((it.gradients.table.handle, it.updates), it.gradients)).unzip();
         let objection = std::mem::take(&mut self.objection);
-        (self.next, self.has_asked) = (self.next + 1, false);
-        (self.next - 1, JointStep { parts, tables, objection, ..JointStep::default() }, updates)
+        let (number, is_drain) = (self.next, self.is_drain);
+        let step = JointStep { parts, tables, objection, steps_to_drain, is_drain, ..JointStep::default() };
+        (self.next, self.has_asked) = (number + step.steps(), false);
+        (number, step, updates)
     }
 
     /// Notes that the shards are given a `step`.

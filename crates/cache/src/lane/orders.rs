@@ -236,7 +236,7 @@ impl Lane {
 
     fn begin_step(&mut self, joint: &Arc<JointStep>) {
         let (number, is_solo) = (self.next_step, self.common.signature.is_solo);
-        self.next_step += 1;
+        self.next_step += joint.steps();
         for (place, gradients) in (0..).zip(&joint.tables) {
             let known = &mut self.common.tables[gradients.table.handle];
             (known.lr, known.place_in_step) = (gradients.lr, Some(place));
@@ -261,7 +261,7 @@ impl Lane {
             let cohorts = self.cohorts.of_all(of_step.iter().map(|it| &it.1));
             announced.extend(cohorts.into_iter().map(|cohort| (of_step[0].0, cohort)));
         }
-        self.common.early.retain(|it| it.step > number);
+        self.common.early.retain(|it| it.step >= self.next_step);
         for (step, rows) in joint.prepare.iter().filter(|_| self.common.config.mode() == Mode::Synchronous) {
             let Some(rows) = rows.upgrade() else { continue };
             if let Some((cohort, pack)) = self.cohorts.get(rows.pack().id) {

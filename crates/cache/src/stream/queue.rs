@@ -27,6 +27,8 @@ pub(crate) struct Outgoing {
     pub last_step: u64,
     /// The memory that it holds on to.
     pub bytes: usize,
+    /// It is not sent before so many pushes have met their fate.
+    pub awaits: u64,
 }
 
 /// What the cache has to know of some pushed rows once their fate is.
@@ -160,7 +162,7 @@ impl Queue {
     pub fn may_send_next(&self, window: Option<usize>) -> bool {
         self.pushes.get(self.sent).is_some_and(|next| {
             let is_like_the_first = next.tag.is_some() == self.pushes[0].tag.is_some();
-            is_like_the_first && (next.tag.is_some() || window.is_none_or(|window| self.sent < window))
+            is_like_the_first && next.awaits <= self.settled && (next.tag.is_some() || window.is_none_or(|window| self.sent < window))
         })
     }
 }

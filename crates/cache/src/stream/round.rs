@@ -1,6 +1,6 @@
 //! What only applies to the pushes that are parts of a round.
 
-use embank_wire::{Claim, Forecast, Part, PerTable, Rates};
+use embank_wire::{Claim, Forecast, MAX_ROUND_ENTRY_BYTES, Part, PerTable, Push, Rates};
 
 use super::pushes::Pushes;
 use super::queue::Outgoing;
@@ -32,6 +32,21 @@ impl Pushes {
     pub fn mark_continuation(&mut self) {
         if let Some(tag) = self.queue.pushes.back_mut().and_then(|push| push.tag.as_mut()) {
             tag.rates = Rates::default();
+        }
+    }
+
+    /// A shard stages no more of a drain than of any round. So this has one of so many `hosts` keep no more than its
+    /// share on the way, and send the rest as that is acknowledged.
+    pub fn keep_to_share(&mut self, hosts: u32) {
+        let empty_bytes = Push::max_empty_bytes(&Rates::default());
+        let bytes_of = |push: &Outgoing| empty_bytes + Push::max_rows_bytes(push.rows.count(), push.rows.bytes());
+        let (pushes, mut first, mut bytes) = (&mut self.queue.pushes, 0, 0);
+        for place in 0..pushes.len() {
+            bytes += bytes_of(&pushes[place]);
+            while bytes > MAX_ROUND_ENTRY_BYTES / hosts as usize && first < place {
+                (bytes, first) = (bytes - bytes_of(&pushes[first]), first + 1);
+            }
+            pushes[place].awaits = self.queue.settled + first as u64;
         }
     }
 

@@ -261,6 +261,7 @@ impl AgentSession {
             Operation::Close => Ok(()),
             _ if wait.is_cancelled() => Err(wait.error()),
             Operation::Step(_)
+            | Operation::Drain
             | Operation::Overwrite
             | Operation::Control(Control::Flush(_))
             | Operation::Control(Control::Settle | Control::Regroup(_)) => {

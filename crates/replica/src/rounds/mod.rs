@@ -152,7 +152,8 @@ impl Rounds {
         self.staged.insert(writer, (job, host));
         let ends_first_parts = part == Part::First && round.has_all_first_parts();
         self.progress += u64::from(part == Part::Free || ends_first_parts);
-        if ends_first_parts || (part == Part::Last && round.is_complete()) {
+        let may_complete = part == Part::Last || (part.is_drain() && member.is_none());
+        if ends_first_parts || (may_complete && round.is_complete()) {
             round.stopwatch.count_wait_for(host, ends_first_parts, core);
         }
         Ok(())
@@ -285,6 +286,12 @@ impl Rounds {
         let round = self.take(job, now);
         round.members().values().for_each(|it| _ = self.times_recalled.remove(&it.writer));
         round
+    }
+
+    /// Stages the `rest` of a job's drain again, whose earlier steps have just been logged.
+    pub fn put_back(&mut self, job: JobId, rest: OpenRound) {
+        self.staged.extend(rest.members().iter().map(|(&host, member)| (member.writer, (job, host))));
+        self.open.insert(job, rest);
     }
 
     /// Drops a writer's staged parts.

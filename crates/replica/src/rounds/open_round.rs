@@ -26,7 +26,7 @@ const TIMER_STEPS: f64 = 2.5;
 pub(crate) const LONGEST_TIMER: Duration = Duration::from_secs(1);
 
 pub(crate) struct OpenRound {
-    /// `None` if the job runs freely.
+    /// `None` if the job runs freely. A drain's is its last.
     pub step: Option<Step>,
     hosts: u32,
     history: History,
@@ -102,7 +102,7 @@ pub(crate) struct Member {
 impl OpenRound {
     /// The round that a part with this `tag` opens.
     pub fn new(tag: &RoundTag, history: History, now: Time) -> Self {
-        Self::empty((tag.part != Part::Free).then_some(tag.step), tag.hosts, history, now)
+        Self::empty((tag.part != Part::Free).then(|| last_step(tag)), tag.hosts, history, now)
     }
 
     fn empty(step: Option<Step>, hosts: u32, history: History, opened_at: Time) -> Self {
@@ -130,7 +130,8 @@ impl OpenRound {
 
     /// Says why `push`, which is its writer's next, can never be part of this round.
     pub fn disagreement(&self, push: &Push, shard: &Shard) -> Option<String> {
-        let RoundTag { step, host, hosts, part, ref rates, steps_to_drain, .. } = *tag_of(push);
+        let RoundTag { host, hosts, part, ref rates, steps_to_drain, .. } = *tag_of(push);
+        let step = last_step(tag_of(push));
         let &other = self.members.keys().next()?;
         if (part == Part::Free) != self.step.is_none() {
             let [free, synchronous] = if part == Part::Free { [host, other] } else { [other, host] };
@@ -150,18 +151,25 @@ impl OpenRound {
                 "two hosts of one job have the number {host}: give each its own, and each attempt a new name"
             ));
         }
-        if step != open_step {
-            return Some(format!(
-                "host {host} is at step {step}, but host {other} of its job is at step {open_step}: \
-                 all must call step() equally often, and each attempt needs a new name"
-            ));
-        }
         let first = tag_of(&self.parts[0].push);
         if steps_to_drain != first.steps_to_drain {
             return Some(format!(
                 "host {host} drains in {steps_to_drain} steps, but host {} in {}: all must declare the job with the \
                  same tables, bounds and max_read_delay",
                 first.host, first.steps_to_drain
+            ));
+        }
+        if part.is_drain() != self.is_drain() {
+            let [draining, stepping] = if part.is_drain() { [host, other] } else { [other, host] };
+            return Some(format!(
+                "host {draining} drains, but host {stepping} of its job takes a step: all must call step() equally \
+                 often, and drain() after the same step"
+            ));
+        }
+        if step != open_step {
+            return Some(format!(
+                "host {host} is at step {step}, but host {other} of its job is at step {open_step}: \
+                 all must call step() equally often, and each attempt needs a new name"
             ));
         }
         if !self.has_room_for(push) {
@@ -215,7 +223,7 @@ impl OpenRound {
         let (StagedPart { push, connection, growth_bytes, step_time, seen, heard, .. }, tag) =
             (&part, tag_of(&part.push));
         let connection = self.members.get(&tag.host).map_or(*connection, |it| it.connection.max(*connection));
-        let (writer, staged, has_last_part) = (push.writer, push.sequence, tag.part == Part::Last);
+        let (writer, staged, has_last_part) = (push.writer, push.sequence, tag.part.is_last());
         let member = Member {
             writer,
             staged,
@@ -292,6 +300,25 @@ impl OpenRound {
         }
     }
 
+    fn is_drain(&self) -> bool {
+        self.parts.first().is_some_and(|part| tag_of(&part.push).part.is_drain())
+    }
+
+    /// Takes away the parts of a drain's steps that some host has not come to yet.
+    pub fn split_off_early_parts(&mut self, now: Time) -> Option<Self> {
+        planted!(Bug::DrainOutrunsHost, return None);
+        let reached = self.members.values().map(|it| it.step).min().filter(|_| self.is_drain())?;
+        if self.members.values().all(|it| it.step == reached) {
+            return None;
+        }
+        let mut rest = Self::empty(self.step, self.hosts, self.history, now);
+        for part in self.parts.extract_if(.., |part| tag_of(&part.push).step > reached) {
+            rest.add(StagedPart { connection: self.members[&tag_of(&part.push).host].connection, ..part });
+        }
+        self.rebuild(|_| true);
+        Some(rest)
+    }
+
     pub fn members(&self) -> &BTreeMap<u32, Member> {
         &self.members
     }
@@ -325,12 +352,13 @@ impl OpenRound {
     }
 
     /// Whether it has two parts of every synchronous host, or as many steps as there are free-running hosts or
-    /// as it has room for.
+    /// as it has room for. Of a drain, any part of every host lets some steps be logged.
     pub fn is_complete(&self) -> bool {
         // So many parts always fit, and so does any one more in a round that is under half full.
         let uncounted = if self.bytes < MAX_ROUND_ENTRY_BYTES / 2 { self.continuations } else { 0 };
         let parts = (self.parts.len() - uncounted) as u64;
         match self.step {
+            Some(_) if self.is_drain() => self.has_all_first_parts(),
             Some(_) => parts >= 2 * u64::from(self.hosts),
             None => parts >= self.hosts.into() || self.bytes + WIDEST_ROW_PART_BYTES > MAX_ROUND_ENTRY_BYTES,
         }
@@ -374,14 +402,17 @@ impl OpenRound {
         }
     }
 
-    /// Its entry in the log.
-    pub fn close(self, shard: &Shard) -> LogEntry {
+    /// Its entries in the log: one for each step.
+    pub fn close(self, shard: &Shard) -> Vec<LogEntry> {
         assert!(!self.is_set_aside, "it has no rows to log");
-        let mut pushes: Vec<_> = self.parts.into_iter().map(|part| part.push).collect();
-        let round = |pushes| LogEntry::Round(shard.round_of(self.step, self.hosts, pushes));
-        planted!(Bug::RoundInArrivalOrder, return round(pushes));
-        pushes.sort_by_key(|push| (tag_of(push).host, push.sequence));
-        round(pushes)
+        let mut steps = BTreeMap::<_, Vec<_>>::new();
+        for StagedPart { push, .. } in self.parts {
+            steps.entry(self.step.map(|_| tag_of(&push).step)).or_default().push(push);
+        }
+        let round = |(step, pushes)| LogEntry::Round(shard.round_of(step, self.hosts, pushes));
+        planted!(Bug::RoundInArrivalOrder, return steps.into_iter().map(round).collect());
+        steps.values_mut().for_each(|pushes| pushes.sort_by_key(|push| (tag_of(push).host, push.sequence)));
+        steps.into_iter().map(round).collect()
     }
 
     pub fn check_invariants(&self) {
@@ -390,13 +421,22 @@ impl OpenRound {
             !self.members.is_empty() && self.bytes <= MAX_ROUND_ENTRY_BYTES,
             "a round has parts, and fits an entry"
         );
-        assert!(self.step.is_none() || self.parts.len() <= 2 * self.members.len(), "each host has two parts");
+        let has_any_number = self.step.is_none() || self.is_drain();
+        assert!(has_any_number || self.parts.len() <= 2 * self.members.len(), "each host has two parts");
     }
 }
 
 /// Whether a part holds more of the `step` that its free-running host's previous part was of.
 pub(crate) fn continues(tag: &RoundTag, step: Step) -> bool {
     tag.part == Part::Free && tag.step == step && tag.rates.is_empty()
+}
+
+/// The step at which all hosts' parts end that a shard stages together.
+fn last_step(tag: &RoundTag) -> Step {
+    match tag.part {
+        Part::Drain { steps_left } => Step(tag.step.0.wrapping_add(steps_left.into())),
+        _ => tag.step,
+    }
 }
 
 pub(crate) fn tag_of(part: &Push) -> &RoundTag {

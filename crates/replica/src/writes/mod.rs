@@ -16,7 +16,7 @@ use std::collections::VecDeque;
 use embank_planted::planted;
 use embank_shard::{Admission, Growth, LogEntry, Shard, WriterState, is_repeated_push};
 use embank_wire::{
-    Claim, Full, LogIndex, PerTable, Progress, Push, Refusal, Sequence, Subject, Time, WriterId,
+    Claim, Full, JobId, LogIndex, PerTable, Progress, Push, Refusal, Sequence, Subject, Time, WriterId,
 };
 
 use crate::interface::{ConnectionId, Outbox, ReplicaConfig};
@@ -266,24 +266,30 @@ impl Writes {
                     .callers()
                     .for_each(|it| it.refuse(full.clone(), &mut core.out));
             } else if !self.scheduler.growth.delays(growth, spare_bytes) {
-                let (round, index) = (self.rounds.take_to_log(job, core.now), core.log.tip().next());
-                // One acknowledgement covers all of a host's parts.
-                let share = round.bytes.div_ceil(round.members().len());
-                round
-                    .members()
-                    .values()
-                    .for_each(|it| self.waiters.add(round.caller(it, it.staged), share, index));
-                match round.step {
-                    Some(_) => self.commit_timer.start(index, round.stopwatch, core),
-                    None => self.rounds.last_free_round = index,
-                }
-                let shard = core.state.shard().expect("the round was checked against it");
-                self.log(round.close(shard), primary, core);
-                self.scheduler.overflow.end_turn(Some(job));
-                self.scheduler.growth.add(index, growth);
-                core.out.stats.rounds += 1;
+                self.log_round(job, growth, primary, core);
             }
         }
+    }
+
+    fn log_round(&mut self, job: JobId, growth_bytes: u64, primary: &mut Primary, core: &mut Core) {
+        let mut round = self.rounds.take_to_log(job, core.now);
+        let rest = round.split_off_early_parts(core.now);
+        // One acknowledgement covers all of a host's parts.
+        let callers = Vec::from_iter(round.members().values().map(|it| round.caller(it, it.staged)));
+        let (share, step, stopwatch) = (round.bytes.div_ceil(callers.len()), round.step, round.stopwatch);
+        for entry in round.close(core.state.shard().expect("the round was checked against it")) {
+            self.log(entry, primary, core);
+            core.out.stats.rounds += 1;
+        }
+        let index = core.log.tip();
+        callers.into_iter().for_each(|caller| self.waiters.add(caller, share, index));
+        match step {
+            Some(_) => self.commit_timer.start(index, stopwatch, core),
+            None => self.rounds.last_free_round = index,
+        }
+        self.scheduler.overflow.end_turn(Some(job));
+        self.scheduler.growth.add(index, growth_bytes);
+        rest.into_iter().for_each(|rest| self.rounds.put_back(job, rest));
     }
 
     fn may_log(&self, offer: Offer<'_>, primary: &Primary, core: &Core) -> bool {

@@ -88,6 +88,24 @@ pub enum Part {
     /// In a free-running job: all rows of the step. It joins whichever round is open.
     /// Rows beyond the host's share follow in further parts of the same step, which have no rates.
     Free,
+    /// In a synchronous job: all rows of one of a drain's empty steps, after which the drain has so many `steps_left`.
+    ///
+    /// A host sends a drain's parts together, and none for a step that has no rows, except for the last. A step is logged
+    /// as a round of its own, once every host has sent a part of that step or of a later one.
+    #[allow(missing_docs, reason = "the variant's comment covers it")]
+    Drain { steps_left: u32 },
+}
+
+impl Part {
+    /// Whether its synchronous host sends no more before it is acknowledged.
+    pub fn is_last(self) -> bool {
+        matches!(self, Self::Last | Self::Drain { steps_left: 0 })
+    }
+
+    /// Whether it is a [`Self::Drain`].
+    pub fn is_drain(self) -> bool {
+        matches!(self, Self::Drain { .. })
+    }
 }
 
 impl Push {

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use embank_rows::ShardId;
 
-use crate::push::Part;
 use crate::worker::{ReadKind, Reply, ReplyBody, Request, RequestBody, RequestId, Sequence};
 
 /// So many bytes are worth a write of their own, and a slow link should be busy with them while other shards work.
@@ -72,7 +71,7 @@ impl Gatherer {
     /// Notes one of a frame's requests, before its shard gets it.
     pub fn expect(&mut self, request: &Request) {
         let (answer, urgency) = match &request.body {
-            RequestBody::Push(push, _) if push.tag.as_ref().is_some_and(|tag| tag.part == Part::Last) => {
+            RequestBody::Push(push, _) if push.tag.as_ref().is_some_and(|tag| tag.part.is_last()) => {
                 (Answer::Acknowledgement(push.sequence), Urgency::Bulk)
             }
             RequestBody::Read(read) => match read.kind {

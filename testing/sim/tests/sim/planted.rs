@@ -174,3 +174,9 @@ fn whatever_outlives_its_term_is_caught() {
     assert_caught_in(Mode::Members, Bug::CopyOutlivesTerm, &["own updates:"]);
     assert_caught_in(Mode::Members, Bug::RoundMixesTerms, &["mixed:"]);
 }
+
+#[test]
+fn a_drain_that_differs_from_its_steps_is_caught() {
+    assert_caught_in(Mode::Repeatable, Bug::DrainLeavesRows, &["unflushed:"]);
+    assert_caught_in(Mode::Repeatable, Bug::DrainOutrunsHost, &["half-applied:"]);
+}

@@ -4,6 +4,7 @@
 //! [`step`] shows a step from top to bottom.
 
 pub(crate) mod claims;
+mod drain;
 mod flush;
 mod flush_timer;
 mod news;

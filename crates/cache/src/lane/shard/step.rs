@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embank_planted::planted;
-use embank_wire::{Error, Lost, Rates, ReadKind, Time};
+use embank_wire::{Error, Lost, Part, Rates, ReadKind, Time};
 
 use super::{Shard, claims};
 use crate::batch::BatchId;
@@ -152,7 +152,7 @@ impl Shard {
         let filled = early.zip(self.prepared.as_mut()).and_then(|(pack, prepared)| {
             Some(prepared.filled.swap_remove(prepared.filled.iter().position(|it| it.0 == pack)?).1)
         });
-        (self.step + u64::from(self.queued.is_some()), filled)
+        (self.step + self.queued.as_ref().map_or(0, |it| it.joint.steps()), filled)
     }
 
     pub fn has_queued_step(&self) -> bool {
@@ -247,6 +247,11 @@ impl Shard {
                 self.leave_if_due(lane, false);
                 return self.begin_step(lane);
             }
+            Mode::Synchronous if stepping.step.joint.is_drain => {
+                let round = round(&stepping.step, &stepping.joint, date, false);
+                self.drain(lane, round, round.steps_to_drain);
+                (self.prepared, stepping.goes_on_at) = (None, lane.now);
+            }
             Mode::Synchronous => {
                 let prepared = self.prepared.take().filter(|it| it.changes == self.changes && !is_skipped);
                 let plan = prepared.and_then(|it| it.plan).filter(|it| it.0 == stepping.joint.cohort.id);
@@ -321,18 +326,19 @@ impl Shard {
             Mode::FreeRunning => {
                 hold::<false>(lane, &mut self.watermark, &plan.held, round.summands, self.step)
             }
+            Mode::Synchronous if step.joint.is_drain => {}
             Mode::Synchronous => {
                 hold::<false>(lane, &mut self.watermark, &plan.held, round.summands, self.step);
-                writing::push_last_part(lane, self, round, plan.last);
+                writing::push_last_part(lane, self, round, plan.last, Part::Last);
             }
         }
         self.watermark.finish_calls_before(step.joint.calls.end);
         self.read_ahead(lane, &step);
-        if self.mode == Mode::Synchronous {
+        if self.mode == Mode::Synchronous && !step.joint.is_drain {
             let room = writing::room_in_round(lane, self, round);
             self.expected = ExpectedPushes::announce(lane, self, room);
-            asking::ask_for_leases(lane, self);
         }
+        asking::ask_for_leases(lane, self);
         if !is_skipped {
             self.count_rows(lane, &joint);
         }
@@ -385,7 +391,7 @@ impl Shard {
     fn begin_solo_step(&mut self, lane: &mut Common, stepping: &mut Stepping) {
         let rows = if stepping.is_skipped { &[][..] } else { &stepping.joint.rows };
         stepping.plan = solo::plan_hot_rows(lane, &self.news, rows, self.step);
-        self.step += 1;
+        self.step += stepping.step.joint.steps();
         let summands = round(&stepping.step, &stepping.joint, stepping.date, stepping.is_skipped).summands;
         hold::<true>(
             lane,

@@ -1,0 +1,41 @@
+//! A drain: all the empty steps that it takes until every lease has ended, in one round trip.
+//!
+//! No empty step depends on what a shard answers to the one before. So the host makes them all at once, with one
+//! [`Part::Drain`] for each step in which rows fall due. Each row is pushed, rounded and stepped as in its due step, so
+//! it gets the bits that the steps would give it one by one.
+
+use embank_planted::planted;
+use embank_wire::Part;
+
+use super::Shard;
+use crate::lane::answers;
+use crate::lane::blocks::sort_by_table;
+use crate::lane::common::Common;
+use crate::lane::policy::leased;
+use crate::lane::writing::{self, Round};
+
+impl Shard {
+    /// Takes so many empty `steps`. The last round must be over.
+    pub(super) fn drain(&mut self, lane: &mut Common, round: Round<'_>, steps: u32) {
+        // Rows that were read ahead are good only together with a peek.
+        answers::void(lane, self, |_| true);
+        self.joints.iter_mut().for_each(|joint| joint.has_unread_rows = true);
+        std::mem::take(&mut self.parked).into_iter().for_each(|arrived| arrived.install(lane, self));
+        std::mem::take(&mut self.expected).release(lane, &mut self.share);
+        self.has_peeked = false;
+
+        for steps_left in (0..steps).rev() {
+            let mut plan = leased::plan(lane, self, &[], self.step);
+            let due = leased::record(lane, self, &plan, self.step);
+            self.step += 1;
+            plan.last.append(&mut plan.first);
+            if !plan.last.is_empty() || steps_left == 0 {
+                planted!(Bug::DrainLeavesRows if steps_left % 2 == 1, plan.last.clear());
+                sort_by_table(&mut plan.last, |row| row.table);
+                writing::push_last_part(lane, self, round, plan.last, Part::Drain { steps_left });
+            }
+            lane.unpin_all(&mut self.share, &due, |&slot| slot);
+        }
+        self.stream.pushes.keep_to_share(lane.job().hosts);
+    }
+}
