@@ -63,7 +63,7 @@ pytest:
 pytest-chaos:
 	$(PY) -m pytest -n $(FAULT_JOBS) --maxschedchunk 1 --durations 0 $(CHAOS_TESTS) $(ARGS)
 
-test-tools: .tools/bin/etcd .tools/bin/nft .tools/bin/prometheus .tools/bin/cargo-nextest
+test-tools: .venv/torchrec.installed .tools/bin/etcd .tools/bin/nft .tools/bin/prometheus .tools/bin/cargo-nextest
 
 sim: ## Attack 2,000 simulated clusters in each mode; SIM='--mode M --seed N' replays one
 	cargo run --quiet --profile checked -p embank-sim -- $(SIM)
@@ -90,7 +90,7 @@ model: ## Check every interleaving of failover, within wider bounds than `make t
 
 # In a folder of their own, these need not wait for a build's lock.
 lint unplanted: export CARGO_TARGET_DIR := $(CURDIR)/target/lint
-lint: .venv/test.installed ## Check formatting, lints and types
+lint: .venv/test.installed .venv/torchrec.installed ## Check formatting, lints and types
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets -- -D warnings
 	@# The fuzzers are a workspace of their own. Naming a libFuzzer saves compiling one.
@@ -124,7 +124,7 @@ chaos-planted: setup planted .tools/bin/etcd .tools/bin/nft ## See that the audi
 	PYTHONPATH=$(CURDIR)/target/planted $(PY) -m testing.audit planted target/chaos --jobs $(FAULT_JOBS)
 
 .PHONY: docs
-docs: setup ## Write docs/reference/api.md from the docstrings, and the stub of Python's counters
+docs: setup .venv/torchrec.installed ## Write docs/reference/api.md from the docstrings, and the stub of Python's counters
 	$(PY) scripts/write-counters-stub > python/embank/_counters.pyi
 	$(PY) scripts/write-api-reference > docs/reference/api.md
 
@@ -184,14 +184,7 @@ test-old-torch: setup ## Run the PyTorch tests, the twins and the documents' cod
 	$(PYTHON) -m venv $(OLD_TORCH)
 	$(OLD_TORCH)/bin/python -m pip install --quiet torch==$(TORCH) -r requirements/setup.txt -r requirements/test.txt
 	PYTHONPATH=$(CURDIR)/python:$(CURDIR)/benchmarks/python $(OLD_TORCH)/bin/python -m pytest -n $(TEST_JOBS) \
-		--dist worksteal tests/pytorch tests/twin tests/test_wheel.py -k 'not planted' $(ARGS)
-
-# FBGEMM's binaries suit one version of PyTorch, which is why this is not part of `make test`.
-FBGEMM ?= fbgemm-gpu-nightly-cpu
-.PHONY: test-torchrec
-test-torchrec: setup .venv/test.installed ## Convert and train models of the real TorchRec
-	$(PY) -m pip install --quiet --no-deps --upgrade --target .tools/torchrec -r requirements/torchrec.txt $(FBGEMM)
-	PYTHONPATH=.tools/torchrec $(PY) -m pytest tests/pytorch/with_torchrec.py
+		--dist worksteal tests/pytorch tests/twin tests/test_wheel.py --ignore tests/pytorch/with_torchrec -k 'not planted' $(ARGS)
 
 .PHONY: test-ray
 test-ray: setup .venv/test.installed ## Train two DDP jobs at once on the real Ray, each through a shared cache
@@ -215,6 +208,7 @@ fuzz-%: .tools/bin/cargo-fuzz
 # For example: make bench, make bench CASE=quality ARGS="shop --seeds 12", or make bench CASE=help.
 .PHONY: bench
 CASE ?= scoreboard
+NEEDS_scoreboard := .venv/torchrec.installed
 NEEDS_failover := .tools/bin/etcd
 NEEDS_detection := .tools/bin/etcd .tools/bin/nft
 NEEDS_rebuild := $(NEEDS_detection)
@@ -241,6 +235,12 @@ $(PY):
 .venv/test.installed: .venv/setup.installed
 .venv/%.installed: requirements/%.txt | .venv/bin/uv
 	$(INSTALL) -r requirements/$*.txt
+	touch $@
+
+# TorchRec itself asks for FBGEMM's build for CUDA, and for an old torchmetrics that only its metrics use.
+.venv/torchrec.installed: requirements/torchrec.txt .venv/setup.installed
+	$(INSTALL) -c $< torch fbgemm-gpu-nightly-cpu iopath pyre-extensions tensordict
+	$(INSTALL) -c $< --no-deps torchrec
 	touch $@
 
 # The package's own `etcd` is a wrapper, and killing it would leave the server running.

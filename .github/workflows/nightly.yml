@@ -20,7 +20,7 @@ jobs:
     strategy:
       fail-fast: false
       matrix:
-        target: [sim, model, twin, drills, chaos, chaos-planted, fuzz, test-old-torch, test-ray, test-torchrec, deny, image]
+        target: [sim, model, twin, drills, chaos, chaos-planted, fuzz, test-old-torch, test-ray, deny, image]
     env:
       CARGO_INCREMENTAL: "0"
       FUZZ_SECONDS: "600"

@@ -1,4 +1,4 @@
-"""What a model says about a table is followed, refused or warned of. See also `with_torchrec.py`."""
+"""What a model says about a table is followed, refused or warned of. See also `with_torchrec/`."""
 
 from functools import partial
 from types import SimpleNamespace

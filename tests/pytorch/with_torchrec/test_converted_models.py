@@ -1,4 +1,4 @@
-"""Models of the real TorchRec, converted. `make test-torchrec` installs it and runs these."""
+"""Models of the real TorchRec, converted."""
 
 import copy
 from functools import partial
