@@ -25,7 +25,14 @@ from embank._config import DEFAULTS, CacheConfig
 from embank._errors import Error, Unavailable
 
 # A shell that is set up for production must not lead a local cluster there.
-_FOR_REAL_CLUSTERS = ("EMBANK_ETCD", "EMBANK_TLS_", "EMBANK_LISTEN", "EMBANK_WORKER_TOKEN", "EMBANK_SHARDS")
+_FOR_REAL_CLUSTERS = (
+    "EMBANK_ETCD",
+    "EMBANK_TLS_",
+    "EMBANK_LISTEN",
+    "EMBANK_WORKER_TOKEN",
+    "EMBANK_READER_TOKEN",
+    "EMBANK_SHARDS",
+)
 
 _clients: weakref.WeakSet[Client] = weakref.WeakSet()
 

@@ -19,7 +19,7 @@ from harness.certificates import Authority
 from harness.process import PATIENCE_S, free_port
 from known_issues import STEADY, within
 
-OPERATOR, WORKER = "operator-secret", "worker-secret"
+OPERATOR, WORKER, READER = "operator-secret", "worker-secret", "reader-secret"
 
 
 @dataclass
@@ -47,7 +47,7 @@ def secured(tmp_path: Path) -> Iterator[Secured]:
     certificate, key = authority.issue("node")
     env = {"EMBANK_TOKEN": OPERATOR, "EMBANK_WORKER_TOKEN": WORKER, "EMBANK_LOG_LEVEL": "debug"}
     env |= {"EMBANK_TLS_CA": str(authority.certificate), "EMBANK_TLS_CERT": str(certificate)}
-    env |= {"EMBANK_TLS_KEY": str(key)}
+    env |= {"EMBANK_TLS_KEY": str(key), "EMBANK_READER_TOKEN": READER}
     with (
         Cluster(tmp_path, env=env) as cluster,
         Load(cluster.address, token=WORKER, tls_ca=authority.certificate) as load,
@@ -105,6 +105,33 @@ def test_a_workers_token_is_enough_to_overwrite_rows(secured: Secured) -> None:
         table = client.table("overwritten", 1)
         table.overwrite([7], [[3.0]])
         assert table.read([7])[0] == 3.0
+
+
+def test_a_readers_token_reads_and_changes_nothing(secured: Secured, tmp_path: Path) -> None:
+    def connect(token: str) -> embank.Client:
+        return embank.connect(secured.cluster.address, token=token, tls_ca=secured.authority.certificate)
+
+    def refused(change, complaint="may only read") -> None:
+        with pytest.raises(embank.Error, match=complaint), connect(READER) as client:
+            change(client)
+
+    with connect(WORKER) as worker, connect(READER) as reader:
+        worker.table("ads", 1).overwrite([7], [[3.0]])
+        worker.flush()
+        before = worker.tables(), worker.table_stats("ads")
+
+        refused(lambda it: it.table("ads").update([7], [[1.0]]))
+        refused(lambda it: it.table("ads").overwrite([7], [[1.0]]))
+        refused(lambda it: it.table("ads").delete([7]))
+        refused(lambda it: it.table("ads", staleness=embank.Staleness(read_bound=1)))
+        refused(lambda it: it.table("new", 1), "no table")
+        refused(lambda it: it.drop_table("ads"))
+        refused(lambda it: it.checkpoint(tmp_path / "taken"))
+        refused(lambda it: it.export("ads", tmp_path / "taken"))
+
+        table = reader.table("ads", 1)
+        assert table.read([7])[0] == table.lookup([7])[0] == 3.0
+        assert (reader.tables(), reader.table_stats("ads")) == before
 
 
 def test_random_bytes(secured: Secured) -> None:

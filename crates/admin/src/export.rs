@@ -338,7 +338,7 @@ impl Export<'_> {
             // No name is used twice, since S3 may act on the removal of an earlier attempt's files very late.
             _ => format!("{}{:05}-retry{attempt}-", self.prefix, shard.0),
         });
-        transfers.with_snapshot(shard, cursor.history, (&wanted, mark), pace, |job, snapshot| {
+        transfers.with_snapshot(shard, cursor.history, (&wanted, mark), (pace, None), |job, snapshot| {
             if !snapshot.dropped.is_empty() {
                 return Err(Cause::TableDropped { table: Some(table.clone()) }.into());
             }

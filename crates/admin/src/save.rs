@@ -80,6 +80,9 @@ impl Transfers {
         options: SaveOptions,
         needed: Option<&Needed>,
     ) -> Result<Checkpoint> {
+        if needed.is_none() {
+            self.control.call(embank_wire::control::Call::ProveOperator)?;
+        }
         // Before any wait: that for a lost shard ends when its loss is accepted.
         let last_loss = self.catalog()?.last_loss;
         let is_direct = !options.relay && self.is_direct(location)?;
@@ -503,7 +506,7 @@ impl Save<'_> {
             shard,
             history,
             (&tables, mark),
-            Pace::Gentle,
+            (Pace::Gentle, None),
             |job, mut snapshot_info| {
                 let mut found = tables.iter().zip(&snapshot_info.tables);
                 if found.any(|((_, since), stats)| (LogIndex(1)..stats.state_reset_at).contains(since)) {

@@ -113,13 +113,14 @@ impl Transfers {
         shard: ShardId,
         history: History,
         (tables, mark): (&[(TableId, LogIndex)], Mark),
-        pace: Pace,
+        (pace, weights): (Pace, Option<embank_rows::Dtype>),
         mut read: impl FnMut(&mut RemoteJob<'_>, SnapshotInfo) -> Result<T>,
     ) -> Result<T> {
         let mut attempts = 1;
         loop {
             let mut job = self.job(shard);
-            let begin = TransferRequest::Begin { job: job.id, history, tables: tables.into(), pace, mark };
+            let begin =
+                TransferRequest::Begin { job: job.id, history, tables: tables.into(), pace, mark, weights };
             let snapshot_info = match self.request(shard, begin)? {
                 TransferReply::Begun(snapshot_info) if snapshot_info.tables.len() == tables.len() => {
                     snapshot_info

@@ -107,6 +107,29 @@ pub fn read(
     Ok(())
 }
 
+/// One block of a row file.
+pub enum Block {
+    /// Rows: whole ones in a checkpoint, and only weights in a version.
+    Rows(Bytes),
+    /// Ids whose rows in all earlier files are void.
+    Removed(Vec<RowId>),
+}
+
+/// Hands each block of one `file` to `visit`. Only at the end is it sure that they were those of the file that is meant.
+pub fn read_blocks(
+    location: &Location,
+    file: &RowFile,
+    mut visit: impl FnMut(TableId, Block) -> Result<()>,
+) -> Result<()> {
+    let mut reader = Reader::open(location, file)?;
+    while let Some((table, bytes)) = reader.next_block()? {
+        let ids = || bytes.as_chunks().0.iter().map(|&id| RowId(u64::from_le_bytes(id))).collect();
+        let block = if table.0 & REMOVED == 0 { Block::Rows(bytes.clone()) } else { Block::Removed(ids()) };
+        visit(TableId(table.0 & !REMOVED), block)?;
+    }
+    Ok(())
+}
+
 /// Checks every byte of `files`. Unlike [`read`] it keeps no removed ids, for which a server has set no memory aside.
 pub fn verify(location: &Location, files: &[RowFile], on_progress: OnProgress<'_>) -> Result<()> {
     let (total, mut bytes_before) = (files.iter().map(|file| file.bytes as f32).sum::<f32>(), 0);

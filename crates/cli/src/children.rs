@@ -42,6 +42,7 @@ impl Flags {
         self.0.extend(security.insecure.then(|| "--insecure".into()));
         self.with_any("token-file", &security.token_file)
             .with_any("worker-token-file", &security.worker_token_file)
+            .with_any("reader-token-file", &security.reader_token_file)
             .with_any("tls-ca", &security.tls_ca)
             .with_any("tls-cert", &security.tls_cert)
             .with_any("tls-key", &security.tls_key)

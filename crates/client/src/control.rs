@@ -321,8 +321,7 @@ impl ControlClient {
     }
 
     async fn try_coordinator(&self, address: &str, call: &Call) -> Result<Answer> {
-        let role = if call.is_open_to_workers() { Role::Worker } else { Role::Operator };
-        let link = embank_link::connect(address, &self.options.security, role).await;
+        let link = embank_link::connect(address, &self.options.security, call.role()).await;
         if link.as_ref().is_err_and(embank_link::Error::is_token_refused) {
             self.token_refused.lock().get_or_insert_with(Instant::now);
         }

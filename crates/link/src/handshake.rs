@@ -71,11 +71,11 @@ async fn handshake_as_client(address: &str, security: &Security, role: Role) -> 
             match role {
                 Role::Worker => set_socket_options(&socket, WAITING_KEEPALIVE, None)?,
                 Role::Node => set_socket_options(&socket, KEEPALIVE, Some(NODE_ACK_TIMEOUT))?,
-                Role::Operator | Role::Counter => set_socket_options(&socket, KEEPALIVE, None)?,
+                Role::Operator | Role::Counter | Role::Saver => set_socket_options(&socket, KEEPALIVE, None)?,
             }
             let progress =
                 if role == Role::Worker { SendProgress::of(socket) } else { SendProgress::default() };
-            Ok(Link { sender, receiver, role, has_operators_token: false, peer, opened, progress })
+            Ok(Link { sender, receiver, role, access: role.access(), peer, opened, progress })
         }
         Welcome::Denied(why) => Err(Error::Denied(why)),
     }
@@ -106,23 +106,24 @@ async fn handshake_as_server(
         }
     };
     let hello: Hello = receiver.receive_at_most(MAX_HELLO_BYTES).await?;
-    let welcome = security.authenticate(&hello);
     let opened = Instant::now();
-    sender.send(&welcome).await?;
-    match welcome {
-        Welcome::Accepted => {
-            let (role, has_operators_token) = (hello.role, security.is_operator(&hello));
+    match security.authenticate(&hello) {
+        Ok(access) => {
+            sender.send(&Welcome::Accepted).await?;
             Ok(Link {
                 sender,
                 receiver,
-                role,
-                has_operators_token,
+                role: hello.role,
+                access,
                 peer,
                 opened,
                 progress: SendProgress::default(),
             })
         }
-        Welcome::Denied(why) => Err(Error::Denied(why)),
+        Err(why) => {
+            sender.send(&Welcome::Denied(why.into())).await?;
+            Err(Error::Denied(why.into()))
+        }
     }
 }
 

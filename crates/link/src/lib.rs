@@ -23,7 +23,7 @@ mod tls;
 use std::net::SocketAddr;
 use std::time::Instant;
 
-use embank_wire::{Malformed, Role};
+use embank_wire::{Access, Malformed, Role};
 
 pub use entropy::{random, random_range};
 pub use framed::{Receiver, Sender};
@@ -41,8 +41,8 @@ pub struct Link {
     pub receiver: Receiver,
     /// What the connecting side has proved that it may do.
     pub role: Role,
-    /// Whether it could have had any other role too. Only the node's end knows.
-    pub has_operators_token: bool,
+    /// What its token is good for. Only the node's end knows.
+    pub access: Access,
     /// The other end.
     pub peer: SocketAddr,
     /// When the handshake was about to end. Whatever arrives was sent later, however long it has been on its way.

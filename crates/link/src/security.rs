@@ -1,13 +1,13 @@
 //! A process's tokens and certificates, and the rules that they imply.
 //!
-//! There are two tokens. Nodes and operators hold the operator's, which is good for every role.
-//! Trainers hold the workers', which is good for training alone.
+//! There is a token for each [`Access`]. Nodes and operators hold the operator's, trainers the workers', and whoever
+//! only looks rows up the readers'.
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use embank_wire::{Hello, Secret, Welcome};
+use embank_wire::{Access, Hello, Secret};
 use rustls::pki_types::CertificateDer;
 use rustls::{ClientConfig, ServerConfig};
 use subtle::ConstantTimeEq;
@@ -39,6 +39,14 @@ pub struct SecurityArgs {
     /// On nodes: a file with the token that is good only for training, unless EMBANK_WORKER_TOKEN holds it
     #[arg(long, env = "EMBANK_WORKER_TOKEN_FILE", value_name = "FILE")]
     pub worker_token_file: Option<PathBuf>,
+    // Off by default, as is EMBANK_READER_TOKEN. Gain: evaluators and callers of `embank serve` cannot change a
+    // row. Not measured.
+    // Why off: it restricts nothing unless there is an operator's token too.
+    // Turn on: if anyone looks rows up who does not train.
+    // Journal: journal/design/security.md.
+    /// On nodes: a file with the token that may only read, unless EMBANK_READER_TOKEN holds it
+    #[arg(long, env = "EMBANK_READER_TOKEN_FILE", value_name = "FILE")]
+    pub reader_token_file: Option<PathBuf>,
     // TLS is off by default. Gain: secret links, and proof of the node to its caller. The gain is not
     // measured, but the cost is: 6% to 14% of samples/s where the processors are the limit (medians, `f32`
     // wire, at 046a21b).
@@ -69,6 +77,7 @@ pub struct SecurityArgs {
 pub struct Security {
     pub(crate) token: Option<Secret>,
     worker_token: Option<Secret>,
+    reader_token: Option<Secret>,
     pub(crate) tls_client: Option<Arc<ClientConfig>>,
     pub(crate) tls_server: Option<Arc<ServerConfig>>,
     certificate: Option<CertificateDer<'static>>,
@@ -84,6 +93,7 @@ impl SecurityArgs {
         Ok(Security {
             token: find_token(self.token_file.as_deref(), "EMBANK_TOKEN")?,
             worker_token: find_token(self.worker_token_file.as_deref(), "EMBANK_WORKER_TOKEN")?,
+            reader_token: find_token(self.reader_token_file.as_deref(), "EMBANK_READER_TOKEN")?,
             tls_client: self.tls_ca.as_deref().map(tls::client_config).transpose()?,
             tls_server,
             certificate,
@@ -114,6 +124,10 @@ impl Security {
             .is_some_and(|it| self.token.is_none() || is_same(&self.token, it))
         {
             refuse("a workers' token restricts nothing unless EMBANK_TOKEN is set to a different one")
+        } else if self.reader_token.as_ref().is_some_and(|it| self.access_of(it) != Some(Access::Reader)) {
+            refuse(
+                "a readers' token restricts nothing unless EMBANK_TOKEN is set, and no other token is the same",
+            )
         } else if !(protected || self.insecure || address.ip().is_loopback()) {
             refuse(&format!(
                 "anyone who can reach {address} could read and change every table: set EMBANK_TOKEN and \
@@ -124,22 +138,26 @@ impl Security {
         }
     }
 
-    pub(crate) fn is_operator(&self, hello: &Hello) -> bool {
-        self.token.is_none() || is_same(&self.token, &hello.token)
+    /// What the caller may do, or why it may not have the role that it asks for.
+    pub(crate) fn authenticate(&self, hello: &Hello) -> Result<Access, &'static str> {
+        let [readers, workers, missing, wrong] = TOKEN_REFUSALS;
+        match self.access_of(&hello.token) {
+            Some(access) if access >= hello.role.access() => Ok(access),
+            Some(Access::Reader) => Err(readers),
+            Some(_) => Err(workers),
+            None if hello.token.0.is_empty() => Err(missing),
+            None => Err(wrong),
+        }
     }
 
-    pub(crate) fn authenticate(&self, hello: &Hello) -> Welcome {
-        let is_operator = self.is_operator(hello);
-        let is_worker = is_same(&self.worker_token, &hello.token);
-        let [too_weak, missing, wrong] = TOKEN_REFUSALS;
-        let why = match (is_operator, is_worker) {
-            (true, _) => return Welcome::Accepted,
-            (_, true) if hello.role.is_open_to_workers() => return Welcome::Accepted,
-            (_, true) => too_weak,
-            _ if hello.token.0.is_empty() => missing,
-            _ => wrong,
-        };
-        Welcome::Denied(why.into())
+    fn access_of(&self, token: &Secret) -> Option<Access> {
+        if self.token.is_none() || is_same(&self.token, token) {
+            Some(Access::Operator)
+        } else if is_same(&self.worker_token, token) {
+            Some(Access::Worker)
+        } else {
+            is_same(&self.reader_token, token).then_some(Access::Reader)
+        }
     }
 }
 
@@ -151,7 +169,8 @@ impl std::fmt::Debug for Security {
 }
 
 /// All that a node says when it refuses a token.
-pub(crate) const TOKEN_REFUSALS: [&str; 3] = [
+pub(crate) const TOKEN_REFUSALS: [&str; 4] = [
+    "this token may only read",
     "this needs the operator's token, and the workers' token was given",
     "the cluster needs a token: set EMBANK_TOKEN",
     "the token is wrong",

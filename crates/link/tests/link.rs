@@ -22,6 +22,7 @@ fn node_args(host: &str) -> (TempDir, SecurityArgs) {
     let args = SecurityArgs {
         token_file: write(folder.path(), "operator", "operator-secret\n"),
         worker_token_file: write(folder.path(), "worker", "worker-secret\n"),
+        reader_token_file: None,
         tls_ca: write(folder.path(), "ca.pem", &made.cert.pem()),
         tls_cert: write(folder.path(), "cert.pem", &made.cert.pem()),
         tls_key: write(folder.path(), "key.pem", &made.signing_key.serialize_pem()),

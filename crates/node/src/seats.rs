@@ -23,7 +23,7 @@ pub(crate) enum Use {
 
 impl Use {
     pub fn calls_of(link: &Link) -> Self {
-        if link.has_operators_token { Self::OperatorsCalls } else { Self::WorkersCalls }
+        if link.access == embank_wire::Access::Operator { Self::OperatorsCalls } else { Self::WorkersCalls }
     }
 }
 

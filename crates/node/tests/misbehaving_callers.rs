@@ -117,9 +117,11 @@ async fn a_counter_makes_no_operators_call() {
 
     let mut link = connect_with_workers_token(&start_server(folder, coordinator).await, Role::Counter).await;
     let (cluster, shard, table) = (ClusterId(1), ShardId(0), TableId(1));
-    let transfer = TransferRequest::CheckLocation { url: "/".into() };
+    let transfer = TransferRequest::Load { table, rows: Default::default() };
+    let take = TransferRequest::Take { job: Default::default(), call: 0, position: Default::default() };
     for (call, is_denied) in [
         (ServerCall::Transfer { cluster, shard, transfer }, true),
+        (ServerCall::Transfer { cluster, shard, transfer: take }, true),
         (ServerCall::BeginDelete { cluster, shard }, true),
         (ServerCall::AwaitCatalog { cluster, shard, revision: 0 }, true),
         (ServerCall::TableStats { cluster, shard, tables: vec![table] }, false),

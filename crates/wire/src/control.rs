@@ -15,7 +15,6 @@ use crate::cluster::{
 };
 use crate::error::{Cause, Error};
 use crate::generation::{Fence, Generation};
-use crate::hello::Role;
 use crate::status::Status;
 pub use crate::transfer::TableStats;
 use crate::transfer::{TransferReply, TransferRequest};
@@ -66,16 +65,8 @@ pub enum Call {
     FindTable { name: String },
     /// Places the shards of a new cluster. It names the cluster, so that a late copy cannot create another.
     Init { cluster: ClusterId },
-}
-
-impl Call {
-    /// Whether a worker's token is enough for this call.
-    pub fn is_open_to_workers(&self) -> bool {
-        matches!(
-            self,
-            Self::Watch | Self::OpenTable { .. } | Self::FindTable { .. } | Self::Status | Self::Workers
-        )
-    }
+    /// Does nothing but need the operator's token: [`Answer::Done`].
+    ProveOperator,
 }
 
 /// From a coordinator.
@@ -159,15 +150,6 @@ impl ServerCall {
     pub const MAX_DELETED_IDS: usize = 1 << 14;
     /// The most abandoned deletions that one names.
     pub const MAX_ABANDONED: usize = 256;
-
-    /// The least role that may make this call.
-    pub fn role(&self) -> Role {
-        match self {
-            Self::TableStats { .. } | Self::IsHeld { .. } => Role::Counter,
-            Self::Fence { .. } | Self::Draw { .. } | Self::IsTrained { .. } => Role::Counter,
-            _ => Role::Operator,
-        }
-    }
 }
 
 number! {

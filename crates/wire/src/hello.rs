@@ -13,15 +13,10 @@ pub enum Role {
     Operator,
     /// Replicate, and report to coordinators.
     Node,
-    /// Ask a server how many rows and updates a table has and whether more may come, or to fence it, and nothing else.
+    /// Ask a server how many rows and updates a table has and whether more may come, and nothing else.
     Counter,
-}
-
-impl Role {
-    /// Whether the workers' token proves the right to it.
-    pub fn is_open_to_workers(self) -> bool {
-        matches!(self, Self::Worker | Self::Counter)
-    }
+    /// Also have it fence a table, or save one.
+    Saver,
 }
 
 /// A token. It does not print.

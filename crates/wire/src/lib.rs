@@ -4,6 +4,7 @@
 //! [`Hello`] and its answer. After that a worker sends a server frames of [`Request`]s, for any of the
 //! shards and tables there, and gets frames of [`Reply`]s. [`HostEnd`] and [`ServerEnd`] write and read those.
 
+mod access;
 pub mod activity;
 mod block;
 mod catalog_change;
@@ -38,6 +39,7 @@ mod watermark;
 mod worker;
 pub mod zero_copy;
 
+pub use access::Access;
 pub use block::{Run, Runs, Shape};
 pub use catalog_change::CatalogChange;
 pub use cluster::{

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use embank_rows::{RowId, ShardSalt, TableId, number};
+use embank_rows::{Dtype, RowId, ShardSalt, TableId, number};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::{History, LogIndex};
@@ -28,7 +28,15 @@ pub enum TransferRequest {
     CheckLocation { url: String },
     /// Starts a snapshot of each table's rows that changed after the position given with it:
     /// [`TransferReply::Begun`]. It takes all rows unless the shard's log has this `mark` at those positions.
-    Begin { job: JobId, history: History, tables: Vec<(TableId, LogIndex)>, pace: Pace, mark: Mark },
+    /// With `weights`, its blocks hold only ids and weights of that type, as a version's files do.
+    Begin {
+        job: JobId,
+        history: History,
+        tables: Vec<(TableId, LogIndex)>,
+        pace: Pace,
+        mark: Mark,
+        weights: Option<Dtype>,
+    },
     /// For the snapshot's next rows, counting calls from 0: [`TransferReply::Rows`]. The `position` is the one that
     /// the caller was told, since a `Begin` that comes very late can start another snapshot under the same id.
     Take { job: JobId, call: u64, position: LogIndex },

@@ -10,10 +10,9 @@
 //! delta-000001/part-9be01c44-00003-0000.safetensors
 //! ```
 
-mod dtype;
 mod index;
 mod part;
 
-pub use dtype::{Dtype, StoredRow};
+pub use embank_rows::{Dtype, StoredRow};
 pub use index::{Cursor, ExportIndex, ExportPart, INDEX, Since, delta_index, delta_numbers, split_index_url};
-pub use part::{IDS, Part, PartWriter, REMOVED, SCALES, WEIGHTS, row_checksum};
+pub use part::{IDS, Part, PartWriter, REMOVED, SCALES, WEIGHTS, row_checksum, weights_block};

@@ -8,7 +8,8 @@
 //! | `removed` | int64 | removed ids | parts of deltas |
 
 use bytes::Bytes;
-use embank_rows::{RowId, ShardId, largest_magnitude, mix};
+use embank_rows::{RowId, ShardId, TableSpec, largest_magnitude, mix};
+use embank_shard::RowBlock;
 use embank_wire::frame;
 use zerocopy::IntoBytes;
 
@@ -76,6 +77,18 @@ impl Part {
         }
     }
 
+    /// Takes apart what [`weights_block`] made. The file that it comes from has checked it.
+    pub fn of_block(mut block: Bytes, dtype: Dtype, dim: usize) -> Result<Self, String> {
+        let (weight_bytes, scale_bytes) = (dim * dtype.bytes(), if dtype == Dtype::Int8 { 4 } else { 0 });
+        let row_bytes = weight_bytes + scale_bytes + size_of::<RowId>();
+        if !block.len().is_multiple_of(row_bytes) {
+            return Err(format!("it has a block that is not of rows of {dim} {dtype}"));
+        }
+        let rows = block.len() / row_bytes;
+        let (weights, scales) = (block.split_to(rows * weight_bytes), block.split_to(rows * scale_bytes));
+        Ok(Self { weight_bytes, weights, scales, ids: block, removed: Bytes::new() })
+    }
+
     /// The ids of its rows, in order.
     pub fn ids(&self) -> impl ExactSizeIterator<Item = RowId> {
         as_ids(&self.ids)
@@ -121,6 +134,33 @@ struct OpenPart {
     checksum: u64,
 }
 
+impl OpenPart {
+    /// Adds the row whose little-endian `floats` start with its weights, and leaves in `values` what a reader will get.
+    fn add(&mut self, dtype: Dtype, id: RowId, floats: &[u8], values: &mut [f32]) -> Result<()> {
+        Dtype::F32.decode(StoredRow { weights: &floats[..4 * values.len()], scale: 1.0 }, values);
+        let start = self.weights.len();
+        let scale = dtype.encode(values, &mut self.weights);
+        if dtype != Dtype::F32 {
+            dtype.decode(StoredRow { weights: &self.weights[start..], scale }, values);
+            if !largest_magnitude(values).is_finite() {
+                return Err(Error::Invalid(format!("row {id} is too large for {dtype}: export it as f32")));
+            }
+        }
+        self.scales.extend((dtype == Dtype::Int8).then_some(scale));
+        self.ids.push(id);
+        Ok(())
+    }
+}
+
+/// What a version's file keeps of a snapshot's `block`: a part's tensors, with no header. See [`Part::of_block`].
+pub fn weights_block(block: &RowBlock, spec: &TableSpec, dtype: Dtype) -> Result<Bytes> {
+    let (mut part, mut values) = (OpenPart::default(), vec![0.0; spec.dim]);
+    for row in block.rows(spec.row_floats()).expect("a snapshot's blocks fit their table") {
+        part.add(dtype, row.header.id, row.floats, &mut values)?;
+    }
+    Ok([&part.weights[..], part.scales.as_bytes(), part.ids.as_bytes()].concat().into())
+}
+
 impl<'a> PartWriter<'a> {
     /// A writer of a full export with so many `rows` in this shard, or with `None` of a delta.
     pub fn new(
@@ -137,17 +177,7 @@ impl<'a> PartWriter<'a> {
     /// Adds a row, given as little-endian `floats` that start with its weights.
     pub fn add_row(&mut self, id: RowId, floats: &[u8]) -> Result<()> {
         let Self { dtype, open, values, .. } = self;
-        Dtype::F32.decode(StoredRow { weights: &floats[..4 * values.len()], scale: 1.0 }, values);
-        let start = open.weights.len();
-        let scale = dtype.encode(values, &mut open.weights);
-        if *dtype != Dtype::F32 {
-            dtype.decode(StoredRow { weights: &open.weights[start..], scale }, values);
-            if !largest_magnitude(values).is_finite() {
-                return Err(Error::Invalid(format!("row {id} is too large for {dtype}: export it as f32")));
-            }
-        }
-        open.scales.extend((*dtype == Dtype::Int8).then_some(scale));
-        open.ids.push(id);
+        open.add(*dtype, id, floats, values)?;
         open.checksum = open.checksum.wrapping_add(row_checksum(id, values));
         self.write_what_is_due()
     }

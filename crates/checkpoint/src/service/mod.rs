@@ -96,11 +96,14 @@ impl TransferService {
             TransferRequest::CheckLocation { url } => {
                 self.roots.open(&url, []).map(|_| TransferReply::Direct(true))
             }
-            TransferRequest::Begin { job, history, tables, pace, mark } => {
+            TransferRequest::Begin { job, history, tables, pace, mark, weights } => {
                 let (snapshot, info) = begin(&*primary, history, tables, mark)?;
                 // Of two copies of this call the first snapshot stays, and both are told of that one.
                 let reader = SnapshotReader::new(snapshot, info.position, pace);
-                let info = self.add(job, Job::new(Some((reader, info))))?.info.clone();
+                let info = self
+                    .add(job, Job::new(Some((reader, info))).of_weights(weights, &*primary)?)?
+                    .info
+                    .clone();
                 info.map(TransferReply::Begun).ok_or_else(|| Error::Invalid("that job is a restore".into()))
             }
             TransferRequest::Take { job, call, position } => {
@@ -110,6 +113,10 @@ impl TransferService {
                 let (job, roots) = (self.find(job, position)?, self.roots.clone());
                 job.clone().in_background(move |on_progress| {
                     let location = roots.open(&url, [name.as_str()])?;
+                    // Workers may ask for this, and S3 would replace whatever has the name.
+                    if !name.ends_with(".rows") || location.exists(&name)? {
+                        return Err(Error::Invalid(format!("{name:?} is not the name of a new row file")));
+                    }
                     let (file, dropped) =
                         row_file::write(&location, &name, || job.take(&*primary), on_progress)?;
                     Ok(match dropped.is_empty() {

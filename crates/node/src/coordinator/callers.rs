@@ -13,7 +13,7 @@ use embank_placement::{Change, ClusterMap};
 use embank_rows::ShardId;
 use embank_wire::control::{Answer, Call};
 use embank_wire::frame::MAX_BODY_BYTES;
-use embank_wire::{Cause, Error, Role, Routes, ServerId, Time};
+use embank_wire::{Access, Cause, Error, Role, Routes, ServerId, Time};
 
 use super::status::STORE_IS_SILENT;
 use super::{Coordinator, neighbours, removal};
@@ -39,8 +39,22 @@ pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link, 
         let call: Call = link.receiver.receive_at_most(limit).await?;
         let asked = Time(host::now().0.saturating_sub(invited.elapsed().as_nanos() as u64));
         let answer = match call {
-            _ if link.role == Role::Worker && !call.is_open_to_workers() => {
-                Answer::Denied("this call needs the operator's token".into())
+            _ if let Err(why) = link.access.allows(call.access()) => Answer::Denied(why.into()),
+            Call::ProveOperator => Answer::Done,
+            Call::OpenTable { name, spec, staleness, retention, .. } if link.access == Access::Reader => {
+                match find_table(coordinator, name).await.unwrap_or_else(Answer::from) {
+                    Answer::Table(table, _) | Answer::OldTable(table, _)
+                        if spec != table.spec
+                            || staleness.is_some_and(|it| it != table.staleness)
+                            || retention.is_some_and(|it| it != table.retention) =>
+                    {
+                        Answer::Denied(format!(
+                            "this token may only read, and table {:?} has other settings than those given",
+                            table.name
+                        ))
+                    }
+                    found => found,
+                }
             }
             Call::Watch if seat.make_lasting() => return stream_routes(coordinator, link).await,
             Call::Watch => return send_routes_once(coordinator, link).await,
@@ -55,7 +69,7 @@ pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link, 
             Call::FindTable { name } => find_table(coordinator, name).await.unwrap_or_else(Answer::from),
             Call::Workers => Answer::Workers(Box::new(coordinator.workers.sum(&coordinator.map()))),
             call => {
-                if !call.is_open_to_workers() && call != Call::Catalog {
+                if call.access() == Access::Operator {
                     tracing::info!(peer = %link.peer, ?call, "an operator asks");
                 }
                 if removal::tightened(&coordinator.map(), &call).is_some() {
@@ -64,7 +78,7 @@ pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link, 
                 tokio::select! {
                     biased;
                     gone = hung_up(&mut link.receiver) => return Err(gone.into()),
-                    answer = change(coordinator, call, asked, link.has_operators_token) => answer.unwrap_or_else(Answer::from),
+                    answer = change(coordinator, call, asked, link.access == Access::Operator) => answer.unwrap_or_else(Answer::from),
                 }
             }
         };
@@ -374,6 +388,7 @@ fn planner(call: Call) -> impl Fn(&ClusterMap) -> Option<Change> {
         Call::ReplaceCatalog(next) => Some(Change::ReplaceCatalog(next)),
         Call::Catalog
         | Call::FindTable { .. }
+        | Call::ProveOperator
         | Call::Watch
         | Call::Status
         | Call::Workers

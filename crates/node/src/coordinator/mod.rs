@@ -191,7 +191,7 @@ async fn serve(settings: CoordinatorConfig, ready: impl FnOnce(&str)) -> Result<
                     Role::Node => None,
                     Role::Worker | Role::Operator => seats.take(Use::calls_of(&link)),
                     // Only servers have rows to count.
-                    Role::Counter => continue,
+                    Role::Counter | Role::Saver => continue,
                 };
                 let coordinator = coordinator.clone();
                 tokio::spawn(async move {

@@ -144,7 +144,7 @@ async fn accept(server: Arc<Server>, mut listener: Listener) {
         let (peer, role) = (link.peer, link.role);
         let seat = match role {
             Role::Worker => server.seats.take(Use::Lasting),
-            Role::Operator | Role::Counter => server.seats.take(Use::calls_of(&link)),
+            Role::Operator | Role::Counter | Role::Saver => server.seats.take(Use::calls_of(&link)),
             Role::Node => None,
         };
         if seat.is_none() && role != Role::Node {

@@ -1,4 +1,4 @@
-//! An operator's connection to a server, and that of a worker who only counts a table's rows or fences it.
+//! An operator's connection to a server, and that of a worker who counts a table's rows, fences it or saves it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,18 +25,22 @@ static TRANSFER_THREADS: Semaphore = Semaphore::const_new(128);
 const THREAD_TIMEOUT: Duration = Duration::from_secs(2);
 /// Ample for a call that names all tables.
 const MAX_COUNTER_FRAME_BYTES: usize = 64 << 10;
+/// The same with their candidates, and a position for each.
+const MAX_SAVER_FRAME_BYTES: usize = 256 << 10;
 
 pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<(), Error> {
-    let limit = if link.role == Role::Operator { MAX_BODY_BYTES } else { MAX_COUNTER_FRAME_BYTES };
+    let limit = match link.role {
+        Role::Operator => MAX_BODY_BYTES,
+        Role::Saver => MAX_SAVER_FRAME_BYTES,
+        _ => MAX_COUNTER_FRAME_BYTES,
+    };
     loop {
         let frame = server.buffers.receive(&mut link.receiver, limit, &mut Pace::default(), || ()).await?;
         let call: ServerCall = read_message(&frame.body)?;
         // A load may wait for its shard for seconds, which must not keep workers' frames out of the pool.
         drop(frame);
         let outcome = match call {
-            _ if link.role != Role::Operator && call.role() != link.role => {
-                Err(Refusal::Invalid("this call needs the operator's token".into()))
-            }
+            _ if let Err(why) = link.access.allows(call.access()) => Err(Refusal::Invalid(why.into())),
             ServerCall::TableStats { cluster, shard, tables } => {
                 table_stats(server, cluster, shard, &tables).await
             }

@@ -11,7 +11,7 @@ use embank_link::{Error, Link, Receiver, Sender};
 use embank_planted::planted;
 use embank_replica::{ConnectionId, Replica};
 use embank_wire::{
-    Gatherer, MAX_REQUEST_FRAME_BYTES, Refusal, Reply, ReplyBody, Request, Requests, ServerEnd, frame,
+    Access, Gatherer, MAX_REQUEST_FRAME_BYTES, Refusal, Reply, ReplyBody, Request, Requests, ServerEnd, frame,
 };
 use tokio::time::{Sleep, sleep};
 
@@ -27,7 +27,7 @@ const LONGEST_TURN: Duration = Duration::from_millis(5);
 
 pub(super) async fn serve_connection(
     server: &Server,
-    Link { sender, receiver, .. }: Link,
+    Link { sender, receiver, access, .. }: Link,
     seat: &Seat,
 ) -> Result<(), Error> {
     let Some((id, replies)) = server.workers.open() else {
@@ -37,6 +37,7 @@ pub(super) async fn serve_connection(
     let connection = Connection {
         server,
         id,
+        access,
         sender,
         end: ServerEnd::default(),
         replies,
@@ -54,6 +55,7 @@ pub(super) async fn serve_connection(
 struct Connection<'a> {
     server: &'a Server,
     id: ConnectionId,
+    access: Access,
     sender: Sender,
     end: ServerEnd,
     replies: Arc<ReplyQueue>,
@@ -166,6 +168,9 @@ impl<'a> Connection<'a> {
     }
 
     fn handle(&self, request: Request) {
+        if let Err(why) = self.access.allows(request.body.access()) {
+            return self.replies.post(request.refuse(Refusal::Invalid(why.into())));
+        }
         let is_ours = request.cluster == self.server.identity.cluster;
         let (hosted, awaits_round) =
             (self.server.replica(request.shard).filter(|_| is_ours), request.body.awaits_round());

@@ -1,15 +1,16 @@
-//! How an export stores a row's weights.
+//! How an export or a version stores a row's weights.
 //!
 //! A row is stored once and served many times, so it is rounded to the nearest value, and not at random as on the wire.
 
 use std::fmt;
 use std::str::FromStr;
 
-use embank_rows::largest_magnitude;
 use half::f16;
 use half::slice::HalfFloatSliceExt;
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
+
+use crate::largest_magnitude;
 
 /// Half floats are converted this many at a time, by way of a buffer that is aligned.
 const HALVES: usize = 64;
