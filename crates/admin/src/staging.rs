@@ -148,6 +148,8 @@ fn stage(catalog: &mut Catalog, tables: &[NewTable<'_>], token: &str, swap: Swap
             retention: *retention,
             is_imported: *is_imported,
             starts_with_short_leases: false,
+            inherits: None,
+            salt: None,
         });
     }
     Ok(())

@@ -1,7 +1,7 @@
 //! Changes that people ask for. Asking twice does no harm, so a caller may retry after a lost reply.
 //! [`crate::Coordinator::change_asked_at`] keeps an earlier attempt that comes late from undoing what has followed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use embank_rows::{ShardId, TableId, TableSpec};
 use embank_wire::{Catalog, Cause, ClusterId, Epoch, Error, Full, Retention, ServerId, Staleness, TableInfo};
@@ -141,7 +141,7 @@ fn open_table(
         .map_err(|invalid| Cause::Other(invalid.0))?;
 
     let revision = catalog.revision + 1;
-    if let Some(table) = catalog.tables.iter_mut().find(|table| table.name == name && !table.loading) {
+    if let Some(table) = catalog.tables.iter_mut().find(|table| table.name == name && !table.is_hidden()) {
         if table.spec != *spec {
             let (stored, requested) =
                 (table.spec.describe_difference(spec), spec.describe_difference(&table.spec));
@@ -173,6 +173,8 @@ fn open_table(
             is_imported: false,
             starts_with_short_leases: staleness.is_some_and(|it| !it.adaptive)
                 && retention.is_some_and(|it| it.max_rows.is_some()),
+            inherits: None,
+            salt: None,
         });
     }
     catalog.revision = revision;
@@ -186,9 +188,15 @@ fn replace_catalog(catalog: &mut Catalog, next: &Catalog) -> Result<(), Cause> {
     if next.revision != catalog.revision + 1 {
         return Err(Cause::Conflict("the tables changed meanwhile: try again".into()));
     }
+    let layout = |table: &TableInfo| (table.rows_id(), table.spec.fixed_part(), table.shard_salt());
+    let dropped = catalog.tables.iter().filter(|old| next.table(old.id).is_none());
+    let mut dropped = BTreeMap::from_iter(dropped.map(|old| (old.rows_id(), layout(old))));
     let keeps_its_spec = |table: &TableInfo| match catalog.table(table.id) {
-        Some(old) => old.spec == table.spec,
-        None => catalog.last_table < table.id && table.id <= next.last_table,
+        Some(old) => layout(old) == layout(table),
+        None => {
+            (catalog.last_table.next()..=next.last_table).contains(&table.id)
+                && table.inherits.is_none_or(|rows| dropped.remove(&rows) == Some(layout(table)))
+        }
     };
     let is_valid = next.history >= catalog.history
         && (catalog.last_table..=TableId::MAX).contains(&next.last_table)
@@ -394,6 +402,8 @@ mod tests {
             retention: Retention { min_count: Some(!0), ttl: Some(1.0), max_rows: Some(!0) },
             is_imported: true,
             starts_with_short_leases: true,
+            inherits: None,
+            salt: None,
         };
         assert!(stored(&(vec![table],)).len() <= MAX_SETTINGS_BYTES * 3 / 4);
     }

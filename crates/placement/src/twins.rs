@@ -41,7 +41,12 @@ impl Twin {
                 retention,
                 is_imported,
                 starts_with_short_leases,
-            } = *table;
+                inherits: None,
+                salt: None,
+            } = *table
+            else {
+                return None;
+            };
             let (stem, rest) = name.split_at(name.find(' ').filter(|_| loading)?);
             let of = live.get(stem)?;
             Some(Twin {
@@ -75,6 +80,8 @@ impl Twin {
                 retention: twin.retention.unwrap_or(of.retention),
                 is_imported: twin.is_imported,
                 starts_with_short_leases: twin.starts_with_short_leases,
+                inherits: None,
+                salt: None,
             })
         };
         let tables = twins.into_iter().map(table).collect::<Option<Vec<_>>>()?;

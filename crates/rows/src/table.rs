@@ -30,6 +30,21 @@ impl TableSpec {
         self.init.check()
     }
 
+    /// All that can never change, which is all but the optimizer's `eps` and `weight_decay`.
+    #[must_use]
+    pub fn fixed_part(mut self) -> Self {
+        match &mut self.optimizer {
+            Optimizer::Sgd { weight_decay, .. } => *weight_decay = 0.0,
+            Optimizer::Adagrad { eps, weight_decay, .. }
+            | Optimizer::RowwiseAdagrad { eps, weight_decay, .. } => {
+                (*eps, *weight_decay) = (Optimizer::ADAGRAD_EPS, 0.0)
+            }
+            Optimizer::Adam { eps, weight_decay, .. } => (*eps, *weight_decay) = (Optimizer::ADAM_EPS, 0.0),
+            Optimizer::Ftrl { .. } => {}
+        }
+        self
+    }
+
     /// Floats in a row: its values, then its optimizer's state.
     pub fn row_floats(&self) -> usize {
         self.dim + self.state_floats()

@@ -1,5 +1,7 @@
 //! Makes a shard's tables match its catalog, and keeps the few facts about all of them that every request needs.
 
+use std::collections::BTreeMap;
+
 use embank_rows::TableId;
 use embank_wire::transfer::RoundHistory;
 use embank_wire::{Catalog, CatalogChange, Generation, LogIndex, TableInfo, TableMap, TableSet};
@@ -54,7 +56,11 @@ impl Shard {
             self.news.drop = self.applied;
         }
         if !change.dropped.is_empty() {
-            self.tables.retain(|id| change.dropped.binary_search(&id.owner()).is_err());
+            let heirs = BTreeMap::from_iter(change.changed.iter().filter_map(|it| self.hand_down_rows(it)));
+            self.tables.renumber(|id| match heirs.get(&id.owner()) {
+                Some(&heir) => Some(if id.is_candidates() { heir.candidates() } else { heir }),
+                None => change.dropped.binary_search(&id.owner()).is_err().then_some(id),
+            });
             change.dropped.iter().for_each(|&id| _ = self.histories.remove(id));
         }
         change.changed.iter().for_each(|listed| self.change_settings(listed));
@@ -66,7 +72,8 @@ impl Shard {
     /// Gives a table its hidden table of candidates, unless it has one. That then lasts as long as its owner.
     pub(crate) fn add_candidates(&mut self, id: TableId) {
         if let Some(owner) = self.tables.get(&id).filter(|_| !self.tables.contains_key(&id.candidates())) {
-            let mut table = ShardTable::new(id.candidates(), CANDIDATES, &self.config);
+            let mut table =
+                ShardTable::new(id.candidates(), owner.rows_id.candidates(), CANDIDATES, &self.config);
             (table.staleness, table.retention) = (owner.staleness, owner.retention);
             self.tables.insert(table);
         }
@@ -105,7 +112,7 @@ impl Shard {
         let was_in_use = self.listed(listed.id, false).is_ok();
         let was_loading = self.listed(listed.id, true).is_ok();
         if !self.tables.contains_key(&listed.id) {
-            self.tables.insert(ShardTable::new(listed.id, listed.spec, &self.config));
+            self.tables.insert(ShardTable::new(listed.id, listed.rows_id(), listed.spec, &self.config));
         }
         let table = self.tables.get_mut(&listed.id).expect("a listed table exists");
         let first =
@@ -115,8 +122,13 @@ impl Shard {
         (table.salt, table.revision, table.is_loading) =
             (listed.shard_salt(), listed.revision, listed.loading);
         table.push_stats.news_at = self.applied;
-        if was_loading {
-            table.push_stats.loaded_at = self.applied;
+        let stats = &mut table.push_stats;
+        if was_loading && !stats.rewinds.is_pending() {
+            stats.loaded_at = self.applied;
+        } else if was_loading && !listed.loading {
+            stats
+                .rewinds
+                .end(self.applied, self.timeline.now_ms().saturating_add_signed(stats.time_offset_ms));
         }
         if was_in_use && listed.retention.max_rows.is_some() && table.retention.max_rows.is_none() {
             table.push_stats.limited_ms = Some(self.timeline.now_ms());

@@ -224,6 +224,7 @@ impl Shard {
             }
             LogEntry::Resume(tables) => tables.iter().for_each(|table| self.resume(table)),
             LogEntry::Load { table, rows } => self.load(at, *table, rows),
+            LogEntry::Remove { table, ids, cause: RemovalCause::Undone, .. } => self.undo(at, *table, ids),
             LogEntry::Remove { table, ids, cause, cut } => {
                 self.remove(at, *table, ids, *cause);
                 self.note_cut(*table, *cut);
@@ -303,7 +304,7 @@ impl Shard {
     pub(crate) fn ages(&self, table: TableId) -> Ages<'_> {
         let stats = self.tables.get(&table.owner()).map(|it| &it.push_stats);
         let (offset_ms, loaded_at) = stats.map(|it| (it.time_offset_ms, it.loaded_at)).unwrap_or_default();
-        Ages { timeline: &self.timeline, offset_ms, loaded_at }
+        Ages { timeline: &self.timeline, offset_ms, loaded_at, rewinds: stats.map(|it| &it.rewinds) }
     }
 
     /// The time of a table that is being loaded stands still.
@@ -358,11 +359,12 @@ impl Shard {
     }
 
     fn load(&mut self, at: ApplyContext, id: TableId, rows: &RowBlock) {
+        let now_ms = self.time_ms(id);
         if self.listed(id.owner(), true).is_ok()
             && let Some(table) = self.tables.get_mut(&id)
         {
             // A malformed block fails before it changes a row, and in the same way on every replica.
-            let _ = table.load(at, rows);
+            let _ = table.load(at, rows, now_ms);
         }
     }
 }

@@ -3,7 +3,7 @@
 //! Every request asks for the totals, and there may be thousands of tables, so they are not added up each time.
 //! Only the tables that were lent out for change are counted again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Index;
 
 use embank_rows::TableId;
@@ -56,6 +56,8 @@ pub(crate) struct Tables {
     /// In order of id. A table's *place* here holds until one is added or dropped.
     tables: Vec<ShardTable>,
     places: HashTable<(TableId, u32)>,
+    /// Each table's id, by its [`ShardTable::rows_id`].
+    ids_of_rows: BTreeMap<TableId, TableId>,
     /// What each table counts for in the `total`.
     counted: Vec<Footprint>,
     total: Footprint,
@@ -99,6 +101,19 @@ impl Tables {
         self.place(*id).map(|place| self.at(place))
     }
 
+    /// The table that has this [`ShardTable::rows_id`].
+    pub fn id_of_rows(&self, rows_id: TableId) -> Option<TableId> {
+        self.ids_of_rows.get(&rows_id).copied()
+    }
+
+    pub fn of_rows(&self, rows_id: TableId) -> Option<&ShardTable> {
+        self.get(&self.id_of_rows(rows_id)?)
+    }
+
+    pub fn of_rows_mut(&mut self, rows_id: TableId) -> Option<&mut ShardTable> {
+        self.get_mut(&self.id_of_rows(rows_id)?)
+    }
+
     pub fn contains_key(&self, id: &TableId) -> bool {
         self.place(*id).is_some()
     }
@@ -130,15 +145,21 @@ impl Tables {
             self.places.iter_mut().filter(|it| it.0 > id).for_each(|it| it.1 += 1);
         }
         self.places.insert_unique(hash_of(id), (id, place as u32), |it| hash_of(it.0));
+        self.ids_of_rows.insert(table.rows_id, id);
         self.tables.insert(place, table);
         self.counted.insert(place, Footprint::default());
         self.count(place);
     }
 
-    /// Drops the tables that are not to be kept.
-    pub fn retain(&mut self, keep: impl Fn(TableId) -> bool) {
-        let dropped = Vec::from_iter(self.tables.extract_if(.., |table| !keep(table.id)));
-        self.with_free_slots.retain(|&id| keep(id));
+    /// Gives each table the id that `new_id` has for its present one, or drops it.
+    pub fn renumber(&mut self, new_id: impl Fn(TableId) -> Option<TableId>) {
+        let is_dropped = |table: &mut ShardTable| new_id(table.id).map(|id| table.id = id).is_none();
+        let dropped = Vec::from_iter(self.tables.extract_if(.., is_dropped));
+        self.tables.sort_by_key(|table| table.id);
+        self.ids_of_rows = self.tables.iter().map(|table| (table.rows_id, table.id)).collect();
+        for ids in [&mut self.sparse, &mut self.with_free_slots] {
+            *ids = ids.iter().copied().filter_map(&new_id).collect();
+        }
         self.places.clear();
         for (table, place) in self.tables.iter().zip(0..) {
             self.places.insert_unique(hash_of(table.id), (table.id, place), |it| hash_of(it.0));

@@ -66,14 +66,14 @@ pub struct TableInfo {
     pub id: TableId,
     /// What people call it.
     pub name: String,
-    /// Fixed at creation.
+    /// Its [fixed part](TableSpec::fixed_part) never changes.
     pub spec: TableSpec,
     /// Its limits on staleness.
     pub staleness: Staleness,
-    /// The [`Catalog::revision`] at which `staleness` was set. Readers name it, so that none relies
+    /// The [`Catalog::revision`] at which `staleness` or `spec` was set. Readers name it, so that none relies
     /// on marks that the shard no longer makes.
     pub revision: u64,
-    /// Whether a restore or an import is still filling it. Workers cannot open it until that ends.
+    /// Whether an import or a restore is still filling it. It is then [hidden](Self::is_hidden) or [closed](Self::is_closed).
     pub loading: bool,
     /// Which rows it keeps. Hosts learn of a change from the shards' answers, so that leaves `revision` alone.
     #[serde(default)]
@@ -84,6 +84,12 @@ pub struct TableInfo {
     /// Whether it was created with fixed leases and a `max_rows`, and so [has short leases](crate::transfer::RoundHistory::has_short_leases) from the start.
     #[serde(default)]
     pub starts_with_short_leases: bool,
+    /// If a restore has given it the rows of the table that it replaced: that one's [`Self::rows_id`].
+    #[serde(default)]
+    pub inherits: Option<TableId>,
+    /// Its [`Self::shard_salt`], unless that follows from its name. A restore under another name keeps the source's.
+    #[serde(default)]
+    pub salt: Option<ShardSalt>,
 }
 
 impl TableInfo {
@@ -100,20 +106,36 @@ impl TableInfo {
             retention,
             is_imported,
             starts_with_short_leases,
+            inherits: None,
+            salt: None,
         }
     }
 
+    /// What extents and the cursors of deltas call its rows. Unlike its id, this outlasts a restore in place.
+    pub fn rows_id(&self) -> TableId {
+        self.inherits.unwrap_or(self.id)
+    }
+
+    /// Whether an import is filling it. Its name is then followed by a space and a token, and workers cannot find it.
+    pub fn is_hidden(&self) -> bool {
+        self.loading && self.name.contains(' ')
+    }
+
+    /// Whether a restore is filling it. Workers can open it, but their reads and pushes wait.
+    pub fn is_closed(&self) -> bool {
+        self.loading && !self.is_hidden()
+    }
+
     /// What decides, with a row's id, which shard holds the row.
-    ///
-    /// While a table is loading, its name is followed by a space and a token, which must make no difference.
     pub fn shard_salt(&self) -> ShardSalt {
-        ShardSalt::of_table(self.name.split_once(' ').map_or(&self.name, |(name, _)| name))
+        let name = self.name.split_once(' ').map_or(&*self.name, |(name, _)| name);
+        self.salt.unwrap_or_else(|| ShardSalt::of_table(name))
     }
 
     /// It stays the same for as long as the table exists.
     pub fn fingerprint(&self) -> Fingerprint {
         let mut bytes = Vec::with_capacity(128);
-        frame::serialize(&(self.id, self.shard_salt().0, self.spec), &mut bytes);
+        frame::serialize(&(self.id, self.shard_salt().0, self.spec.fixed_part()), &mut bytes);
         Fingerprint(embank_rows::mix(frame::checksum(&bytes).into()) as u32)
     }
 
@@ -165,7 +187,7 @@ impl Catalog {
 
     /// The table that workers get under this name.
     pub fn named(&self, name: &str) -> Option<&TableInfo> {
-        self.tables.iter().find(|table| table.name == name && !table.loading)
+        self.tables.iter().find(|table| table.name == name && !table.is_hidden())
     }
 
     /// Whether all of a host's `tables` are here, and are others than it means. This looks at each, so keep the result.

@@ -113,6 +113,8 @@ pub enum RemovalCause {
     Expired,
     /// The table had more than [`Retention::max_rows`].
     Evicted,
+    /// They have changed since the checkpoint that is being restored.
+    Undone,
 }
 
 /// What admission and removal have done.
@@ -138,6 +140,7 @@ impl RetentionCounts {
             RemovalCause::Deleted => &mut self.rows_deleted,
             RemovalCause::Expired => &mut self.rows_expired,
             RemovalCause::Evicted => &mut self.rows_evicted,
+            RemovalCause::Undone => return,
         };
         *count = count.wrapping_add(rows as u64);
     }

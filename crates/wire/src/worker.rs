@@ -343,6 +343,9 @@ pub enum Refusal {
     #[error("host {host} has objected to the step")]
     #[allow(missing_docs, reason = "the variant's comment covers its fields")]
     Objected { host: u32 },
+    /// Ask again: the table is [closed](crate::TableInfo::is_closed).
+    #[error("a table is closed until a restore of it ends: if that has failed or was killed, repeat it")]
+    Closed,
 }
 
 impl From<Malformed> for Refusal {
@@ -358,6 +361,7 @@ impl Refusal {
         match self {
             Self::NotPrimary
             | Self::Busy
+            | Self::Closed
             | Self::Gap
             | Self::UnknownWriter
             | Self::Disagreed(_)

@@ -204,6 +204,8 @@ fn the_fingerprints_of_tables_keep_their_values_and_their_bytes() {
         retention: Default::default(),
         is_imported: false,
         starts_with_short_leases: false,
+        inherits: None,
+        salt: None,
     };
     assert_eq!(info.fingerprint(), Fingerprint(3_973_549_179));
     assert_eq!(

@@ -56,6 +56,8 @@ pub fn catalog() -> Catalog {
         retention: if id < 3 { Retention::default() } else { bounded },
         is_imported: false,
         starts_with_short_leases: false,
+        inherits: None,
+        salt: None,
     });
     Catalog { revision: 1, last_table: TableId(4), tables: tables.collect(), ..Catalog::default() }
 }

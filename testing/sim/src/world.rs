@@ -236,6 +236,8 @@ fn first_map(plan: &Plan) -> ClusterMap {
         retention: plan.retention,
         is_imported: false,
         starts_with_short_leases: false,
+        inherits: None,
+        salt: None,
     });
     let tables = Vec::from_iter(tables);
     let (revision, last_table) = (tables.len() as u64, TableId(tables.len() as u32));

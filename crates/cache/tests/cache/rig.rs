@@ -140,6 +140,8 @@ impl Rig {
             retention: Default::default(),
             is_imported: false,
             starts_with_short_leases: false,
+            inherits: None,
+            salt: None,
         };
         let catalog =
             Catalog { revision: 1, last_table: table.id, tables: vec![table.clone()], ..Catalog::default() };

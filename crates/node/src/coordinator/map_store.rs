@@ -467,6 +467,8 @@ mod tests {
             revision: id.into(),
             is_imported: id.is_multiple_of(2),
             starts_with_short_leases: id.is_multiple_of(3),
+            inherits: None,
+            salt: None,
             ..TableInfo::new(
                 TableId(id),
                 name,

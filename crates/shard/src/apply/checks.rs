@@ -4,7 +4,9 @@ use embank_planted::planted;
 use embank_rows::{Format, RowId, ShardSalt, TableId, Version, check_lr};
 use embank_store::RowStore;
 use embank_wire::transfer::ResumedTable;
-use embank_wire::{Full, History, Landmark, LogIndex, MAX_ROWS_BYTES, Part, Push, Rates, Refusal, TableInfo};
+use embank_wire::{
+    Full, History, Landmark, LogIndex, MAX_ROWS_BYTES, Part, Push, Rates, Refusal, RemovalCause, TableInfo,
+};
 
 use crate::apply::entry::LogEntry;
 use crate::apply::rates;
@@ -70,6 +72,9 @@ impl Shard {
             }
             LogEntry::Resume(tables) => tables.iter().try_for_each(|it| self.check_resumed(it)),
             LogEntry::Load { table, rows } => self.check_load(*table, rows),
+            LogEntry::Remove { table, cause: RemovalCause::Undone, .. } => {
+                self.listed(table.owner(), true).map(drop)
+            }
             LogEntry::Remove { table, .. } => self.check_removal(*table),
             LogEntry::Delete(deletion) => self.check_deletion(deletion),
             LogEntry::ShortenLeases(table) => self.table(*table).map(drop),
@@ -118,6 +123,7 @@ impl Shard {
         match self.catalog.table(id) {
             Some(listed) if listed.loading == loading => Ok(listed),
             Some(_) if loading => Err(invalid("the table is no longer being loaded")),
+            Some(listed) if listed.is_closed() => Err(Refusal::Closed),
             None if id <= self.catalog.last_table => Err(Refusal::Dropped(id)),
             _ => Err(Refusal::Busy),
         }

@@ -45,11 +45,15 @@ impl Loader {
         match &decoded {
             Block::Header(_) => return Err(Malformed::Content("a scan has one header")),
             Block::Rows(id, rows) => {
-                self.shard.tables.get_mut(id).map_or(Ok(()), |table| table.load_saved(rows, extent))?
+                self.shard.tables.of_rows_mut(*id).map_or(Ok(()), |table| table.load_saved(rows, extent))?
             }
             Block::Tombstones(id, tombstones) => {
-                self.shard.tables.note_removal(*id);
-                self.shard.tables.get_mut(id).into_iter().for_each(|table| table.load_tombstones(tombstones))
+                self.shard.tables.id_of_rows(*id).inspect(|&id| self.shard.tables.note_removal(id));
+                self.shard
+                    .tables
+                    .of_rows_mut(*id)
+                    .into_iter()
+                    .for_each(|table| table.load_tombstones(tombstones))
             }
         }
         self.extents.record(extent, &decoded, block.len())

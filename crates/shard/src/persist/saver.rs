@@ -204,7 +204,8 @@ impl Saver {
     /// As [`Shard::shrink_fully`], but it does not wait for the end of a flush or a compaction. Those begin that table again,
     /// and pass over the rows that they have saved.
     pub fn shrink_at_once(&mut self, shard: &mut Shard) -> bool {
-        let Some((id, table)) = shard.tables.next_to_shrink_fully() else { return shard.shrink_fully() };
+        let Some((_, table)) = shard.tables.next_to_shrink_fully() else { return shard.shrink_fully() };
+        let id = table.rows_id;
         let walks = self
             .flush
             .iter_mut()
@@ -360,8 +361,8 @@ impl Shard {
     }
 
     fn take_tombstones(&mut self, until: LogIndex, max_bytes: usize) -> Option<Block> {
-        let id = self.tables.values().find(|table| table.has_tombstones(until))?.id;
-        let table = self.tables.get_mut(&id)?;
+        let id = self.tables.values().find(|table| table.has_tombstones(until))?.rows_id;
+        let table = self.tables.of_rows_mut(id)?;
         Some(Block::Tombstones(id, table.take_tombstones(until, max_bytes.div_ceil(size_of::<Tombstone>()))))
     }
 }

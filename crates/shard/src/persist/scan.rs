@@ -22,7 +22,7 @@ use crate::table::{PushStats, ShardTable, Tombstone};
 use crate::writers::Writers;
 use crate::writers::trail::Trail;
 
-/// Extents hold these, so new variants go at the end.
+/// Extents hold these, so new variants go at the end. They and walks name a table by its [`ShardTable::rows_id`].
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Block {
     Header(Box<ScanHeader>),
@@ -111,7 +111,7 @@ impl Walk {
     pub fn new(shard: &Shard, selection: Selection, is_wanted: impl Fn(&ShardTable) -> bool) -> Self {
         assert!(shard.is_consistent(), "only an exact state is scanned");
         let tables = shard.tables.values().filter(|table| is_wanted(table));
-        Self { selection, cursors: tables.map(|table| (table.id, table.begin_walk())).collect() }
+        Self { selection, cursors: tables.map(|table| (table.rows_id, table.begin_walk())).collect() }
     }
 
     pub fn will_visit(&self, table: TableId) -> bool {
@@ -125,7 +125,7 @@ impl Walk {
 
     /// Has it go over all of a table that it has left.
     pub fn return_to(&mut self, table: TableId, shard: &Shard) {
-        self.cursors.push_back((table, shard.tables[&table].begin_walk()));
+        self.cursors.push_back((table, shard.tables.of_rows(table).expect("it is still there").begin_walk()));
     }
 
     /// At most how many rows it has still to look at.
@@ -135,7 +135,8 @@ impl Walk {
 
     /// At most how many bytes of rows it has still to take, given how many rows `at_most` it takes of a table.
     pub fn bytes_left(&self, shard: &Shard, at_most: impl Fn(&ShardTable) -> u32) -> u64 {
-        let tables = self.cursors.iter().filter_map(|(id, cursor)| Some((shard.tables.get(id)?, cursor)));
+        let tables =
+            self.cursors.iter().filter_map(|(id, cursor)| Some((shard.tables.of_rows(*id)?, cursor)));
         tables.map(|(it, cursor)| cursor.rows_left().min(at_most(it).into()) * it.row_bytes()).sum()
     }
 
@@ -143,7 +144,7 @@ impl Walk {
     pub fn save_rows(&mut self, shard: &mut Shard, extent: ExtentId, max_bytes: usize) -> Option<Block> {
         let mut slots = Vec::new();
         let (id, rows) = self.next_rows(shard, max_bytes, |slot| slots.push(slot))?;
-        let table = shard.tables.get_mut(&id).expect("its rows were just taken");
+        let table = shard.tables.of_rows_mut(id).expect("its rows were just taken");
         table.mark_saved(&slots, extent);
         Some(Block::Rows(id, rows))
     }
@@ -157,7 +158,7 @@ impl Walk {
         loop {
             let (id, cursor) = self.cursors.front_mut()?;
             // The replay drops a table that has gone, so its rows will not be missed.
-            if let Some(table) = shard.tables.get(id).filter(|_| !cursor.is_done()) {
+            if let Some(table) = shard.tables.of_rows(*id).filter(|_| !cursor.is_done()) {
                 return Some((*id, table.copy(cursor, &self.selection, max_bytes, on_row)));
             }
             self.cursors.pop_front();

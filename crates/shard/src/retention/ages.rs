@@ -6,6 +6,9 @@
 //!
 //! Log positions mean nothing after a restore. So a checkpoint replaces each row's position with a *stamp* of its time,
 //! and a restored row keeps that until its next update.
+//!
+//! A restore in place sets the table's time back, and [`Rewinds`] date the rows that stay. The rows that it loads need
+//! their position too, for the next delta, so they hold that together with their age.
 
 use std::time::Duration;
 
@@ -15,25 +18,57 @@ use serde::{Deserialize, Serialize};
 
 /// With so many marks, even a timeline of years dates an entry to within a few percent of its age.
 const MAX_MARKS: usize = 1024;
-/// Set in a stamp, and in no log index.
-const STAMP: u64 = 1 << 63;
+/// The two highest bits of [`RowHeader::changed_at`] say what the others hold. Both are clear in a log position.
+const KIND: u64 = 0b11 << 62;
+const STAMP: u64 = 0b10 << 62;
+const POSITION_AND_AGE: u64 = 0b11 << 62;
+/// That age is a float: a shift of five bits, and then its digits.
+const AGE_BITS: u32 = 22;
+const DIGIT_BITS: u32 = 17;
+/// Beyond so many, the rows from before the oldest count as younger than they are.
+const MAX_REWINDS: usize = 64;
 
-/// The entry that last changed a row. A restored row counts as having been there from the start of the log.
+/// The entry that last changed a row. A row with a stamp counts as having been there from the start of the log.
 #[inline]
 pub(crate) fn changed_at(header: &RowHeader) -> LogIndex {
-    if stamp_of(header).is_some() { LogIndex(1) } else { header.changed_at }
+    match header.changed_at.0 & KIND {
+        STAMP => LogIndex(1),
+        POSITION_AND_AGE => LogIndex((header.changed_at.0 & !KIND) >> AGE_BITS),
+        _ => header.changed_at,
+    }
 }
 
 /// The table's time when a row was last changed, if the row has that in place of a log position.
 #[inline]
 pub(crate) fn stamp_of(header: &RowHeader) -> Option<u64> {
-    (header.changed_at.0 & STAMP != 0).then_some(header.changed_at.0 & !STAMP)
+    (header.changed_at.0 & KIND == STAMP).then_some(header.changed_at.0 & !KIND)
+}
+
+/// What a row holds that the entry `index` loads in place. Its age is rounded down, by at most one part in 65,536.
+pub(crate) fn position_and_age(index: LogIndex, age_ms: u64) -> LogIndex {
+    if index.0 > !KIND >> AGE_BITS {
+        return index;
+    }
+    let age_ms = age_ms.min((1 << (DIGIT_BITS + 31)) - 1);
+    let shift = (u64::BITS - age_ms.leading_zeros()).saturating_sub(DIGIT_BITS);
+    LogIndex(POSITION_AND_AGE | index.0 << AGE_BITS | u64::from(shift) << DIGIT_BITS | age_ms >> shift)
+}
+
+/// The age that [`position_and_age`] was given, if the row has not changed since.
+#[inline]
+pub(crate) fn age_when_loaded(header: &RowHeader) -> Option<u64> {
+    let age = header.changed_at.0 % (1 << AGE_BITS);
+    (header.changed_at.0 & KIND == POSITION_AND_AGE).then(|| (age % (1 << DIGIT_BITS)) << (age >> DIGIT_BITS))
+}
+
+fn new_stamp(time_ms: u64) -> LogIndex {
+    LogIndex(STAMP | time_ms.min(!KIND))
 }
 
 /// Makes a row's stamp later, if it has one.
 pub(crate) fn advance_stamp(header: &mut RowHeader, by_ms: u64) {
     if let Some(stamp) = stamp_of(header) {
-        header.changed_at = LogIndex(STAMP | stamp.saturating_add(by_ms));
+        header.changed_at = new_stamp(stamp.saturating_add(by_ms));
     }
 }
 
@@ -74,6 +109,49 @@ impl Timeline {
     }
 }
 
+/// The restores in place that a table's rows have been through, oldest first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Rewinds(Vec<Rewind>);
+
+/// It dates the entries after the one before it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Rewind {
+    /// [`Ages::offset_ms`] before the restore.
+    offset_ms: i64,
+    /// The entry that opened the table again, and the table's time then. No earlier entry counts as later than that.
+    opened: Option<(LogIndex, u64)>,
+}
+
+impl Rewinds {
+    pub fn is_pending(&self) -> bool {
+        self.0.last().is_some_and(|last| last.opened.is_none())
+    }
+
+    pub fn begin(mut self, offset_ms: i64) -> Self {
+        if !self.is_pending() {
+            self.0.push(Rewind { offset_ms, opened: None });
+        }
+        if self.0.len() > MAX_REWINDS {
+            let oldest = self.0.remove(0);
+            self.0[0].offset_ms = self.0[0].offset_ms.max(oldest.offset_ms);
+        }
+        self
+    }
+
+    pub fn end(&mut self, index: LogIndex, now_ms: u64) {
+        for rewind in &mut self.0 {
+            let (_, time_ms) = rewind.opened.get_or_insert((index, now_ms));
+            *time_ms = now_ms.min(*time_ms);
+        }
+    }
+
+    /// The offset under which the entry `index` was logged, and the table's time at the opening after it.
+    fn after(&self, index: LogIndex) -> Option<(i64, u64)> {
+        let rewind = self.0.get(self.0.partition_point(|it| it.opened.is_some_and(|(at, _)| at < index)))?;
+        Some((rewind.offset_ms, rewind.opened?.1))
+    }
+}
+
 /// One table's view of the timeline. A restore makes the table's time go on from where it was saved.
 #[derive(Clone, Copy)]
 pub(crate) struct Ages<'a> {
@@ -82,6 +160,7 @@ pub(crate) struct Ages<'a> {
     pub offset_ms: i64,
     /// The entry that ended the table's load. A row that came without a stamp counts as changed by it.
     pub loaded_at: LogIndex,
+    pub rewinds: Option<&'a Rewinds>,
 }
 
 impl Ages<'_> {
@@ -96,7 +175,26 @@ impl Ages<'_> {
             let idle = self.now_ms().saturating_sub(stamp);
             return (idle, idle as f64);
         }
-        let (marks, index) = (&self.timeline.0, self.loaded_at.max(header.changed_at));
+        let index = self.loaded_at.max(changed_at(header));
+        let (least, likely) = self.time_since(index);
+        let Some((offset_ms, opened_ms)) = self.rewinds.and_then(|it| it.after(index)) else {
+            return (least, likely);
+        };
+        let (open_for, shift) =
+            (self.now_ms().saturating_sub(opened_ms), self.offset_ms.saturating_sub(offset_ms));
+        match age_when_loaded(header).map(|age| age.saturating_add(open_for)) {
+            Some(idle) => (idle, idle as f64),
+            None => (
+                least.saturating_add_signed(shift).max(open_for),
+                (likely + shift as f64).max(open_for as f64),
+            ),
+        }
+    }
+
+    /// The same for the entry `index`, by the shard's time.
+    #[inline]
+    fn time_since(self, index: LogIndex) -> (u64, f64) {
+        let marks = &self.timeline.0;
         let place = marks.partition_point(|&(marked, _)| marked < index);
         let Some(&(next, latest)) = marks.get(place) else { return (0, 0.0) };
         let (previous, earliest) = place.checked_sub(1).map_or((LogIndex(0), latest), |it| marks[it]);
@@ -107,7 +205,7 @@ impl Ages<'_> {
 
     /// Replaces a row's log position with its time.
     pub fn stamp(self, header: &mut RowHeader) {
-        header.changed_at = LogIndex(STAMP | self.now_ms().saturating_sub(self.idle_ms(header).0));
+        header.changed_at = new_stamp(self.now_ms().saturating_sub(self.idle_ms(header).0));
     }
 }
 
@@ -123,7 +221,8 @@ mod tests {
         for second in 1..=seconds {
             let header = RowHeader { changed_at: LogIndex(2 * second - 1), ..RowHeader::default() };
             let (least, _) =
-                Ages { timeline: &timeline, offset_ms: 0, loaded_at: LogIndex(0) }.idle_ms(&header);
+                Ages { timeline: &timeline, offset_ms: 0, loaded_at: LogIndex(0), rewinds: None }
+                    .idle_ms(&header);
             let age = (seconds - second) * 1000;
             assert!(least <= age && least >= age / 100 * 97, "{least} ms for {age}");
         }

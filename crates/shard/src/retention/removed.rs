@@ -41,6 +41,11 @@ impl RemovedIds {
         }
     }
 
+    /// How many ids the latest entry has removed, if that is `index`.
+    pub fn count_at(&self, index: LogIndex) -> usize {
+        self.batches.iter().rev().take_while(|batch| batch.0 == index).map(|(_, ids)| ids.len()).sum()
+    }
+
     /// The ids that were removed after `position`, unless some of them are forgotten.
     pub fn after(&self, position: LogIndex) -> Option<impl Iterator<Item = Arc<[RowId]>>> {
         let first = self.batches.partition_point(|&(index, _)| index <= position);

@@ -12,7 +12,7 @@ use embank_wire::{LogIndex, RemovalCause, Retention, Staleness};
 
 use crate::apply::entry::LogEntry;
 use crate::apply::lease::RowUsage;
-use crate::retention::ages::{Ages, Timeline, changed_at};
+use crate::retention::ages::{Ages, Timeline, age_when_loaded, changed_at};
 use crate::shard::Shard;
 use crate::table::{ShardTable, fetch_headers};
 
@@ -154,7 +154,7 @@ impl Shard {
         });
         let batch_rows = BATCH_BYTES.div_ceil(table.row_bytes()) as usize;
         for row in table.next_headers(&mut sweep.cursor).take(SLICE_ROWS) {
-            if changed_at(row) > latest {
+            if changed_at(row) > latest && age_when_loaded(row).is_none() {
                 continue;
             } else if has_expired(row) {
                 sweep.expired.push(row.id);

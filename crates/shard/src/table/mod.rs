@@ -35,6 +35,8 @@ pub(crate) struct ApplyContext {
 
 pub(crate) struct ShardTable {
     pub id: TableId,
+    /// See [`embank_wire::TableInfo::rows_id`]. Whatever outlasts an entry of the log must go by this.
+    pub rows_id: TableId,
     /// These three are as the catalog has them. A table of candidates has none.
     pub salt: ShardSalt,
     pub revision: u64,
@@ -53,9 +55,10 @@ pub(crate) struct ShardTable {
 }
 
 impl ShardTable {
-    pub fn new(id: TableId, spec: TableSpec, config: &ShardConfig) -> Self {
+    pub fn new(id: TableId, rows_id: TableId, spec: TableSpec, config: &ShardConfig) -> Self {
         Self {
             id,
+            rows_id,
             salt: ShardSalt(0),
             revision: 0,
             is_loading: false,

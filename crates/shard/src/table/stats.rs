@@ -6,6 +6,7 @@ use embank_wire::{Author, LogIndex, RetentionCounts, Retired};
 use serde::{Deserialize, Serialize};
 
 use crate::read::clocks::OwnRises;
+use crate::retention::ages::Rewinds;
 use crate::retention::cuts::LoggedCut;
 use crate::writers::authors::LastWrites;
 use crate::writers::generations::Generations;
@@ -52,12 +53,32 @@ pub(crate) struct PushStats {
     pub plain_steps: u64,
     pub origin: Origin,
     pub own_rises: OwnRises,
+    /// The entry in which the table inherited its rows, or 0.
+    pub closed_at: LogIndex,
+    pub rewinds: Rewinds,
     /// The latest entry that all its hosts have to hear of, even its author's. It may be too late.
     #[serde(skip)]
     pub news_at: LogIndex,
 }
 
 impl PushStats {
+    /// Those of a new table that inherits the rows in the entry `index`.
+    pub fn for_heir(self, was_loading: bool, index: LogIndex) -> Self {
+        let Self { version_bound, removed_at, state_reset_at, time_offset_ms, origin, .. } = self;
+        let was_never_open = was_loading && !self.rewinds.is_pending();
+        Self {
+            version_bound,
+            removed_at,
+            state_reset_at,
+            time_offset_ms,
+            origin,
+            loaded_at: if was_never_open { index } else { self.loaded_at },
+            closed_at: index,
+            rewinds: self.rewinds.begin(time_offset_ms),
+            ..Self::default()
+        }
+    }
+
     #[inline]
     pub fn raise_version_bound(&mut self, steps: u64) {
         self.version_bound.0 = self.version_bound.0.saturating_add(steps);

@@ -11,7 +11,7 @@ use super::{ApplyContext, RowBatch, ShardTable};
 use crate::apply::lease::RowUsage;
 use crate::persist::block::{BlockRow, RowBlock};
 use crate::persist::copy_on_write::CopyOnWrite;
-use crate::retention::ages::{changed_at, stamp_of};
+use crate::retention::ages::{changed_at, position_and_age, stamp_of};
 
 /// About a millisecond of moving rows.
 const SHRINK_STEP_BYTES: u64 = 512 << 10;
@@ -44,7 +44,7 @@ impl ShardTable {
     }
 
     /// Sets the rows of a restore or an import, as changed by the entry `at`. The higher version of a row stays.
-    pub fn load(&mut self, at: ApplyContext, block: &RowBlock) -> Result<(), Malformed> {
+    pub fn load(&mut self, at: ApplyContext, block: &RowBlock, now_ms: u64) -> Result<(), Malformed> {
         let rows = self.rows_of(block)?;
         let ids = rows.clone().map(|row| row.header.id);
         let versions = rows.clone().map(|row| row.header.version);
@@ -56,7 +56,11 @@ impl ShardTable {
             let (slot, is_new) = self.rows.find_or_insert(&batch.0, i, given.header.id);
             if is_new || { given.header.version } > { self.rows.row(slot).header.version } {
                 let usage = RowUsage::of(given.header).checked().into();
-                let changed_at = stamp_of(given.header).map_or(at.index, |_| given.header.changed_at);
+                let changed_at = match stamp_of(given.header) {
+                    Some(_) if self.rows_id == self.id => given.header.changed_at,
+                    Some(stamp) => position_and_age(at.index, now_ms.saturating_sub(stamp)),
+                    None => at.index,
+                };
                 self.overwrite(slot, RowHeader { changed_at, usage, ..*given.header }, given.floats);
             }
         }
@@ -93,7 +97,9 @@ impl ShardTable {
             }
         }
         self.push_stats.removed_at = at.index;
-        self.removed.add(at.index, ids, self.rows.count());
+        // Most of the rows that a restore removes are about to come back.
+        let undone = if self.is_loading { self.removed.count_at(at.index) + ids.len() } else { 0 };
+        self.removed.add(at.index, ids, self.rows.count().saturating_add(undone as u32));
     }
 
     /// Gives back some of the memory of removed rows. Returns false if it has to wait for a scan to end.

@@ -37,6 +37,8 @@ fn entries() -> Vec<LogEntry> {
         retention: Default::default(),
         is_imported: false,
         starts_with_short_leases: false,
+        inherits: None,
+        salt: None,
     }];
     let catalog =
         Catalog { revision: 8, history: History(9), last_table: TableId(10), tables, last_loss: History(0) };
