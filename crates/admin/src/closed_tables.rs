@@ -20,7 +20,10 @@ impl Transfers {
             let Some(TableInfo { name, .. }) = closed.first() else { return Ok(catalog) };
             if counted_at.is_none_or(|at| at.elapsed() >= self.control.options().timeout) {
                 let ids = Vec::from_iter(closed.iter().map(|table| table.id));
-                let now = Some((self.table_stats(&ids).ok(), ids));
+                let now = match self.table_stats(&ids) {
+                    Err(Error::Interrupted) => return Err(Error::Interrupted),
+                    stats => Some((stats.ok(), ids)),
+                };
                 if now == counts {
                     return Err(Error::unavailable(format!(
                         "the table {name:?} is closed until a restore of it ends: if that has failed or was killed, \

@@ -7,6 +7,7 @@
 //! Rows come in through the log, into hidden tables that one change of the map then makes visible. So a
 //! restore or an import that fails leaves the cluster as it was.
 
+mod closed_tables;
 mod export;
 mod generations;
 mod import;

@@ -235,7 +235,7 @@ impl Transfers {
     }
 
     fn live_catalog(&self) -> Result<Catalog> {
-        let mut catalog = self.catalog()?;
+        let mut catalog = self.open_catalog(|_| true)?;
         catalog.tables.retain(|table| !table.loading);
         Ok(catalog)
     }
@@ -427,7 +427,7 @@ impl Save<'_> {
         let tables = whole.iter().map(|&(i, table)| {
             let stats = total(snapshots.iter().map(|snapshot_info| &snapshot_info.tables[i]));
             let TableStats { rows, versions, updates, retention: retention_counts, .. } = stats;
-            let TableInfo { id, name, spec, staleness, retention, .. } = table.clone();
+            let TableInfo { id, name, spec, staleness, retention, salt, .. } = table.clone();
             let histories = snapshots.iter().map(|snapshot_info| &snapshot_info.histories[i]);
             let round_history = histories.max_by_key(|it| it.rounds).cloned().unwrap_or_default();
             let time_ms = snapshots.iter().filter_map(|it| it.times_ms.get(i).copied()).max().unwrap_or(0);
@@ -444,6 +444,7 @@ impl Save<'_> {
                 retention_counts,
                 time_ms,
                 moment: Some(TableMoment::new(self.transfers.id, self.catalog.history, id, &stats)),
+                salt,
             }
         });
         let tables = Vec::from_iter(tables);

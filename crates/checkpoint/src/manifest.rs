@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use embank_rows::{TableId, TableSpec};
+use embank_rows::{ShardSalt, TableId, TableSpec};
 use embank_wire::transfer::{RoundHistory, RowFile, TableStats, TimeLags};
 use embank_wire::{
     Cause, ClusterId, FileFault, History, LogIndex, Mark, Moment, Retention, RetentionCounts, Staleness,
@@ -88,6 +88,16 @@ pub struct SavedTable {
     /// The state of its rows. Earlier releases saved none: see [`Checkpoint::moment_of`].
     #[serde(default)]
     pub moment: Option<TableMoment>,
+    /// See [`TableInfo::salt`]. A release that ignores it finds too few rows, and fails its restore.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub salt: Option<ShardSalt>,
+}
+
+impl SavedTable {
+    /// What decides, with a row's id, which shard's files hold the row.
+    pub fn shard_salt(&self) -> ShardSalt {
+        self.salt.unwrap_or_else(|| ShardSalt::of_table(&self.name))
+    }
 }
 
 /// A shard in a checkpoint.
@@ -447,6 +457,7 @@ mod tests {
 
     fn with_tables(count: u32, rates: Vec<(Step, f32)>) -> Checkpoint {
         let table = |id| SavedTable {
+            salt: None,
             id: TableId(id),
             name: format!("field-{id}"),
             spec: TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros },
