@@ -5,8 +5,8 @@ import operator
 import os
 import sys
 import threading
-from collections.abc import Callable, Iterable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from functools import partial
 from types import TracebackType
@@ -112,6 +112,7 @@ class Client:
         self._before_close: set[Callable[[Client], None]] = set()  # They may still read.
         self._announced_loads: dict[str, AnnouncedLoad] = {}
         self._restores = Restores()
+        self._listings: dict[int, _native.Listing] = {}  # By thread.
         self._last_write = object()  # A new one after each write outside a job's steps.
         self._last_reopening = object()  # A new one whenever a handle moves to another table.
 
@@ -163,6 +164,27 @@ class Client:
             ValueError: The settings are impossible, or differ from those that cannot change.
         """
         return self._open_table(self._existing(name), name, dim, optimizer, init, staleness, retention)
+
+    def table_many(self, settings: Mapping[str, Mapping[str, Any]]) -> list[Table]:
+        """Do `table(name, **its)` for each name and its settings, as in `{"ads": {"dim": 16}, "users": {}}`.
+
+        All tables that exist with those settings are opened in one call to a coordinator. Any other takes
+        calls of its own, so in a large job have one trainer make the tables first.
+        """
+        with self._opening_together():
+            return [self.table(name, **its) for name, its in settings.items()]
+
+    @contextmanager
+    def _opening_together(self) -> Iterator[None]:
+        """In this block the thread opens and reopens tables as they were at its start. It must drop none."""
+        try:
+            self._listings[threading.get_ident()] = self._connect().listing()
+            yield
+        finally:
+            self._listings.pop(threading.get_ident(), None)
+
+    def _listing(self) -> _native.Listing | None:
+        return self._listings.get(threading.get_ident())
 
     def _open_table(
         self,
@@ -225,6 +247,7 @@ class Client:
             set_staleness=staleness is not None,
             set_retention=retention is not None,
             must_exist=must_exist,
+            listing=self._listing(),
         )
         table = Table(self, opened.info(), lr, {key: it for key, it in named.items() if it is not None})
         table._opened = opened
@@ -564,7 +587,7 @@ class Client:
 
     def _existing(self, name: str) -> TableInfo | None:
         try:
-            return self._connect().find_table(name)
+            return self._connect().find_table(name, self._listing())
         except TableNotFound:
             return None
 

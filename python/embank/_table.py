@@ -283,7 +283,11 @@ class Table:
             if now is not None:
                 with suppress(TableNotFound):
                     self._opened = self._client._connect().table(
-                        replace(now, dim=self.dim), set_staleness=False, set_retention=False, must_exist=True
+                        replace(now, dim=self.dim),
+                        set_staleness=False,
+                        set_retention=False,
+                        must_exist=True,
+                        listing=self._client._listing(),
                     )
             if self._opened is None:
                 raise TableDropped(f"the table {self.name!r} was dropped", table=self.name)

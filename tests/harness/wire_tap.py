@@ -36,6 +36,10 @@ class WireTap:
         for it in self._listener, *self._sockets:
             it.close()
 
+    def connections(self) -> int:
+        """How many it has passed on."""
+        return len(self._sockets) // 2
+
     def cut(self) -> None:
         with self._lock:
             self._is_cut = True

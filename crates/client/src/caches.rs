@@ -91,14 +91,14 @@ impl Caches {
     }
 
     /// Notes a table as a coordinator has just described it, and tells the caches that have it of any new bounds.
-    pub fn open(&self, info: &TableInfo, routes: Routes) -> Result<TableKey> {
+    pub fn open(&self, info: &TableInfo, routes: &Routes) -> Result<TableKey> {
         let (key, mut state) = ((info.id, routes.history), self.state.lock());
         if state.is_closed {
             return Err(Error::Closed);
         } else if routes.cluster != state.routes.cluster {
             return Err(Cause::ClusterReplaced.into());
         } else if routes.revision > state.routes.revision {
-            state.routes = routes;
+            state.routes = routes.clone();
         }
         let new = || OpenTable {
             info: info.clone(),

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use embank_cache::{CacheConfig, JobSpec, Rank};
 use embank_rows::TableSpec;
+use embank_wire::control::Listing;
 use embank_wire::{Retention, Staleness};
 
 use crate::agent::{self, AgentCommand};
@@ -69,7 +70,31 @@ impl Client {
         self.caches.config.check(&spec)?;
         let (description, routes) =
             self.control().open_table(name, spec, staleness, retention, must_exist)?;
-        Ok(Table { key: self.caches.open(&description, routes)?, caches: self.caches.clone(), description })
+        Ok(Table { key: self.caches.open(&description, &routes)?, caches: self.caches.clone(), description })
+    }
+
+    /// Opens a table without a call, if the `listing` has it with these settings. Otherwise that forgets the table, which the
+    /// caller is about to change with [`Self::open_table`].
+    pub fn open_listed(
+        &self,
+        listing: &mut Listing,
+        name: &str,
+        spec: TableSpec,
+        staleness: Option<Staleness>,
+        retention: Option<Retention>,
+    ) -> Result<Option<Table>> {
+        let Some(place) = listing.place_of(name) else { return Ok(None) };
+        let description = listing.tables[place].clone();
+        let is_as_listed = description.spec == spec
+            && staleness.is_none_or(|it| it == description.staleness)
+            && retention.is_none_or(|it| it == description.retention);
+        if !is_as_listed {
+            listing.tables.remove(place);
+            return Ok(None);
+        }
+        self.caches.config.check(&spec)?;
+        let key = self.caches.open(&description, &listing.routes)?;
+        Ok(Some(Table { key, caches: self.caches.clone(), description }))
     }
 
     /// Takes part in a job as the trainer of this `rank` on its host. Until the job is closed, all calls on these

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use embank_link::Link;
 use embank_rows::{RowId, ShardId, TableId, TableSpec};
-use embank_wire::control::{Answer, Call, DeletionId, DeletionTicket, ServerAnswer, ServerCall};
+use embank_wire::control::{Answer, Call, DeletionId, DeletionTicket, Listing, ServerAnswer, ServerCall};
 use embank_wire::status::Status;
 use embank_wire::{Cause, ClusterId, History, Outage, Retention, Role, Routes, Staleness, TableInfo};
 use parking_lot::Mutex;
@@ -139,6 +139,14 @@ impl ControlClient {
     pub fn table(&self, name: &str) -> Result<TableInfo> {
         match self.call(Call::FindTable { name: name.into() })? {
             Answer::Table(table, _) => Ok(*table),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// The tables that [`crate::Client::open_listed`] can open.
+    pub fn listing(&self) -> Result<Listing> {
+        match self.call(Call::ListTables)? {
+            Answer::Listing(listing) => Ok(listing),
             other => Err(unexpected(other)),
         }
     }

@@ -24,6 +24,10 @@ type MomentAndPast = (String, Option<(u64, u64)>);
 #[pyclass(frozen, module = "embank._native")]
 pub(crate) struct Client(pub Unforked<embank_client::Client>, AgentCommand);
 
+/// A coordinator's word on many tables.
+#[pyclass(module = "embank._native")]
+pub(crate) struct Listing(embank_wire::control::Listing);
+
 #[pymethods]
 impl Client {
     /// `command` is the `embank` command, which starts an agent if a job needs one.
@@ -89,16 +93,36 @@ impl Client {
         set_staleness: bool,
         set_retention: bool,
         must_exist: bool,
+        mut listing: Option<PyRefMut<'_, Listing>>,
     ) -> PyResult<Table> {
         let (client, (name, spec, staleness)) = (self.0.get()?, config::table(info)?);
         let staleness = set_staleness.then_some(staleness);
         let retention = set_retention.then_some(config::retention(&info.getattr("retention")?)?);
-        Ok(Table::new(py, detached(py, || client.open_table(&name, spec, staleness, retention, must_exist))?))
+        let listing = listing.as_mut().map(|it| &mut it.0);
+        let table = detached(py, || {
+            let listed =
+                listing.map_or(Ok(None), |it| client.open_listed(it, &name, spec, staleness, retention))?;
+            listed.map_or_else(|| client.open_table(&name, spec, staleness, retention, must_exist), Ok)
+        });
+        Ok(Table::new(py, table?))
     }
 
-    fn find_table<'py>(&self, py: Python<'py>, name: &str) -> PyResult<Bound<'py, PyAny>> {
+    fn listing(&self, py: Python<'_>) -> PyResult<Listing> {
         let client = self.0.get()?;
-        config::info(py, &detached(py, || client.control().table(name))?)
+        detached(py, || client.control().listing()).map(Listing)
+    }
+
+    fn find_table<'py>(
+        &self,
+        py: Python<'py>,
+        name: &str,
+        listing: Option<PyRef<'_, Listing>>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        let client = self.0.get()?;
+        match listing.as_ref().and_then(|it| Some(&it.0.tables[it.0.place_of(name)?])) {
+            Some(listed) => config::info(py, listed),
+            None => config::info(py, &detached(py, || client.control().table(name))?),
+        }
     }
 
     fn tables<'py>(&self, py: Python<'py>) -> PyResult<Vec<Bound<'py, PyAny>>> {

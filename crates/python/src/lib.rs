@@ -56,7 +56,7 @@ mod _native {
             Advances, Transfers, checkpoint_tables, list_checkpoints, prune_checkpoints, verify_added,
             verify_checkpoint,
         },
-        client::Client,
+        client::{Client, Listing},
         config::{check_lr, default_table, defaults},
         fork_gate::{after_fork_in_child, after_fork_in_parent, before_fork},
         job::Job,

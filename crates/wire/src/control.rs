@@ -66,6 +66,8 @@ pub enum Call {
     FindTable { name: String },
     /// Places the shards of a new cluster. It names the cluster, so that a late copy cannot create another.
     Init { cluster: ClusterId },
+    /// For [`Answer::Listing`].
+    ListTables,
 }
 
 impl Call {
@@ -73,7 +75,12 @@ impl Call {
     pub fn is_open_to_workers(&self) -> bool {
         matches!(
             self,
-            Self::Watch | Self::OpenTable { .. } | Self::FindTable { .. } | Self::Status | Self::Workers
+            Self::Watch
+                | Self::OpenTable { .. }
+                | Self::FindTable { .. }
+                | Self::ListTables
+                | Self::Status
+                | Self::Workers
         )
     }
 }
@@ -109,6 +116,26 @@ pub enum Answer {
     OldTable(#[serde(deserialize_with = "crate::strict")] Box<TableInfo>, Routes),
     /// The change is not made until it is asked for once more, which shows that its caller is still waiting.
     AskAgain,
+    /// The tables that can be opened without another call.
+    Listing(Listing),
+}
+
+/// Tables as [`Call::OpenTable`] would have confirmed them at once, given the settings that they have. One that is missing
+/// may still exist: a coordinator lists none while it is unsure of its map, or a change of settings is under way.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Listing {
+    /// In order of name.
+    #[serde(deserialize_with = "crate::strict")]
+    pub tables: Vec<TableInfo>,
+    /// From the same map.
+    pub routes: Routes,
+}
+
+impl Listing {
+    /// Where it has the table of this `name`.
+    pub fn place_of(&self, name: &str) -> Option<usize> {
+        self.tables.binary_search_by_key(&name, |table| &table.name).ok()
+    }
 }
 
 /// What a lost shard starts again from.

@@ -126,11 +126,8 @@ def convert(
     settings = rule, init, staleness, if_exists
     ranks.on_all(lambda: create_tables(client, [it for it in weights if it.name in ours], *settings))
     device = next((it.device for it in model.parameters() if not it.is_meta), torch.device("cpu"))
-    listed = {it.name: it for it in client.tables()}
-    tables = [
-        client._open_table(listed.get(it.name), it.name, it.parameter.shape[1], optimizer, None, staleness)
-        for it in weights
-    ]
+    given = {"optimizer": optimizer, "staleness": staleness}
+    tables = client.table_many({it.name: {"dim": it.parameter.shape[1], **given} for it in weights})
     if step_all_rows:
         _warn_of_sparse_eps(tables)
     for module in earlier:

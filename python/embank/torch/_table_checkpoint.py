@@ -246,8 +246,10 @@ def go_on_from(
     moments = frozenset([*notes.moments.values(), *notes.aliases])
 
     def reopen() -> None:
+        with banks[0].client._opening_together():
+            for table in tables_of(banks):
+                table.reopen()
         for table in tables_of(banks):
-            table.reopen()
             record = record_of(table)
             if is_told or table.name not in notes.to_be_trained:
                 record.is_own = table.name in own

@@ -11,7 +11,7 @@ use anyhow::Result;
 use embank_link::{Link, Receiver};
 use embank_placement::{Change, ClusterMap};
 use embank_rows::ShardId;
-use embank_wire::control::{Answer, Call};
+use embank_wire::control::{Answer, Call, Listing};
 use embank_wire::frame::MAX_BODY_BYTES;
 use embank_wire::{Cause, Error, Role, Routes, ServerId, Time};
 
@@ -53,6 +53,7 @@ pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link, 
                 Answer::Status(Box::new(status))
             }
             Call::FindTable { name } => find_table(coordinator, name).await.unwrap_or_else(Answer::from),
+            Call::ListTables => Answer::Listing(list_tables(coordinator).await),
             Call::Workers => Answer::Workers(Box::new(coordinator.workers.sum(&coordinator.map()))),
             call => {
                 if !call.is_open_to_workers() && call != Call::Catalog {
@@ -107,6 +108,19 @@ async fn find_table(coordinator: &Coordinator, name: String) -> Result<Answer, E
         // A map that no server has confirmed may be an old one, or blank because the store was lost.
         None => placement.check_confirmed().and(Err(Cause::TableNotFound { table: name }.into())),
     }
+}
+
+async fn list_tables(coordinator: &Coordinator) -> Listing {
+    let is_read = refresh(coordinator).await;
+    let mut placement = coordinator.placement.lock();
+    let (is_sure, map) =
+        (is_read && placement.check_confirmed().is_ok() && !placement.is_behind(), placement.map().clone());
+    drop(placement);
+    let is_settled = is_sure && map.intents.is_empty() && !map.retention_change.is_pending;
+    let mut tables =
+        Vec::from_iter(map.catalog.tables.iter().filter(|it| is_settled && !it.loading).cloned());
+    tables.sort_by(|a, b| a.name.cmp(&b.name));
+    Listing { tables, routes: map.routes() }
 }
 
 /// A worker for whose watch there is no room dials again and again, and so still hears of a failover.
@@ -374,6 +388,7 @@ fn planner(call: Call) -> impl Fn(&ClusterMap) -> Option<Change> {
         Call::ReplaceCatalog(next) => Some(Change::ReplaceCatalog(next)),
         Call::Catalog
         | Call::FindTable { .. }
+        | Call::ListTables
         | Call::Watch
         | Call::Status
         | Call::Workers
