@@ -150,6 +150,7 @@ fn stage(catalog: &mut Catalog, tables: &[NewTable<'_>], token: &str, swap: Swap
             starts_with_short_leases: false,
             inherits: None,
             salt: None,
+            closed_by: 0,
         });
     }
     Ok(())

@@ -175,6 +175,7 @@ fn open_table(
                 && retention.is_some_and(|it| it.max_rows.is_some()),
             inherits: None,
             salt: None,
+            closed_by: 0,
         });
     }
     catalog.revision = revision;
@@ -404,6 +405,7 @@ mod tests {
             starts_with_short_leases: true,
             inherits: None,
             salt: None,
+            closed_by: 0,
         };
         assert!(stored(&(vec![table],)).len() <= MAX_SETTINGS_BYTES * 3 / 4);
     }

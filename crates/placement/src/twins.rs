@@ -43,6 +43,7 @@ impl Twin {
                 starts_with_short_leases,
                 inherits: None,
                 salt: None,
+                closed_by: 0,
             } = *table
             else {
                 return None;
@@ -82,6 +83,7 @@ impl Twin {
                 starts_with_short_leases: twin.starts_with_short_leases,
                 inherits: None,
                 salt: None,
+                closed_by: 0,
             })
         };
         let tables = twins.into_iter().map(table).collect::<Option<Vec<_>>>()?;

@@ -90,6 +90,9 @@ pub struct TableInfo {
     /// Its [`Self::shard_salt`], unless that follows from its name. A restore under another name keeps the source's.
     #[serde(default)]
     pub salt: Option<ShardSalt>,
+    /// Random, in the first table that a restore has closed, so that no two restores take one change for their own.
+    #[serde(default)]
+    pub closed_by: u64,
 }
 
 impl TableInfo {
@@ -108,6 +111,7 @@ impl TableInfo {
             starts_with_short_leases,
             inherits: None,
             salt: None,
+            closed_by: 0,
         }
     }
 

@@ -206,6 +206,7 @@ fn the_fingerprints_of_tables_keep_their_values_and_their_bytes() {
         starts_with_short_leases: false,
         inherits: None,
         salt: None,
+        closed_by: 0,
     };
     assert_eq!(info.fingerprint(), Fingerprint(3_973_549_179));
     assert_eq!(

@@ -58,6 +58,7 @@ pub fn catalog() -> Catalog {
         starts_with_short_leases: false,
         inherits: None,
         salt: None,
+        closed_by: 0,
     });
     Catalog { revision: 1, last_table: TableId(4), tables: tables.collect(), ..Catalog::default() }
 }

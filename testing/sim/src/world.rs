@@ -238,6 +238,7 @@ fn first_map(plan: &Plan) -> ClusterMap {
         starts_with_short_leases: false,
         inherits: None,
         salt: None,
+        closed_by: 0,
     });
     let tables = Vec::from_iter(tables);
     let (revision, last_table) = (tables.len() as u64, TableId(tables.len() as u32));

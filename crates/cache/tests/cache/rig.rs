@@ -142,6 +142,7 @@ impl Rig {
             starts_with_short_leases: false,
             inherits: None,
             salt: None,
+            closed_by: 0,
         };
         let catalog =
             Catalog { revision: 1, last_table: table.id, tables: vec![table.clone()], ..Catalog::default() };

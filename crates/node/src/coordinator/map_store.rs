@@ -469,6 +469,7 @@ mod tests {
             starts_with_short_leases: id.is_multiple_of(3),
             inherits: None,
             salt: None,
+            closed_by: 0,
             ..TableInfo::new(
                 TableId(id),
                 name,

@@ -39,6 +39,7 @@ fn entries() -> Vec<LogEntry> {
         starts_with_short_leases: false,
         inherits: None,
         salt: None,
+        closed_by: 0,
     }];
     let catalog =
         Catalog { revision: 8, history: History(9), last_table: TableId(10), tables, last_loss: History(0) };
