@@ -36,7 +36,12 @@ impl Job {
             caches,
             session,
             name: spec.name.clone(),
-            progress: Mutex::new(Progress { next_step: spec.first_step, is_drained: false, handovers: 0, spec }),
+            progress: Mutex::new(Progress {
+                next_step: spec.first_step,
+                is_drained: false,
+                handovers: 0,
+                spec,
+            }),
         }
     }
 
@@ -181,7 +186,7 @@ impl Job {
         let mut progress = self.progress.lock();
         if progress.spec.term() != term {
             (progress.spec, progress.next_step, progress.is_drained) =
- (progress.spec.next(term)?, term.first_step, false);
+                (progress.spec.next(term)?, term.first_step, false);
         }
         Ok(())
     }

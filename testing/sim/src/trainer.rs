@@ -252,7 +252,9 @@ impl Trainer {
                     // A drain must give the bits of its steps taken one by one, which is how the calm run takes them.
                     // But a batch may be announced for after a short one, and would then be read ahead.
                     match env.plan.drains_step_by_step && steps > 4 {
-                        true => (0..steps).for_each(|_| self.actions.push_front(Action::Step(Batches::new()))),
+                        true => {
+                            (0..steps).for_each(|_| self.actions.push_front(Action::Step(Batches::new())))
+                        }
                         false => self.actions.push_front(Action::EmptySteps(steps)),
                     }
                 }

@@ -54,8 +54,15 @@ pub(crate) fn first_part(
 }
 
 /// Sends the `part` that ends a round.
-pub(crate) fn push_last_part(lane: &mut Common, shard: &mut Shard, round: Round<'_>, mut rows: Vec<Row>, part: Part) {
-    let room = if part.is_drain() { share_of_round(lane, shard, round) } else { room_in_round(lane, shard, round) };
+pub(crate) fn push_last_part(
+    lane: &mut Common,
+    shard: &mut Shard,
+    round: Round<'_>,
+    mut rows: Vec<Row>,
+    part: Part,
+) {
+    let room =
+        if part.is_drain() { share_of_round(lane, shard, round) } else { room_in_round(lane, shard, round) };
     push_part(lane, shard, round, &mut rows, part, room);
     if let Some(left_over) = rows.first() {
         report_excess(lane, shard, left_over.table);

@@ -162,7 +162,9 @@ impl Queue {
     pub fn may_send_next(&self, window: Option<usize>) -> bool {
         self.pushes.get(self.sent).is_some_and(|next| {
             let is_like_the_first = next.tag.is_some() == self.pushes[0].tag.is_some();
-            is_like_the_first && next.awaits <= self.settled && (next.tag.is_some() || window.is_none_or(|window| self.sent < window))
+            is_like_the_first
+                && next.awaits <= self.settled
+                && (next.tag.is_some() || window.is_none_or(|window| self.sent < window))
         })
     }
 }

@@ -39,7 +39,8 @@ impl Pushes {
     /// share on the way, and send the rest as that is acknowledged.
     pub fn keep_to_share(&mut self, hosts: u32) {
         let empty_bytes = Push::max_empty_bytes(&Rates::default());
-        let bytes_of = |push: &Outgoing| empty_bytes + Push::max_rows_bytes(push.rows.count(), push.rows.bytes());
+        let bytes_of =
+            |push: &Outgoing| empty_bytes + Push::max_rows_bytes(push.rows.count(), push.rows.bytes());
         let (pushes, mut first, mut bytes) = (&mut self.queue.pushes, 0, 0);
         for place in 0..pushes.len() {
             bytes += bytes_of(&pushes[place]);

@@ -63,7 +63,8 @@ impl Connection {
     /// Makes a call. One that ends before the agent hears of an interruption has its usual result, so that an
     /// update which returns an error was not accepted. One that is given up leaves the connection overdue.
     pub fn call(&mut self, request: &Request, wait: &mut Wait<'_>) -> io::Result<Reply> {
-        let is_step = matches!(request, Request::Call { operation: Operation::Step(_) | Operation::Drain, .. });
+        let is_step =
+            matches!(request, Request::Call { operation: Operation::Step(_) | Operation::Drain, .. });
         if is_step {
             self.offer.make()?;
         }
