@@ -1,7 +1,7 @@
 """Data folders, checkpoints and exports that earlier releases wrote give the bits that they gave then.
 
-Commit 5dff9c7 wrote format 4, ab2880d4 format 5, and e2620a9d format 6. `earlier/write.py` made their
-archives, and says what those hold.
+Commit 5dff9c7 wrote format 4, ab2880d4 format 5, e2620a9d format 6 and a2aadd4d format 7. `earlier/write.py`
+made their archives, and says what those hold.
 
 `format-4.zip` was copied from a running `embank.local` of commit 5dff9c7, with the rows that it served. It
 has a table for each optimizer and one with a retention. Solo jobs on each wire, a synchronous job and a
@@ -26,7 +26,7 @@ from harness import Node, free_port
 EARLIER = Path(__file__).with_name("earlier")
 
 
-@pytest.fixture(params=["5dff9c7", "ab2880d4", "e2620a9d"])
+@pytest.fixture(params=["5dff9c7", "ab2880d4", "e2620a9d", "a2aadd4d"])
 def stored(request: pytest.FixtureRequest, tmp_path: Path) -> Path:
     with tarfile.open(EARLIER / f"{request.param}.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")

@@ -1,4 +1,4 @@
-"""The job behind `saves-format-4.zip` and `saves-format-5.zip`, which the builds of those formats wrote.
+"""The job behind each `saves-format-N.zip`, which a build of that format wrote.
 
 To add a release's own, run this with that release's Python: `python earlier_saves.py FOLDER`. Zip FOLDER
 without the clusters' logs, locks, `room` and `.spare`. Use the oldest PyTorch, which cannot read a newer

@@ -16,7 +16,8 @@ from embank.torch import RowsMismatch, restore_tables, resume, save
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*single process")
 
-BOTH_FORMATS = pytest.mark.parametrize("format", [4, 5])
+ALL_FORMATS = pytest.mark.parametrize("format", [4, 5, 7])
+SINCE_FORMAT_5 = pytest.mark.parametrize("format", [5, 7])
 BOTH_KINDS = pytest.mark.parametrize("kind", ["one-optimizer", "two-optimizers"])
 
 
@@ -62,7 +63,7 @@ def load_states(job, folder, keys=None):
         job.state[key].load_state_dict(states[key])
 
 
-@BOTH_FORMATS
+@ALL_FORMATS
 @BOTH_KINDS
 def test_a_save_rolls_back_on_a_new_cluster_and_can_be_saved_over(client, folder):
     job = new_job(client, folder)
@@ -72,7 +73,7 @@ def test_a_save_rolls_back_on_a_new_cluster_and_can_be_saved_over(client, folder
         assert_goes_on_as_it_did(job, folder)
 
 
-@BOTH_FORMATS
+@ALL_FORMATS
 def test_a_save_rolls_its_own_cluster_back_after_a_crash(its_cluster, folder):
     with embank.connect(its_cluster.address) as crashed:
         new_job(crashed, folder).train()
@@ -80,6 +81,7 @@ def test_a_save_rolls_its_own_cluster_back_after_a_crash(its_cluster, folder):
     assert_goes_on_as_it_did(job, folder)
 
 
+@SINCE_FORMAT_5
 @BOTH_KINDS
 def test_a_save_keeps_going_on_its_own_cluster_and_on_no_other(its_cluster, client, folder):
     job = new_job(its_cluster, folder)
@@ -106,13 +108,14 @@ def test_a_save_of_format_4_resumes_only_by_a_roll_back(its_cluster, folder):
     assert_goes_on_as_it_did(job, folder)
 
 
+@SINCE_FORMAT_5
 def test_a_save_keeps_going_after_it_was_rolled_back_to(client, folder):
     resume(folder / "save", (job := new_job(client, folder)).state, tables="roll back")
     job.train()
     assert resume(folder / "save", job.state, tables="keep going") == {"step": 3}
 
 
-@BOTH_FORMATS
+@ALL_FORMATS
 @BOTH_KINDS
 def test_state_dicts_load_beside_their_restored_tables(client, folder):
     job = new_job(client, folder)
@@ -121,6 +124,7 @@ def test_state_dicts_load_beside_their_restored_tables(client, folder):
     assert_goes_on_as_it_did(job, folder)
 
 
+@SINCE_FORMAT_5
 @BOTH_KINDS
 @pytest.mark.parametrize("cluster", ["its_cluster", "client"])
 def test_state_dicts_load_while_a_cluster_has_their_rows_and_no_longer(request, folder, cluster):
@@ -138,7 +142,7 @@ def test_state_dicts_load_while_a_cluster_has_their_rows_and_no_longer(request, 
     assert torch.equal(job.outputs(), before)
 
 
-@BOTH_FORMATS
+@ALL_FORMATS
 def test_a_distributed_checkpoint_loads_by_the_guides_recipe(client, folder):
     job = new_job(client, folder)
     saved = job.distributed_state(dict(NO_TABLES))
@@ -161,7 +165,7 @@ def test_other_tensors_of_a_distributed_checkpoint_must_still_fit(client, folder
             dcp.load({key: torch.ones(2, 5)}, checkpoint_id=folder / "other")
 
 
-@BOTH_FORMATS
+@pytest.mark.parametrize("format", [4, 5])  # A later save knows that this is not its own cluster.
 def test_a_frozen_table_with_other_rows_is_rolled_back_only_if_it_is_named(client, folder):
     client.import_table("frozen", torch.ones(12, 4), optimizer=RULE, init=embank.Zeros())
     job = new_job(client, folder)

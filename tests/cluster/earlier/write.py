@@ -5,7 +5,8 @@
 The archive has what that release stored, and in `expected.npz` what it made of those files itself:
 
     cluster/      Two servers that were killed. Their extents have the first rows, and their logs have rounds,
-                  expiry, eviction, deletions, overwrites and a state dict's load.
+                  expiry, eviction, deletions, overwrites and a state dict's load. From format 7 on, they also have compact
+                  rounds of several widths, with enough rows for a basis.
     checkpoints/  A full checkpoint, and one that builds on it.
     exports/      For each type of weights a full export, and a delta that also removes rows.
 """
@@ -42,6 +43,7 @@ TABLES = {
     "expiring": {"retention": embank.Retention(ttl=86400)},
     "evicting": {},
 }
+WIDTHS = {"wide": 64, "wide-too": 64, "odd": 19}
 NAMES = *TABLES, "loaded"
 
 Arrays = dict[str, np.ndarray]
@@ -50,11 +52,11 @@ Arrays = dict[str, np.ndarray]
 def observe_tables(client: embank.Client) -> Arrays:
     """The rows and counts of all tables. The rows after one more step show their optimizers' state too."""
     seen = {}
-    for table in map(client.table, NAMES):
+    for table in (client.table(it.name) for it in client.tables()):
         counts = table.stats(shards=True).shards
         seen[f"{table.name}.counts"] = np.array([getattr(counts, it) for it in COUNTS])
         seen[f"{table.name}.values"], seen[f"{table.name}.versions"] = table.read(IDS)
-        table.update(IDS, np.ones((len(IDS), DIM), np.float32))
+        table.update(IDS, np.ones((len(IDS), table.dim), np.float32))
         table.flush()
         seen[f"{table.name}.stepped"] = table.read(IDS)[0]
     return seen
@@ -101,6 +103,23 @@ def train(address: str, job_name: str, hosts: int, *, wire: str = "f32", synchro
                     for table in tables:
                         ids = random.choice(IDS, 8)
                         table.update(ids, table.lookup(ids) + random.integers(1, 4), lr=0.1 / (1 + step))
+                    job.step()
+                job.drain()
+
+    with ThreadPoolExecutor(hosts) as pool:
+        list(pool.map(run, range(hosts)))
+
+
+def train_wide_tables(address: str, hosts: int) -> None:
+    def run(host: int) -> None:
+        random, ids = np.random.default_rng([host, hosts]), np.arange(140)
+        with embank.connect(address, cache=embank.CacheConfig(wire="compact")) as client:
+            tables = [client.table(name, dim) for name, dim in WIDTHS.items()]
+            with client.job(f"wide-{hosts}", tables, host=host, hosts=hosts) as job:
+                for _ in range(3):
+                    for table in tables:
+                        gradients = random.normal(size=(len(ids), 1)) * np.cos(np.arange(table.dim))
+                        table.update(ids, (gradients + table.lookup(ids)).astype(np.float32))
                     job.step()
                 job.drain()
 
@@ -177,6 +196,8 @@ def write(out: Path, scratch: Path) -> None:
         load_a_state_dict(client.address)
         train(client.address, "last", hosts=2, wire="compact")
         save(is_delta=True)
+        for hosts in 1, 2:
+            train_wide_tables(client.address, hosts)
         served = {name: client.table(name).read(IDS)[0] for name in NAMES}
 
     expected = {dtype: observe_export(out / "exports" / dtype) for dtype in DTYPES}
