@@ -34,7 +34,7 @@ pub(super) const MAP_FILE: &str = "map";
 const MAP_MAGIC: &[u8] = b"embank last map 1\n";
 const MARKS_FILE: &str = "marks";
 const MARKS_MAGIC: &[u8] = b"embank marks 1\n";
-const FORMAT: u32 = 7;
+const FORMAT: u32 = 8;
 /// Its logs and extents are still read. The first run raises it, since an older release could not apply what is logged then.
 const OLDEST_FORMAT: u32 = 4;
 const REPLICA: &str = "shard-";
