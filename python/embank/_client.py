@@ -27,6 +27,7 @@ from embank._config import (
     Optimizer,
     Retention,
     Staleness,
+    Storage,
     TableInfo,
     Uniform,
 )
@@ -141,11 +142,13 @@ class Client:
         staleness: Staleness | None = None,
         # Off by default: see `Retention` in crates/wire/src/retention.rs.
         retention: Retention | None = None,
+        # "int16" is off by default: see `Storage` in crates/rows/src/storage.rs.
+        storage: Storage | None = None,
     ) -> Table:
         """Open a table, creating it if need be. Every worker may make the same call.
 
-        If the table exists, the arguments that are left out keep their values. `dim`, `optimizer` and
-        `init` can never change, except that another `lr` becomes the default rate of this handle's updates.
+        If the table exists, the arguments that are left out keep their values. `dim`, `optimizer`, `init` and
+        `storage` cannot change, except that another `lr` becomes the default rate of this handle's updates.
         `staleness` can change between training runs, and `retention` at any time. Opening a table again on
         the same client gives the same cache.
 
@@ -158,11 +161,15 @@ class Client:
             staleness: How stale cached rows may get. By default `Staleness()`.
             retention: Which rows the table keeps. By default all of them, for ever. Once it has been trained
                 or imported, a new or lower `ttl` or `max_rows` needs the operator's token.
+            storage: How the servers keep the values: `"f32"`, the default, or `"int16"`, which halves their
+                size and rounds each by at most a 16,000th of its row's largest. `restore` can change it.
 
         Raises:
             ValueError: The settings are impossible, or differ from those that cannot change.
         """
-        return self._open_table(self._existing(name), name, dim, optimizer, init, staleness, retention)
+        return self._open_table(
+            self._existing(name), name, dim, optimizer, init, staleness, retention, storage
+        )
 
     def _open_table(
         self,
@@ -173,12 +180,13 @@ class Client:
         init: Init | None = None,
         staleness: Staleness | None = None,
         retention: Retention | None = None,
+        storage: Storage | None = None,
     ) -> Table:
         """`table`, for a caller who has listed the tables already, and found this `info` or none."""
         if info is not None:
             with suppress(TableNotFound):  # It has been dropped since, and its settings with it.
-                return self._open_as(info, name, dim, optimizer, init, staleness, retention)
-        return self._open_as(None, name, dim, optimizer, init, staleness, retention)
+                return self._open_as(info, name, dim, optimizer, init, staleness, retention, storage)
+        return self._open_as(None, name, dim, optimizer, init, staleness, retention, storage)
 
     def _open_as(
         self,
@@ -189,11 +197,18 @@ class Client:
         init: Init | None,
         staleness: Staleness | None,
         retention: Retention | None,
+        storage: Storage | None,
     ) -> Table:
         must_exist = info is not None
         lr, named = (
             None,
-            {"optimizer": optimizer, "init": init, "staleness": staleness, "retention": retention},
+            {
+                "optimizer": optimizer,
+                "init": init,
+                "staleness": staleness,
+                "retention": retention,
+                "storage": storage,
+            },
         )
         if info is None:
             self._named.get(name, {}).clear()
@@ -212,13 +227,7 @@ class Client:
             info = _native.default_table(name, dim)
         if isinstance(init, Normal | Uniform) and init.seed is None:
             init = replace(init, seed=getattr(info.init, "seed", None))
-        settings = {
-            "dim": dim,
-            "optimizer": optimizer,
-            "init": init,
-            "staleness": staleness,
-            "retention": retention,
-        }
+        settings = named | {"dim": dim, "optimizer": optimizer, "init": init}
         given: dict[str, Any] = {key: it for key, it in settings.items() if it is not None}
         opened = self._connect().table(
             replace(info, **given),
@@ -360,6 +369,7 @@ class Client:
         # This and `overwrite` are off by default: see `RestoreOptions` in crates/admin/src/restore.rs.
         tables: Sequence[str] | None = None,
         overwrite: bool = False,
+        storage: Storage | None = None,
         progress: bool = True,
     ) -> Checkpoint:
         """Load a checkpoint, by default the latest, from a cluster of any size.
@@ -372,17 +382,21 @@ class Client:
         Every rank of a job may make the same call.
 
         Until this client trains a table that it has restored, it follows another's restore of the same
-        checkpoint by itself.
+        checkpoint by itself. The tables get the `storage` given here, or else keep the one that they had.
 
         Raises:
             Refused: A file is missing or damaged, or one of the tables exists and `overwrite` is false.
                 The cluster is as it was.
         """
-        return self._restore(url, checkpoint, tables, overwrite=overwrite, progress=progress)
+        return self._restore(url, checkpoint, tables, overwrite=overwrite, progress=progress, storage=storage)
 
-    def _roll_back(self, url: str, checkpoint: int, tables: Sequence[str]) -> None:
+    def _roll_back(
+        self, url: str, checkpoint: int, tables: Sequence[str], storage_of: dict[str, Storage] | None = None
+    ) -> None:
         """Restore these tables. All ranks must then `reopen` them."""
-        self._restore(url, checkpoint, tables, overwrite=True, progress=True, is_roll_back=True)
+        self._restore(
+            url, checkpoint, tables, overwrite=True, progress=True, is_roll_back=True, storage_of=storage_of
+        )
 
     def _restore(
         self,
@@ -393,10 +407,12 @@ class Client:
         overwrite: bool,
         progress: bool,
         is_roll_back: bool = False,
+        storage: Storage | None = None,
+        storage_of: dict[str, Storage] | None = None,
     ) -> Checkpoint:
         checkpoint = _checkpoints.check_id(checkpoint)
         summary, identity = self._transfers(progress).restore(
-            os.fspath(url), checkpoint, tables, overwrite, is_roll_back
+            os.fspath(url), checkpoint, tables, (overwrite, is_roll_back), (storage, storage_of or {})
         )
         restored = _checkpoints.parse(summary)
         self._restores.note(restored.tables, identity)
@@ -438,6 +454,7 @@ class Client:
         tensor: str | None = None,
         optimizer: Optimizer | None = None,
         init: Init | None = None,
+        storage: Storage | None = None,
         # Off by default: see `ImportOptions` in crates/admin/src/import.rs.
         overwrite: bool = False,
         progress: bool = True,
@@ -455,9 +472,10 @@ class Client:
                 if no other tensor is larger or of its shape.
             optimizer: How the table will be trained. Needed unless the source is an export.
             init: The values of all other rows. By default as in the export, or as for `table`.
+            storage: As for `table`. By default as in the export, or `"f32"`.
             overwrite: Replace a table of this name.
         """
-        options = optimizer, init, tensor, overwrite
+        options = optimizer, init, storage, tensor, overwrite
         if not isinstance(source, str | os.PathLike):
             if isinstance(ids, str):
                 raise ValueError(f"only a file has a tensor {ids!r}; give a matrix one id for each row")

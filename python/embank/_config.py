@@ -8,6 +8,8 @@ from embank import _native
 # Rust owns the defaults, so that Python, the command line and the benchmark agree on them.
 DEFAULTS = _native.defaults()
 
+Storage = Literal["f32", "int16"]
+
 
 @dataclass(frozen=True)
 class Sgd:
@@ -205,6 +207,7 @@ class TableInfo:
     init: Init
     staleness: Staleness
     retention: Retention = Retention()
+    storage: Storage = "f32"
 
     @property
     def read_bound(self) -> int:

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from embank import _batch
-from embank._config import CacheConfig, Init, Optimizer, Staleness, TableInfo
+from embank._config import CacheConfig, Init, Optimizer, Staleness, Storage, TableInfo
 from embank._packed import Tables
 
 __version__: str
@@ -80,7 +80,7 @@ class Table:
     def delete(self, batch: Batch) -> None: ...
     def stats(self, recent: bool = False) -> str: ...
 
-_Import = tuple[Optimizer | None, Init | None, str | None, bool]
+_Import = tuple[Optimizer | None, Init | None, Storage | None, str | None, bool]
 
 @final
 class Advances:
@@ -97,8 +97,8 @@ class Transfers:
         url: str,
         checkpoint: int | None,
         tables: Sequence[str] | None,
-        overwrite: bool,
-        is_roll_back: bool,
+        flags: tuple[bool, bool],
+        storages: tuple[Storage | None, dict[str, Storage]],
     ) -> tuple[str, int]: ...
     def export(self, name: str, url: str, since: str | None, dtype: str | None) -> int: ...
     def import_file(
@@ -126,6 +126,7 @@ class Reader:
 def default_table(name: str, dim: int) -> TableInfo: ...
 def defaults() -> dict[str, Any]: ...
 def start_numpy() -> None: ...
+def round_as_stored(info: TableInfo, values: NDArray[np.float32]) -> None: ...
 def check_lr(lr: float) -> None: ...
 def counters() -> list[tuple[str, str, str]]: ...
 def before_fork() -> None: ...

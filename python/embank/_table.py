@@ -10,7 +10,7 @@ from numpy.typing import ArrayLike
 
 from embank import _generations, _native
 from embank._batch import Batch, Ids, Values, Versions, as_batch, as_gradients
-from embank._config import Init, Optimizer, TableInfo
+from embank._config import Init, Optimizer, Storage, TableInfo
 from embank._errors import HistoryChanged, TableDropped, TableNotFound, Unavailable
 from embank._stats import Stats, parse_shard_stats, parse_stats
 
@@ -69,6 +69,17 @@ class Table:
     def init(self) -> Init:
         """The values of a row that was never updated."""
         return self._info.init
+
+    @property
+    def storage(self) -> Storage:
+        """How the servers keep the values."""
+        return self._info.storage
+
+    def _as_stored(self, values: Values) -> Values:
+        """What rows would hold after they were set to this matrix."""
+        if self.storage != "f32":
+            _native.round_as_stored(self._info, values := values.copy())
+        return values
 
     @property
     def job(self) -> "Job | None":

@@ -8,7 +8,7 @@ use clap::{Args, Parser, ValueEnum, value_parser};
 use embank_cli::LogArgs;
 use embank_client::CacheConfig;
 use embank_link::SecurityArgs;
-use embank_rows::{Init, Optimizer, TableSpec};
+use embank_rows::{Init, Optimizer, Storage, TableSpec};
 use embank_wire::{Retention, Staleness};
 use serde::{Deserialize, Serialize};
 
@@ -202,6 +202,10 @@ pub(crate) struct TableArgs {
     /// Give every row the longest lease that R and S allow, from the start
     #[arg(long)]
     pub no_adaptive: bool,
+    // `int16` is off by default: see `Storage` in crates/rows/src/storage.rs.
+    /// How the servers keep the values: f32 or int16. The synchronous reference keeps f32
+    #[arg(long, value_name = "TYPE", default_value_t, conflicts_with = "peer")]
+    pub storage: Storage,
     // This and the next two are off by default: see `Retention` in crates/wire/src/retention.rs.
     /// Store a row only once its id has occurred this often
     #[arg(long, value_name = "N", conflicts_with_all = ["peer", "fill"])]
@@ -243,7 +247,8 @@ impl TableArgs {
                 decays_first: false,
             },
         };
-        TableSpec { dim: self.dim, optimizer, init: Init::Uniform { low: -SPREAD, high: SPREAD, seed } }
+        let init = Init::Uniform { low: -SPREAD, high: SPREAD, seed };
+        TableSpec { dim: self.dim, optimizer, init, storage: self.storage }
     }
 
     pub(crate) fn staleness(&self) -> Staleness {

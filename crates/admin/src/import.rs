@@ -8,7 +8,7 @@ use embank_checkpoint::Location;
 use embank_checkpoint::export::{ExportIndex, INDEX, delta_numbers, row_checksum};
 use embank_checkpoint::row_file::LOAD_BYTES;
 use embank_rows::{
-    Init, Optimizer, RowId, ShardId, ShardSalt, TableId, TableSpec, Version, largest_magnitude,
+    Init, Optimizer, RowId, ShardId, ShardSalt, Storage, TableId, TableSpec, Version, largest_magnitude,
 };
 use embank_shard::{RowBlockBuilder, RowHeader};
 use embank_wire::transfer::{Progress, ResumedTable, TransferRequest};
@@ -30,6 +30,8 @@ pub struct ImportOptions {
     pub optimizer: Option<Optimizer>,
     /// The first value of rows that are not imported; otherwise [`Init::default_for`] the table.
     pub init: Option<Init>,
+    /// How the servers will keep the values; otherwise `f32`.
+    pub storage: Option<Storage>,
     /// Which tensor of a file holds the weights, if it is not `weights` or the only matrix.
     pub tensor: Option<String>,
     /// Where a file's rows get their ids.
@@ -272,6 +274,7 @@ fn new_table<'a>(
         dim,
         optimizer,
         init: options.init.or(saved.map(|spec| spec.init)).unwrap_or_else(|| Init::default_for(name)),
+        storage: options.storage.or(saved.map(|spec| spec.storage)).unwrap_or_default(),
     };
     spec.check()?;
     embank_wire::TableInfo::check_name(name)?;

@@ -35,7 +35,7 @@ impl Transfers {
         }
         let is_restored = self.all_tables_are(checkpoint, |saved, live| {
             let is_new = before.named(&saved.name).is_none_or(|old| old.id != live.info.id);
-            is_new && live.stats.origin.checkpoint == source
+            is_new && live.stats.origin.checkpoint == source && live.info.spec == saved.spec
         })?;
         if is_restored {
             self.await_catalog(self.catalog()?.revision)?;

@@ -3,13 +3,14 @@
 //! Shards own consecutive ranges of one hash, whatever their number. So each new shard reads only the files of
 //! the old shards whose ranges overlap its own, keeps its rows, and sends none to another.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use embank_checkpoint::Location;
 use embank_checkpoint::manifest::Checkpoint;
 use embank_checkpoint::row_file;
 use embank_planted::planted;
-use embank_rows::{ShardId, ShardSalt, TableId};
+use embank_rows::{ShardId, ShardSalt, Storage, TableId};
 use embank_wire::transfer::{Origin, RestorePlan, RestoredTable, ResumedTable, TransferRequest};
 use embank_wire::{Cause, frame};
 
@@ -47,6 +48,10 @@ pub struct RestoreOptions {
     // journal/bugs/torch/other-jobs-roll-back-fails-a-save.md.
     /// Start a new history although `tables` are named, if the cluster has no others when they are put in place.
     pub is_roll_back: bool,
+    /// The storage of all tables that it loads. With none, each keeps the one that it was saved with.
+    pub storage: Option<Storage>,
+    /// Exceptions to that, by the tables' names.
+    pub storage_of: BTreeMap<String, Storage>,
 }
 
 impl Transfers {
@@ -64,6 +69,10 @@ impl Transfers {
             {
                 return Err(Error::Invalid(format!("checkpoint {} has no table {name:?}", checkpoint.id)));
             }
+        }
+        for table in &mut checkpoint.tables {
+            let wanted = options.storage_of.get(&table.name).copied().or(options.storage);
+            table.spec.storage = wanted.unwrap_or(table.spec.storage);
         }
         checkpoint.check_present(location)?;
         let tables: Vec<_> = (checkpoint.tables.iter())

@@ -449,7 +449,7 @@ mod tests {
         let table = |id| SavedTable {
             id: TableId(id),
             name: format!("field-{id}"),
-            spec: TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros },
+            spec: TableSpec::new(1, Optimizer::sgd(1.0), Init::Zeros),
             staleness: Staleness::default(),
             rows: 0,
             versions: 0,

@@ -34,11 +34,7 @@ fn every_block_of_a_copy_fits_a_frame_after_restores_of_tables_with_many_rates()
     let ids = Vec::from_iter((1..=4096).map(TableId));
     let table = |&id: &TableId| TableInfo {
         loading: true,
-        ..TableInfo::new(
-            id,
-            format!("{id}"),
-            TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros },
-        )
+        ..TableInfo::new(id, format!("{id}"), TableSpec::new(1, Optimizer::sgd(1.0), Init::Zeros))
     };
     let primary = Arc::new(Alone(Mutex::new(Shard::new(ShardConfig::new(ShardId(0), 1, 0)))));
     let catalog = Catalog { revision: 1, tables: ids.iter().map(table).collect(), ..Catalog::default() };

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use embank_admin::{IdSource, ImportOptions};
-use embank_rows::Optimizer;
+use embank_rows::{Optimizer, Storage};
 use indicatif::HumanCount;
 use serde_json::json;
 
@@ -43,6 +43,9 @@ pub(crate) struct Args {
     /// FTRL's L2 penalty [default: 0]
     #[arg(long, value_name = "FACTOR", requires = "optimizer")]
     l2: Option<f32>,
+    /// How the servers keep the values: f32, or int16 to save memory [default: as exported, or else f32]
+    #[arg(long, value_name = "TYPE")]
+    storage: Option<Storage>,
     // Off by default: see `ImportOptions` in crates/admin/src/import.rs.
     /// Replace a live table of this name
     #[arg(long)]
@@ -73,8 +76,14 @@ pub(crate) fn run(args: Args) -> Result<()> {
         None if args.no_ids => IdSource::Positions,
         None => IdSource::Usual,
     };
-    let options =
-        ImportOptions { optimizer, init: None, tensor: args.tensor, ids, overwrite: args.overwrite };
+    let options = ImportOptions {
+        optimizer,
+        init: None,
+        storage: args.storage,
+        tensor: args.tensor,
+        ids,
+        overwrite: args.overwrite,
+    };
     args.transfer.run(|transfers| {
         let imported = transfers.import(&args.table, &args.url, &options)?;
         let sentence = format!(

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use embank_admin::RestoreOptions;
+use embank_rows::Storage;
 use serde_json::json;
 
 use crate::checkpoint::{TransferArgs, describe};
@@ -32,6 +33,9 @@ pub(crate) struct Args {
     /// Pass the rows through this command even if the servers could read them
     #[arg(long)]
     relay: bool,
+    /// How the servers keep the values of the tables that it loads: f32 or int16 [default: as saved]
+    #[arg(long, value_name = "TYPE")]
+    storage: Option<Storage>,
     #[command(flatten)]
     transfer: TransferArgs,
     /// A folder, or s3://BUCKET/PREFIX
@@ -39,11 +43,11 @@ pub(crate) struct Args {
     url: String,
 }
 
-pub(crate) fn run(Args { transfer, url, checkpoint, tables, overwrite, relay }: Args) -> Result<()> {
+pub(crate) fn run(Args { transfer, url, checkpoint, tables, overwrite, relay, storage }: Args) -> Result<()> {
     transfer.run_at(&url, |transfers, location| {
         let restored = transfers.restore(
             location,
-            RestoreOptions { checkpoint, tables, overwrite, relay, ..Default::default() },
+            RestoreOptions { checkpoint, tables, overwrite, relay, storage, ..Default::default() },
         )?;
         Ok((format!("restored {}", describe(&restored)), json!(restored.summary())))
     })

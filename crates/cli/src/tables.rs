@@ -60,6 +60,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
                 ("dim", spec.dim.to_string()),
                 ("optimizer", spec.optimizer.to_string()),
                 ("init", spec.init.to_string()),
+                ("storage", spec.storage.to_string()),
                 ("slack", staleness.slack_under(&spec.optimizer).to_string()),
                 ("read bound", staleness.read_bound.to_string()),
                 ("write bound", staleness.write_bound.to_string()),
@@ -75,7 +76,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
                 ("rows expired", counts.rows_expired.to_string()),
                 ("rows evicted", counts.rows_evicted.to_string()),
                 ("rows deleted", counts.rows_deleted.to_string()),
-                ("values and state", size::show(table_stats.rows * spec.row_floats() as u64 * 4)),
+                ("values and state", size::show(table_stats.rows * spec.stored_words() as u64 * 4)),
             ];
             let mut json = json!(table);
             (json["rows"], json["updates"]) = (table_stats.rows.into(), table_stats.updates.into());

@@ -10,7 +10,7 @@
 //! # use embank_rows::{Batch, Init, Optimizer, RowId, TableSpec};
 //! # use embank_wire::Staleness;
 //! let client = Client::connect("127.0.0.1:7400", Options::default(), CacheConfig::default())?;
-//! let spec = TableSpec { dim: 2, optimizer: Optimizer::sgd(0.1), init: Init::Zeros };
+//! let spec = TableSpec::new(2, Optimizer::sgd(0.1), Init::Zeros);
 //! let table = client.table("ads", spec, Staleness::default())?;
 //! let batch = Arc::new(Batch::new(&[RowId(7), RowId(9), RowId(7)]));
 //! let mut values = [0.0; 4];

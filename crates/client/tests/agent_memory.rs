@@ -40,7 +40,7 @@ fn a_call_beyond_the_shared_memory_is_refused_and_takes_none() {
             Request::Call { operation, parts, ids: Place::default(), transfer, timeout: Duration::ZERO };
         service.serve(&request).unwrap().answer
     };
-    let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(0.1), init: Init::Zeros };
+    let spec = TableSpec::new(1, Optimizer::sgd(0.1), Init::Zeros);
     let table = TableInfo::new(Default::default(), "t".into(), spec);
     let open = Operation::Control(Control::Open { table, history: History(0) });
     call(open.clone(), Vec::new(), 0).unwrap();

@@ -387,7 +387,7 @@ mod tests {
         let table = TableInfo {
             id: TableId::MAX,
             name: String::new(),
-            spec: TableSpec { dim: usize::MAX, optimizer, init },
+            spec: TableSpec { dim: usize::MAX, optimizer, init, storage: embank_rows::Storage::Int16 },
             staleness: Staleness { read_bound: !0, write_bound: !0, adaptive: true, slack: Some(1.0) },
             revision: u64::MAX,
             loading: true,

@@ -564,7 +564,7 @@ fn a_table_keeps_its_spec_and_never_gets_its_id_back() {
     let mut cluster = Cluster::new(1, 2, 1);
     let open = |dim, write_bound| Change::OpenTable {
         name: "ads".to_owned(),
-        spec: TableSpec { dim, optimizer: Optimizer::sgd(1.0), init: Init::Zeros },
+        spec: TableSpec::new(dim, Optimizer::sgd(1.0), Init::Zeros),
         staleness: Some(Staleness { write_bound, ..Staleness::default() }),
         retention: None,
     };
@@ -582,7 +582,7 @@ fn a_table_keeps_its_spec_and_never_gets_its_id_back() {
 #[test]
 fn a_table_and_the_hidden_one_that_will_replace_it_count_once() {
     let mut cluster = Cluster::new(1, 2, 1);
-    let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
+    let spec = TableSpec::new(1, Optimizer::sgd(1.0), Init::Zeros);
     let open = |name: &str| Change::OpenTable { name: name.into(), spec, staleness: None, retention: None };
     let with = |cluster: &Cluster, names: Vec<String>| {
         let mut next = cluster.map().catalog.clone();
@@ -608,7 +608,7 @@ fn a_table_and_the_hidden_one_that_will_replace_it_count_once() {
 #[test]
 fn all_tables_that_a_cluster_takes_have_room_for_their_hidden_copies() {
     let mut cluster = Cluster::new(1, 2, 1);
-    let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
+    let spec = TableSpec::new(1, Optimizer::sgd(1.0), Init::Zeros);
     let open = |number| Change::OpenTable {
         name: format!("{number:x>128}"),
         spec,
@@ -633,7 +633,7 @@ fn all_tables_that_a_cluster_takes_have_room_for_their_hidden_copies() {
 fn a_full_catalog_can_be_restored_over_tables_with_other_settings() {
     let mut cluster = Cluster::new(1, 2, 1);
     let init = Init::Normal { mean: 0.1, std: 0.1, seed: !1 };
-    let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init };
+    let spec = TableSpec::new(1, Optimizer::sgd(1.0), init);
     let retention = Some(Retention { ttl: Some(1e8), max_rows: Some(1 << 62), ..Retention::default() });
     let open = Change::OpenTable { name: "first".into(), spec, staleness: None, retention };
     cluster.change(open).unwrap();
@@ -672,11 +672,7 @@ fn a_full_catalog_can_be_restored_over_tables_with_other_settings() {
 #[test]
 fn a_full_catalog_can_be_restored_over_itself_again_and_again_with_room_for_a_failover() {
     let mut cluster = Cluster::new(512, 2, 1);
-    let spec = TableSpec {
-        dim: 1,
-        optimizer: Optimizer::sgd(1.0),
-        init: Init::Normal { mean: 0.1, std: 0.1, seed: !0 },
-    };
+    let spec = TableSpec::new(1, Optimizer::sgd(1.0), Init::Normal { mean: 0.1, std: 0.1, seed: !0 });
     let retention = Retention { ttl: Some(1e9), max_rows: Some(1 << 63), ..Retention::default() };
     let table = |id: TableId| TableInfo {
         staleness: Staleness { slack: Some(0.5), read_bound: 1000, write_bound: 1000, adaptive: true },
@@ -872,7 +868,7 @@ fn tables_are_refused_while_the_map_still_has_room_for_a_failover() {
         corrects_eps: false,
         decays_first: false,
     };
-    let spec = TableSpec { dim: 1, optimizer, init: Init::Normal { mean: 0.1, std: 0.1, seed: u64::MAX } };
+    let spec = TableSpec::new(1, optimizer, Init::Normal { mean: 0.1, std: 0.1, seed: u64::MAX });
     let staleness = Some(Staleness { slack: Some(0.5), read_bound: 1000, write_bound: 1000, adaptive: true });
     let retention = Some(Retention { ttl: Some(1e9), max_rows: Some(1 << 63), ..Retention::default() });
     let open = |number| Change::OpenTable { name: format!("{number:x>128}"), spec, staleness, retention };
@@ -893,7 +889,7 @@ fn tables_are_refused_while_the_map_still_has_room_for_a_failover() {
 #[test]
 fn a_primary_that_refuses_connections_is_not_taken_for_stopped() {
     let mut cluster = Cluster::new(1, 5, 1);
-    let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
+    let spec = TableSpec::new(1, Optimizer::sgd(1.0), Init::Zeros);
     let open = |retention| Change::OpenTable { name: "ads".into(), spec, staleness: None, retention };
     cluster.change(open(None)).unwrap();
     cluster.run(1);
@@ -913,7 +909,7 @@ fn a_primary_that_refuses_connections_is_not_taken_for_stopped() {
 
 #[test]
 fn a_change_is_not_made_after_a_later_call_has_confirmed_the_old_state() {
-    let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
+    let spec = TableSpec::new(1, Optimizer::sgd(1.0), Init::Zeros);
     let open = |staleness, retention| Change::OpenTable { name: "ads".into(), spec, staleness, retention };
     let drain = |drained| Change::Drain { server: ServerId(2), drained };
     let (ttl, bounds) = (Retention { ttl: Some(60.0), ..Retention::default() }, Staleness::default());
@@ -1018,7 +1014,7 @@ fn and_though_that_holder_was_being_drained() {
 #[test]
 fn a_drop_waits_for_a_pair_that_is_only_unheard() {
     let mut cluster = Cluster::new(1, 5, 1);
-    let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
+    let spec = TableSpec::new(1, Optimizer::sgd(1.0), Init::Zeros);
     cluster.change(Change::OpenTable { name: "ads".into(), spec, staleness: None, retention: None }).unwrap();
     cluster.run(1);
     let pair = cluster.map().shards[0].active.unwrap();
@@ -1039,7 +1035,7 @@ fn a_drop_waits_for_a_pair_that_is_only_unheard() {
 #[test]
 fn a_drop_that_was_given_up_does_not_make_later_opens_need_the_store() {
     let mut cluster = Cluster::new(1, 3, 1);
-    let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
+    let spec = TableSpec::new(1, Optimizer::sgd(1.0), Init::Zeros);
     let open = Change::OpenTable { name: "ads".into(), spec, staleness: None, retention: None };
     cluster.change(open.clone()).unwrap();
     let (now, drop) = (cluster.now, Change::DropTable { name: "ads".into() });
@@ -1053,7 +1049,7 @@ fn a_drop_that_was_given_up_does_not_make_later_opens_need_the_store() {
 
 #[test]
 fn without_the_store_the_old_state_is_confirmed_only_if_no_change_can_have_been_stored_or_yet_be() {
-    let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
+    let spec = TableSpec::new(1, Optimizer::sgd(1.0), Init::Zeros);
     let open = |retention| Change::OpenTable { name: "ads".into(), spec, staleness: None, retention };
     let ttl = Retention { ttl: Some(60.0), ..Retention::default() };
     let old = open(Some(Retention::default()));
@@ -1101,7 +1097,7 @@ fn without_the_store_the_old_state_is_confirmed_only_if_no_change_can_have_been_
     expected = "known issue: A table cannot be declared without etcd if a change of it has an unknown outcome"
 )]
 fn a_table_is_declared_without_the_store_though_a_change_of_it_died_with_its_coordinator() {
-    let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
+    let spec = TableSpec::new(1, Optimizer::sgd(1.0), Init::Zeros);
     let open = Change::OpenTable { name: "ads".into(), spec, staleness: None, retention: None };
     let mut cluster = Cluster::new(1, 3, 1);
     cluster.change(open.clone()).unwrap();
@@ -1118,7 +1114,7 @@ fn a_table_is_declared_without_the_store_though_a_change_of_it_died_with_its_coo
 #[test]
 fn a_silent_primary_that_cannot_be_replaced_is_named_before_a_loss_is_accepted() {
     let mut cluster = Cluster::new(1, 2, 1);
-    let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
+    let spec = TableSpec::new(1, Optimizer::sgd(1.0), Init::Zeros);
     let primary = cluster.map().shards[0].active.unwrap().primary.server;
     cluster.servers.remove(&primary.0);
     cluster.run(3);
@@ -1133,7 +1129,7 @@ fn a_silent_primary_that_cannot_be_replaced_is_named_before_a_loss_is_accepted()
 }
 
 fn new_table(number: usize) -> Change {
-    let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
+    let spec = TableSpec::new(1, Optimizer::sgd(1.0), Init::Zeros);
     Change::OpenTable { name: format!("t{number}"), spec, staleness: None, retention: None }
 }
 

@@ -1,5 +1,6 @@
 //! Checkpoints, restores, exports and imports. What they report crosses as JSON.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -56,11 +57,17 @@ impl Transfers {
         url: &str,
         checkpoint: Option<u64>,
         tables: Option<Vec<String>>,
-        overwrite: bool,
-        is_roll_back: bool,
+        flags: (bool, bool),
+        storages: (Option<String>, BTreeMap<String, String>),
     ) -> PyResult<(String, u64)> {
-        let (transfers, options) =
-            (self.0.get()?, RestoreOptions { checkpoint, tables, overwrite, relay: false, is_roll_back });
+        let ((overwrite, is_roll_back), (storage, storage_of)) = (flags, storages);
+        let storage = storage.as_deref().map(config::storage).transpose()?;
+        let storage_of = storage_of.into_iter().map(|(table, it)| Ok((table, config::storage(&it)?)));
+        let storage_of = storage_of.collect::<PyResult<_>>()?;
+        let (transfers, options) = (
+            self.0.get()?,
+            RestoreOptions { checkpoint, tables, overwrite, relay: false, is_roll_back, storage, storage_of },
+        );
         let restored = with_warnings(py, || transfers.restore(&open(url)?, options))?;
         Ok((json!(restored.summary()).to_string(), restored.identity()))
     }
@@ -142,17 +149,18 @@ fn open(url: &str) -> Result<Location, Error> {
     Ok(Location::open(url)?.interrupted_by(interrupted))
 }
 
-/// The optimizer, the initialiser, the tensor's name, and whether to overwrite.
-type ImportArguments<'py> = (Option<Any<'py>>, Option<Any<'py>>, Option<String>, bool);
+/// The optimizer, the initialiser, the storage, the tensor's name, and whether to overwrite.
+type ImportArguments<'py> = (Option<Any<'py>>, Option<Any<'py>>, Option<String>, Option<String>, bool);
 
 fn import_options(
     name: &str,
-    (optimizer, init, tensor, overwrite): ImportArguments<'_>,
+    (optimizer, init, storage, tensor, overwrite): ImportArguments<'_>,
 ) -> PyResult<ImportOptions> {
     let optimizer = optimizer.as_ref().map(config::optimizer).transpose()?;
     Ok(ImportOptions {
         optimizer,
         init: init.as_ref().map(|init| config::init(init, name)).transpose()?,
+        storage: storage.as_deref().map(config::storage).transpose()?,
         tensor,
         ids: IdSource::Usual,
         overwrite,

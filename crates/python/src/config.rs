@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use embank_client::{CacheConfig, Options};
-use embank_rows::{Init, Optimizer, TableSpec};
+use embank_rows::{Init, Optimizer, Rounding, Storage, TableSpec};
 use embank_wire::{Retention, Staleness};
+use numpy::PyReadwriteArray2;
 use pyo3::exceptions::{PyOverflowError, PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
@@ -31,7 +32,7 @@ pub(crate) fn defaults(py: Python<'_>) -> PyResult<Bound<'_, PyDict>> {
 #[pyfunction]
 pub(crate) fn default_table<'py>(name: &str, dim: &Any<'py>) -> PyResult<Any<'py>> {
     let (py, dim) = (dim.py(), extract("dim", dim)?);
-    let spec = TableSpec { dim, optimizer: Optimizer::default_for(dim), init: Init::default_for(name) };
+    let spec = TableSpec::new(dim, Optimizer::default_for(dim), Init::default_for(name));
     describe(py, name, spec, Staleness::default(), Retention::default())
 }
 
@@ -48,8 +49,21 @@ pub(crate) fn table(info: &Any<'_>) -> PyResult<(String, TableSpec, Staleness)> 
         dim: field(info, "dim")?,
         optimizer: optimizer(&info.getattr("optimizer")?)?,
         init: init(&info.getattr("init")?, &name)?,
+        storage: storage(&field::<String>(info, "storage")?)?,
     };
     Ok((name, spec, staleness(&info.getattr("staleness")?)?))
+}
+
+pub(crate) fn storage(name: &str) -> PyResult<Storage> {
+    name.parse().map_err(|why| PyValueError::new_err(format!("{why}")))
+}
+
+/// Rounds `values` in place to what the table of this `TableInfo` would hold if its rows were set to them.
+#[pyfunction]
+pub(crate) fn round_as_stored(info: &Any<'_>, mut values: PyReadwriteArray2<'_, f32>) -> PyResult<()> {
+    let (_, spec, _) = table(info)?;
+    values.as_slice_mut()?.chunks_exact_mut(spec.dim).for_each(|row| spec.round(row, Rounding::Nearest));
+    Ok(())
 }
 
 pub(crate) fn staleness(it: &Any<'_>) -> PyResult<Staleness> {
@@ -139,7 +153,15 @@ pub(crate) fn describe<'py>(
     let staleness = class("Staleness")?.call((), Some(&staleness_fields(py, staleness)?))?;
     let Retention { min_count, ttl, max_rows } = retention;
     let retention = class("Retention")?.call1((min_count.unwrap_or(1), ttl, max_rows))?;
-    class("TableInfo")?.call1((name, spec.dim, optimizer, init, staleness, retention))
+    class("TableInfo")?.call1((
+        name,
+        spec.dim,
+        optimizer,
+        init,
+        staleness,
+        retention,
+        spec.storage.to_string(),
+    ))
 }
 
 pub(crate) fn optimizer(it: &Any<'_>) -> PyResult<Optimizer> {

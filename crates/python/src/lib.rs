@@ -57,7 +57,7 @@ mod _native {
             verify_checkpoint,
         },
         client::Client,
-        config::{check_lr, default_table, defaults},
+        config::{check_lr, default_table, defaults, round_as_stored},
         fork_gate::{after_fork_in_child, after_fork_in_parent, before_fork},
         job::Job,
         named::{fetch, prefetch},

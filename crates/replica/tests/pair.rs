@@ -80,7 +80,7 @@ impl Pair {
         };
 
         let mut map = pair.map.clone();
-        let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
+        let spec = TableSpec::new(1, Optimizer::sgd(1.0), Init::Zeros);
         let table = TableInfo::new(TABLE, "t".into(), spec);
         (map.catalog.revision, map.catalog.last_table, map.catalog.tables) = (1, TABLE, vec![table]);
         for Member { server, incarnation } in [0, 1].map(member) {

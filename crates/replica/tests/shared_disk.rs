@@ -256,8 +256,7 @@ impl Server {
     fn add_table(&mut self) -> TableId {
         let id = TableId(self.map.catalog.last_table.0 + 1);
         let optimizer = [Optimizer::sgd(1.0), Optimizer::adam(1.0)][self.rng.random_range(0..2)];
-        let table =
-            TableInfo::new(id, id.to_string(), TableSpec { dim: DIM as _, optimizer, init: Init::Zeros });
+        let table = TableInfo::new(id, id.to_string(), TableSpec::new(DIM as _, optimizer, Init::Zeros));
         self.change_map(|map| {
             map.catalog.last_table = id;
             map.catalog.tables.push(table);

@@ -9,11 +9,12 @@ use crate::table::TableSpec;
 impl TableSpec {
     /// The settings in which this differs from `other`, such as `dim=8, init=Zeros()`.
     pub fn describe_difference(&self, other: &Self) -> String {
-        let Self { dim, optimizer, init } = *self;
+        let Self { dim, optimizer, init, storage } = *self;
         let differences = [
             (dim != other.dim).then(|| format!("dim={dim}")),
             (optimizer != other.optimizer).then(|| format!("optimizer={optimizer}")),
             (init != other.init).then(|| format!("init={init}")),
+            (storage != other.storage).then(|| format!("storage='{storage}'")),
         ];
         Vec::from_iter(differences.into_iter().flatten()).join(", ")
     }

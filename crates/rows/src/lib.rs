@@ -20,6 +20,7 @@ mod local_steps;
 mod optimizer;
 mod precision;
 mod simd;
+mod storage;
 mod table;
 
 pub use batch::Batch;
@@ -41,4 +42,5 @@ pub use precision::{PullPrecision, TypicalGradient};
 pub use simd::{
     accumulate, accumulate_within, lanes_holding, largest_magnitude, mean_square, prefetch, prefetch_at,
 };
+pub use storage::{Rounding, Storage, round_to_bits};
 pub use table::{MAX_DIM, TableSpec};

@@ -50,6 +50,15 @@ thread_local! {
     pub(crate) static ARCH: std::cell::Cell<pulp::Arch> = pulp::Arch::new().into();
 }
 
+/// Every width of vectors that this processor has.
+#[cfg(test)]
+pub(crate) fn all_widths() -> Vec<pulp::Arch> {
+    let mut archs = vec![pulp::Arch::Scalar, pulp::Arch::new()];
+    #[cfg(target_arch = "x86_64")]
+    archs.extend(pulp::x86::V3::try_new().map(pulp::Arch::V3));
+    archs
+}
+
 /// For a loop over `rows` whose body works on one row's vectors. The compiler would otherwise put a row in each lane, and
 /// gather their floats at several times the cost.
 #[inline(always)]

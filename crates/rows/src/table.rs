@@ -7,6 +7,7 @@ use crate::init::Init;
 use crate::invalid::Invalid;
 use crate::optimizer::Optimizer;
 use crate::require;
+use crate::storage::Storage;
 
 /// The widest row allowed.
 pub const MAX_DIM: usize = 1 << 16;
@@ -20,9 +21,17 @@ pub struct TableSpec {
     pub optimizer: Optimizer,
     /// A row's value before its first update.
     pub init: Init,
+    /// How shards keep the values.
+    #[serde(default)]
+    pub storage: Storage,
 }
 
 impl TableSpec {
+    /// A table with the default storage.
+    pub const fn new(dim: usize, optimizer: Optimizer, init: Init) -> Self {
+        Self { dim, optimizer, init, storage: Storage::F32 }
+    }
+
     /// Refuses a table that could not be trained.
     pub fn check(&self) -> Result<(), Invalid> {
         require!((1..=MAX_DIM).contains(&self.dim), "dim must be from 1 to {MAX_DIM}; got {}", self.dim);

@@ -162,7 +162,7 @@ mod tests {
 
     #[test]
     fn drifting_ids_reuse_the_copies_of_removed_rows() {
-        let spec = TableSpec { dim: 4, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
+        let spec = TableSpec::new(4, Optimizer::sgd(1.0), Init::Zeros);
         let mut rows = Rows::new(spec, Dtype::Int8, 1, Vec::new());
         let live = 100 * STRIPES as u64;
         for id in 0..10 * live {

@@ -48,7 +48,7 @@ impl Logs {
         let indexes = |positions: Positions| positions.map(|it| LogIndex(it as u64)).into();
         let index = ExportIndex {
             table: "t".into(),
-            spec: TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros },
+            spec: TableSpec::new(1, Optimizer::sgd(1.0), Init::Zeros),
             staleness: Staleness::default(),
             dtype: Dtype::F32,
             created: 0.0,

@@ -82,7 +82,7 @@ impl Run {
             Saver::new(SaveConfig { block_bytes: 64 << 10, min_extent_bytes: 0, garbage_share }, &shard);
         let optimizer =
             Optimizer::RowwiseAdagrad { lr: 0.01, eps: 1e-8, initial_accumulator: 0.1, weight_decay: 0.0 };
-        let (spec, staleness) = (TableSpec { dim: DIM, optimizer, init: Init::Zeros }, Default::default());
+        let (spec, staleness) = (TableSpec::new(DIM, optimizer, Init::Zeros), Default::default());
         let tables = vec![TableInfo { staleness, ..TableInfo::new(TABLE, "t".into(), spec) }];
         let catalog = Catalog { revision: 1, last_table: TABLE, tables, ..Catalog::default() };
         for entry in [LogEntry::Catalog(catalog), LogEntry::Open] {

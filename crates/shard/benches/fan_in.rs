@@ -78,7 +78,7 @@ fn shard_of(tables: u64) -> Shard {
         Optimizer::RowwiseAdagrad { lr: 0.02, eps: 1e-10, initial_accumulator: 0.0, weight_decay: 0.0 };
     let table = |number: u64| {
         let (dim, init) = (WIDTHS[number as usize % 4], Init::Normal { mean: 0.0, std: 0.01, seed: number });
-        TableInfo::new(TableId(number as u32 + 1), format!("{number}"), TableSpec { dim, optimizer, init })
+        TableInfo::new(TableId(number as u32 + 1), format!("{number}"), TableSpec::new(dim, optimizer, init))
     };
     let catalog = Catalog { revision: 1, tables: (0..tables).map(table).collect(), ..Catalog::default() };
     let mut shard = Shard::new(ShardConfig::new(ShardId(0), 1, 1));

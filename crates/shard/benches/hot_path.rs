@@ -28,7 +28,7 @@ fn main() {
     let mut shard = Shard::new(config);
     let optimizer =
         Optimizer::RowwiseAdagrad { lr: 0.05, eps: 1e-10, initial_accumulator: 0.0, weight_decay: 0.0 };
-    let spec = TableSpec { dim: DIM, optimizer, init: Init::Normal { mean: 0.0, std: 0.01, seed: 0 } };
+    let spec = TableSpec::new(DIM, optimizer, Init::Normal { mean: 0.0, std: 0.01, seed: 0 });
     let table = TableInfo::new(TABLE, "t".into(), spec);
     shard.apply(
         LogIndex(1),

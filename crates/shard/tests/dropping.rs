@@ -18,7 +18,7 @@ fn resident_bytes() -> u64 {
 }
 
 fn shard_of(tables: u32, rows: u64, dim: usize) -> Shard {
-    let spec = TableSpec { dim, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
+    let spec = TableSpec::new(dim, Optimizer::sgd(1.0), Init::Zeros);
     let staleness = Staleness::default();
     let table = |id| TableInfo { staleness, loading: true, ..TableInfo::new(id, format!("{id}"), spec) };
     let ids = || (1..=tables).map(TableId);

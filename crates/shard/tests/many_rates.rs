@@ -10,11 +10,7 @@ fn every_block_of_a_copy_fits_a_frame_however_many_rates_its_tables_have_had() {
     let ids = || (1..=4096).map(TableId);
     let table = |id| TableInfo {
         staleness: Staleness { read_bound: 1024, write_bound: 2048, adaptive: false, ..Staleness::default() },
-        ..TableInfo::new(
-            id,
-            format!("{id}"),
-            TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros },
-        )
+        ..TableInfo::new(id, format!("{id}"), TableSpec::new(1, Optimizer::sgd(1.0), Init::Zeros))
     };
     let catalog = |revision, loading| {
         let tables = ids().map(|id| TableInfo { loading, ..table(id) }).collect();

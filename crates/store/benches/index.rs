@@ -22,14 +22,14 @@ impl Rows for RowStore {
         let probe = self.probe(ids.iter().copied());
         for (place, &id) in ids.iter().enumerate() {
             let (slot, _) = self.find_or_insert(&probe, place, id);
-            self.row_mut(slot).floats.fill(1.0);
+            self.row_mut(slot).words.fill(1);
         }
     }
 
     fn gather(&self, ids: &[RowId], out: &mut Vec<f32>) {
         let probe = self.probe(ids.iter().copied());
         let slots = ids.iter().enumerate().filter_map(|(place, &id)| self.find(&probe, place, id));
-        slots.for_each(|slot| out.extend_from_slice(self.row(slot).floats));
+        slots.for_each(|slot| out.extend_from_slice(zerocopy::transmute_ref!(self.row(slot).words)));
     }
 }
 

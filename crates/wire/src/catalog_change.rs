@@ -76,7 +76,7 @@ mod tests {
 
     /// Each of five tables is missing, as it was made, or being loaded, by a digit of `number` in base 3.
     fn catalog(number: u32) -> Catalog {
-        let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
+        let spec = TableSpec::new(1, Optimizer::sgd(1.0), Init::Zeros);
         let table = |id: u32| {
             let state = number / 3u32.pow(id) % 3;
             let made = TableInfo::new(TableId(id), id.to_string(), spec);

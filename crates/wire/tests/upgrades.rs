@@ -72,7 +72,7 @@ fn appended_fields_of_calls_pushes_and_refusals_keep_their_bytes() {
         survives(value);
         hex
     }
-    let spec = TableSpec { dim: 2, optimizer: Optimizer::sgd(0.5), init: Init::Zeros };
+    let spec = TableSpec::new(2, Optimizer::sgd(0.5), Init::Zeros);
     let open =
         |must_exist| Call::OpenTable { name: "t".into(), spec, staleness: None, retention: None, must_exist };
     assert_eq!(
@@ -193,7 +193,7 @@ fn the_fingerprints_of_tables_keep_their_values_and_their_bytes() {
     survives(delete);
 
     // A worker and a server each work these out, so two releases must agree on them.
-    let spec = TableSpec { dim: 2, optimizer: Optimizer::sgd(0.5), init: Init::Zeros };
+    let spec = TableSpec::new(2, Optimizer::sgd(0.5), Init::Zeros);
     let info = TableInfo {
         id: table,
         name: "t".into(),

@@ -15,7 +15,7 @@ from torch import nn
 
 import embank
 from embank import Client, Staleness
-from embank._config import Init, Optimizer
+from embank._config import Init, Optimizer, Storage
 from embank.torch._bank import UNBOUNDED, Bank
 from embank.torch._converted import Converted, convert_in_place
 from embank.torch._convertible import find_tables
@@ -39,6 +39,8 @@ def convert(
     include: Callable[[str, Any], bool] | None = None,
     init: Init | None = None,
     staleness: Staleness | None = None,
+    # "int16" is off by default: see `Storage` in crates/rows/src/storage.rs.
+    storage: Storage | None = None,
     prefix: str = "",
     # "keep" and "replace" are off by default. Gain: no warning, and with "replace" the module's own weights.
     # Not measured.
@@ -80,6 +82,7 @@ def convert(
             ``meta`` device, and otherwise those beyond ``num_embeddings``. By default what a TorchRec
             config or a subclass's ``reset_parameters`` says, or else as for :meth:`embank.Client.table`.
         staleness: For all the tables.
+        storage: With ``"int16"`` the servers keep the values in half the bytes, and round them to that.
         prefix: Goes before each table's name, to tell models on one cluster apart.
         if_exists: What to do about a table that exists with other rows than the module's. ``"keep"`` its
             rows, as a job that restarts should; ``"replace"`` them; or keep them and ``"warn"``. In each case
@@ -123,12 +126,14 @@ def convert(
 
     is_dense_adam = isinstance(optimizer, embank.Adam) and step_all_rows
     rule = replace(optimizer, corrects_eps=True) if is_dense_adam else optimizer  # type: ignore[type-var]
-    settings = rule, init, staleness, if_exists
+    settings = rule, init, staleness, storage, if_exists
     ranks.on_all(lambda: create_tables(client, [it for it in weights if it.name in ours], *settings))
     device = next((it.device for it in model.parameters() if not it.is_meta), torch.device("cpu"))
     listed = {it.name: it for it in client.tables()}
     tables = [
-        client._open_table(listed.get(it.name), it.name, it.parameter.shape[1], optimizer, None, staleness)
+        client._open_table(
+            listed.get(it.name), it.name, it.parameter.shape[1], optimizer, None, staleness, storage=storage
+        )
         for it in weights
     ]
     if step_all_rows:

@@ -15,7 +15,7 @@ import torch
 import embank
 from embank import Client, Staleness, Table, _native
 from embank._batch import as_weights
-from embank._config import Init, Optimizer
+from embank._config import Init, Optimizer, Storage
 from embank.torch._converted import Plain
 
 _VALUES_COMPARED_AT_ONCE = 4 << 20
@@ -40,14 +40,15 @@ def create_tables(
     optimizer: Optimizer | None,
     init: Init | None,
     staleness: Staleness | None,
+    storage: Storage | None,
     if_exists: str,
 ) -> None:
     """Imports many tables at once, since each import takes two changes of the cluster's catalog."""
     listed, overwrite = {it.name: it for it in client.tables()}, if_exists == "replace"
 
-    def options_of(it: NewTable) -> tuple[Optimizer, Init | None, None, bool]:
+    def options_of(it: NewTable) -> tuple[Optimizer, Init | None, Storage | None, None, bool]:
         rule = optimizer or _native.default_table(it.name, it.parameter.shape[1]).optimizer
-        return rule, it.init, None, overwrite
+        return rule, it.init, storage, None, overwrite
 
     for group in _groups([it for it in weights if overwrite or it.name not in listed]):
         try:
@@ -56,7 +57,7 @@ def create_tables(
         except (embank.Conflict, embank.TableDropped, embank.TableExists, embank.Denied):
             # Another worker is making them too, or our token is a worker's and can make only empty tables.
             for it in group:
-                _create_alone(client, it, *options_of(it)[:2], overwrite)
+                _create_alone(client, it, *options_of(it)[:3], overwrite)
     for it in [] if overwrite else [it for it in weights if it.name in listed]:
         # Like any other call that opens a table, this refuses an `init` of the caller's that is not its own.
         demanded = init if it.parameter.is_meta else None
@@ -98,18 +99,25 @@ def _rows_of(weight: torch.Tensor) -> Any:
 
 
 def _create_alone(
-    client: Client, weight: NewTable, optimizer: Optimizer, init: Init | None, overwrite: bool
+    client: Client,
+    weight: NewTable,
+    optimizer: Optimizer,
+    init: Init | None,
+    storage: Storage | None,
+    overwrite: bool,
 ) -> None:
     exists = client._existing(weight.name) is not None
     if weight.parameter.is_meta:
         if exists and overwrite:
             client.drop_table(weight.name)
-        client.table(weight.name, weight.parameter.shape[1], optimizer=optimizer, init=init)
+        client.table(weight.name, weight.parameter.shape[1], optimizer=optimizer, init=init, storage=storage)
     elif overwrite or not exists:
-        _import(client, weight, (optimizer, init, None, overwrite))
+        _import(client, weight, (optimizer, init, storage, None, overwrite))
 
 
-def _import(client: Client, weight: NewTable, options: tuple[Optimizer, Init | None, None, bool]) -> None:
+def _import(
+    client: Client, weight: NewTable, options: tuple[Optimizer, Init | None, Storage | None, None, bool]
+) -> None:
     """Workers without a process group all try. An import ends any earlier one, whose worker then waits."""
     wait_s = _FIRST_WAIT_S
     while True:
@@ -135,6 +143,6 @@ def _is_untouched(table: Table, weight: torch.Tensor) -> bool:
     step = max(1, _VALUES_COMPARED_AT_ONCE // table.dim)
     for first in range(0, rows, step):
         piece = weight.detach()[first : first + step].float().cpu().numpy()
-        if not np.array_equal(table.read(np.arange(first, first + len(piece)))[0], piece):
+        if not np.array_equal(table.read(np.arange(first, first + len(piece)))[0], table._as_stored(piece)):
             return False
     return True

@@ -272,6 +272,8 @@ def _differences(bank: Bank, rows: Tensor) -> tuple[NDArray[Any], NDArray[Any]]:
     if rows.numel() and not rows.isfinite().any() and _migration.UNNAMED in is_resumed:
         rows = now  # That is how an earlier release marked a table that had outgrown its weight.
     ids = torch.nonzero((rows != now).any(dim=1)).flatten()
+    if table.storage != "f32" and rows[ids].isfinite().all():
+        ids = ids[(torch.from_numpy(table._as_stored(as_weights(rows[ids]))).to(now) != now[ids]).any(dim=1)]
     if has_rows_beyond and (len(ids) or not is_resumed):
         raise RowsMismatch(
             f"the table {table.name!r} has rows beyond the state dict's {len(rows):,}, which loading would "

@@ -204,7 +204,8 @@ class RollBack:
 
         def restore() -> None:
             if self.names:
-                client._roll_back(self._saved["url"], self._saved["checkpoint"], self.names)
+                storage_of = {name: it["storage"] for name, it in self._settings.items() if "storage" in it}
+                client._roll_back(self._saved["url"], self._saved["checkpoint"], self.names, storage_of)
             if not follows_repeats:
                 client._restores.forget(self.names)
             # For all ranks, since a retention may need the operator's token too.
@@ -288,7 +289,7 @@ def _named_changes(table: Table, now: TableInfo, saved: TableInfo) -> dict[str, 
                 f"{getattr(saved, key)}, and that cannot change. Open it as it was saved. To train its rows "
                 "in another way, restore it with Client.restore, export it and import it again."
             )
-    keys = named.keys() & {"staleness", "retention"}
+    keys = named.keys() & {"staleness", "retention", "storage"}
     return {key: getattr(now, key) for key in keys if getattr(now, key) != getattr(saved, key)}
 
 

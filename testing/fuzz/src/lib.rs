@@ -49,7 +49,7 @@ pub fn catalog() -> Catalog {
     let tables = (0..).zip(optimizers).map(|(id, optimizer)| TableInfo {
         id: TableId(id),
         name: format!("table-{id}"),
-        spec: TableSpec { dim: 1, optimizer, init: Init::Zeros },
+        spec: TableSpec::new(1, optimizer, Init::Zeros),
         staleness: Staleness { read_bound: 8, write_bound: 6, adaptive: id != 1, ..Staleness::default() },
         revision: 0,
         loading: id == 4,

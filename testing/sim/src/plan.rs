@@ -143,16 +143,11 @@ impl Plan {
             most_ids: 5,
             call_timeout: Duration::from_secs(60),
             thread_delay: Duration::from_micros(100),
-            weights: vec![TableSpec {
-                dim: 3,
-                optimizer: Optimizer::Adagrad {
-                    lr: 0.1,
-                    eps: 1e-10,
-                    initial_accumulator: 0.0,
-                    weight_decay: 0.0,
-                },
-                init: Init::Uniform { low: -1.0, high: 1.0, seed },
-            }],
+            weights: vec![TableSpec::new(
+                3,
+                Optimizer::Adagrad { lr: 0.1, eps: 1e-10, initial_accumulator: 0.0, weight_decay: 0.0 },
+                Init::Uniform { low: -1.0, high: 1.0, seed },
+            )],
             lossy_wire: Format::Int8,
             rows: 24 * u64::from(shards),
             think: Duration::from_millis(30),
@@ -377,7 +372,7 @@ impl Plan {
 
     /// The counting table, and then the others.
     pub(crate) fn tables(&self) -> impl Iterator<Item = (String, TableSpec)> {
-        let counts = TableSpec { dim: self.workers, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
+        let counts = TableSpec::new(self.workers, Optimizer::sgd(1.0), Init::Zeros);
         let names = ["counts", "weights", "more weights"].map(String::from);
         let names = names.into_iter().chain((3..).map(|number| format!("weights-{number}")));
         names.zip([counts].into_iter().chain(self.weights.iter().copied()))

@@ -129,7 +129,7 @@ pub fn tally(worker: usize, batch: &Batch) -> Vec<f32> {
 
 impl Rig {
     pub fn new(optimizer: Optimizer, staleness: Staleness, workers: &[CacheConfig]) -> Self {
-        let spec = TableSpec { dim: DIM, optimizer, init: Init::Zeros };
+        let spec = TableSpec::new(DIM, optimizer, Init::Zeros);
         let table = TableInfo {
             id: TableId(1),
             name: TABLE_NAME.into(),

@@ -65,7 +65,7 @@ impl Cluster {
     /// Opens a table, and waits until its shard has a primary that knows it.
     pub async fn table(&self, name: &str, dim: usize, optimizer: Optimizer) -> Table {
         let mut link = connect(&self.address).await;
-        let spec = TableSpec { dim, optimizer, init: Init::Zeros };
+        let spec = TableSpec::new(dim, optimizer, Init::Zeros);
         loop {
             let call = Call::OpenTable {
                 name: name.into(),

@@ -467,11 +467,7 @@ mod tests {
             revision: id.into(),
             is_imported: id.is_multiple_of(2),
             starts_with_short_leases: id.is_multiple_of(3),
-            ..TableInfo::new(
-                TableId(id),
-                name,
-                TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros },
-            )
+            ..TableInfo::new(TableId(id), name, TableSpec::new(1, Optimizer::sgd(1.0), Init::Zeros))
         };
         let tables = &mut map.catalog.tables;
         tables.extend((1..=4096).map(|id| table(id, format!("{id:x>128}"))));

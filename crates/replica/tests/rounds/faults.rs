@@ -17,11 +17,11 @@ use crate::{Cluster, Host, TABLE, builder};
 const STEPS: u64 = 25;
 const ROWS: u64 = 12;
 const ROWS_PER_PART: u64 = 4;
-const SPEC: TableSpec = TableSpec {
-    dim: 8,
-    optimizer: Optimizer::RowwiseAdagrad { lr: 0.1, eps: 1e-8, initial_accumulator: 0.0, weight_decay: 0.0 },
-    init: Init::Normal { mean: 0.0, std: 0.1, seed: 0 },
-};
+const SPEC: TableSpec = TableSpec::new(
+    8,
+    Optimizer::RowwiseAdagrad { lr: 0.1, eps: 1e-8, initial_accumulator: 0.0, weight_decay: 0.0 },
+    Init::Normal { mean: 0.0, std: 0.1, seed: 0 },
+);
 
 /// A host that keeps the protocol's rules.
 struct Trainer {

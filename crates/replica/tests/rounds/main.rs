@@ -30,7 +30,7 @@ use embank_wire::{
 
 const TABLE: TableId = TableId(1);
 /// A gradient of 1 moves a row by -1.
-const SPEC: TableSpec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
+const SPEC: TableSpec = TableSpec::new(1, Optimizer::sgd(1.0), Init::Zeros);
 const EXPIRY: Duration = Duration::from_secs(8);
 
 /// One shard on two servers.

@@ -234,10 +234,7 @@ fn zeros_stay_zeros_in_a_byte_and_are_no_key() {
 /// The digest pins the format: logs hold these bytes, and replicas on other processors must agree with it.
 #[test]
 fn the_bits_are_the_same_with_and_without_wide_vectors_and_never_change() {
-    let mut archs = vec![pulp::Arch::Scalar, pulp::Arch::new()];
-    #[cfg(target_arch = "x86_64")]
-    archs.extend(pulp::x86::V3::try_new().map(pulp::Arch::V3));
-    for arch in archs {
+    for arch in crate::simd::all_widths() {
         ARCH.set(arch);
         let mut digest = 0;
         for dim in (1..=130).chain([256, 1000, 1024]) {

@@ -1,6 +1,6 @@
 //! Shows readers the step that an open round will take, before it is logged. It works on copies, and changes no row.
 
-use embank_rows::{RowId, TableId};
+use embank_rows::{Rounding, RowId, TableId, Version};
 use embank_store::Row;
 use embank_wire::{LogIndex, Push, Rates, Step};
 
@@ -10,7 +10,7 @@ use crate::apply::rates::RoundRates;
 use crate::apply::round::{Round, Stepper};
 use crate::apply::sums::Sums;
 use crate::shard::Shard;
-use crate::table::ShardTable;
+use crate::table::{ShardTable, current_floats};
 
 /// Some of an open round's parts, added up once for all readers.
 pub struct Preview {
@@ -123,7 +123,10 @@ impl OpenRows<'_> {
         let (start, usage) = *self.rows[number].get_or_insert_with(|| {
             let start = floats.len();
             match stored {
-                Some(row) => floats.extend_from_slice(row.floats),
+                Some(row) => {
+                    let reset_at = table.push_stats.state_reset_at;
+                    floats.extend_from_slice(current_floats(&table.spec, reset_at, row, &mut self.scratch));
+                }
                 None => {
                     floats.resize(start + width, 0.0);
                     table.spec.create(id, &mut floats[start..]);
@@ -131,15 +134,11 @@ impl OpenRows<'_> {
             }
             let usage = stored.map_or(RowUsage::default(), |row| RowUsage::of(row.header));
             let history = self.histories.get(table.id).expect("each table has one");
-            (
-                start,
-                Stepper::new(table, history, self.terms).step(
-                    &mut floats[start..],
-                    usage,
-                    sum,
-                    &mut self.scratch,
-                ),
-            )
+            let (stepper, floats) = (Stepper::new(table, history, self.terms), &mut floats[start..]);
+            let usage = stepper.step(floats, usage, sum, &mut self.scratch);
+            let version = stored.map_or(table.push_stats.first_version, |row| row.header.version);
+            table.spec.round(floats, Rounding::Random(id, Version(version.0.saturating_add(1))));
+            (start, usage)
         });
         Some((&floats[start..][..width], usage))
     }

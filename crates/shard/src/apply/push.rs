@@ -1,8 +1,8 @@
 //! A plain push, whose updates are applied as they are and in their order.
 
 use embank_planted::planted;
-use embank_rows::{RowUpdate, TableSpec};
-use embank_store::RowMut;
+use embank_rows::{Rounding, RowUpdate, TableSpec};
+use embank_store::RowHeader;
 use embank_wire::{Contents, Push, PushedBlock, PushedRow, UpdateAt, UpdateReader, Verdict};
 
 use crate::apply::lease::RowUsage;
@@ -53,8 +53,16 @@ impl Shard {
                                 continue;
                             }
                             let spec = table.spec;
-                            let row = table.change(at, batch.at(i, pushed.id), update.steps(), guard);
-                            scratch.apply(at, (&spec, row), (&block, &mut reader), (pushed, update, verdict));
+                            table.change(
+                                at,
+                                batch.at(i, pushed.id),
+                                update.steps(),
+                                guard,
+                                |header, floats| {
+                                    let row = (&spec, header, floats);
+                                    scratch.apply(at, row, (&block, &mut reader), (pushed, update, verdict))
+                                },
+                            );
                         }
                     }
                 }
@@ -103,20 +111,23 @@ impl Scratch {
     fn apply(
         &mut self,
         _at: ApplyContext,
-        (spec, row): (&TableSpec, RowMut<'_>),
+        (spec, header, floats): (&TableSpec, &mut RowHeader, &mut [f32]),
         (block, reader): (&PushedBlock<'_>, &mut UpdateReader<'_>),
         (pushed, update_at, verdict): (PushedRow, UpdateAt, Verdict),
-    ) {
+    ) -> Rounding {
         if block.contents == Contents::Values {
-            return reader.decode_gradient(update_at, &mut row.floats[..spec.dim]);
+            reader.decode_gradient(update_at, &mut floats[..spec.dim]);
+            return Rounding::Nearest;
         }
-        self.update.resize(row.floats.len(), 0.0);
+        let rounding = Rounding::Random(header.id, header.version);
+        self.update.resize(floats.len(), 0.0);
         let mut update = reader.decode(update_at, &mut self.update);
-        row.header.usage = RowUsage::of(row.header).after_plain_push(pushed.occurrences).into();
+        header.usage = RowUsage::of(header).after_plain_push(pushed.occurrences).into();
         if block.contents == Contents::WholeRows {
-            let (values, state) = row.floats.split_at_mut(spec.dim);
+            let (values, state) = floats.split_at_mut(spec.dim);
             values.copy_from_slice(update.gradient);
-            return state.copy_from_slice(update.state);
+            state.copy_from_slice(update.state);
+            return rounding;
         }
         if let Verdict::Admit(kept) = verdict {
             update.gradient.clone_into(&mut self.with_kept);
@@ -124,10 +135,11 @@ impl Scratch {
             update.gradient = &self.with_kept;
         }
         planted!(Bug::HalfAppliedPush, let update = crate::planted_bugs::blunted(update, _at.index));
-        let gradient = spec.optimizer.decayed(update.gradient, row.floats, update.uses, &mut self.decayed);
+        let gradient = spec.optimizer.decayed(update.gradient, floats, update.uses, &mut self.decayed);
         match block.is_move(update_at) {
-            true => spec.optimizer.apply_move(row.floats, RowUpdate { gradient, ..update }),
-            false => spec.optimizer.apply(row.floats, RowUpdate { gradient, ..update }),
+            true => spec.optimizer.apply_move(floats, RowUpdate { gradient, ..update }),
+            false => spec.optimizer.apply(floats, RowUpdate { gradient, ..update }),
         }
+        rounding
     }
 }

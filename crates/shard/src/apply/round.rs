@@ -4,7 +4,7 @@
 //! that of their arrival. A [`crate::Preview`] shows readers the step before it is logged, with the same arithmetic.
 
 use embank_planted::planted;
-use embank_rows::{Optimizer, RowId, ShardSalt, TableId};
+use embank_rows::{Optimizer, Rounding, RowId, ShardSalt, TableId};
 use embank_wire::transfer::RoundHistory;
 use embank_wire::{Author, Catalog, Forecast, Push, Rates, Step, TableInfo};
 use serde::{Deserialize, Serialize};
@@ -177,10 +177,12 @@ impl Finisher for Steps<'_, '_> {
             return;
         }
         planted!(Bug::AcknowledgedButDropped if at.index.0.is_multiple_of(64), return);
-        let row = table.change(at, row, 1, self.guard);
-        planted!(Bug::HalfAppliedPush if at.index.0.is_multiple_of(64), return);
-        let usage = RowUsage::of(row.header);
-        row.header.usage = self.steppers[sum.table].step(row.floats, usage, sum, &mut self.scratch).into();
+        table.change(at, row, 1, self.guard, |header, floats| {
+            planted!(Bug::HalfAppliedPush if at.index.0.is_multiple_of(64), return Rounding::Nearest);
+            let usage = RowUsage::of(header);
+            header.usage = self.steppers[sum.table].step(floats, usage, sum, &mut self.scratch).into();
+            Rounding::Random(header.id, header.version)
+        });
     }
 }
 

@@ -25,7 +25,7 @@ impl Shard {
         };
         self.tables.get(table).map_or(0, |table| {
             let count = rows.bytes() / RowStore::row_bytes(table.spec.row_floats());
-            (rows.bytes() + count * ROW_OVERHEAD_BYTES) as u64
+            count as u64 * (table.row_bytes() + ROW_OVERHEAD_BYTES as u64)
         })
     }
 
@@ -71,7 +71,7 @@ impl Growth {
             {
                 let (table_id, is_new) = (table.id, stored.is_none());
                 let (row_bytes, sighting_bytes) =
-                    (bytes_of(table.spec.row_floats()), sighting_bytes(&table.spec));
+                    (bytes_of(table.spec.stored_words()), sighting_bytes(&table.spec));
                 let sum_bytes = if push.tag.is_some() { bytes_of(table.spec.dim) } else { 0 };
                 let is_candidate = is_new && table.retention.has_admission();
                 let mut bytes = if is_candidate { sighting_bytes } else { 0 };

@@ -1,7 +1,7 @@
 //! A block of whole rows: the one format of extents, copies to a new replica, checkpoints and restores.
 //!
-//! Rows lie in a block as they do in memory, so making one is little more than a copy. Whatever carries a
-//! block checksums it.
+//! In extents and copies, rows lie as they do in memory. In all others they are `f32`, whatever their table's storage.
+//! Whatever carries a block checksums it.
 
 use bytes::Bytes;
 use embank_store::{RowHeader, RowStore};
@@ -24,7 +24,7 @@ pub struct RowBlock {
 pub struct BlockRow<'a> {
     /// Its key and counts.
     pub header: &'a RowHeader,
-    /// Its values and then its optimizer's state, as little-endian `f32` that may not be aligned.
+    /// Its values and then its optimizer's state, in little-endian words that may not be aligned.
     pub floats: &'a [u8],
 }
 

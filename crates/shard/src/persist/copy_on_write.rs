@@ -80,6 +80,8 @@ pub(crate) struct SnapshotState {
     pub overran: bool,
     /// The last entry whose rows were saved ahead of it, and how many of them have been looked at.
     pub prepared: (LogIndex, usize),
+    /// Room for one row's floats.
+    pub decoded: Vec<f32>,
 }
 
 impl SnapshotState {
@@ -107,11 +109,11 @@ impl SnapshotState {
             return;
         }
         planted!(Bug::CheckpointMissesRows if embank_rows::mix(row.header.id.0) % 16 == 15, return);
-        let row_bytes = RowBlock::row_bytes(row.floats.len());
+        let row_bytes = RowBlock::row_bytes(part.spec.row_floats());
         if part.saved.back().is_none_or(|block| block.bytes() >= BLOCK_BYTES) {
             part.saved.push_back(new_block(row_bytes));
         }
-        let floats = current_floats(&part.spec, part.state_reset_at, row);
+        let floats = current_floats(&part.spec, part.state_reset_at, row, &mut self.decoded);
         part.saved.back_mut().expect("just made sure").add(row.header, floats.as_bytes());
         self.saved_bytes += row_bytes as u64;
     }

@@ -138,9 +138,9 @@ impl Shard {
         };
         let counts =
             runs().map(|it| (it.table, it.count())).chain(removed().map(|(id, ids)| (id, ids.len())));
-        let most_bytes = Vec::from_iter(
-            counts.flat_map(|(id, rows)| stores(id).map(move |(id, it)| (id, it.row_bytes() * rows as u64))),
-        );
+        let most_bytes = Vec::from_iter(counts.flat_map(|(id, rows)| {
+            stores(id).map(move |(id, it)| (id, it.decoded_row_bytes() * rows as u64))
+        }));
         let most_after = |state: &SnapshotState| {
             let ours = most_bytes.iter().filter(|(id, _)| state.tables.contains_key(id));
             state.saved_bytes + ours.map(|(_, bytes)| bytes).sum::<u64>()
@@ -211,7 +211,10 @@ impl Shard {
             let Some((slot, row)) = table.next_changed(&mut part.cursor, part.since) else { break };
             planted!(Bug::CheckpointMissesRows if embank_rows::mix(row.header.id.0) % 16 == 15, continue);
             if part.wants(slot, row) {
-                block.add(row.header, current_floats(&part.spec, part.state_reset_at, row).as_bytes());
+                block.add(
+                    row.header,
+                    current_floats(&part.spec, part.state_reset_at, row, &mut state.decoded).as_bytes(),
+                );
                 if block.bytes() >= BLOCK_BYTES {
                     break;
                 }

@@ -20,7 +20,7 @@ use crate::table::{RowBatch, ShardTable, current_floats};
 
 thread_local! {
     /// An answer may have only a dozen rows, and new buffers would cost more than those.
-    static BUFFERS: RefCell<(FoundRowsBuilder, RowBatch)> = RefCell::default();
+    static BUFFERS: RefCell<(FoundRowsBuilder, RowBatch, Vec<f32>)> = RefCell::default();
 }
 
 /// What is the same for all rows of one table in a read.
@@ -51,7 +51,7 @@ impl Shard {
         }
         let tables = self.tables_of_runs(read)?;
         let (mut numbers, mut is_inexact) = (0.., false);
-        BUFFERS.with_borrow_mut(|(found, batch)| {
+        BUFFERS.with_borrow_mut(|(found, batch, decoded)| {
             let runs = read.rows.runs().zip(&tables).filter_map(|(run, &table)| Some((run, table?)));
             batch.for_reading(runs.flat_map(|(run, table)| run.ids().map(move |id| (table, id))));
             let mut tables = tables.iter();
@@ -67,8 +67,14 @@ impl Shard {
                     let reader = self.table_reader(table, read.kind, open.as_ref(), has_pushed);
                     for ((wanted, place), i) in rows.zip(run.place..).zip(&mut numbers) {
                         let stored = table.find(batch.at(i, wanted.id)).map(|(_, row)| row);
-                        is_inexact |=
-                            reader.add(wanted, stored, open.as_mut(), || may_be_pushed(place), found);
+                        is_inexact |= reader.add(
+                            wanted,
+                            stored,
+                            open.as_mut(),
+                            || may_be_pushed(place),
+                            found,
+                            decoded,
+                        );
                     }
                 }
             }
@@ -126,22 +132,15 @@ impl TableReader<'_> {
         open: Option<&mut OpenRows<'_>>,
         may_be_pushed: impl Fn() -> bool,
         found: &mut FoundRowsBuilder,
+        decoded: &mut Vec<f32>,
     ) -> bool {
         let (Self { kind, calendar, .. }, table @ ShardTable { spec, push_stats, .. }) = (self, self.table);
         let is_reset = stored.is_some_and(|row| changed_at(row.header) < push_stats.state_reset_at);
-        let with_first_state;
-        let stored = match stored {
-            Some(row) if is_reset && (with_state || open.is_some()) => {
-                with_first_state = current_floats(spec, push_stats.state_reset_at, row);
-                Some(Row { floats: &with_first_state, ..row })
-            }
-            other => other,
-        };
         let first_version = push_stats.first_version;
         planted!(Bug::RemovedRowLosesVersion, let first_version = embank_rows::Version(0));
-        let (version, mut usage, mut floats) = match stored {
-            Some(Row { header, floats }) => (header.version, RowUsage::of(header), Some(floats)),
-            None => (first_version, RowUsage::default(), None),
+        let (version, mut usage) = match stored {
+            Some(Row { header, .. }) => (header.version, RowUsage::of(header)),
+            None => (first_version, RowUsage::default()),
         };
         // A reset raises no version, so a copy that has the state may be from before it.
         let mut is_unchanged = held == Some(version) && !(is_reset && with_state);
@@ -149,20 +148,24 @@ impl TableReader<'_> {
         let awaits_admission = stored.is_none() && table.retention.has_admission();
         let is_inexact =
             awaits_admission && calendar.is_exact() && open.as_ref().is_some_and(|it| it.has(table, id));
-        let mut is_previewed = false;
+        let (mut stepped, mut is_previewed) = (None, false);
         if let Some(open) = open.filter(|_| !awaits_admission)
             && let Some((stepped_floats, stepped_usage)) = open.row(table, id, stored)
         {
-            (floats, is_unchanged) = (Some(stepped_floats), false);
+            (stepped, is_unchanged) = (Some(stepped_floats), false);
             // A free-running round has only some of its occurrences yet, which would understate the row's pace.
             if let ReadKind::Peek { .. } = kind {
                 (usage, is_previewed) = (stepped_usage, calendar.is_exact());
             }
         }
-        match (self.lease(id, usage, awaits_admission, may_be_pushed), floats) {
+        let lease = self.lease(id, usage, awaits_admission, may_be_pushed);
+        let sent = stored.filter(|_| lease.is_some() && !is_unchanged);
+        let floats =
+            stepped.or_else(|| Some(current_floats(spec, push_stats.state_reset_at, sent?, decoded)));
+        match (lease, floats) {
             (None, _) => found.deferred(),
+            (Some(lease), None) if stored.is_some() => found.unchanged(lease),
             (Some(lease), None) => found.unwritten(version, lease),
-            (Some(lease), Some(_)) if is_unchanged => found.unchanged(lease),
             (Some(lease), Some(floats)) => {
                 let (values, state) = floats.split_at(spec.dim);
                 let precision = match kind {

@@ -18,8 +18,7 @@ use crate::shard::Shard;
 use crate::table::{ApplyContext, fetch_headers};
 
 /// The shape of every table of candidates.
-pub(crate) const CANDIDATES: TableSpec =
-    TableSpec { dim: 0, optimizer: Optimizer::sgd(0.0), init: Init::Zeros };
+pub(crate) const CANDIDATES: TableSpec = TableSpec::new(0, Optimizer::sgd(0.0), Init::Zeros);
 
 /// The count of an id that is admitted.
 const ADMITTED: u32 = u32::MAX;

@@ -8,13 +8,12 @@ mod scanning;
 mod stats;
 mod stored;
 
-use std::borrow::Cow;
 use std::collections::VecDeque;
 
-use embank_rows::{KeptGradient, RowId, ShardSalt, TableId, TableSpec, Version, mix};
+use embank_rows::{KeptGradient, Rounding, RowId, ShardSalt, Storage, TableId, TableSpec, Version, mix};
 use embank_store::{Row, RowHeader, RowMut, RowStore};
 use embank_wire::{LogIndex, Retention, Staleness};
-use zerocopy::IntoBytes;
+use zerocopy::{IntoBytes, transmute_mut, transmute_ref};
 
 pub(crate) use self::resident::{ResidentId, RowBatch, fetch_headers};
 pub(crate) use self::stats::PushStats;
@@ -50,6 +49,8 @@ pub(crate) struct ShardTable {
     pub removed: RemovedIds,
     /// Those that no extent has yet, oldest first. Every flush takes them, so the log bounds them.
     tombstones: VecDeque<Tombstone>,
+    /// The floats of the row that is being changed, unless they are stored as such.
+    decoded: Vec<f32>,
 }
 
 impl ShardTable {
@@ -63,16 +64,17 @@ impl ShardTable {
             staleness: Staleness::default(),
             retention: Retention::default(),
             push_stats: PushStats::default(),
-            rows: RowStore::new(spec.row_floats(), config.hash_seed),
+            rows: RowStore::new(spec.stored_words(), config.hash_seed),
             versions: 0,
             removed: RemovedIds::default(),
             tombstones: VecDeque::new(),
+            decoded: Vec::new(),
         }
     }
 
     pub fn bytes(&self) -> u64 {
         let removals = self.tombstones.len() * size_of::<Tombstone>() + self.removed.bytes();
-        self.rows.bytes() + (size_of::<Self>() + removals) as u64
+        self.rows.bytes() + (size_of::<Self>() + size_of_val(&self.decoded[..]) + removals) as u64
     }
 
     /// Adds to the occurrences of these candidates, and sets what they keep.
@@ -88,9 +90,10 @@ impl ShardTable {
         for (i, &(id, occurrences, kept)) in sightings.iter().enumerate() {
             self.push_stats.raise_version_bound(1);
             if done.get(i) != Some(&true) {
-                let row = self.change(at, batch.at(i, id), 1, guard);
-                row.header.usage =
-                    RowUsage::of(row.header).after_plain_push(occurrences).keeping(kept).into();
+                self.change(at, batch.at(i, id), 1, guard, |header, _| {
+                    header.usage = RowUsage::of(header).after_plain_push(occurrences).keeping(kept).into();
+                    Rounding::Nearest
+                });
             }
         }
     }
@@ -100,9 +103,9 @@ impl ShardTable {
         let probe = self.rows.probe(ids.clone());
         let slots = ids.enumerate().filter_map(|(i, id)| self.rows.find(&probe, i, id));
         slots.fold(0, |sum, slot| {
-            let Row { header, floats } = self.rows.row(slot);
-            let words = header.as_bytes().as_chunks().0.iter().map(|&word| u32::from_le_bytes(word).into());
-            sum.wrapping_add(words.fold(weighted_sum(floats), |hash, word: u64| mix(hash ^ word)))
+            let Row { header, words } = self.rows.row(slot);
+            let header = header.as_bytes().as_chunks().0.iter().map(|&word| u32::from_le_bytes(word).into());
+            sum.wrapping_add(header.fold(weighted_sum(words), |hash, word: u64| mix(hash ^ word)))
         })
     }
 
@@ -128,7 +131,8 @@ impl ShardTable {
         assert_eq!(versions, self.versions, "the table knows the sum of its rows' versions");
     }
 
-    /// Finds or makes a row, shows it to the `guard`, and counts so many `steps` for it. The caller takes them.
+    /// Finds or makes a row, shows it to the `guard`, and counts so many `steps` for it. `edit` takes them on its
+    /// header and floats, and says how those are to be rounded.
     #[inline(always)]
     pub fn change(
         &mut self,
@@ -136,23 +140,35 @@ impl ShardTable {
         ResidentId { probe, number, id }: ResidentId<'_>,
         steps: u16,
         guard: &mut CopyOnWrite<'_>,
-    ) -> RowMut<'_> {
+        edit: impl FnOnce(&mut RowHeader, &mut [f32]) -> Rounding,
+    ) {
         let (slot, is_new) = self.rows.find_or_insert(probe, number, id);
         if !is_new {
             guard.before_change(self.id, slot, || self.rows.row(slot));
         }
         self.rows.note_change(slot, at.index);
-        let row = self.rows.row_mut(slot);
+        let RowMut { header, words } = self.rows.row_mut(slot);
+        let is_encoded = self.spec.storage != Storage::F32;
+        let floats: &mut [f32] = if is_encoded {
+            self.decoded.resize(self.spec.row_floats(), 0.0);
+            self.spec.decode(words, &mut self.decoded);
+            &mut self.decoded
+        } else {
+            transmute_mut!(&mut *words)
+        };
         if is_new {
-            self.spec.create(id, row.floats);
-        } else if changed_at(row.header) < self.push_stats.state_reset_at {
-            self.spec.optimizer.reset(&mut row.floats[self.spec.dim..]);
+            self.spec.create(id, floats);
+        } else if changed_at(header) < self.push_stats.state_reset_at {
+            self.spec.optimizer.reset(&mut floats[self.spec.dim..]);
         }
-        let from = if is_new { self.push_stats.first_version } else { row.header.version };
+        let from = if is_new { self.push_stats.first_version } else { header.version };
         let to = Version(from.0.saturating_add(steps.into()));
-        (row.header.version, row.header.changed_at) = (to, at.index);
+        (header.version, header.changed_at) = (to, at.index);
         self.versions = self.versions.wrapping_add(to.age()).wrapping_sub(from.age());
-        row
+        let rounding = edit(header, floats);
+        if is_encoded {
+            self.spec.encode(&self.decoded, rounding, words);
+        }
     }
 
     /// Whether the entry `at` is being replayed over a row that has it already.
@@ -177,19 +193,29 @@ impl ShardTable {
 
 /// A stored row's values and state, given its table's [`PushStats::state_reset_at`].
 #[inline]
-pub(crate) fn current_floats<'a>(spec: &TableSpec, state_reset_at: LogIndex, row: Row<'a>) -> Cow<'a, [f32]> {
-    let mut floats = Cow::Borrowed(row.floats);
-    if changed_at(row.header) < state_reset_at {
-        spec.optimizer.reset(&mut floats.to_mut()[spec.dim..]);
+pub(crate) fn current_floats<'a>(
+    spec: &TableSpec,
+    state_reset_at: LogIndex,
+    row: Row<'a>,
+    scratch: &'a mut Vec<f32>,
+) -> &'a [f32] {
+    let is_reset = changed_at(row.header) < state_reset_at;
+    if spec.storage == Storage::F32 && !is_reset {
+        return transmute_ref!(row.words);
     }
-    floats
+    scratch.resize(spec.row_floats(), 0.0);
+    spec.decode(row.words, scratch);
+    if is_reset {
+        spec.optimizer.reset(&mut scratch[spec.dim..]);
+    }
+    scratch
 }
 
-/// Changes if any one of the floats does, or if two change places.
-fn weighted_sum(floats: &[f32]) -> u64 {
-    let weighted = floats
+/// Changes if any one of the words does, or if two change places.
+fn weighted_sum(words: &[u32]) -> u64 {
+    let weighted = words
         .iter()
         .zip(0u32..)
-        .map(|(x, i)| u64::from(x.to_bits()) * u64::from((2 * i + 1).wrapping_mul(0x9e37_79b9)));
+        .map(|(&word, i)| u64::from(word) * u64::from((2 * i + 1).wrapping_mul(0x9e37_79b9)));
     weighted.fold(0, u64::wrapping_add)
 }

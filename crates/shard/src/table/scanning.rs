@@ -74,8 +74,8 @@ impl ShardTable {
         let most_bytes = (cursor.rows_left() * self.row_bytes()) as usize;
         let mut block =
             RowBlockBuilder::new(most_bytes.min(max_bytes.saturating_add(self.row_bytes() as usize)));
-        self.rows.select(cursor, selection, |slot, Row { header, floats }| {
-            block.add(header, floats.as_bytes());
+        self.rows.select(cursor, selection, |slot, Row { header, words }| {
+            block.add(header, words.as_bytes());
             on_row(slot);
             block.bytes() < max_bytes
         });

@@ -1,7 +1,7 @@
 //! How whole rows enter and leave a table: as blocks for an extent, a peer or a restore, and by removal.
 
 use embank_planted::planted;
-use embank_rows::{RowId, Version};
+use embank_rows::{Rounding, RowId, Storage, Version};
 use embank_store::{ExtentId, RowHeader, Slot, SpareSlots};
 use embank_wire::{LogIndex, Malformed};
 use serde::{Deserialize, Serialize};
@@ -26,14 +26,19 @@ pub(crate) struct Tombstone {
 }
 
 impl ShardTable {
-    /// What one of its rows takes in a block.
+    /// What one of its rows takes as it is stored: in memory, in an extent, and in a copy to a peer.
     pub fn row_bytes(&self) -> u64 {
+        RowBlock::row_bytes(self.spec.stored_words()) as u64
+    }
+
+    /// What one takes as floats: in a snapshot, and in a load.
+    pub fn decoded_row_bytes(&self) -> u64 {
         RowBlock::row_bytes(self.spec.row_floats()) as u64
     }
 
     /// Sets the rows of `block` exactly as [`Self::copy`] found them, in place of any earlier copies.
     pub fn load_saved(&mut self, block: &RowBlock, extent: ExtentId) -> Result<(), Malformed> {
-        let rows = self.rows_of(block)?;
+        let rows = rows_of(block, self.spec.stored_words())?;
         let probe = self.rows.probe(rows.clone().map(|row| row.header.id));
         for (i, given) in rows.enumerate() {
             let (slot, _) = self.rows.find_or_insert(&probe, i, given.header.id);
@@ -45,7 +50,8 @@ impl ShardTable {
 
     /// Sets the rows of a restore or an import, as changed by the entry `at`. The higher version of a row stays.
     pub fn load(&mut self, at: ApplyContext, block: &RowBlock) -> Result<(), Malformed> {
-        let rows = self.rows_of(block)?;
+        let rows = rows_of(block, self.spec.row_floats())?;
+        let (mut floats, mut words) = (vec![0.0; self.spec.row_floats()], vec![0; self.spec.stored_words()]);
         let ids = rows.clone().map(|row| row.header.id);
         let versions = rows.clone().map(|row| row.header.version);
         self.push_stats.version_bound = versions.fold(self.push_stats.version_bound, Version::max);
@@ -57,7 +63,15 @@ impl ShardTable {
             if is_new || { given.header.version } > { self.rows.row(slot).header.version } {
                 let usage = RowUsage::of(given.header).checked().into();
                 let changed_at = stamp_of(given.header).map_or(at.index, |_| given.header.changed_at);
-                self.overwrite(slot, RowHeader { changed_at, usage, ..*given.header }, given.floats);
+                let stored = match self.spec.storage {
+                    Storage::F32 => given.floats,
+                    Storage::Int16 => {
+                        floats.as_mut_bytes().copy_from_slice(given.floats);
+                        self.spec.encode(&floats, Rounding::Nearest, &mut words);
+                        words.as_bytes()
+                    }
+                };
+                self.overwrite(slot, RowHeader { changed_at, usage, ..*given.header }, stored);
             }
         }
         Ok(())
@@ -143,23 +157,20 @@ impl ShardTable {
     }
 
     #[inline]
-    fn overwrite(&mut self, slot: Slot, header: RowHeader, floats: &[u8]) {
+    fn overwrite(&mut self, slot: Slot, header: RowHeader, words: &[u8]) {
         self.rows.note_change(slot, changed_at(&header));
         let row = self.rows.row_mut(slot);
         self.versions =
             self.versions.wrapping_sub(row.header.version.age()).wrapping_add(header.version.age());
         *row.header = header;
-        row.floats.as_mut_bytes().copy_from_slice(floats);
+        row.words.as_mut_bytes().copy_from_slice(words);
     }
+}
 
-    fn rows_of<'a>(
-        &self,
-        block: &'a RowBlock,
-    ) -> Result<impl Iterator<Item = BlockRow<'a>> + Clone + use<'a>, Malformed> {
-        let rows = block.rows(self.spec.row_floats())?;
-        if rows.clone().any(|row| Version(0) == { row.header.version }) {
-            return Err(Malformed::Content("a stored row has had no update"));
-        }
-        Ok(rows)
+fn rows_of(block: &RowBlock, words: usize) -> Result<impl Iterator<Item = BlockRow<'_>> + Clone, Malformed> {
+    let rows = block.rows(words)?;
+    if rows.clone().any(|row| Version(0) == { row.header.version }) {
+        return Err(Malformed::Content("a stored row has had no update"));
     }
+    Ok(rows)
 }

@@ -32,7 +32,7 @@ fn config() -> ShardConfig {
 }
 
 fn table(id: TableId, optimizer: Optimizer, staleness: Staleness) -> TableInfo {
-    let spec = TableSpec { dim: 2, optimizer, init: Init::Zeros };
+    let spec = TableSpec::new(2, optimizer, Init::Zeros);
     TableInfo { staleness, ..TableInfo::new(id, format!("table-{id}"), spec) }
 }
 

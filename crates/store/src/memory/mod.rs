@@ -58,7 +58,7 @@ impl Slot {
     }
 }
 
-/// What precedes a row's floats, in memory and in extents alike.
+/// What precedes a row's words, in memory and in extents alike.
 #[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C, packed)]
 pub struct RowHeader {
@@ -78,16 +78,16 @@ pub struct RowHeader {
 pub struct Row<'a> {
     /// Its key and counts.
     pub header: &'a RowHeader,
-    /// Its values, then its optimizer's state.
-    pub floats: &'a [f32],
+    /// Its values and its optimizer's state, in its table's [`embank_rows::Storage`].
+    pub words: &'a [u32],
 }
 
 /// A row that can be changed where it lies.
 pub struct RowMut<'a> {
     /// Its key, which must stay as it is, and counts.
     pub header: &'a mut RowHeader,
-    /// Its values, then its optimizer's state.
-    pub floats: &'a mut [f32],
+    /// See [`Row::words`].
+    pub words: &'a mut [u32],
 }
 
 /// Rows of one width, by id. Every id is allowed. A new row takes the slot of one that was removed, if
@@ -107,11 +107,11 @@ impl RowStore {
     /// The most rows that one table can have on one shard.
     pub const MAX_ROWS: u32 = 1 << 31;
 
-    /// No rows yet, of `floats` each. The `seed` affects only speed: if it is secret, nobody can choose
+    /// No rows yet, of so many `words` each. The `seed` affects only speed: if it is secret, nobody can choose
     /// ids that collide.
-    pub fn new(floats: usize, seed: u64) -> Self {
+    pub fn new(words: usize, seed: u64) -> Self {
         Self {
-            rows: Slab::new(Self::row_bytes(floats)),
+            rows: Slab::new(Self::row_bytes(words)),
             index: Index::new(),
             homes: Homes::default(),
             changes: Changes::default(),
@@ -121,9 +121,9 @@ impl RowStore {
         }
     }
 
-    /// The size of a header and `floats` floats.
-    pub fn row_bytes(floats: usize) -> usize {
-        size_of::<RowHeader>() + floats * size_of::<f32>()
+    /// The size of a header and so many `words`.
+    pub fn row_bytes(words: usize) -> usize {
+        size_of::<RowHeader>() + words * size_of::<u32>()
     }
 
     /// How many rows there are.
@@ -283,16 +283,16 @@ impl RowStore {
     /// The row in `slot`.
     #[inline(always)]
     pub fn row(&self, slot: Slot) -> Row<'_> {
-        let (header, floats) = RowHeader::ref_from_prefix(self.raw(slot)).expect("slots have headers");
-        Row { header, floats: FromBytes::ref_from_bytes(floats).expect("slots are aligned") }
+        let (header, words) = RowHeader::ref_from_prefix(self.raw(slot)).expect("slots have headers");
+        Row { header, words: FromBytes::ref_from_bytes(words).expect("slots are aligned") }
     }
 
     /// The row in `slot`.
     #[inline(always)]
     pub fn row_mut(&mut self, slot: Slot) -> RowMut<'_> {
-        let (header, floats) =
+        let (header, words) =
             RowHeader::mut_from_prefix(self.rows.get_mut(slot.0)).expect("slots have headers");
-        RowMut { header, floats: FromBytes::mut_from_bytes(floats).expect("slots are aligned") }
+        RowMut { header, words: FromBytes::mut_from_bytes(words).expect("slots are aligned") }
     }
 
     #[inline(always)]
@@ -351,7 +351,7 @@ mod tests {
         let batch = |number: u64| Vec::from_iter((number * 1000..(number + 1) * 1000).map(RowId));
         for number in 0..500 {
             for slot in insert_all(&mut store, &batch(number)) {
-                assert_eq!(std::mem::replace(&mut store.row_mut(slot).floats[0], 1.0), 0.0);
+                assert_eq!(std::mem::replace(&mut store.row_mut(slot).words[0], 1), 0);
             }
             for id in number.checked_sub(20).map(batch).unwrap_or_default() {
                 store.remove(store.search(id).expect("removing other rows did not hide it"));
@@ -369,10 +369,10 @@ mod tests {
         assert!(store.bytes() <= 64);
         for id in 0..5000 {
             let slot = insert_all(&mut store, &[RowId(id)])[0];
-            store.row_mut(slot).floats.fill(id as f32);
+            store.row_mut(slot).words.fill(id as u32);
             assert!(store.bytes() <= 250 * (id + 2), "{} bytes for row {id}", store.bytes());
         }
-        assert!((0..5000).all(|id| store.row(store.search(RowId(id)).unwrap()).floats == [id as f32; 17]));
+        assert!((0..5000).all(|id| store.row(store.search(RowId(id)).unwrap()).words == [id as u32; 17]));
     }
 
     #[test]

@@ -11,7 +11,7 @@ const ROW: PushedRow = PushedRow { id: RowId(u64::MAX), updates: 3, occurrences:
 
 fn spec(dim: usize) -> TableSpec {
     let optimizer = Optimizer::Adagrad { lr: 0.1, eps: 1e-10, initial_accumulator: 0.0, weight_decay: 0.0 };
-    TableSpec { dim, optimizer, init: Init::Zeros }
+    TableSpec::new(dim, optimizer, Init::Zeros)
 }
 
 fn builder(format: Format, spec: &TableSpec, contents: Contents) -> PushedRowsBuilder {

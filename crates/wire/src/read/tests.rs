@@ -81,7 +81,7 @@ fn rows_that_are_all_wanted_alike_take_only_their_ids() {
 
 /// Sends `rows` in one answer, and returns them as they arrive, with the answer's size.
 fn answer(format: Format, rows: &[Vec<f32>]) -> (Vec<Vec<f32>>, usize) {
-    let spec = TableSpec { dim: rows[0].len(), optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
+    let spec = TableSpec::new(rows[0].len(), Optimizer::sgd(1.0), Init::Zeros);
     let wanted = read_of(Shape::of(format, &spec), (0..rows.len() as u64).map(plain));
     let mut builder = answer_to(&wanted);
     for (id, row) in (0..).zip(rows) {
