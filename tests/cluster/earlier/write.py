@@ -5,8 +5,8 @@
 The archive has what that release stored, and in `expected.npz` what it made of those files itself:
 
     cluster/      Two servers that were killed. Their extents have the first rows, and their logs have rounds,
-                  expiry, eviction, deletions, overwrites and a state dict's load. From format 7 on, they also have compact
-                  rounds of several widths, with enough rows for a basis.
+                  expiry, eviction, deletions, overwrites and a state dict's load. From format 7 on, they also
+                  have compact rounds of several widths, with enough rows for a basis.
     checkpoints/  A full checkpoint, and one that builds on it.
     exports/      For each type of weights a full export, and a delta that also removes rows.
 """
