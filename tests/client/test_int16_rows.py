@@ -101,7 +101,8 @@ def test_a_restore_keeps_the_storage_or_changes_it_with_the_optimizers_state(clu
         went_on = step(table)
 
         cluster.run("restore", tmp_path, "--table", name, "--overwrite", "--storage", "int16")
-        assert (table := client.table(name)).info == replace(info, storage="int16")
+        table = client.table(name)
+        assert table.info == replace(info, storage="int16")
         assert (table.read(IDS)[0] == rounded(saved)).all()
         client.checkpoint(tmp_path)
         np.testing.assert_allclose(went_on_rounded := step(table), went_on, atol=1e-4)
@@ -120,7 +121,9 @@ def test_an_export_has_the_very_values_and_an_import_keeps_the_storage(cluster, 
         for flags, storage in ((), "int16"), (("--storage", "f32"), "f32"):
             imported = json.loads(cluster.run("import", f"{name}-{storage}", tmp_path, "--json", *flags))
             assert imported["rows"] == len(IDS)
-            assert (client.table(f"{name}-{storage}", storage=storage).read(IDS)[0] == rounded(matrix(8))).all()
+            assert (
+                client.table(f"{name}-{storage}", storage=storage).read(IDS)[0] == rounded(matrix(8))
+            ).all()
         table.update(IDS[::2], matrix(8)[::2])
         client.export(name, tmp_path, since=tmp_path)
     with embank.connect(cluster.address) as other:

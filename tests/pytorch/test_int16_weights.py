@@ -38,9 +38,13 @@ def test_it_trains_as_pytorch_does_to_rounding(client):
     assert_close(model(IDS), plain(IDS), atol=5e-4, rtol=0)
 
 
+@pytest.mark.filterwarnings("error:the table .* exists", "ignore:another model")
 def test_rounding_is_not_taken_for_other_rows(client):
     converted(client, storage="int16")
-    model, before = converted(client, storage="int16"), client.moments(["0"])  # A warning would fail the test.
+    model, before = (
+        converted(client, storage="int16"),
+        client.moments(["0"]),
+    )
     for state in original().state_dict(), deepcopy(model.state_dict()):
         model.load_state_dict(state)
     assert client.moments(["0"]) == before
@@ -58,7 +62,9 @@ def test_a_state_dict_of_a_trained_model_has_the_stored_rows(client):
 
 
 @pytest.mark.parametrize(("saved", "named"), [("f32", "int16"), ("int16", "f32"), ("int16", None)])
-def test_a_roll_back_keeps_the_storage_that_the_script_names_or_else_the_saves(client, tmp_path, saved, named):
+def test_a_roll_back_keeps_the_storage_that_the_script_names_or_else_the_saves(
+    client, tmp_path, saved, named
+):
     with embank.local() as first:
         model = converted(first, storage=saved)
         train(model, embank.torch.Optimizer(model))
