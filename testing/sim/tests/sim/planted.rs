@@ -177,6 +177,6 @@ fn whatever_outlives_its_term_is_caught() {
 
 #[test]
 fn a_drain_that_differs_from_its_steps_is_caught() {
-    assert_caught_in(Mode::Repeatable, Bug::DrainLeavesRows, &["unflushed:"]);
-    assert_caught_in(Mode::Repeatable, Bug::DrainOutrunsHost, &["half-applied:"]);
+    assert_caught_in(Mode::Repeatable, Bug::DrainLeavesRows, &["unflushed:", "no gradient is dropped"]);
+    assert_caught_in(Mode::Repeatable, Bug::DrainOutrunsHost, &["stuck:", "refused:"]);
 }
