@@ -286,7 +286,7 @@ fn check_vacant(location: &Location, index: &ExportIndex) -> Result<()> {
 }
 
 /// Removes the files whose paths start with `prefix`, as far as it can.
-fn discard(location: &Location, prefix: &str) {
+pub(crate) fn discard(location: &Location, prefix: &str) {
     let folder = prefix.rsplit_once('/').map_or("", |(folder, _)| folder);
     remove_files(location, folder, |name| name.starts_with(prefix));
 }

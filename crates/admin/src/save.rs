@@ -11,11 +11,11 @@ use embank_checkpoint::manifest::{self, Checkpoint, ROWS, SavedShard, SavedTable
 use embank_checkpoint::row_file::{self, OnProgress};
 use embank_checkpoint::{Location, TableMoment, WriteLock};
 use embank_rows::{ShardId, TableId};
-use embank_wire::transfer::{Pace, SnapshotInfo, TableStats, TimeLags, TransferReply, TransferRequest};
+use embank_wire::transfer::{Pace, SnapshotInfo, TableStats, TimeLags, TransferRequest};
 use embank_wire::{Catalog, Cause, FileFault, History, LogIndex, TableInfo, frame};
 
 use crate::staging::name_to_be;
-use crate::transfers::{MAX_DIRECT_SHARDS, MAX_RELAYED_SHARDS, Transfers, total, unexpected};
+use crate::transfers::{MAX_DIRECT_SHARDS, MAX_RELAYED_SHARDS, Transfers, total};
 use crate::{Error, Result};
 
 /// A shard starts afresh after this many files, however small they are.
@@ -54,7 +54,7 @@ impl Needed {
         self.0.iter().map(|(name, ..)| name.clone()).collect()
     }
 
-    fn check(&self, catalog: &Catalog) -> Result<()> {
+    pub(crate) fn check(&self, catalog: &Catalog) -> Result<()> {
         if self.0.iter().any(|&(.., history)| history != catalog.history) {
             return Err(Error::HistoryChanged);
         }
@@ -518,23 +518,7 @@ impl Save<'_> {
                     self.is_behind.fetch_or(is_forked || snapshot_info.position < saved.position, Relaxed);
                 }
                 let name = format!("{}shard-{:05}-{:08x}.rows", self.prefix, shard.0, job.id.0 as u32);
-                let (file, dropped) = if self.is_direct {
-                    match job.run_on_server(
-                        &TransferRequest::Save {
-                            job: job.id,
-                            url: self.location.to_string(),
-                            name,
-                            position: job.position,
-                        },
-                        on_progress,
-                    )? {
-                        TransferReply::Saved(file) => (file, Vec::new()),
-                        TransferReply::SavedWithout(file, dropped) => (file, dropped),
-                        other => return Err(unexpected(other)),
-                    }
-                } else {
-                    row_file::write(self.location, &name, || job.take(), on_progress)?
-                };
+                let (file, dropped) = job.write(self.location, name, self.is_direct, on_progress)?;
                 let base = base.filter(|_| !snapshot_info.is_whole);
                 let inherited = base.into_iter().flat_map(|(_, saved)| saved.files.iter().cloned());
                 let (position, files) = (snapshot_info.position, inherited.chain([file]).collect());

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::Duration;
 
-use embank_checkpoint::row_file::OnProgress;
+use embank_checkpoint::row_file::{self, OnProgress};
 use embank_checkpoint::{Location, interrupt};
 use embank_client::ControlClient;
 use embank_rows::{ShardId, TableId};
 use embank_shard::RowBlock;
 use embank_wire::control::{Answer, Call, ServerAnswer, ServerCall, TableStats};
-use embank_wire::transfer::{JobId, Pace, RowChunk, SnapshotInfo, TransferReply, TransferRequest};
+use embank_wire::transfer::{JobId, Pace, RowChunk, RowFile, SnapshotInfo, TransferReply, TransferRequest};
 use embank_wire::{Catalog, Cause, ClusterId, History, LogIndex, Mark, Outage};
 
 use crate::task_pool::TaskPool;
@@ -211,6 +211,34 @@ impl RemoteJob<'_> {
             position: self.position,
         })? {
             TransferReply::Rows(chunk) => Ok(chunk),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// Writes the snapshot to a new file, or if it `is_direct` has the server do so. Also returns the tables that were
+    /// dropped meanwhile.
+    pub fn write(
+        &mut self,
+        location: &Location,
+        name: String,
+        is_direct: bool,
+        on_progress: OnProgress<'_>,
+    ) -> Result<(RowFile, Vec<TableId>)> {
+        if !is_direct {
+            return row_file::write(location, &name, || self.take(), on_progress).map_err(
+                |error| match error {
+                    Error::Denied(why) => Error::Denied(format!(
+                        "{why}. That is enough only under a server's --checkpoint-root"
+                    )),
+                    other => other,
+                },
+            );
+        }
+        let save =
+            TransferRequest::Save { job: self.id, url: location.to_string(), name, position: self.position };
+        match self.run_on_server(&save, on_progress)? {
+            TransferReply::Saved(file) => Ok((file, Vec::new())),
+            TransferReply::SavedWithout(file, dropped) => Ok((file, dropped)),
             other => Err(unexpected(other)),
         }
     }

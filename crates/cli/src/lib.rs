@@ -19,6 +19,7 @@ mod init;
 mod logs;
 mod restore;
 mod rewrite_map;
+mod serve;
 mod server;
 mod shutdown;
 mod status;
@@ -83,6 +84,7 @@ enum Command {
     Checkpoints(checkpoints::Args),
     Restore(restore::Args),
     Export(export::Args),
+    Serve(serve::Args),
     Import(import::Args),
     Drain(drain::Args),
     Forget(forget::Args),
@@ -114,6 +116,7 @@ pub fn run(args: impl IntoIterator<Item = OsString>, respawn: Respawn) -> u8 {
         Command::Checkpoints(args) => checkpoints::run(args),
         Command::Restore(args) => restore::run(args),
         Command::Export(args) => export::run(args),
+        Command::Serve(args) => serve::run(args),
         Command::Import(args) => import::run(args),
         Command::Drain(args) => drain::run(args),
         Command::Forget(args) => forget::run(args),

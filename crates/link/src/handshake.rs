@@ -33,7 +33,7 @@ const PROBES: u32 = 3;
 /// apart during a partition, so a new link is the quicker way back after it.
 const NODE_ACK_TIMEOUT: Duration = Duration::from_secs(4);
 /// rustls asks its socket for one record or less at a time, which is too many system calls.
-const TLS_READ_BYTES: usize = 128 << 10;
+pub(crate) const TLS_READ_BYTES: usize = 128 << 10;
 
 /// Connects to the node at `address`, a `host:port`, and proves the right to `role`.
 pub async fn connect(address: &str, security: &Security, role: Role) -> Result<Link, Error> {
@@ -138,7 +138,7 @@ async fn read_greeting(stream: &mut TcpStream) -> Result<bool, Error> {
 }
 
 /// Tries each address that the name has. A fresh attempt is sooner than TCP's own third one.
-async fn dial(address: &str) -> io::Result<TcpStream> {
+pub(crate) async fn dial(address: &str) -> io::Result<TcpStream> {
     let mut failure = io::ErrorKind::AddrNotAvailable.into();
     for resolved in lookup_host(address).await? {
         failure = match timeout(NETWORK_TIMEOUT, TcpStream::connect(resolved)).await {

@@ -14,6 +14,7 @@
 mod entropy;
 mod framed;
 mod handshake;
+mod http2;
 mod listener;
 mod pending;
 mod progress;
@@ -28,7 +29,8 @@ use embank_wire::{Access, Malformed, Role};
 pub use entropy::{random, random_range};
 pub use framed::{Receiver, Sender};
 pub use handshake::connect;
-pub use listener::Listener;
+pub use http2::Stream;
+pub use listener::{Listener, listen};
 pub use progress::SendProgress;
 pub use security::{Security, SecurityArgs};
 pub use tls::crypto_provider;

@@ -42,11 +42,7 @@ impl Listener {
 
     /// The same, for a process that can spare it only so many open `files`.
     pub async fn bind_within(address: &str, security: &Security, files: usize) -> Result<Self, Error> {
-        let failed = |error| Error::Settings(format!("cannot listen on {address}: {error}"));
-        let resolved = lookup_host(address).await.map_err(failed)?.next();
-        let resolved = resolved.ok_or_else(|| failed(io::ErrorKind::AddrNotAvailable.into()))?;
-        security.check_listening(resolved)?;
-        let socket = listen(resolved).map_err(failed)?;
+        let socket = listen(address, security).await?;
         let address = socket.local_addr()?;
         // A tenth each is for those who have been let in, and for those who have been dropped and are not yet closed.
         let tenth = (files.min(Self::MAX_FILES) / 10).max(1);
@@ -77,7 +73,16 @@ impl Drop for Listener {
     }
 }
 
-fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+/// A plain socket that listens on `address`, a `host:port`, if `security` is enough for it.
+pub async fn listen(address: &str, security: &Security) -> Result<TcpListener, Error> {
+    let failed = |error| Error::Settings(format!("cannot listen on {address}: {error}"));
+    let resolved = lookup_host(address).await.map_err(failed)?.next();
+    let resolved = resolved.ok_or_else(|| failed(io::ErrorKind::AddrNotAvailable.into()))?;
+    security.check_listening(resolved)?;
+    bind(resolved).map_err(failed)
+}
+
+fn bind(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;

@@ -108,6 +108,22 @@ impl Security {
         Ok(Self { token: Some(checked_token(token, "the token")?), ..self })
     }
 
+    /// The same for a process that changes nothing, and so needs no operator's token in order to ask for another.
+    pub fn for_reading_only(mut self) -> Self {
+        self.token = self.token.or_else(|| self.worker_token.take()).or_else(|| self.reader_token.take());
+        self
+    }
+
+    /// Whether a caller with this `token` may look rows up.
+    pub fn may_read(&self, token: &str) -> bool {
+        self.access_of(&Secret(token.into())).is_some()
+    }
+
+    /// That one of its tokens which is good for the least.
+    pub fn weakest_token(&self) -> Option<&Secret> {
+        self.reader_token.as_ref().or(self.worker_token.as_ref()).or(self.token.as_ref())
+    }
+
     /// Refuses a certificate that those who dial this node at `address` would refuse for its names.
     pub fn check_advertised(&self, address: &str) -> Result<(), Error> {
         self.certificate.as_ref().map_or(Ok(()), |own| tls::check_name(own, address))
@@ -130,7 +146,7 @@ impl Security {
             )
         } else if !(protected || self.insecure || address.ip().is_loopback()) {
             refuse(&format!(
-                "anyone who can reach {address} could read and change every table: set EMBANK_TOKEN and \
+                "anyone who can reach {address} could use every table: set EMBANK_TOKEN and \
                  pass --tls-cert, --tls-key and --tls-ca, or pass --insecure if the network is yours alone"
             ))
         } else {

@@ -4,14 +4,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use embank_admin::{
-    Checkpoint, ExportOptions, IdSource, ImportOptions, Location, Needed, Operator, RestoreOptions,
-    SaveOptions, TaskPool,
+    Checkpoint, ExportOptions, IdSource, ImportOptions, Location, Needed, Operator, PublishOptions,
+    RestoreOptions, SaveOptions, TaskPool,
 };
 use embank_client::Error;
 use embank_rows::{RowId, TableId};
 use embank_wire::History;
 use numpy::{PyReadonlyArray1, PyReadonlyArray2, PyUntypedArrayMethods};
 use pyo3::prelude::*;
+use pyo3::pybacked::PyBackedBytes;
 use serde_json::json;
 
 use crate::client::Client;
@@ -78,6 +79,27 @@ impl Transfers {
             let options =
                 ExportOptions { since, dtype: dtype.map(str::parse).transpose().map_err(Error::Invalid)? };
             Ok(transfers.export(name, &open(url)?, &options)?.rows)
+        })
+    }
+
+    /// Returns the version's number.
+    fn publish(
+        &self,
+        py: Python<'_>,
+        url: &str,
+        needed: Vec<(String, u32, u64)>,
+        dense: Option<PyBackedBytes>,
+        options: (String, u64, bool, Option<u64>),
+    ) -> PyResult<u64> {
+        let (transfers, (dtype, keep, full, step)) = (self.0.get()?, options);
+        let needed = Needed(
+            needed.into_iter().map(|(name, id, history)| (name, TableId(id), History(history))).collect(),
+        );
+        with_warnings(py, || {
+            let (dtype, dense) = (dtype.parse().map_err(Error::Invalid)?, dense.map(|it| it.to_vec().into()));
+            Ok(transfers
+                .publish(&open(url)?, &needed, PublishOptions { dtype, keep, full, step, dense })?
+                .number)
         })
     }
 

@@ -1,66 +1,254 @@
 //! The reader behind `embank.serving`. Unlike a client it has no thread or socket, so it works after a fork.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use embank_checkpoint::export::INDEX;
+use embank_checkpoint::export::version::Version;
+use embank_checkpoint::{Checkpoint, Location, manifest};
 use embank_rows::RowId;
-use numpy::{PyArray1, PyReadonlyArray1, PyReadwriteArray1};
+use embank_serving::{Export, HeldVersion, Ids, Selection, Table, TablePart, Versions, read_checkpoint};
+use embank_wire::{Error, Result};
+use numpy::{PyArray1, PyReadonlyArray1};
+use pyo3::exceptions::PyMemoryError;
 use pyo3::prelude::*;
+use pyo3::types::PyByteArray;
 
 use crate::errors::{detached, interrupted};
 use crate::fork_gate::{Work, between_forks};
 
+/// How many versions it answers for.
+const VERSIONS: usize = 2;
+
+type IdArray<'py> = PyReadonlyArray1<'py, u64>;
+/// A tensor's name, its type as safetensors calls it, its shape and its bytes.
+type Dense<'py> = (String, String, Vec<u64>, Bound<'py, PyByteArray>);
+
 #[pyclass(frozen, module = "embank._native")]
-pub(crate) struct Reader(embank_serving::Reader);
+pub(crate) struct Reader {
+    url: String,
+    source: Source,
+}
+
+enum Source {
+    Export(Export),
+    Versions(Versions),
+    Checkpoint { tables: Vec<Table>, id: u64, created: u64 },
+}
 
 #[pymethods]
 impl Reader {
     #[new]
-    fn new(py: Python<'_>, url: &str, deltas_url: &str) -> PyResult<Self> {
-        let reader = detached(py, || embank_serving::Reader::open(url, deltas_url, interrupted))?;
-        Ok(Self(reader.guarded_by(|step| between_forks(Work::Delta, step))))
-    }
-
-    fn table(&self) -> &str {
-        self.0.table()
-    }
-
-    fn dim(&self) -> usize {
-        self.0.dim()
-    }
-
-    fn count(&self, py: Python<'_>) -> u64 {
-        py.detach(|| between_forks(Work::Lookup, || self.0.count()))
-    }
-
-    fn latest(&self) -> (String, f64) {
-        let latest = self.0.latest();
-        (latest.url, latest.created)
-    }
-
-    fn lookup(
-        &self,
+    fn new(
         py: Python<'_>,
-        ids: PyReadonlyArray1<'_, u64>,
-        mut values: PyReadwriteArray1<'_, f32>,
-    ) -> PyResult<()> {
-        let (ids, values): (&[RowId], _) =
-            (zerocopy::transmute_ref!(ids.as_slice()?), values.as_slice_mut()?);
-        py.detach(|| between_forks(Work::Lookup, || self.0.lookup(ids, values)));
-        Ok(())
+        url: &str,
+        deltas_url: Option<&str>,
+        checkpoint: Option<u64>,
+        tables: Option<BTreeMap<String, Option<IdArray<'_>>>>,
+        ids: Option<IdArray<'_>>,
+        part: (i64, i64),
+    ) -> PyResult<Self> {
+        let set =
+            |ids: IdArray<'_>| -> Ids { Arc::new(ids.as_array().iter().map(|&id| RowId(id)).collect()) };
+        let tables = tables.map(|it| it.into_iter().map(|(name, ids)| (name, ids.map(set))).collect());
+        let ids = ids.map(set);
+        detached(py, || {
+            let selection = Selection { tables, ids, part: TablePart::new(part.0, part.1)? };
+            let location = Location::open(url)?.interrupted_by(interrupted);
+            Ok(Self {
+                source: Source::open(&location, deltas_url, checkpoint, selection)?,
+                url: location.to_string(),
+            })
+        })
+    }
+
+    /// The name and the width of each.
+    fn tables(&self, py: Python<'_>) -> PyResult<Vec<(String, usize)>> {
+        self.with_tables(py, None, |tables, _| {
+            Ok(tables.iter().map(|it| (it.name().into(), it.dim())).collect())
+        })
+    }
+
+    fn count(&self, py: Python<'_>) -> PyResult<u64> {
+        self.with_tables(py, None, |tables, _| Ok(tables.iter().map(Table::count).sum()))
+    }
+
+    /// The URL of the last index or manifest, when that began, and its step.
+    fn latest(&self, py: Python<'_>) -> PyResult<(String, f64, Option<u64>)> {
+        let path = |name| format!("{}/{name}", self.url.trim_end_matches('/'));
+        self.with_tables(py, None, |_, held| {
+            Ok(match (&self.source, held.map(|it| &it.version)) {
+                (Source::Export(export), _) => {
+                    let latest = export.latest();
+                    (latest.url, latest.created, None)
+                }
+                (Source::Checkpoint { id, created, .. }, _) => {
+                    (path(manifest::name(*id)), *created as f64, None)
+                }
+                (Source::Versions(_), version) => version
+                    .map(|it| (path(Version::name(it.number)), it.created, it.step))
+                    .unwrap_or_default(),
+            })
+        })
+    }
+
+    fn versions(&self, py: Python<'_>) -> Vec<u64> {
+        let Source::Versions(versions) = &self.source else { return Vec::new() };
+        py.detach(|| {
+            between_forks(Work::Lookup, || versions.held().iter().map(|it| it.version.number).collect())
+        })
+    }
+
+    fn dense<'py>(&self, py: Python<'py>, version: Option<u64>) -> PyResult<Vec<Dense<'py>>> {
+        let held = detached(py, || between_forks(Work::Lookup, || self.held(version)))?;
+        let copies = held.dense.iter().map(|(name, it)| {
+            (name.clone(), it.dtype.clone(), it.shape.clone(), PyByteArray::new(py, &it.data))
+        });
+        Ok(copies.collect())
+    }
+
+    /// The rows, one after another, and their width.
+    fn lookup<'py>(
+        &self,
+        py: Python<'py>,
+        ids: IdArray<'_>,
+        table: Option<&str>,
+        version: Option<u64>,
+    ) -> PyResult<(Bound<'py, PyArray1<f32>>, usize)> {
+        let ids: &[RowId] = zerocopy::transmute_ref!(ids.as_slice()?);
+        let (values, dim) = self
+            .with_tables(py, version, |tables, held| {
+                let (table, mut values) = (Table::find(tables, table)?, Vec::new());
+                if values.try_reserve_exact(ids.len() * table.dim()).is_err() {
+                    return Ok(None);
+                }
+                values.resize(ids.len() * table.dim(), 0.0);
+                match held {
+                    Some(held) => held.lookup(table, ids, &mut values)?,
+                    None => table.lookup(ids, &mut values)?,
+                }
+                Ok(Some((values, table.dim())))
+            })?
+            .ok_or_else(|| PyMemoryError::new_err("the rows of so many ids do not fit in memory"))?;
+        Ok((PyArray1::from_vec(py, values), dim))
     }
 
     fn contains<'py>(
         &self,
         py: Python<'py>,
-        ids: PyReadonlyArray1<'_, u64>,
+        ids: IdArray<'_>,
+        table: Option<&str>,
+        version: Option<u64>,
     ) -> PyResult<Bound<'py, PyArray1<bool>>> {
         let ids: &[RowId] = zerocopy::transmute_ref!(ids.as_slice()?);
-        Ok(PyArray1::from_vec(py, py.detach(|| between_forks(Work::Lookup, || self.0.contains(ids)))))
+        let found = self.with_tables(py, version, |tables, held| match (Table::find(tables, table)?, held) {
+            (table, Some(held)) => held.contains(table, ids),
+            (table, None) => table.contains(ids),
+        });
+        Ok(PyArray1::from_vec(py, found?))
+    }
+
+    fn covers<'py>(
+        &self,
+        py: Python<'py>,
+        ids: IdArray<'_>,
+        table: Option<&str>,
+    ) -> PyResult<Bound<'py, PyArray1<bool>>> {
+        let ids = ids.as_slice()?;
+        let found = self.with_tables(py, None, |tables, _| {
+            Table::find(tables, table).map(|table| ids.iter().map(|&id| table.covers(RowId(id))).collect())
+        });
+        Ok(PyArray1::from_vec(py, found?))
     }
 
     fn refresh(&self, py: Python<'_>) -> PyResult<usize> {
-        detached(py, || self.0.refresh(interrupted))
+        detached(py, || match &self.source {
+            Source::Export(export) => export.refresh(interrupted),
+            Source::Versions(versions) => {
+                let location = Location::open(&self.url)?.interrupted_by(interrupted);
+                versions.skip_to_latest(&location, VERSIONS).map(usize::from)
+            }
+            Source::Checkpoint { .. } => Ok(0),
+        })
     }
 
     fn apply(&self, py: Python<'_>, url: &str) -> PyResult<()> {
-        detached(py, || self.0.apply(url, interrupted))
+        detached(py, || match &self.source {
+            Source::Export(export) => export.apply(url, interrupted),
+            _ => Err(Error::Invalid(format!("deltas apply only to an export, and {} has none", self.url))),
+        })
+    }
+}
+
+impl Reader {
+    /// Gives `read` the tables, and if they have versions the one that is named, or else the newest.
+    fn with_tables<T: Send>(
+        &self,
+        py: Python<'_>,
+        version: Option<u64>,
+        mut read: impl FnMut(&[Table], Option<&HeldVersion>) -> Result<T> + Send,
+    ) -> PyResult<T> {
+        let mut attempt = || match (&self.source, version) {
+            (Source::Export(export), None) => read(std::slice::from_ref(export.table()), None),
+            (Source::Checkpoint { tables, .. }, None) => read(tables, None),
+            _ => self.held(version).and_then(|held| read(&held.tables, Some(&held))),
+        };
+        detached(py, || {
+            loop {
+                match between_forks(Work::Lookup, &mut attempt) {
+                    // Its version has just been given up. The next attempt finds another, or says so.
+                    Err(Error::Unavailable(_)) => {}
+                    outcome => return outcome,
+                }
+            }
+        })
+    }
+
+    fn held(&self, version: Option<u64>) -> Result<Arc<HeldVersion>> {
+        let Source::Versions(versions) = &self.source else {
+            return Err(Error::Invalid(format!(
+                "{} has no versions, and this reader no dense weights",
+                self.url
+            )));
+        };
+        let held = versions.held();
+        held.iter().rfind(|it| version.is_none_or(|number| it.version.number == number)).cloned().ok_or_else(
+            || {
+                let numbers = Vec::from_iter(held.iter().map(|it| it.version.number));
+                Error::Invalid(format!(
+                    "version {} is not held, but {numbers:?}",
+                    version.unwrap_or_default()
+                ))
+            },
+        )
+    }
+}
+
+impl Source {
+    fn open(
+        location: &Location,
+        deltas_url: Option<&str>,
+        checkpoint: Option<u64>,
+        selection: Selection,
+    ) -> Result<Self> {
+        let guard = |step: &mut dyn FnMut()| between_forks(Work::Delta, step);
+        if checkpoint.is_some() || deltas_url.is_none() && !location.exists(INDEX)? {
+            let versions = Versions::new(selection.clone(), u64::MAX, guard);
+            if checkpoint.is_none() && versions.skip_to_latest(location, VERSIONS)? {
+                return Ok(Self::Versions(versions));
+            }
+            if checkpoint.is_some() || !manifest::ids(location)?.is_empty() {
+                let found @ Checkpoint { id, created, .. } = Checkpoint::load(location, checkpoint)?;
+                return Ok(Self::Checkpoint {
+                    tables: read_checkpoint(location, &found, &selection)?,
+                    id,
+                    created,
+                });
+            }
+        }
+        let url = location.to_string();
+        Ok(Self::Export(
+            Export::open(&url, deltas_url.unwrap_or(&url), &selection, interrupted)?.guarded_by(guard),
+        ))
     }
 }

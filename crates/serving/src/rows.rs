@@ -2,22 +2,60 @@
 //!
 //! A copy is overwritten by the next delta and reused once its row is removed. So memory follows the table's size,
 //! and not the number of deltas.
+//!
+//! A change may instead keep the row that it replaces, in a [`Layer`]. The rows can then still be read as they were when
+//! that layer began, and a reader of the present rows pays nothing for it.
+
+use std::collections::VecDeque;
 
 use embank_checkpoint::export::{Dtype, Part, StoredRow};
-use embank_rows::{RowId, TableSpec, prefetch};
+use embank_planted::planted;
+use embank_rows::{Init, RowId, prefetch};
 use hashbrown::HashMap;
+use hashbrown::hash_map::Entry;
 
-/// Lookups wait while a hash table grows, so a table's shards have about this many small ones between them.
-const STRIPES: usize = 1024;
 /// This many rows are found before any is read or written, so that their cache misses overlap.
 const BURST: usize = 32;
+/// About what an entry of a hash table takes.
+const INDEX_BYTES: usize = 28;
+
+/// Numbers the stretches of time between a reader's versions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Layer(pub u64);
+
+impl Layer {
+    /// No change is ever kept in it, so reading as of it gives the present rows.
+    pub const PRESENT: Self = Self(u64::MAX);
+}
+
+/// What all rows of a table have in common.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Shape {
+    pub dim: usize,
+    pub init: Init,
+    pub dtype: Dtype,
+}
+
+impl Shape {
+    /// About the memory that a copy of a row takes.
+    pub fn row_bytes(self) -> u64 {
+        (self.copy_bytes() + INDEX_BYTES) as u64
+    }
+
+    fn copy_bytes(self) -> usize {
+        4 + self.dim * self.dtype.bytes()
+    }
+}
 
 pub(crate) struct Rows {
-    spec: TableSpec,
-    dtype: Dtype,
+    shape: Shape,
     exported: Vec<Part>,
     stripes: Vec<Stripe>,
+    /// For each layer that has changes, oldest first, and for each stripe: what those changes replaced.
+    replaced: VecDeque<(Layer, Vec<Replaced>)>,
 }
+
+type Replaced = HashMap<RowId, Option<Place>>;
 
 #[derive(Default)]
 struct Stripe {
@@ -39,87 +77,144 @@ impl Place {
 }
 
 impl Rows {
-    /// The `exported` rows of one of so many `shards`.
-    pub fn new(spec: TableSpec, dtype: Dtype, shards: usize, exported: Vec<Part>) -> Self {
-        let count = STRIPES.div_ceil(shards).next_power_of_two();
-        let share = exported.iter().map(|part| part.ids().len()).sum::<usize>() / count;
-        let stripe = |_| Stripe { places: HashMap::with_capacity(share), ..Stripe::default() };
-        let mut stripes: Vec<_> = (0..count).map(stripe).collect();
-        for (rows, part) in exported.iter().zip(0..) {
-            for (id, number) in rows.ids().zip(0..) {
-                stripes[stripe_of(id, count)].places.insert(id, Place { part, number });
-            }
+    /// No rows yet, and room for so many. The number of `stripes` is a power of two.
+    pub fn new(shape: Shape, stripes: usize, room: usize) -> Self {
+        let stripe = |_| Stripe { places: HashMap::with_capacity(room / stripes), ..Stripe::default() };
+        Self {
+            shape,
+            exported: Vec::new(),
+            stripes: (0..stripes).map(stripe).collect(),
+            replaced: VecDeque::new(),
         }
-        Self { spec, dtype, exported, stripes }
+    }
+
+    /// Adds the `wanted` rows of a full export's part, which stay where they lie.
+    pub fn add_exported(&mut self, rows: Part, wanted: impl Fn(RowId) -> bool) {
+        let part = self.exported.len() as u32;
+        for (id, number) in rows.ids().zip(0..).filter(|&(id, _)| wanted(id)) {
+            let stripe = self.stripe_of(id);
+            self.stripes[stripe].places.insert(id, Place { part, number });
+        }
+        self.exported.push(rows);
     }
 
     pub fn count(&self) -> u64 {
         self.stripes.iter().map(|stripe| stripe.places.len() as u64).sum()
     }
 
+    /// How many rows its layers keep.
+    pub fn count_replaced(&self) -> u64 {
+        self.replaced.iter().flat_map(|(_, stripes)| stripes).map(|it| it.len() as u64).sum()
+    }
+
     pub fn ids(&self) -> impl Iterator<Item = RowId> {
         self.stripes.iter().flat_map(|stripe| stripe.places.keys().copied())
     }
 
-    pub fn contains(&self, id: RowId) -> bool {
-        self.stripe(id).places.contains_key(&id)
+    pub fn contains(&self, id: RowId, as_of: Layer) -> bool {
+        self.find(id, as_of).is_some()
     }
 
-    /// For each of the `wanted` places in `ids`, writes the same row of `values`.
-    pub fn read(&self, ids: &[RowId], wanted: &[usize], values: &mut [f32]) {
-        let dim = self.spec.dim;
+    /// For each of the `wanted` places in `ids`, writes the same row of `values`, as it was when layer `as_of` began.
+    pub fn read(&self, ids: &[RowId], wanted: &[usize], values: &mut [f32], as_of: Layer) {
+        let Shape { dim, init, dtype } = self.shape;
         for burst in wanted.chunks(BURST) {
             burst.iter().for_each(|&i| prefetch(&values[i * dim..][..dim]));
-            for (&i, found) in burst.iter().zip(self.find_all(burst.iter().map(|&i| ids[i]))) {
+            for (&i, found) in burst.iter().zip(self.find_all(burst.iter().map(|&i| ids[i]), as_of)) {
                 let values = &mut values[i * dim..][..dim];
                 match found {
-                    Some(row) => self.dtype.decode(row, values),
-                    None => self.spec.init.fill(ids[i], values),
+                    Some(row) => dtype.decode(row, values),
+                    None => init.fill(ids[i], values),
                 }
             }
         }
     }
 
-    /// Sets the row of each of `ids` to the next of `rows`.
-    pub fn set<'a>(&mut self, ids: &[RowId], mut rows: impl Iterator<Item = StoredRow<'a>>) {
-        for burst in ids.chunks(BURST) {
-            self.find_all(burst.iter().copied());
-            burst.iter().zip(&mut rows).for_each(|(&id, row)| self.set_one(id, row));
+    /// Sets each id's row, or removes it. Returns how many rows that has added to the layer to `keep_in`.
+    pub fn change(&mut self, changes: &[(RowId, Option<StoredRow<'_>>)], keep_in: Option<Layer>) -> u64 {
+        if let Some(layer) = keep_in.filter(|&it| self.replaced.back().is_none_or(|&(last, _)| last < it)) {
+            self.replaced.push_back((layer, vec![Replaced::new(); self.stripes.len()]));
         }
+        let mut kept = 0;
+        for burst in changes.chunks(BURST) {
+            self.find_all(burst.iter().map(|&(id, _)| id), Layer::PRESENT);
+            burst
+                .iter()
+                .for_each(|&(id, row)| kept += u64::from(self.change_one(id, row, keep_in.is_some())));
+        }
+        kept
     }
 
-    pub fn remove(&mut self, id: RowId) {
-        let stripe = self.stripe_mut(id);
-        if let Some(Place { part: Place::COPIES, number }) = stripe.places.remove(&id) {
-            stripe.free_copies.push(number);
+    /// Frees some of what the layers before the `oldest` keep. Returns whether there was any.
+    pub fn forget_some_before(&mut self, oldest: Layer) -> bool {
+        let Some((_, stripes)) = self.replaced.front_mut().filter(|(layer, _)| *layer < oldest) else {
+            return false;
+        };
+        match stripes.iter().position(|replaced| !replaced.is_empty()) {
+            Some(stripe) => {
+                let places = std::mem::take(&mut stripes[stripe]).into_values().flatten();
+                let copies = places.filter(|it| it.part == Place::COPIES).map(|it| it.number);
+                self.stripes[stripe].free_copies.extend(copies);
+            }
+            None => drop(self.replaced.pop_front()),
         }
+        true
     }
 
-    fn set_one(&mut self, id: RowId, row: StoredRow<'_>) {
-        let copy_bytes = self.copy_bytes();
-        let Stripe { places, copies, free_copies } = self.stripe_mut(id);
-        // A new row is treated like one of the export's: neither has a copy yet.
-        let place = places.entry(id).or_insert(Place { part: 0, number: 0 });
-        if place.part != Place::COPIES {
-            let number = free_copies.pop().unwrap_or_else(|| {
-                copies.resize(copies.len() + copy_bytes, 0);
-                (copies.len() / copy_bytes - 1) as u32
-            });
-            *place = Place { part: Place::COPIES, number };
+    /// Returns whether the last layer has taken the row that was there.
+    fn change_one(&mut self, id: RowId, row: Option<StoredRow<'_>>, must_keep: bool) -> bool {
+        let (stripe, copy_bytes) = (self.stripe_of(id), self.shape.copy_bytes());
+        let old = self.stripes[stripe].places.get(&id).copied();
+        // A file of all rows has many that are as they were.
+        let is_same = match (old.map(|old| self.row(&self.stripes[stripe], old)), row) {
+            (Some(old), Some(new)) => {
+                old.scale.to_bits() == new.scale.to_bits() && old.weights == new.weights
+            }
+            (old, new) => old.is_none() && new.is_none(),
+        };
+        if is_same {
+            return false;
         }
-        let (scale, weights) = copies[place.number as usize * copy_bytes..][..copy_bytes].split_at_mut(4);
+        let layer = self.replaced.back_mut().filter(|_| must_keep);
+        let is_kept = layer.is_some_and(|(_, stripes)| match stripes[stripe].entry(id) {
+            Entry::Vacant(entry) => {
+                entry.insert(old);
+                true
+            }
+            Entry::Occupied(_) => false,
+        });
+        let Stripe { places, copies, free_copies } = &mut self.stripes[stripe];
+        free_copies.extend(old.filter(|it| it.part == Place::COPIES && !is_kept).map(|it| it.number));
+        let Some(row) = row else {
+            places.remove(&id);
+            return is_kept;
+        };
+        let number = free_copies.pop().unwrap_or_else(|| {
+            copies.resize(copies.len() + copy_bytes, 0);
+            (copies.len() / copy_bytes - 1) as u32
+        });
+        places.insert(id, Place { part: Place::COPIES, number });
+        let (scale, weights) = copies[number as usize * copy_bytes..][..copy_bytes].split_at_mut(4);
         scale.copy_from_slice(&row.scale.to_le_bytes());
         weights.copy_from_slice(row.weights);
+        is_kept
+    }
+
+    #[inline]
+    fn find(&self, id: RowId, as_of: Layer) -> Option<(&Stripe, Place)> {
+        planted!(Bug::ReaderMixesVersions, let as_of = Layer::PRESENT);
+        let number = self.stripe_of(id);
+        let mut since = self.replaced.iter().filter(|(layer, _)| *layer >= as_of);
+        let (replaced, stripe) =
+            (since.find_map(|(_, stripes)| stripes[number].get(&id)), &self.stripes[number]);
+        Some((stripe, replaced.map_or_else(|| stripe.places.get(&id).copied(), |&place| place)?))
     }
 
     /// Finds the rows of a burst of `ids`, and starts to load them.
     #[inline]
-    fn find_all(&self, ids: impl Iterator<Item = RowId>) -> [Option<StoredRow<'_>>; BURST] {
+    fn find_all(&self, ids: impl Iterator<Item = RowId>, as_of: Layer) -> [Option<StoredRow<'_>>; BURST] {
         let mut places = [None; BURST];
-        for (id, place) in ids.zip(&mut places) {
-            let stripe = self.stripe(id);
-            *place = stripe.places.get(&id).map(|&place| (stripe, place));
-        }
+        ids.zip(&mut places).for_each(|(id, place)| *place = self.find(id, as_of));
         places.map(|found| {
             found.map(|(stripe, place)| self.row(stripe, place)).inspect(|row| prefetch(row.weights))
         })
@@ -130,54 +225,77 @@ impl Rows {
         if part != Place::COPIES {
             return self.exported[part as usize].row(number as usize);
         }
-        let copy = &stripe.copies[number as usize * self.copy_bytes()..][..self.copy_bytes()];
+        let copy = &stripe.copies[number as usize * self.shape.copy_bytes()..][..self.shape.copy_bytes()];
         let (scale, weights) = copy.split_first_chunk().expect("a copy starts with its scale");
         StoredRow { weights, scale: f32::from_le_bytes(*scale) }
     }
 
-    fn stripe(&self, id: RowId) -> &Stripe {
-        &self.stripes[stripe_of(id, self.stripes.len())]
+    #[inline]
+    fn stripe_of(&self, id: RowId) -> usize {
+        id.salted(0) as usize & (self.stripes.len() - 1)
     }
-
-    fn stripe_mut(&mut self, id: RowId) -> &mut Stripe {
-        let count = self.stripes.len();
-        &mut self.stripes[stripe_of(id, count)]
-    }
-
-    fn copy_bytes(&self) -> usize {
-        4 + self.spec.dim * self.dtype.bytes()
-    }
-}
-
-/// The `count` of stripes is a power of two.
-fn stripe_of(id: RowId, count: usize) -> usize {
-    id.salted(0) as usize & (count - 1)
 }
 
 #[cfg(test)]
 mod tests {
-    use embank_rows::{Init, Optimizer};
+    use std::collections::BTreeMap;
+
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
 
     use super::*;
 
+    const SHAPE: Shape = Shape { dim: 4, init: Init::Zeros, dtype: Dtype::Int8 };
+
+    fn row(value: u64) -> StoredRow<'static> {
+        StoredRow { weights: &[1; 4], scale: value as f32 }
+    }
+
+    fn copies(rows: &Rows) -> u64 {
+        rows.stripes.iter().map(|it| it.copies.len() / SHAPE.copy_bytes()).sum::<usize>() as u64
+    }
+
     #[test]
     fn drifting_ids_reuse_the_copies_of_removed_rows() {
-        let spec = TableSpec { dim: 4, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
-        let mut rows = Rows::new(spec, Dtype::Int8, 1, Vec::new());
-        let live = 100 * STRIPES as u64;
+        let (mut rows, live) = (Rows::new(SHAPE, 1024, 0), 100 * 1024);
         for id in 0..10 * live {
-            for changed in [id, id - id % 7] {
-                rows.set_one(RowId(changed), StoredRow { weights: &[1; 4], scale: changed as f32 });
-            }
-            id.checked_sub(live).into_iter().for_each(|old| rows.remove(RowId(old)));
+            rows.change(&[id, id - id % 7].map(|changed| (RowId(changed), Some(row(changed)))), None);
+            rows.change(id.checked_sub(live).map(|old| (RowId(old), None)).as_slice(), None);
         }
-        let copies = rows.stripes.iter().map(|it| it.copies.len() / rows.copy_bytes()).sum::<usize>() as u64;
-        assert!(rows.count() == live && copies < live * 3 / 2, "{copies} copies of {live} rows");
+        assert!(
+            rows.count() == live && copies(&rows) < live * 3 / 2,
+            "{} copies of {live} rows",
+            copies(&rows)
+        );
 
         let ids: Vec<_> = (9 * live - 1..10 * live).map(RowId).collect();
         let mut values = vec![f32::NAN; 4 * ids.len()];
-        rows.read(&ids, &Vec::from_iter(0..ids.len()), &mut values);
+        rows.read(&ids, &Vec::from_iter(0..ids.len()), &mut values, Layer::PRESENT);
         assert_eq!(values[..4], [0.0; 4]);
         assert!(ids.iter().zip(values.chunks(4)).skip(1).all(|(id, row)| row == [id.0 as f32; 4]));
+    }
+
+    #[test]
+    fn the_last_layers_stay_as_they_began_and_older_ones_give_their_memory_back() {
+        const IDS: u64 = 50;
+        let (mut rows, mut rng) = (Rows::new(SHAPE, 4, 0), SmallRng::seed_from_u64(0));
+        let (mut present, mut past) = (BTreeMap::new(), Vec::new());
+        for layer in 0..300u64 {
+            past.push(present.clone());
+            let oldest = layer.saturating_sub(2);
+            while rows.forget_some_before(Layer(oldest)) {}
+            for _ in 0..rng.random_range(0..40) {
+                let (id, value) = (RowId(rng.random_range(..IDS)), rng.random_range(0..4u64).checked_sub(1));
+                rows.change(&[(id, value.map(row))], Some(Layer(layer)));
+                present.insert(id, value);
+            }
+            for (as_of, id) in (oldest..=layer).flat_map(|as_of| (0..IDS).map(move |id| (as_of, RowId(id)))) {
+                let (mut values, expected) =
+                    ([f32::NAN; 4], past[as_of as usize].get(&id).copied().flatten());
+                rows.read(&[id], &[0], &mut values, Layer(as_of));
+                assert_eq!(rows.contains(id, Layer(as_of)).then_some(values[0] as u64), expected);
+            }
+        }
+        assert!(copies(&rows) <= 4 * IDS);
     }
 }

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use embank_checkpoint::Location;
 use embank_checkpoint::export::{Cursor, Dtype, ExportIndex, PartWriter, Since};
 use embank_rows::{Init, Optimizer, RowId, ShardId, ShardSalt, TableId, TableSpec};
-use embank_serving::Reader;
+use embank_serving::Export;
 use embank_wire::{Cause, ClusterId, DeltaFault, Error, History, Lineage, LogIndex, Mark, Staleness};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -82,7 +82,7 @@ fn each_shard_is_always_as_it_was_at_one_position_and_never_goes_back() {
     let url = folder.path().to_str().unwrap();
     let (location, mut at) = (Location::open(url).unwrap(), [10, 20, 15]);
     logs.export(&location, None, at);
-    let reader = Reader::open(url, url, || false).unwrap();
+    let reader = Export::open(url, url, &Default::default(), || false).unwrap();
 
     for number in 1..150 {
         let since = at.map(|at| (at + 2 - rng.random_range(0..12)).clamp(1, ENTRIES));
@@ -106,12 +106,12 @@ fn each_shard_is_always_as_it_was_at_one_position_and_never_goes_back() {
         };
         let expected = BTreeMap::from_iter((0..SHARDS).flat_map(|shard| logs.rows_at(shard, at[shard])));
         let mut values = vec![f32::NAN; ids.len()];
-        reader.lookup(&ids, &mut values);
+        reader.table().lookup(&ids, &mut values).unwrap();
         assert_eq!(
             values,
             Vec::from_iter(ids.iter().map(|id| expected.get(id).copied().unwrap_or_default()))
         );
-        assert_eq!(reader.count(), expected.len() as u64);
+        assert_eq!(reader.table().count(), expected.len() as u64);
     }
     assert_eq!(outcomes.len(), 4, "{outcomes:?}");
 }
@@ -130,7 +130,7 @@ fn threads_that_refresh_at_once_apply_each_delta_once_and_no_row_goes_back() {
     for number in 1..20 {
         logs.export(&location, Some((number as u64, [number * 5; SHARDS])), [number * 5 + 5; SHARDS]);
     }
-    let reader = Reader::open(url, url, || false).unwrap().guarded_by(|step| {
+    let reader = Export::open(url, url, &Default::default(), || false).unwrap().guarded_by(|step| {
         std::thread::sleep(std::time::Duration::from_millis(1));
         step();
     });
@@ -140,13 +140,13 @@ fn threads_that_refresh_at_once_apply_each_delta_once_and_no_row_goes_back() {
     });
     let expected = BTreeMap::from_iter((0..SHARDS).flat_map(|shard| logs.rows_at(shard, 100)));
     let mut values = vec![f32::NAN; ids.len()];
-    reader.lookup(&ids, &mut values);
+    reader.table().lookup(&ids, &mut values).unwrap();
     assert_eq!((applied, values), (19, expected.into_values().collect()));
 }
 
 #[test]
 fn a_delta_that_another_thread_makes_foreign_while_it_is_read_changes_nothing() {
-    static RIVAL: OnceLock<(Reader, String)> = OnceLock::new();
+    static RIVAL: OnceLock<(Export, String)> = OnceLock::new();
     static STEPS: AtomicUsize = AtomicUsize::new(0);
     let ids = Vec::from_iter((0..IDS).map(RowId));
     let logs = Logs(std::array::from_fn(|shard| {
@@ -167,7 +167,7 @@ fn a_delta_that_another_thread_makes_foreign_while_it_is_read_changes_nothing() 
         std::fs::write(&path, index.text()).unwrap();
         path
     });
-    let reader = Reader::open(url, url, || false).unwrap().guarded_by(|step| {
+    let reader = Export::open(url, url, &Default::default(), || false).unwrap().guarded_by(|step| {
         // The first step looks at the cursor, and the second changes the rows.
         if STEPS.fetch_add(1, Relaxed) == 1 {
             let (reader, first) = RIVAL.get().unwrap();
@@ -180,6 +180,6 @@ fn a_delta_that_another_thread_makes_foreign_while_it_is_read_changes_nothing() 
     assert!(matches!(refused, Err(Error::Refused(Cause::Delta { fault: DeltaFault::Foreign, .. }))));
     let expected = BTreeMap::from_iter((0..SHARDS).flat_map(|shard| logs.rows_at(shard, 50)));
     let mut values = vec![f32::NAN; ids.len()];
-    reader.lookup(&ids, &mut values);
+    reader.table().lookup(&ids, &mut values).unwrap();
     assert_eq!(values, Vec::from_iter(expected.into_values()));
 }

@@ -152,6 +152,8 @@ bugs! {
     PushNamesLatestGeneration = "push-names-latest-generation",
     /// A reader of deltas goes on serving the rows that they remove.
     ReaderKeepsRemovedRows = "reader-keeps-removed-rows",
+    /// A reader of versions answers with its newest rows, whichever version is asked for.
+    ReaderMixesVersions = "reader-mixes-versions",
     /// A coordinator relieves every server that it finds slow, however many there are.
     RelievesAnyNumber = "relieves-any-number",
     /// A row that was removed reads as being at version 0 again.

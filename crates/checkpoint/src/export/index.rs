@@ -2,6 +2,7 @@
 
 use embank_rows::{ShardId, TableId, TableSpec};
 use embank_wire::{ClusterId, History, Lineage, LogIndex, Staleness, frame};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::Dtype;
@@ -98,25 +99,7 @@ impl ExportIndex {
 
     /// Checks and reads what [`Self::text`] wrote.
     pub fn parse(text: &[u8]) -> Result<Self, String> {
-        #[derive(Deserialize)]
-        struct Seal {
-            format: u32,
-            checksum: u32,
-        }
-        let corrupt = |why| format!("it is truncated or corrupt ({why})");
-        let Seal { format, checksum } = serde_json::from_slice(text).map_err(corrupt)?;
-        if !(FORMAT..=FORMAT_OF_EXACT_ADAM).contains(&format) {
-            return Err(format!(
-                "it has format {format}, and this release reads {FORMAT} to {FORMAT_OF_EXACT_ADAM}"
-            ));
-        }
-        if text.splitn(2, |&byte| byte == b'\n').nth(1).map(frame::checksum) != Some(checksum) {
-            return Err(
-                "it is corrupt and fails its checksum, which even a change of layout or line endings breaks"
-                    .into(),
-            );
-        }
-        let index: Self = serde_json::from_slice(text).map_err(corrupt)?;
+        let index: Self = unseal(text, FORMAT_OF_EXACT_ADAM)?;
         index.spec.check().map_err(|why| why.0)?;
         if index.is_consistent() { Ok(index) } else { Err("it contradicts itself".into()) }
     }
@@ -126,7 +109,7 @@ impl ExportIndex {
         let json = serde_json::to_string_pretty(self).expect("an index is plain data");
         let fields = json.strip_prefix("{\n").expect("an index is an object");
         let format = if self.spec.optimizer.is_exact_adam() { FORMAT_OF_EXACT_ADAM } else { FORMAT };
-        format!("{{\"format\": {format}, \"checksum\": {},\n{fields}", frame::checksum(fields.as_bytes()))
+        seal(format, fields)
     }
 
     fn is_consistent(&self) -> bool {
@@ -182,6 +165,32 @@ impl Cursor {
             }
         }
     }
+}
+
+/// A JSON object whose first line has the `format`, and a checksum of its other `fields` and its closing brace.
+pub(super) fn seal(format: u32, fields: &str) -> String {
+    format!("{{\"format\": {format}, \"checksum\": {},\n{fields}", frame::checksum(fields.as_bytes()))
+}
+
+/// Checks and reads what [`seal`] wrote, in any format up to the `newest`.
+pub(super) fn unseal<T: DeserializeOwned>(text: &[u8], newest: u32) -> Result<T, String> {
+    #[derive(Deserialize)]
+    struct Seal {
+        format: u32,
+        checksum: u32,
+    }
+    let corrupt = |why| format!("it is truncated or corrupt ({why})");
+    let Seal { format, checksum } = serde_json::from_slice(text).map_err(corrupt)?;
+    if !(1..=newest).contains(&format) {
+        return Err(format!("it has format {format}, and this release reads 1 to {newest}"));
+    }
+    if text.splitn(2, |&byte| byte == b'\n').nth(1).map(frame::checksum) != Some(checksum) {
+        return Err(
+            "it is corrupt and fails its checksum, which even a change of layout or line endings breaks"
+                .into(),
+        );
+    }
+    serde_json::from_slice(text).map_err(corrupt)
 }
 
 /// The name of the index of the delta with this `number`.

@@ -12,6 +12,7 @@
 
 mod index;
 mod part;
+pub mod version;
 
 pub use embank_rows::{Dtype, StoredRow};
 pub use index::{Cursor, ExportIndex, ExportPart, INDEX, Since, delta_index, delta_numbers, split_index_url};

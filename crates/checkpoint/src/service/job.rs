@@ -1,18 +1,16 @@
 //! One transfer that outlasts a call: its snapshot, its pace, and its thread.
 
 use std::cell::Cell;
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use embank_rows::{Dtype, TableId, TableSpec};
-use embank_shard::{RowBlock, Shard, Snapshot};
+use embank_shard::{Shard, Snapshot};
 use embank_wire::LogIndex;
 use embank_wire::transfer::{Pace, Progress, RowChunk, SnapshotInfo, TableBlock, TransferReply};
 use parking_lot::{Condvar, Mutex};
 
+use super::weights::WeightsOnly;
 use super::{PrimaryReplica, snapshot_error, visit};
-use crate::export::weights_block;
 use crate::row_file::OnProgress;
 use crate::{Error, Result};
 
@@ -38,8 +36,7 @@ pub(super) struct Job {
     pub info: Option<SnapshotInfo>,
     /// Gone once the job has ended, or if it never had one.
     reader: Mutex<Option<SnapshotReader>>,
-    /// The type and the tables' specs, if only weights are wanted of the rows.
-    weights: Option<(Dtype, HashMap<TableId, TableSpec>)>,
+    weights: Option<WeightsOnly>,
     /// The latest call for rows and its answer, in case that is lost.
     last_chunk: Mutex<Option<(u64, RowChunk)>>,
     state: Mutex<JobState>,
@@ -108,12 +105,9 @@ impl Job {
         }
     }
 
-    /// Gives only the weights of its rows, if there is a `dtype` for them.
-    pub fn of_weights(self, dtype: Option<Dtype>, primary: &dyn PrimaryReplica) -> Result<Self> {
-        let Some(dtype) = dtype else { return Ok(self) };
-        let specs =
-            visit(primary, |shard| Ok(shard.catalog().tables.iter().map(|it| (it.id, it.spec)).collect()))?;
-        Ok(Self { weights: Some((dtype, specs)), ..self })
+    /// Gives only the `weights` of its rows, if that is what is wanted.
+    pub fn of_weights(self, weights: Option<WeightsOnly>) -> Self {
+        Self { weights, ..self }
     }
 
     /// The snapshot's next rows.
@@ -123,12 +117,7 @@ impl Job {
         let mut chunk = visit(primary, |shard| {
             self.reader.lock().as_mut().ok_or_else(|| Error::unavailable(dropped))?.take(shard)
         })?;
-        if let Some((dtype, specs)) = &self.weights {
-            for TableBlock(table, rows) in &mut chunk.blocks {
-                let spec = specs.get(table).ok_or(embank_wire::Cause::TableDropped { table: None })?;
-                *rows = weights_block(&RowBlock::from_bytes(rows.clone()), spec, *dtype)?;
-            }
-        }
+        self.weights.iter().try_for_each(|weights| weights.convert(&mut chunk))?;
         Ok(chunk)
     }
 
@@ -245,7 +234,7 @@ impl SnapshotReader {
 #[cfg(test)]
 mod tests {
 
-    use embank_rows::ShardId;
+    use embank_rows::{ShardId, TableId};
     use embank_shard::{LogEntry, Round, ShardConfig};
     use embank_wire::Refusal;
 

@@ -4,6 +4,7 @@
 //! copies a few megabytes of rows.
 
 mod job;
+mod weights;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
@@ -17,6 +18,7 @@ use embank_wire::{Cause, History, LogIndex, Mark, Refusal};
 use parking_lot::Mutex;
 
 use self::job::{Job, Pacer, SnapshotReader};
+use self::weights::WeightsOnly;
 use crate::location::CheckpointRoots;
 use crate::row_file;
 use crate::{Error, Result};
@@ -97,13 +99,11 @@ impl TransferService {
                 self.roots.open(&url, []).map(|_| TransferReply::Direct(true))
             }
             TransferRequest::Begin { job, history, tables, pace, mark, weights } => {
+                let weights = weights.map(|dtype| WeightsOnly::new(dtype, &tables, primary.clone()));
                 let (snapshot, info) = begin(&*primary, history, tables, mark)?;
                 // Of two copies of this call the first snapshot stays, and both are told of that one.
                 let reader = SnapshotReader::new(snapshot, info.position, pace);
-                let info = self
-                    .add(job, Job::new(Some((reader, info))).of_weights(weights, &*primary)?)?
-                    .info
-                    .clone();
+                let info = self.add(job, Job::new(Some((reader, info))).of_weights(weights))?.info.clone();
                 info.map(TransferReply::Begun).ok_or_else(|| Error::Invalid("that job is a restore".into()))
             }
             TransferRequest::Take { job, call, position } => {

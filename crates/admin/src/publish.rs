@@ -1,0 +1,201 @@
+//! Adds a version: a file of changed rows from every shard, the dense weights, and then the manifest.
+
+use std::collections::BTreeMap;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use bytes::Bytes;
+use embank_checkpoint::Location;
+use embank_checkpoint::export::Dtype;
+use embank_checkpoint::export::version::{ChainFile, FILES, ServedTable, Version, worth_keeping};
+use embank_checkpoint::row_file::{self, OnProgress};
+use embank_rows::{ShardId, TableId};
+use embank_wire::transfer::{Pace, RowFile, SnapshotInfo};
+use embank_wire::{Cause, FileFault, frame};
+
+use crate::export::discard;
+use crate::transfers::{MAX_DIRECT_SHARDS, MAX_RELAYED_SHARDS, Transfers};
+use crate::{Error, Needed, Result};
+
+/// What goes into a version besides the rows, and how it is kept.
+#[derive(Clone, Debug)]
+pub struct PublishOptions {
+    /// The type of the rows' weights.
+    pub dtype: Dtype,
+    /// How many versions stay in the location, this one included.
+    pub keep: u64,
+    // Off by default. Gain: a version that needs no older file. Not measured.
+    // Why off: it writes every row, and readers read every row.
+    // Turn on: once, to erase deleted rows from the files or to replace a damaged one.
+    // Journal: journal/design/versions.md.
+    /// Write every row.
+    pub full: bool,
+    /// How many steps the job has taken.
+    pub step: Option<u64>,
+    /// The dense weights, as the contents of a safetensors file.
+    pub dense: Option<Bytes>,
+}
+
+impl Transfers {
+    /// Adds a version of the `needed` tables to `location`. If that fails, the one before stays the latest.
+    pub fn publish(&self, location: &Location, needed: &Needed, options: PublishOptions) -> Result<Version> {
+        let (is_direct, catalog) = (self.is_direct(location)?, self.catalog()?);
+        needed.check(&catalog)?;
+        let tables = needed.0.iter().filter_map(|(name, id, _)| Some((name, catalog.table(*id)?)));
+        let tables = BTreeMap::from_iter(tables);
+        let served = tables.values().map(|table| ServedTable {
+            name: table.name.clone(),
+            id: table.id,
+            dim: table.spec.dim,
+            init: table.spec.init,
+            salt: table.shard_salt(),
+            rows: 0,
+        });
+        let mut version = Version {
+            number: Version::list(location)?.pop().map_or(1, |(latest, _)| latest + 1),
+            id: embank_link::random(),
+            series: embank_link::random(),
+            created: SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64(),
+            step: options.step,
+            cluster: self.id,
+            history: catalog.history,
+            dtype: options.dtype,
+            tables: served.collect(),
+            dense: None,
+            shards: vec![Vec::new(); self.shards as usize],
+        };
+        let base = if options.full { None } else { read_base(location, &version)? };
+        let ids = tables.values().map(|table| table.id).collect();
+        let writer = Writer { transfers: self, location, is_direct, ids, base, prefix: version.prefix() };
+        let written = writer.write(&mut version, options.dense).inspect_err(|it| location.note_interrupt(it));
+        written.inspect_err(|_| discard(location, &writer.prefix))?;
+
+        if !location.publish(&Version::name(version.number), version.text().into())? {
+            discard(location, &writer.prefix);
+            return Err(Cause::Conflict(format!("another job is publishing to {location}")).into());
+        }
+        if let Err(why) = prune(location, options.keep) {
+            tracing::warn!("old versions stay in {location} for now: {why}");
+        }
+        Ok(version)
+    }
+}
+
+/// The version before `next`, if that can build on it. Each of its chains ends before the first file that is lost.
+fn read_base(location: &Location, next: &Version) -> Result<Option<Version>> {
+    let mut base = match Version::read(location, next.number - 1) {
+        Err(Error::Refused(Cause::File { fault: FileFault::Missing | FileFault::Damaged, .. })) => {
+            return Ok(None);
+        }
+        read => read?,
+    };
+    let shape = |it: &Version| (it.cluster, it.history, it.dtype, it.shards.len(), it.tables.len());
+    if shape(&base) != shape(next)
+        || !base.tables.iter().zip(&next.tables).all(|(old, new)| old.is_same_as(new))
+    {
+        return Ok(None);
+    }
+    let sizes = sizes(location)?;
+    for chain in &mut base.shards {
+        if let Some(lost) = chain.iter().position(|it| sizes.get(&it.file.name) != Some(&it.file.bytes)) {
+            tracing::warn!(
+                "{} is lost, so its rows are written again",
+                location.path(&chain[lost].file.name)
+            );
+            chain.truncate(lost);
+            base.series = next.series;
+        }
+    }
+    Ok(Some(base))
+}
+
+fn sizes(location: &Location) -> Result<BTreeMap<String, u64>> {
+    Ok(location.list(FILES)?.into_iter().map(|file| (file.name, file.bytes)).collect())
+}
+
+fn prune(location: &Location, keep: u64) -> Result<()> {
+    let listed = Version::list(location)?;
+    let oldest_kept = listed.iter().rev().take(keep.max(1) as usize).next_back();
+    oldest_kept.map_or(Ok(()), |&(number, _)| Version::read(location, number)?.remove_earlier(location))
+}
+
+struct Writer<'a> {
+    transfers: &'a Transfers,
+    location: &'a Location,
+    is_direct: bool,
+    /// What the shards call the version's tables.
+    ids: Vec<TableId>,
+    base: Option<Version>,
+    prefix: String,
+}
+
+impl Writer<'_> {
+    /// Writes the files of `version`, and enters them in it.
+    fn write(&self, version: &mut Version, dense: Option<Bytes>) -> Result<()> {
+        let threads = if self.is_direct { MAX_DIRECT_SHARDS } else { MAX_RELAYED_SHARDS };
+        let written = self.transfers.for_each_shard("publish", threads, |shard, on_progress| {
+            self.write_shard(version, shard, on_progress)
+        })?;
+        let snapshots: Vec<SnapshotInfo>;
+        (version.shards, snapshots) = written.into_iter().unzip();
+        for (place, table) in version.tables.iter_mut().enumerate() {
+            table.rows = snapshots.iter().map(|it| it.tables[place].rows).sum();
+        }
+        // After data folders have been put back from a copy, readers hold rows that no later file would undo.
+        let goes_on = |(chain, snapshot): (&Vec<ChainFile>, &SnapshotInfo)| {
+            chain.last().is_some_and(|last| {
+                last.position <= snapshot.position
+                    && snapshot.lineage.mark_at(last.position) == Some(last.mark)
+            })
+        };
+        if let Some(base) = self.base.as_ref().filter(|it| it.shards.iter().zip(&snapshots).all(goes_on)) {
+            version.series = base.series;
+        }
+        if let Some(dense) = dense {
+            let name = format!("{}dense.safetensors", self.prefix);
+            let mut upload = self.location.create(&name)?;
+            version.dense =
+                Some(RowFile { name, bytes: dense.len() as u64, checksum: frame::checksum(&dense) });
+            upload.write(dense)?;
+            upload.finish()?;
+        }
+        let sizes = sizes(self.location)?;
+        let check = |file: &RowFile| {
+            let found =
+                sizes.get(&file.name).map_or_else(|| self.location.size(&file.name), |&size| Ok(size))?;
+            row_file::check_size(self.location, file, found)
+        };
+        version.files().try_for_each(check).map_err(|error| {
+            error.reword_file_error(|why| {
+                format!("{why}: do the servers and this machine share that location?")
+            })
+        })
+    }
+
+    /// Returns the shard's new chain, and where it was cut.
+    fn write_shard(
+        &self,
+        version: &Version,
+        shard: ShardId,
+        on_progress: OnProgress<'_>,
+    ) -> Result<(Vec<ChainFile>, SnapshotInfo)> {
+        let kept =
+            self.base.as_ref().map_or(&[][..], |it| worth_keeping(&it.shards[shard.0 as usize], shard.0));
+        let (since, mark) = kept.last().map(|it| (it.position, it.mark)).unwrap_or_default();
+        let wanted = Vec::from_iter(self.ids.iter().map(|&id| (id, since)));
+        // The time between versions is their rest.
+        let form = (if self.base.is_some() { Pace::Full } else { Pace::Gentle }, Some(version.dtype));
+        self.transfers.with_snapshot(shard, version.history, (&wanted, mark), form, |job, snapshot| {
+            let name = format!("{}{:05}-{:04x}.rows", self.prefix, shard.0, job.id.0 as u16);
+            let (file, dropped) = job.write(self.location, name, self.is_direct, on_progress)?;
+            if let Some(id) = dropped.iter().chain(&snapshot.dropped).next() {
+                let table = self.ids.iter().position(|it| it == id).map(|it| version.tables[it].name.clone());
+                return Err(Cause::TableDropped { table }.into());
+            }
+            let position = snapshot.position;
+            let added =
+                ChainFile { file, position, mark: snapshot.lineage.mark_at(position).unwrap_or_default() };
+            let inherited = if snapshot.is_whole { &[] } else { kept };
+            Ok(([inherited, &[added]].concat(), snapshot))
+        })
+    }
+}

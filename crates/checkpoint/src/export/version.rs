@@ -1,0 +1,203 @@
+//! A version: all of a model's tables and its dense weights at one step.
+//!
+//! ```text
+//! version-00000007.json                       the manifest, which is written last
+//! files/00000007-9be01c44-00003-5d1f.rows     shard 3's rows that changed, and the ids that it removed
+//! files/00000007-9be01c44-dense.safetensors
+//! ```
+//!
+//! A shard's file is a [row file](crate::row_file) of [weights alone](super::weights_block), which calls each table by
+//! its place in [`Version::tables`]. A manifest names every file that its version needs, so a reader can start at any.
+
+use std::collections::BTreeSet;
+
+use embank_rows::{Init, MAX_DIM, ShardSalt, TableId, mix};
+use embank_wire::transfer::RowFile;
+use embank_wire::{ClusterId, History, LogIndex, Mark};
+use serde::{Deserialize, Serialize};
+
+use super::Dtype;
+use super::index::{seal, unseal};
+use crate::{FileInfo, Location, Result};
+
+/// The folder that holds all but the manifests.
+pub const FILES: &str = "files";
+/// The most files that a shard has in one version.
+pub const MAX_CHAIN: usize = 32;
+
+const FORMAT: u32 = 1;
+
+/// What one version holds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Version {
+    /// Its number in its location, from 1.
+    pub number: u64,
+    /// Drawn at random. It tells the version from one of the same number in another location.
+    pub id: u64,
+    /// Versions of one series have the same tables, and their positions are of the same logs.
+    pub series: u64,
+    /// When it began, in seconds since 1970.
+    pub created: f64,
+    /// How many steps its job had taken, if that is known.
+    pub step: Option<u64>,
+    /// The cluster that it was taken from.
+    pub cluster: ClusterId,
+    /// The history that its positions belong to.
+    pub history: History,
+    /// The type of the rows' weights.
+    pub dtype: Dtype,
+    /// In the order of their names.
+    pub tables: Vec<ServedTable>,
+    /// The dense weights, as safetensors. The checksum is of the whole file.
+    pub dense: Option<RowFile>,
+    /// Each shard's chain: a file of all its rows, and then files of the changes since the one before.
+    pub shards: Vec<Vec<ChainFile>>,
+}
+
+/// What a reader has to know of a table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ServedTable {
+    /// What people call it.
+    pub name: String,
+    /// What the cluster calls its rows.
+    pub id: TableId,
+    /// The values in a row.
+    pub dim: usize,
+    /// The values of the ids that have no row.
+    pub init: Init,
+    /// What places its rows.
+    pub salt: ShardSalt,
+    /// How many rows it has.
+    pub rows: u64,
+}
+
+/// One file of a shard's chain.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChainFile {
+    /// The file itself.
+    pub file: RowFile,
+    /// The last log entry that it includes. It fits a reader that stands anywhere from the file before up to there.
+    pub position: LogIndex,
+    /// The mark of the log there.
+    pub mark: Mark,
+}
+
+impl Version {
+    /// The numbers of the versions in `location`, oldest first, with their manifests.
+    pub fn list(location: &Location) -> Result<Vec<(u64, FileInfo)>> {
+        let numbered = |file: FileInfo| {
+            let number = file.name.strip_prefix("version-")?.strip_suffix(".json")?.parse().ok()?;
+            (file.name == Self::name(number) && number < u64::MAX).then_some((number, file))
+        };
+        let mut found = Vec::from_iter(location.list("")?.into_iter().filter_map(numbered));
+        found.sort_unstable_by_key(|&(number, _)| number);
+        Ok(found)
+    }
+
+    /// The name of the manifest of the version with this `number`.
+    pub fn name(number: u64) -> String {
+        format!("version-{number:08}.json")
+    }
+
+    /// How the paths of the files that it adds begin.
+    pub fn prefix(&self) -> String {
+        format!("{FILES}/{:08}-{:08x}-", self.number, self.id as u32)
+    }
+
+    /// Reads the manifest of the version with this `number`.
+    pub fn read(location: &Location, number: u64) -> Result<Self> {
+        let name = Self::name(number);
+        let version =
+            Self::parse(&location.read_small(&name)?).map_err(|why| location.damaged(&name, why))?;
+        Ok(Self { number, ..version })
+    }
+
+    /// Checks and reads what [`Self::text`] wrote.
+    pub fn parse(text: &[u8]) -> Result<Self, String> {
+        let version: Self = unseal(text, FORMAT)?;
+        let is_sound = !version.shards.is_empty()
+            && version.shards.iter().all(|it| !it.is_empty() && it.is_sorted_by_key(|file| file.position))
+            && version.tables.is_sorted_by(|one, next| one.name < next.name)
+            && version.tables.iter().all(|table| (1..=MAX_DIM).contains(&table.dim));
+        if is_sound { Ok(version) } else { Err("it contradicts itself".into()) }
+    }
+
+    /// Plain JSON, whose first line has the format, and a checksum of the second.
+    pub fn text(&self) -> String {
+        seal(FORMAT, &serde_json::to_string(self).expect("a manifest is plain data")[1..])
+    }
+
+    /// All the files that it needs.
+    pub fn files(&self) -> impl Iterator<Item = &RowFile> {
+        self.shards.iter().flatten().map(|it| &it.file).chain(&self.dense)
+    }
+
+    /// Removes the versions before this one, and the files that only they, or attempts at them, needed.
+    pub fn remove_earlier(&self, location: &Location) -> Result<()> {
+        let earlier = Self::list(location)?.into_iter().filter(|&(number, _)| number < self.number);
+        earlier.into_iter().try_for_each(|(_, manifest)| location.remove(&manifest.name))?;
+        // A later version has inherited its older files by way of this one.
+        let needed = BTreeSet::from_iter(self.files().map(|file| &file.name));
+        let number_of = |name: &str| name[FILES.len() + 1..].split_once('-')?.0.parse::<u64>().ok();
+        for FileInfo { name, .. } in location.list(FILES)? {
+            let is_ours = name.ends_with(".rows") || name.ends_with("-dense.safetensors");
+            if is_ours && number_of(&name).is_some_and(|it| it <= self.number) && !needed.contains(&name) {
+                location.remove(&name)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl ServedTable {
+    /// Whether the two are the same table, at whatever times.
+    pub fn is_same_as(&self, other: &Self) -> bool {
+        *self == Self { rows: self.rows, ..other.clone() }
+    }
+}
+
+/// The start of a `shard`'s `chain` that its next file should follow. That file then stands for the rest as well.
+///
+/// Once the changes outweigh the first file, the shard starts afresh. Each shard waits for another factor between one
+/// and two, so that they take turns. A chain that is merely long is cut at the first file that its successors outweigh.
+pub fn worth_keeping(chain: &[ChainFile], shard: u32) -> &[ChainFile] {
+    let is_outweighed = |place: usize, factor: f64| {
+        let later: f64 = chain[place + 1..].iter().map(|it| it.file.bytes as f64).sum();
+        later >= factor * chain[place].file.bytes as f64
+    };
+    if chain.is_empty() || is_outweighed(0, 1.0 + mix(shard.into()) as f64 / u64::MAX as f64) {
+        &[]
+    } else if chain.len() < MAX_CHAIN {
+        chain
+    } else {
+        &chain[..(1..MAX_CHAIN - 1).find(|&place| is_outweighed(place, 1.0)).unwrap_or(1)]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// No row changes twice here, which is the worst case: a file is as large as all that it stands for.
+    #[test]
+    fn a_chain_stays_short_and_small_and_a_change_is_written_a_few_times() {
+        const WHOLE: u64 = 1 << 30;
+        let file = |bytes| ChainFile {
+            file: RowFile { name: String::new(), bytes, checksum: 0 },
+            position: LogIndex(0),
+            mark: Mark(0),
+        };
+        let bytes = |chain: &[ChainFile]| chain.iter().map(|it| it.file.bytes).sum::<u64>();
+        for (shard, change) in (0..).zip([WHOLE / 3, WHOLE / 25, WHOLE / 1000, WHOLE / 100_000]) {
+            let (mut chain, mut written) = (vec![file(WHOLE)], 0);
+            for _ in 0..300_000 {
+                let kept = worth_keeping(&chain, shard).len();
+                let next = if kept == 0 { WHOLE } else { bytes(&chain[kept..]) + change };
+                chain.splice(kept.., [file(next)]);
+                written += next;
+                assert!(chain.len() <= MAX_CHAIN && bytes(&chain) <= 3 * WHOLE + change);
+            }
+            assert!(written < 8 * 300_000 * change, "{} times", written / 300_000 / change);
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! Connections: TCP, optionally TLS, and HTTP/2.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use hyper::server::conn::http2;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use super::{Reader, calls};
+
+/// Further callers wait in the kernel's queue.
+const MAX_CONNECTIONS: usize = 16_384;
+const MAX_CALLS_PER_CONNECTION: u32 = 1024;
+/// A connection is closed unless a call on it has shown a token within this time.
+const PROOF_TIMEOUT: Duration = Duration::from_secs(10);
+/// What the calls under way still get on a connection that is being closed.
+const CLOSING_TIMEOUT: Duration = Duration::from_secs(3);
+/// An idle connection is probed after this long, so that a machine that vanished holds nothing open.
+const KEEPALIVE: Duration = Duration::from_secs(60);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+pub(super) async fn accept_until(stop: impl Future<Output = ()>, socket: TcpListener, reader: Arc<Reader>) {
+    let (mut stop, mut connections, (serving, stopped)) = (pin!(stop), JoinSet::new(), watch::channel(()));
+    loop {
+        tokio::select! {
+            () = &mut stop => break,
+            Some(_) = connections.join_next() => {}
+            accepted = socket.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
+                Ok((stream, _)) => _ = connections.spawn(serve_connection(reader.clone(), stream, stopped.clone())),
+                // Out of file descriptors, most likely: spinning would not bring them back.
+                Err(_) => sleep(ACCEPT_RETRY_DELAY).await,
+            }
+        }
+    }
+    drop((socket, serving));
+    connections.join_all().await;
+}
+
+async fn serve_connection(reader: Arc<Reader>, stream: TcpStream, mut stopped: watch::Receiver<()>) {
+    let Ok(Ok(stream)) = timeout(PROOF_TIMEOUT, reader.config.security.accept_http2(stream)).await else {
+        return;
+    };
+    let is_proven = AtomicBool::new(reader.config.security.may_read(""));
+    let service = service_fn(|request| {
+        let (reader, permission) = (reader.clone(), calls::check_token(&reader, request.headers()));
+        is_proven.fetch_or(permission.is_ok(), Relaxed);
+        async move { Ok::<_, Infallible>(calls::answer(&reader, request, permission).await) }
+    });
+    let mut http = http2::Builder::new(TokioExecutor::new());
+    http.timer(TokioTimer::new())
+        .keep_alive_interval(KEEPALIVE)
+        .max_concurrent_streams(MAX_CALLS_PER_CONNECTION);
+    let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
+    tokio::select! {
+        _ = &mut connection => return,
+        _ = stopped.changed() => {}
+        false = async { sleep(PROOF_TIMEOUT).await; is_proven.load(Relaxed) } => {}
+    }
+    connection.as_mut().graceful_shutdown();
+    let _ = timeout(CLOSING_TIMEOUT, connection).await;
+}

@@ -1,0 +1,77 @@
+//! One version that a reader answers for.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use bytes::Bytes;
+use embank_checkpoint::Location;
+use embank_checkpoint::export::version::Version;
+use embank_checkpoint::safetensors::Tensors;
+use embank_rows::RowId;
+use embank_wire::{Error, Result, frame};
+
+use crate::Table;
+use crate::rows::Layer;
+
+/// One version that a reader answers for. It gives that version's rows or an error, whatever the reader does meanwhile.
+pub struct HeldVersion {
+    /// Its manifest.
+    pub version: Version,
+    /// The dense weights, by name.
+    pub dense: BTreeMap<String, DenseTensor>,
+    /// Their own lookups give the rows as they are by now, perhaps halfway to a later version.
+    pub tables: Arc<[Table]>,
+    /// The layer that keeps what the next version replaces.
+    pub(super) layer: Layer,
+    /// Set before any of its rows is given up.
+    pub(super) is_released: AtomicBool,
+}
+
+/// One of a version's dense weights.
+pub struct DenseTensor {
+    /// What safetensors calls its type.
+    pub dtype: String,
+    /// Its size in each dimension.
+    pub shape: Vec<u64>,
+    /// Little-endian.
+    pub data: Bytes,
+}
+
+impl HeldVersion {
+    /// As [`Table::lookup`], in one of its tables.
+    pub fn lookup(&self, table: &Table, ids: &[RowId], values: &mut [f32]) -> Result<()> {
+        table.lookup_as_of(self.layer, ids, values).and_then(|()| self.check_still_held())
+    }
+
+    /// As [`Table::contains`], in one of its tables.
+    pub fn contains(&self, table: &Table, ids: &[RowId]) -> Result<Vec<bool>> {
+        let found = table.contains_as_of(self.layer, ids)?;
+        self.check_still_held().map(|()| found)
+    }
+
+    fn check_still_held(&self) -> Result<()> {
+        match self.is_released.load(SeqCst) {
+            true => Err(Error::unavailable(format!(
+                "version {} has just made way for a later one",
+                self.version.number
+            ))),
+            false => Ok(()),
+        }
+    }
+}
+
+pub(super) fn read_dense(location: &Location, version: &Version) -> Result<BTreeMap<String, DenseTensor>> {
+    let Some(file) = &version.dense else { return Ok(BTreeMap::new()) };
+    let bytes = location.read(&file.name, 0..location.size(&file.name)?.min(file.bytes))?;
+    if frame::checksum(&bytes) != file.checksum {
+        return Err(location.damaged(&file.name, "it is truncated or corrupt, and fails its checksum"));
+    }
+    let tensors = Tensors::of_file(&bytes).map_err(|why| location.damaged(&file.name, why))?;
+    let named = tensors.by_name.iter().map(|(name, tensor)| {
+        let range = tensors.range(tensor);
+        let data = bytes.slice(range.start as usize..range.end as usize);
+        (name.clone(), DenseTensor { dtype: tensor.dtype.clone(), shape: tensor.shape.clone(), data })
+    });
+    Ok(named.collect())
+}
