@@ -1,10 +1,12 @@
-"""Serves an exported table, and keeps it fresh with deltas. It needs no cluster and no PyTorch.
+"""Looks up the rows of versions, exports and saves. That needs no cluster and no PyTorch.
 
 [The guide](../guide/serving.md) has a worked example.
 """
 
 import os
+from collections.abc import Mapping
 from datetime import datetime, timezone
+from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -12,8 +14,9 @@ from numpy.typing import ArrayLike, NDArray
 from embank import _native
 from embank._batch import Values, as_ids
 from embank._checkpoints import Url
+from embank._versions import from_tensor, publish
 
-__all__ = ["Reader"]
+__all__ = ["Reader", "publish"]
 
 os.register_at_fork(
     before=_native.before_fork,
@@ -23,16 +26,21 @@ os.register_at_fork(
 
 
 class Reader:
-    """One table's rows, from a full export and the deltas after it.
+    """Rows in this process: those of a model's versions, of an export and its deltas, or of a save.
 
     Any number of threads may call `lookup` while another calls `refresh`. Opening checks every row, and
-    applies the deltas that are there already. An export on a local disk is mapped, so its files must not be
-    written to while the reader lives. One on S3 or a network file system is read into memory. A forked
-    process may go on using it: the fork waits for other threads' lookups, but not for a download.
+    brings the reader up to date. An export on a local disk is mapped, so its files must not be written to
+    while the reader lives. All other files are read into memory. A forked process may go on using a reader:
+    the fork waits for other threads' lookups, but not for a download.
 
     Args:
-        url: The folder of a full export, or `s3://bucket/prefix`.
-        deltas: Where the deltas appear, if not in that folder. They may follow an earlier full export
+        url: A folder or `s3://bucket/prefix` with versions, a full export, saves or checkpoints. Of the last
+            two it reads the latest. For another save, give one of `embank.saves(url)`.
+        table: Hold only this table.
+        ids: Hold only these ids' rows. A dictionary gives them by table, and leaves out the other tables.
+        part: Hold only one of so many equal parts of each table, counted from 0, such as `(3, 16)`. The
+            other parts' files are not read.
+        deltas: Where an export's deltas appear, if not in its folder. They may follow an earlier full export
             of the table, since those which this one includes are passed over.
 
     Raises:
@@ -40,19 +48,48 @@ class Reader:
         DeltaMismatch: The deltas do not continue this export.
     """
 
-    def __init__(self, url: Url, *, deltas: Url | None = None) -> None:
-        self._reader = _native.Reader(os.fspath(url), os.fspath(url if deltas is None else deltas))
+    def __init__(
+        self,
+        url: Url,
+        *,
+        table: str | None = None,
+        ids: ArrayLike | Mapping[str, ArrayLike] | None = None,
+        part: tuple[int, int] | None = None,
+        deltas: Url | None = None,
+    ) -> None:
+        tables: dict[str, NDArray[np.uint64] | None] | None = None if table is None else {table: None}
+        if isinstance(ids, Mapping):
+            if table is not None:
+                raise ValueError("give `table`, or `ids` by table, but not both")
+            tables, ids = {name: as_ids(it).reshape(-1) for name, it in ids.items()}, None
+        location, checkpoint, self._saved_step = os.fspath(url), None, None
+        number, parts = (0, 1) if part is None else part
+        self._reader = _native.Reader(
+            location,
+            None if deltas is None else os.fspath(deltas),
+            checkpoint,
+            tables,
+            None if ids is None else as_ids(ids).reshape(-1),
+            (number, parts),
+        )
         self.refresh()
 
     @property
+    def tables(self) -> dict[str, int]:
+        """The number of values in a row, for each table by name."""
+        return dict(self._reader.tables())
+
+    @property
     def name(self) -> str:
-        """The table's name."""
-        return self._reader.table()
+        """The name of its only table."""
+        if len(tables := self.tables) != 1:
+            raise ValueError(f"this reader holds {len(tables)} tables: see its `tables`")
+        return next(iter(tables))
 
     @property
     def dim(self) -> int:
-        """The number of values in a row."""
-        return self._reader.dim()
+        """The number of values in a row of its only table."""
+        return self.tables[self.name]
 
     @property
     def rows(self) -> int:
@@ -66,31 +103,55 @@ class Reader:
 
     @property
     def as_of(self) -> datetime:
-        """Its rows include every update acknowledged before this time, by the exporter's clock."""
+        """When its newest rows were taken, by their writer's clock."""
         return datetime.fromtimestamp(self._reader.latest()[1], timezone.utc)
 
-    def lookup(self, ids: ArrayLike) -> Values:
+    @property
+    def step(self) -> int | None:
+        """The step of its newest version or of its save, if that has one."""
+        return self._reader.latest()[2] if self._saved_step is None else self._saved_step
+
+    @property
+    def versions(self) -> list[int]:
+        """The one or two versions that it answers for, oldest first. An export or a save has none."""
+        return self._reader.versions()
+
+    def lookup(self, ids: ArrayLike, *, table: str | None = None, version: int | None = None) -> Values:
         """Return the rows of `ids` as float32, with the shape `ids.shape + (dim,)`.
 
         An id that was never stored, or has been removed, gets the table's first values for it: the very
-        bits that `Table.read` and evaluation give. While a delta is being applied, each row is wholly
-        from before it or wholly from after it.
+        bits that `Table.read` and evaluation give. All rows are of one `version`, by default the newest.
+        While an export's delta is being applied, each row is wholly from before it or wholly from after it.
+
+        Raises:
+            ValueError: It holds several tables and none is named, does not hold the version, or was not
+                opened for one of the ids.
         """
         row_ids = as_ids(ids)
-        values = np.empty((*row_ids.shape, self.dim), np.float32)
-        self._reader.lookup(row_ids.reshape(-1), values.reshape(-1))
-        return values
+        values, dim = self._reader.lookup(row_ids.reshape(-1), table, version)
+        return values.reshape(*row_ids.shape, dim)
 
-    def contains(self, ids: ArrayLike) -> NDArray[np.bool_]:
+    def contains(
+        self, ids: ArrayLike, *, table: str | None = None, version: int | None = None
+    ) -> NDArray[np.bool_]:
         """Return whether it holds a trained row for each of `ids`."""
         row_ids = as_ids(ids)
-        return self._reader.contains(row_ids.reshape(-1)).reshape(row_ids.shape)
+        return self._reader.contains(row_ids.reshape(-1), table, version).reshape(row_ids.shape)
+
+    def covers(self, ids: ArrayLike, *, table: str | None = None) -> NDArray[np.bool_]:
+        """Return whether each of `ids` is among the `ids` and in the `part` that it was opened for."""
+        row_ids = as_ids(ids)
+        return self._reader.covers(row_ids.reshape(-1), table).reshape(row_ids.shape)
+
+    def dense(self, version: int | None = None) -> dict[str, NDArray[Any]]:
+        """Return a copy of the dense weights of a `version`, by default the newest."""
+        return {name: from_tensor(*tensor) for name, tensor in self._reader.dense(version)}
 
     def refresh(self) -> int:
-        """Apply the deltas that have appeared since the last call, in order, and return how many.
+        """Take the latest version if that is new, or apply the new deltas in order. Return how many it took.
 
-        It raises as `apply` does at the first delta that is bad, and keeps those before that one. The
-        reader goes on serving, and a later call tries again.
+        It raises as `apply` does at the first that is bad, and keeps those before that one. The reader goes
+        on serving, and a later call tries again.
         """
         return self._reader.refresh()
 

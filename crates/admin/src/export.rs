@@ -10,7 +10,7 @@ use embank_checkpoint::export::{
 use embank_checkpoint::interrupt::INTERRUPT_CHECK_INTERVAL;
 use embank_checkpoint::row_file::OnProgress;
 use embank_planted::planted;
-use embank_rows::ShardId;
+use embank_rows::{ShardId, ShardSalt};
 use embank_shard::RowBlock;
 use embank_wire::transfer::{Pace, Progress, SnapshotInfo, TableBlock};
 use embank_wire::{Cause, FileFault, LogIndex};
@@ -149,6 +149,7 @@ impl Transfers {
             rows: 0,
             removed: 0,
             parts: Vec::new(),
+            salt: Some(table.shard_salt()).filter(|&it| it != ShardSalt::of_table(name)),
         };
         index.since = previous.map(|previous| continuation(previous, &index)).transpose()?;
         check_vacant(location, &index)?;

@@ -8,6 +8,7 @@ use embank_node::{RunState, host};
 use embank_serving::TablePart;
 use embank_serving::grpc::{ServeConfig, serve};
 use embank_wire::size;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::shutdown::{ShutdownArgs, print_ready};
 
@@ -63,6 +64,8 @@ pub(crate) fn run(
         memory_bytes: memory.unwrap_or_else(host::default_memory_budget),
         security: security.load()?.for_reading_only(),
     };
+    let most_files = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: most_files, maximum: most_files });
     let threads = threads.map_or_else(std::thread::available_parallelism, Ok)?;
     let callers =
         tokio::runtime::Builder::new_multi_thread().worker_threads(threads.get()).enable_all().build()?;

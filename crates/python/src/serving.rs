@@ -22,7 +22,7 @@ const VERSIONS: usize = 2;
 
 type IdArray<'py> = PyReadonlyArray1<'py, u64>;
 /// A tensor's name, its type as safetensors calls it, its shape and its bytes.
-type Dense<'py> = (String, String, Vec<u64>, Bound<'py, PyByteArray>);
+type Dense<'py> = (String, (String, Vec<u64>, Bound<'py, PyByteArray>));
 
 #[pyclass(frozen, module = "embank._native")]
 pub(crate) struct Reader {
@@ -102,7 +102,7 @@ impl Reader {
     fn dense<'py>(&self, py: Python<'py>, version: Option<u64>) -> PyResult<Vec<Dense<'py>>> {
         let held = detached(py, || between_forks(Work::Lookup, || self.held(version)))?;
         let copies = held.dense.iter().map(|(name, it)| {
-            (name.clone(), it.dtype.clone(), it.shape.clone(), PyByteArray::new(py, &it.data))
+            (name.clone(), (it.dtype.clone(), it.shape.clone(), PyByteArray::new(py, &it.data)))
         });
         Ok(copies.collect())
     }

@@ -63,6 +63,7 @@ impl Logs {
             rows: parts.iter().map(|it| it.rows).sum(),
             removed: parts.iter().map(|it| it.removed).sum(),
             parts,
+            salt: None,
         };
         assert!(location.publish(&index.name(), index.text().into()).unwrap());
         location.path(&index.name())

@@ -1,6 +1,6 @@
 //! The index: one JSON file that makes an export exist, and says where it stands in the table's life.
 
-use embank_rows::{ShardId, TableId, TableSpec};
+use embank_rows::{ShardId, ShardSalt, TableId, TableSpec};
 use embank_wire::{ClusterId, History, Lineage, LogIndex, Staleness, frame};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,8 @@ pub const INDEX: &str = "index.json";
 const FORMAT: u32 = 1;
 /// The same, of a table whose optimizer a release that reads only [`FORMAT`] would take for another.
 const FORMAT_OF_EXACT_ADAM: u32 = 2;
+/// The same, of a table with a salt of its own, whose rows earlier releases would look for in the wrong shards.
+const FORMAT_OF_OWN_SALT: u32 = 3;
 
 /// What a full export or a delta holds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,6 +40,9 @@ pub struct ExportIndex {
     pub removed: u64,
     /// Its files.
     pub parts: Vec<ExportPart>,
+    /// Its [`Self::shard_salt`], unless that follows from the table's name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub salt: Option<ShardSalt>,
 }
 
 /// A moment in the life of one table. It is all that the next delta needs, so the cluster remembers no consumer.
@@ -87,6 +92,11 @@ impl ExportIndex {
         self.since.as_ref().map_or(INDEX.into(), |since| delta_index(since.number))
     }
 
+    /// What decides, with a row's id, which shard's parts hold the row.
+    pub fn shard_salt(&self) -> ShardSalt {
+        self.salt.unwrap_or_else(|| ShardSalt::of_table(&self.table))
+    }
+
     /// Reads the index called `name`.
     pub fn read(location: &Location, name: &str) -> Result<Self> {
         Self::parse(&location.read_small(name)?).map_err(|why| location.damaged(name, why))
@@ -99,7 +109,7 @@ impl ExportIndex {
 
     /// Checks and reads what [`Self::text`] wrote.
     pub fn parse(text: &[u8]) -> Result<Self, String> {
-        let index: Self = unseal(text, FORMAT_OF_EXACT_ADAM)?;
+        let index: Self = unseal(text, FORMAT_OF_OWN_SALT)?;
         index.spec.check().map_err(|why| why.0)?;
         if index.is_consistent() { Ok(index) } else { Err("it contradicts itself".into()) }
     }
@@ -109,7 +119,7 @@ impl ExportIndex {
         let json = serde_json::to_string_pretty(self).expect("an index is plain data");
         let fields = json.strip_prefix("{\n").expect("an index is an object");
         let format = if self.spec.optimizer.is_exact_adam() { FORMAT_OF_EXACT_ADAM } else { FORMAT };
-        seal(format, fields)
+        seal(if self.salt.is_some() { FORMAT_OF_OWN_SALT } else { format }, fields)
     }
 
     fn is_consistent(&self) -> bool {

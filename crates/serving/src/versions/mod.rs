@@ -237,7 +237,7 @@ impl Step<'_> {
             Ok(())
         })?;
         leave_position();
-        self.change(|keep_in| changes.values_mut().map(|change| change.finish(keep_in)).sum());
+        self.change(|keep_in| changes.iter_mut().map(|change| change.finish(keep_in)).sum());
         versions.with_rows(|rows| rows.positions.insert(shard, file.position));
         Ok(())
     }
