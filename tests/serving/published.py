@@ -28,7 +28,7 @@ class Model:
     def publish(self, share=0.05, **options):
         self.train(share)
         number = self.latest + 1
-        self.rows[number] = {table.name: table.read(IDS) for table in self.tables}
+        self.rows[number] = {table.name: table.read(IDS)[0] for table in self.tables}
         options = {"dtype": "f32", "step": 10 * number} | options
         dense = {"bias": np.full((2, 3), number, np.float32)}
         assert embank.serving.publish(self.url, self.tables, dense, **options) == number

@@ -11,7 +11,7 @@ def test_a_checkpoints_rows_are_read_exactly_while_training_goes_on(model):
     for share in 1, 0.1, 0.1:
         model.train(share)
         model.client.checkpoint(model.url)
-    rows, count = {it.name: it.read(IDS) for it in model.tables}, model.client.table_stats("ads")[0]
+    rows, count = {it.name: it.read(IDS)[0] for it in model.tables}, model.client.table_stats("ads")[0]
     model.train(share=1)
 
     whole, some = Reader(model.url), Reader(model.url, ids=IDS[::7])
@@ -38,4 +38,4 @@ def test_part_of_an_export_follows_its_deltas(model):
     for reader in readers:
         own = IDS[reader.covers(IDS)]
         assert reader.refresh() == 1 and reader.rows <= len(own) < 0.3 * len(IDS)
-        assert reader.lookup(own).tobytes() == model.tables[0].read(own).tobytes()
+        assert reader.lookup(own).tobytes() == model.tables[0].read(own)[0].tobytes()

@@ -44,7 +44,7 @@ def test_a_version_has_only_the_changed_rows_and_by_default_as_int8(model):
     ads.update(IDS[:100], np.ones((100, 8), np.float32))
     publish(model.url, model.tables)
     assert 100 * (8 + 4 + 8) <= size_of(model.url) - whole < 100 * (8 + 4 + 8) + 300
-    served, exact = Reader(model.url, table="ads").lookup(IDS), ads.read(IDS)
+    served, exact = Reader(model.url, table="ads").lookup(IDS), ads.read(IDS)[0]
     assert (abs(served - exact) <= 0.004 * abs(exact).max(1, keepdims=True)).all()
 
 
@@ -157,7 +157,7 @@ def test_the_workers_token_is_enough_only_where_the_servers_write(tmp_path):
                 publish(cluster.folder / "served", [client.table("ads")])
             with embank.connect(cluster.address, token=allowed) as client:
                 assert publish(cluster.folder / "served", [ads := client.table("ads")], dtype="f32") == 1
-                assert (Reader(cluster.folder / "served").lookup(IDS) == ads.read(IDS)).all()
+                assert (Reader(cluster.folder / "served").lookup(IDS) == ads.read(IDS)[0]).all()
 
 
 def test_versions_on_s3(tmp_path, monkeypatch):
