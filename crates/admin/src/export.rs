@@ -22,14 +22,14 @@ use crate::{Error, Operator, Result};
 #[derive(Clone, Debug, Default)]
 pub struct ExportOptions {
     // Off by default. Gain: only changed rows are written. With 20 million rows of 64 floats on an idle
-    // cluster, a full export took 4.0 s, and a delta of 100,000 rows 67 ms (docs/guide/serving.md).
+    // cluster, a full export took 4.0 s, and a delta of 100,000 rows 67 ms (docs/guide/exports.md).
     // Why off: a delta needs an earlier export, and a new reader has to apply them all.
     // Turn on: to refresh a table that is being served.
     // Journal: journal/design/deltas.md.
     /// Write a delta that follows this export: the URL of its index, or of a folder for the latest one there.
     pub since: Option<String>,
     // `f16` and `int8` are off by default. Gain: a row of 64 floats with its id takes 136 or 76 bytes in
-    // place of 264 (docs/guide/serving.md).
+    // place of 264 (docs/guide/exports.md).
     // Why off: they round. `f16` errs by up to 0.05% of a weight or 3e-8, and `int8` by 0.4% of the row's
     // largest or 1.2e-38. What that costs a model is not measured.
     // Turn on: if the files' size or a reader's memory is the limit.

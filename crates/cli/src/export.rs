@@ -30,7 +30,7 @@ pub(crate) struct Args {
     // Off by default. Gain: readers get a delta at every interval, also through outages.
     // `ExportOptions::since` has a delta's figures.
     // Why off: it never ends, and slows training. With a delta every 10 s, training kept 97% to 99% of its
-    // speed, but as little as 84% if the deltas went to the servers' disk (docs/guide/serving.md).
+    // speed, but as little as 84% if the deltas went to the servers' disk (docs/guide/exports.md).
     // Turn on: to serve a model that goes on training. Give the exporter a disk of its own, or S3.
     // Journal: journal/design/deltas.md.
     /// Keep adding deltas until Ctrl-C. It carries on from the latest export in URL, or starts with a full one or at --since
