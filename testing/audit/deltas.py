@@ -1,4 +1,4 @@
-"""Workers that serve the two counter tables from their deltas, as `docs/guide/serving.md` describes.
+"""Workers that serve the two counter tables from their deltas, as `docs/guide/exports.md` describes.
 
 Each runs an `embank export --follow`, which it kills now and then, and records what its reader holds.
 """

@@ -29,7 +29,7 @@ def refused(code, complaint):
 
 @contextlib.contextmanager
 def calling(model, nodes):
-    """Looks rows up at every reader and checks each answer. Gives the newest version of each, and the errors."""
+    """Looks rows up at every reader and checks each answer. Gives a way to wait, and the errors."""
     done, newest, errors = threading.Event(), [0] * len(nodes), []
 
     def call(number):

@@ -10,10 +10,10 @@ use embank_checkpoint::export::{
 use embank_checkpoint::interrupt::INTERRUPT_CHECK_INTERVAL;
 use embank_checkpoint::row_file::OnProgress;
 use embank_planted::planted;
-use embank_rows::{ShardId, ShardSalt};
+use embank_rows::{ShardId, ShardSalt, TableId};
 use embank_shard::RowBlock;
 use embank_wire::transfer::{Pace, Progress, SnapshotInfo, TableBlock};
-use embank_wire::{Cause, FileFault, LogIndex};
+use embank_wire::{Cause, FileFault, LogIndex, TableInfo};
 
 use crate::transfers::{MAX_RELAYED_SHARDS, RemoteJob, Transfers, unexpected};
 use crate::{Error, Operator, Result};
@@ -129,7 +129,7 @@ impl Transfers {
         if_too_old: IfTooOld,
     ) -> Result<ExportIndex> {
         let created = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64();
-        let catalog = self.catalog()?;
+        let catalog = self.open_catalog(|table| table.name == name)?;
         let table = catalog.named(name).ok_or_else(|| Cause::TableNotFound { table: name.into() })?;
         let positions = vec![LogIndex(0); self.shards as usize];
         let mut index = ExportIndex {
@@ -142,7 +142,7 @@ impl Transfers {
             cursor: Cursor {
                 cluster: self.id,
                 history: catalog.history,
-                table: table.id,
+                table: table.rows_id(),
                 positions,
                 lineages: Vec::new(),
             },
@@ -158,6 +158,7 @@ impl Transfers {
         let prefix = format!("{folder}part-{:08x}-", embank_link::random::<u32>());
         let export = Export {
             location,
+            table: table.id,
             index: &index,
             previous: previous.map(|it| &it.cursor),
             prefix: &prefix,
@@ -166,10 +167,18 @@ impl Transfers {
         let shards = self.for_each_shard("export", MAX_RELAYED_SHARDS, |shard, on_progress| {
             export.write_shard(self, shard, on_progress)
         });
-        let shards = shards.inspect_err(|error| location.note_interrupt(error));
-        for (shard, (snapshot, parts)) in
-            shards.inspect_err(|_| discard(location, &prefix))?.into_iter().enumerate()
+        let shards = shards.inspect_err(|error| {
+            location.note_interrupt(error);
+            discard(location, &prefix);
+        });
+        // A roll-back gives the rows to a table of another id.
+        let is_heir = |it: &TableInfo| it.id != table.id && it.rows_id() == table.rows_id();
+        if matches!(shards, Err(Error::Refused(Cause::TableDropped { .. })))
+            && self.catalog()?.tables.iter().any(is_heir)
         {
+            return self.export_after(name, location, dtype, previous, if_too_old);
+        }
+        for (shard, (snapshot, parts)) in shards?.into_iter().enumerate() {
             index.cursor.positions[shard] = snapshot.position;
             if let Some(since) = index.since.as_mut().filter(|_| snapshot.is_whole) {
                 since.positions[shard] = LogIndex(0);
@@ -310,6 +319,8 @@ fn is_part(name: &str) -> bool {
 
 struct Export<'a> {
     location: &'a Location,
+    /// What the shards call the table now.
+    table: TableId,
     /// It has no parts or positions yet.
     index: &'a ExportIndex,
     /// What a delta follows.
@@ -331,7 +342,7 @@ impl Export<'_> {
         let since = self.previous.map(|it| it.positions[shard.0 as usize]);
         let lineage = self.previous.map(|it| it.lineage(shard.0 as usize)).unwrap_or_default();
         let mark = lineage.mark_at(since.unwrap_or_default()).unwrap_or_default();
-        let wanted = [(cursor.table, since.unwrap_or_default())];
+        let wanted = [(self.table, since.unwrap_or_default())];
         // The time between deltas is their rest, and whoever asks for them sets it.
         let pace = if since.is_some() { Pace::Full } else { Pace::Gentle };
         let mut prefixes = (0..).map(|attempt| match attempt {

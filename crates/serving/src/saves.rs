@@ -30,7 +30,7 @@ pub fn read_checkpoint(
             id,
             dim: spec.dim,
             init: spec.init,
-            salt: embank_rows::ShardSalt::of_table(&saved.name),
+            salt: saved.shard_salt(),
             rows,
         };
         Table::new(&table, Dtype::F32, checkpoint.shards.len(), selection, chosen.len())

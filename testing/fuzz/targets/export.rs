@@ -4,7 +4,7 @@
 use embank_checkpoint::export::{ExportIndex, Part};
 use embank_fuzz::folder_with;
 use embank_rows::RowId;
-use embank_serving::Reader;
+use embank_serving::Export;
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     // Files are slow, so only what both decoders accept goes on to a reader.
@@ -15,8 +15,10 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
         return;
     }
     let folder_of = |(index, part), name| folder_with(&[(name, index), ("part", part)]).to_str().unwrap();
-    let serve = |reader: Reader| reader.lookup(&[0, 1, 2].map(RowId), &mut vec![0.0; 3 * reader.dim()]);
-    let open = |folder| Reader::open(folder, folder, || false);
+    let serve = |reader: Export| {
+        reader.table().lookup(&[0, 1, 2].map(RowId), &mut vec![0.0; 3 * reader.table().dim()]).unwrap()
+    };
+    let open = |folder| Export::open(folder, folder, &Default::default(), || false);
     let _ = open(folder_of(split(data), "index.json")).map(serve);
 
     // This one has no part, so it maps no file that is about to be rewritten.

@@ -159,19 +159,16 @@ impl ServedTable {
 /// The start of a `shard`'s `chain` that its next file should follow. That file then stands for the rest as well.
 ///
 /// Once the changes outweigh the first file, the shard starts afresh. Each shard waits for another factor between one
-/// and two, so that they take turns. A chain that is merely long is cut at the first file that its successors outweigh.
+/// and two, so that they take turns. A chain that is merely long is cut at the file that its successors outweigh most.
 pub fn worth_keeping(chain: &[ChainFile], shard: u32) -> &[ChainFile] {
-    let is_outweighed = |place: usize, factor: f64| {
-        let later: f64 = chain[place + 1..].iter().map(|it| it.file.bytes as f64).sum();
-        later >= factor * chain[place].file.bytes as f64
+    let outweighed = |&place: &usize| {
+        chain[place + 1..].iter().map(|it| it.file.bytes as f64).sum::<f64>() / chain[place].file.bytes as f64
     };
-    if chain.is_empty() || is_outweighed(0, 1.0 + mix(shard.into()) as f64 / u64::MAX as f64) {
-        &[]
-    } else if chain.len() < MAX_CHAIN {
-        chain
-    } else {
-        &chain[..(1..MAX_CHAIN - 1).find(|&place| is_outweighed(place, 1.0)).unwrap_or(1)]
+    if chain.is_empty() || outweighed(&0) >= 1.0 + mix(shard.into()) as f64 / u64::MAX as f64 {
+        return &[];
     }
+    let most = (1..chain.len()).max_by(|one, other| outweighed(one).total_cmp(&outweighed(other)));
+    most.filter(|_| chain.len() >= MAX_CHAIN).map_or(chain, |place| &chain[..place])
 }
 
 #[cfg(test)]
@@ -197,7 +194,7 @@ mod tests {
                 written += next;
                 assert!(chain.len() <= MAX_CHAIN && bytes(&chain) <= 3 * WHOLE + change);
             }
-            assert!(written < 8 * 300_000 * change, "{} times", written / 300_000 / change);
+            assert!(written < 7 * 300_000 * change, "{} times", written / 300_000 / change);
         }
     }
 }

@@ -1,0 +1,1 @@
+# Versions, and readers of one part
