@@ -8,6 +8,7 @@
 //! restore or an import that fails leaves the cluster as it was.
 
 mod closed_tables;
+mod cut;
 mod export;
 mod generations;
 mod import;
@@ -28,7 +29,7 @@ pub use embank_client::{Error, Options, Result};
 pub use export::ExportOptions;
 pub use generations::TableState;
 pub use import::{ImportOptions, ImportSummary, Matrix};
-pub use maintenance::{PruneSummary, list, prune, prune_after, verify, verify_added};
+pub use maintenance::{PruneSummary, list, prune, remove_checkpoints, verify};
 pub use operator::Operator;
 pub use publish::PublishOptions;
 pub use restore::RestoreOptions;

@@ -5,12 +5,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use embank_checkpoint::manifest::{self, Checkpoint, ROWS};
 use embank_checkpoint::row_file;
 use embank_checkpoint::{Location, WriteLock};
+use embank_rows::ShardId;
 use embank_shard::RowBlock;
+use embank_wire::Cause;
 use embank_wire::transfer::RowFile;
 
 use crate::task_pool::TaskPool;
 use crate::transfers::{MAX_RELAYED_SHARDS, Transfers};
 use crate::{Error, Result};
+
+/// At 30 ms each, that stays under the 3,500 a second which S3 takes for one prefix.
+const REMOVALS_AT_ONCE: usize = 64;
 
 /// What a prune removed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize)]
@@ -49,52 +54,133 @@ pub fn verify(location: &Location, id: Option<u64>, pool: TaskPool) -> Result<Ch
     Ok(checkpoint)
 }
 
-/// Makes sure that checkpoint `id` is as sound as any before it, for a caller who is about to give those up.
-pub fn verify_added(location: &Location, id: u64, interrupted: fn() -> bool) -> Result<()> {
-    let checkpoint = Checkpoint::load(location, Some(id))?;
-    let mut old = list(location)?;
-    old.retain(|&(other, _)| other < id);
-    checkpoint.check_present(location)?;
-    read_unshared(location, &checkpoint, &old, &mut BTreeSet::new(), interrupted)
-}
-
 /// Removes all but the latest `keep` checkpoints and those that are being restored, and the files that only they needed.
 ///
 /// It refuses unless the oldest and the latest that it would keep are as sound as any that it would remove. Manifests
 /// go first, so a prune that is cut short leaves no checkpoint without its files.
 pub fn prune(location: &Location, keep: usize, interrupted: fn() -> bool) -> Result<PruneSummary> {
-    prune_after(location, keep, None, interrupted)
+    let pool = TaskPool { show_progress: false, interrupted };
+    let verify = |checkpoint: &Checkpoint, is_wanted: IsWanted<'_>| {
+        let files = Vec::from_iter(checkpoint.files().filter(|file| is_wanted(file)));
+        let verified = pool.run("verify", files.len(), MAX_RELAYED_SHARDS, |number, on_progress| {
+            row_file::verify(location, std::slice::from_ref(files[number]), on_progress)
+        });
+        verified.map(drop)
+    };
+    remove_under_lock(location, Choice::AllButLatest(keep, &verify), interrupted)
 }
 
-/// As [`prune`], but does not read the checkpoint again that has just been [`verified`](verify_added).
-pub fn prune_after(
+/// Removes the checkpoints that are no longer needed and not being restored. The caller vouches for the others.
+pub fn remove_checkpoints(
     location: &Location,
-    keep: usize,
-    verified: Option<u64>,
+    is_needless: &dyn Fn(u64) -> bool,
     interrupted: fn() -> bool,
 ) -> Result<PruneSummary> {
-    if keep == 0 {
+    remove_under_lock(location, Choice::These(is_needless), interrupted)
+}
+
+impl Transfers {
+    /// As [`prune`], but the servers read the files if they may.
+    pub fn prune(&self, location: &Location, keep: usize, relay: bool) -> Result<PruneSummary> {
+        if relay || !self.is_direct(location).unwrap_or(false) {
+            return prune(location, keep, self.pool.interrupted);
+        }
+        let verify = |checkpoint: &Checkpoint, is_wanted: IsWanted<'_>| {
+            self.verify_some(location, checkpoint, true, is_wanted)
+        };
+        remove_under_lock(location, Choice::AllButLatest(keep, &verify), self.pool.interrupted)
+    }
+
+    /// Makes sure that checkpoint `id` is as sound as the one before it, for a caller who may give that up.
+    pub fn verify_added(&self, location: &Location, id: u64) -> Result<()> {
+        let checkpoint = Checkpoint::load(location, Some(id))?;
+        checkpoint.check_present(location)?;
+        let Some(earlier) = manifest::ids(location)?.into_iter().rfind(|&other| other < id) else {
+            return Ok(());
+        };
+        let earlier = Checkpoint::read(location, earlier);
+        let shared = BTreeSet::from_iter(earlier.iter().flat_map(Checkpoint::files).map(|file| &file.name));
+        self.verify_or_note(
+            location,
+            &checkpoint,
+            self.is_direct(location)?,
+            &|file| !shared.contains(&file.name),
+            id,
+        )
+    }
+
+    /// If a file is damaged, that is noted for checkpoint `owner`.
+    pub(crate) fn verify_or_note(
+        &self,
+        location: &Location,
+        checkpoint: &Checkpoint,
+        is_direct: bool,
+        is_wanted: IsWanted<'_>,
+        owner: u64,
+    ) -> Result<()> {
+        let verified = self.verify_some(location, checkpoint, is_direct, is_wanted);
+        if let Err(Error::Refused(Cause::File { .. })) = verified {
+            location.publish(&manifest::damage_note(owner), Default::default())?;
+        }
+        verified.map_err(|error| {
+            error.reword_file_error(|why| format!("{why}. The next save will not build on that file"))
+        })
+    }
+
+    fn verify_some(
+        &self,
+        location: &Location,
+        checkpoint: &Checkpoint,
+        is_direct: bool,
+        is_wanted: IsWanted<'_>,
+    ) -> Result<()> {
+        let shards = &checkpoint.shards;
+        let verified =
+            self.pool.run("verify", shards.len(), self.shards_at_once(is_direct), |shard, on_progress| {
+                let files =
+                    Vec::from_iter(shards[shard].files.iter().filter(|file| is_wanted(file)).cloned());
+                // It may be the checkpoint of a cluster with more shards.
+                self.verify_files(
+                    ShardId(shard as u32 % self.shards),
+                    location,
+                    &files,
+                    is_direct,
+                    on_progress,
+                )
+            });
+        verified.map(drop)
+    }
+}
+
+pub(crate) type IsWanted<'a> = &'a (dyn Fn(&RowFile) -> bool + Sync);
+type Verify<'a> = &'a dyn Fn(&Checkpoint, IsWanted<'_>) -> Result<()>;
+
+/// Which checkpoints go.
+#[derive(Clone, Copy)]
+enum Choice<'a> {
+    AllButLatest(usize, Verify<'a>),
+    These(&'a dyn Fn(u64) -> bool),
+}
+
+fn remove_under_lock(
+    location: &Location,
+    choice: Choice<'_>,
+    interrupted: fn() -> bool,
+) -> Result<PruneSummary> {
+    if let Choice::AllButLatest(0, _) = choice {
         return Err(Error::Invalid("keep must be at least 1".into()));
     }
     if location.list("")?.is_empty() && location.list(ROWS)?.is_empty() {
         // Taking the lock would create a folder whose name may be a typing mistake.
         return Ok(PruneSummary::default());
     }
-    location.with_write_lock(interrupted, |lock| remove_old(location, lock, keep, verified, interrupted))
-}
-
-impl Transfers {
-    /// As [`prune`], and ended by the same interrupts as a checkpoint.
-    pub fn prune(&self, location: &Location, keep: usize) -> Result<PruneSummary> {
-        prune(location, keep, self.pool.interrupted)
-    }
+    location.with_write_lock(interrupted, |lock| remove_old(location, lock, choice, interrupted))
 }
 
 fn remove_old(
     location: &Location,
     lock: &WriteLock<'_>,
-    keep: usize,
-    verified: Option<u64>,
+    choice: Choice<'_>,
     interrupted: fn() -> bool,
 ) -> Result<PruneSummary> {
     manifest::note_late_manifests(location)?;
@@ -111,17 +197,28 @@ fn remove_old(
     let void = Vec::from_iter(taken.into_iter().filter(is_void));
     // An older checkpoint must not go for the sake of one that could not be restored.
     let refuse = |error: Error| error.reword_file_error(|why| format!("nothing was pruned, because {why}"));
-    let (mut first_kept, mut counted) = (old.len(), 0);
-    while first_kept > 0 && counted < keep {
-        first_kept -= 1;
-        counted += usize::from(!manifest::is_late(location, old[first_kept].0, &notes).map_err(refuse)?);
-    }
-    let kept = old.split_off(first_kept).into_iter();
-    let kept = kept.map(|(_, kept)| kept.and_then(|kept| kept.check_present(location).map(|()| kept)));
-    let mut kept = kept.collect::<Result<Vec<_>>>().map_err(refuse)?;
-    let mut read = BTreeSet::new();
-    for checkpoint in kept.last().into_iter().chain(kept.first()).filter(|it| Some(it.id) != verified) {
-        read_unshared(location, checkpoint, &old, &mut read, interrupted).map_err(refuse)?;
+    let mut kept: Vec<Checkpoint>;
+    match choice {
+        Choice::These(is_needless) => {
+            let needed = old.extract_if(.., |&mut (id, _)| !is_needless(id));
+            kept = needed.map(|(_, kept)| kept).collect::<Result<_>>().map_err(refuse)?;
+        }
+        Choice::AllButLatest(keep, verify) => {
+            let (mut first_kept, mut counted) = (old.len(), 0);
+            while first_kept > 0 && counted < keep {
+                first_kept -= 1;
+                counted +=
+                    usize::from(!manifest::is_late(location, old[first_kept].0, &notes).map_err(refuse)?);
+            }
+            let latest = old.split_off(first_kept).into_iter();
+            let latest =
+                latest.map(|(_, kept)| kept.and_then(|kept| kept.check_present(location).map(|()| kept)));
+            kept = latest.collect::<Result<_>>().map_err(refuse)?;
+            let mut read = BTreeSet::new();
+            for checkpoint in kept.last().into_iter().chain(kept.first()) {
+                read_unshared(checkpoint, &old, &mut read, verify).map_err(refuse)?;
+            }
+        }
     }
     // As late as can be, since the reading above may have taken hours.
     let held = location.held_checkpoints()?;
@@ -140,12 +237,15 @@ fn remove_old(
         manifest::remove(location, id, &notes)?;
         pruned.checkpoints.push(id);
     }
-    for file in files.iter().filter(|file| file.name.ends_with(".rows") && !needed.contains(&file.name)) {
-        if released.contains(&file.name) || abandoned.contains(&file.name) {
-            location.remove(&file.name)?;
-            pruned.bytes += file.bytes;
-        }
-    }
+    let is_needless = |name| !needed.contains(name) && (released.contains(name) || abandoned.contains(name));
+    let needless =
+        Vec::from_iter(files.iter().filter(|file| file.name.ends_with(".rows") && is_needless(&file.name)));
+    let pool = TaskPool { show_progress: false, interrupted };
+    pool.run("prune", needless.len(), REMOVALS_AT_ONCE, |number, _| location.remove(&needless[number].name))?;
+    pruned.bytes = needless.iter().map(|file| file.bytes).sum();
+    let notes = BTreeSet::from_iter(pruned.checkpoints.iter().map(|&id| manifest::damage_note(id)));
+    let mut listed = location.list("")?.into_iter().filter(|file| notes.contains(&file.name));
+    listed.try_for_each(|file| location.remove(&file.name))?;
     Ok(pruned)
 }
 
@@ -153,23 +253,20 @@ fn remove_old(
 ///
 /// Damage to a file that all of the old ones need too leaves them no better than the kept.
 fn read_unshared<'a>(
-    location: &Location,
     kept: &'a Checkpoint,
     old: &[(u64, Result<Checkpoint>)],
     read: &mut BTreeSet<&'a str>,
-    interrupted: fn() -> bool,
+    verify: Verify<'_>,
 ) -> Result<()> {
     let mut sharers = BTreeMap::<&str, usize>::new();
     for file in old.iter().flat_map(|(_, old)| old).flat_map(Checkpoint::files) {
         *sharers.entry(&file.name).or_default() += 1;
     }
     let is_unshared = |file: &RowFile| sharers.get(&*file.name).copied().unwrap_or_default() < old.len();
-    let files = Vec::from_iter(kept.files().filter(|file| is_unshared(file) && read.insert(&file.name)));
-    let pool = TaskPool { show_progress: false, interrupted };
-    let outcome = pool.run("verify", files.len(), MAX_RELAYED_SHARDS, |number, on_progress| {
-        row_file::verify(location, std::slice::from_ref(files[number]), on_progress)
-    });
-    outcome.map(drop).map_err(|error| {
+    let files = BTreeSet::from_iter(
+        kept.files().filter(|file| is_unshared(file) && read.insert(&file.name)).map(|file| &file.name),
+    );
+    verify(kept, &|file| files.contains(&file.name)).map_err(|error| {
         error.reword_file_error(|why| format!("{why}. The next checkpoint will not build on that file"))
     })
 }

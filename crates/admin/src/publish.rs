@@ -13,7 +13,7 @@ use embank_wire::transfer::{Pace, RowFile, SnapshotInfo};
 use embank_wire::{Cause, FileFault, frame};
 
 use crate::export::discard;
-use crate::transfers::{MAX_DIRECT_SHARDS, MAX_RELAYED_SHARDS, Transfers};
+use crate::transfers::Transfers;
 use crate::{Error, Needed, Result};
 
 /// What goes into a version besides the rows, and how it is kept.
@@ -132,7 +132,7 @@ struct Writer<'a> {
 impl Writer<'_> {
     /// Writes the files of `version`, and enters them in it.
     fn write(&self, version: &mut Version, dense: Option<Bytes>) -> Result<()> {
-        let threads = if self.is_direct { MAX_DIRECT_SHARDS } else { MAX_RELAYED_SHARDS };
+        let threads = self.transfers.shards_at_once(self.is_direct);
         let written = self.transfers.for_each_shard("publish", threads, |shard, on_progress| {
             self.write_shard(version, shard, on_progress)
         })?;

@@ -8,14 +8,14 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use embank_checkpoint::manifest::{self, Checkpoint, ROWS, SavedShard, SavedTable};
-use embank_checkpoint::row_file::{self, OnProgress};
+use embank_checkpoint::row_file::OnProgress;
 use embank_checkpoint::{Location, TableMoment, WriteLock};
 use embank_rows::{ShardId, TableId};
-use embank_wire::transfer::{Pace, SnapshotInfo, TableStats, TimeLags, TransferRequest};
+use embank_wire::transfer::{Pace, RowFile, SnapshotInfo, TableStats, TimeLags};
 use embank_wire::{Catalog, Cause, FileFault, History, LogIndex, TableInfo, frame};
 
 use crate::staging::name_to_be;
-use crate::transfers::{MAX_DIRECT_SHARDS, MAX_RELAYED_SHARDS, Transfers, total};
+use crate::transfers::Transfers;
 use crate::{Error, Result};
 
 /// A shard starts afresh after this many files, however small they are.
@@ -23,8 +23,6 @@ const MAX_FILES: usize = 32;
 
 /// How many passes a checkpoint makes, while tables keep being replaced.
 const MAX_PASSES: usize = 16;
-/// The same, for the sake of tables that the caller does not need.
-const MAX_PASSES_FOR_OTHERS: usize = 3;
 
 /// How to take a checkpoint.
 #[derive(Clone, Copy, Debug, Default)]
@@ -50,10 +48,6 @@ pub struct SaveOptions {
 pub struct Needed(pub Vec<(String, TableId, History)>);
 
 impl Needed {
-    fn names(&self) -> Vec<String> {
-        self.0.iter().map(|(name, ..)| name.clone()).collect()
-    }
-
     pub(crate) fn check(&self, catalog: &Catalog) -> Result<()> {
         if self.0.iter().any(|&(.., history)| history != catalog.history) {
             return Err(Error::HistoryChanged);
@@ -72,8 +66,8 @@ impl Transfers {
         self.checkpoint_for(location, options, None)
     }
 
-    /// As [`Self::checkpoint`], for a job and its `needed` tables. It fails if one of those has been dropped or
-    /// replaced since the job opened it, and leaves out any other table that is replaced again and again.
+    /// As [`Self::checkpoint`], with only a job's `needed` tables, as of its [cut](Self::cut) if it has made one.
+    /// It fails if one of those has been dropped or replaced since the job opened it.
     pub fn checkpoint_for(
         &self,
         location: &Location,
@@ -89,7 +83,7 @@ impl Transfers {
         location.with_write_lock(self.pool.interrupted, |lock| {
             let (mut taken, mut restores) = (None, 0);
             loop {
-                let (latest, catalog) = (manifest::ids(location)?.last().copied(), self.live_catalog()?);
+                let (latest, catalog) = (manifest::ids(location)?.last().copied(), self.catalog_for(needed)?);
                 if catalog.last_loss != last_loss {
                     return Err(Error::HistoryChanged);
                 }
@@ -154,14 +148,20 @@ impl Transfers {
         }
         let base = latest.filter(|_| !full).and_then(|id| self.read_base(location, id, at_first));
         location.check_interrupt()?;
-        let base = base.map(|base| self.without_damaged_files(location, base, !relay)).transpose()?;
+        // A cut's snapshots grow while they wait, so its rows go first.
+        let is_cut = self.cut.lock().is_some();
+        let base = match base {
+            Some(base) if is_cut => (!location.exists(&manifest::damage_note(base.id))?).then_some(base),
+            base => base.map(|base| self.without_damaged_files(location, base, !relay)).transpose()?,
+        };
         // That may have taken minutes, and the tables' settings have to be those of their rows.
-        let catalog = self.live_catalog()?;
+        let catalog = self.catalog_for(needed)?;
         if catalog.history != at_first.history {
             return Err(Error::HistoryChanged);
         }
-        needed.map_or(Ok(()), |needed| needed.check(&catalog))?;
-        let (base, needed) = (base.filter(|base| can_add_to(base, &catalog)), needed.map(Needed::names));
+        // A table that is left out may be saved here again, and its old rows must not then be found in inherited files.
+        let is_left_out = |table: &SavedTable| needed.is_some() && catalog.named(&table.name).is_none();
+        let base = base.filter(|base| can_add_to(base, &catalog) && !base.tables.iter().any(is_left_out));
         let prefix = format!("{ROWS}/{created}-{:08x}-", embank_link::random::<u32>());
         let id = latest.unwrap_or_default() + 1;
         let (earlier, is_behind) =
@@ -178,8 +178,10 @@ impl Transfers {
             is_direct: !relay,
         };
 
+        let written = save.write_passes(created, needed.is_some());
         let written =
-            save.write_passes(created, needed.as_deref()).inspect_err(|error| location.note_interrupt(error));
+            written.and_then(|new| if is_cut { save.verify_inherited(&new).map(|()| new) } else { Ok(new) });
+        let written = written.inspect_err(|error| location.note_interrupt(error));
         // A table may have been dropped meanwhile, to make room for its restore.
         let written = written.and_then(|new| {
             check_supersedes(new.tables.iter().map(|table| &*table.name).collect())?;
@@ -233,13 +235,17 @@ impl Transfers {
 
     /// Whether a new history has followed `before`, and no loss has been accepted.
     fn was_restored(&self, before: &Catalog) -> Result<bool> {
-        let now = self.live_catalog()?;
+        let now = self.catalog_for(None)?;
         Ok(now.history != before.history && now.last_loss == before.last_loss)
     }
 
-    fn live_catalog(&self) -> Result<Catalog> {
-        let mut catalog = self.open_catalog(|_| true)?;
-        catalog.tables.retain(|table| !table.loading);
+    /// With only the `needed` tables, or else all that are in use.
+    pub(crate) fn catalog_for(&self, needed: Option<&Needed>) -> Result<Catalog> {
+        let ids = needed.map(|needed| BTreeSet::from_iter(needed.0.iter().map(|&(_, id, _)| id)));
+        let is_wanted = |table: &TableInfo| ids.as_ref().is_none_or(|ids| ids.contains(&table.id));
+        let mut catalog = self.open_catalog(is_wanted)?;
+        needed.map_or(Ok(()), |needed| needed.check(&catalog))?;
+        catalog.tables.retain(|table| !table.loading && is_wanted(table));
         Ok(catalog)
     }
 
@@ -267,22 +273,15 @@ impl Transfers {
         mut base: Checkpoint,
         is_direct: bool,
     ) -> Result<Checkpoint> {
-        let threads = if is_direct { MAX_DIRECT_SHARDS } else { MAX_RELAYED_SHARDS };
-        let faults = self.for_each_shard("verify", threads, |shard, on_progress| {
-            let saved = &base.shards[shard.0 as usize];
-            let verified = if !is_worth_adding_to(saved) {
-                Ok(())
-            } else if is_direct {
-                let (mut job, url, files) = (self.job(shard), location.to_string(), saved.files.clone());
-                job.run_on_server(&TransferRequest::Verify { job: job.id, url, files }, on_progress).map(drop)
-            } else {
-                row_file::verify(location, &saved.files, on_progress)
-            };
-            match verified {
-                Err(Error::Refused(Cause::File { detail, .. })) => Ok(Some(detail)),
-                verified => verified.map(|()| None),
-            }
-        })?;
+        let faults =
+            self.for_each_shard("verify", self.shards_at_once(is_direct), |shard, on_progress| {
+                let saved = &base.shards[shard.0 as usize];
+                let files = if is_worth_adding_to(saved) { &saved.files[..] } else { &[] };
+                match self.verify_files(shard, location, files, is_direct, on_progress) {
+                    Err(Error::Refused(Cause::File { detail, .. })) => Ok(Some(detail)),
+                    verified => verified.map(|()| None),
+                }
+            })?;
         for (shard, why) in faults.into_iter().enumerate().filter_map(|(shard, why)| Some((shard, why?))) {
             tracing::warn!("checkpoint {} may be lost, so shard {shard} starts afresh: {why}", base.id);
             base.shards[shard].files.clear();
@@ -343,6 +342,12 @@ impl Save<'_> {
         }
     }
 
+    fn verify_inherited(&self, new: &Checkpoint) -> Result<()> {
+        let Some(base) = &self.base else { return Ok(()) };
+        let is_inherited = |file: &RowFile| !file.name.starts_with(&self.prefix);
+        self.transfers.verify_or_note(self.location, new, self.is_direct, &is_inherited, base.id)
+    }
+
     /// Whoever has dropped a table, or has brought old disks back, may be about to restore what `new` lacks.
     fn hold_unless_superseded(&self, new: &Checkpoint) -> Result<()> {
         let Some(earlier) = self.earlier else { return Ok(()) };
@@ -361,7 +366,7 @@ impl Save<'_> {
             "it has updates that the cluster lacks".to_owned()
         } else if let Some(table) = earlier.tables.iter().find(|old| successor(old).is_none()) {
             self.location.hold(id)?;
-            format!("its table {:?} has been dropped", table.name)
+            format!("its table {:?} has been dropped, or is not the saving job's", table.name)
         } else if let Some((name, ..)) = replaced.first()
             // Tables that are imported afresh every hour must not keep a day's checkpoints.
             && self.location.hold_once(id, frame::checksum(format!("replaced {replaced:?}").as_bytes()))?
@@ -376,7 +381,7 @@ impl Save<'_> {
         Ok(())
     }
 
-    fn write_passes(&mut self, created: u64, needed: Option<&[String]>) -> Result<Checkpoint> {
+    fn write_passes(&mut self, created: u64, needs_all: bool) -> Result<Checkpoint> {
         // The tables that were there at the start. One that has come since need not be in the checkpoint.
         let names = BTreeSet::from_iter(self.catalog.tables.iter().map(|table| table.name.clone()));
         let mut passes = 1;
@@ -385,30 +390,20 @@ impl Save<'_> {
             if dropped.is_empty() {
                 return Ok(checkpoint);
             }
-            if let Some(name) = dropped.iter().find(|name| needed.is_some_and(|it| it.contains(name))) {
+            if let Some(name) = dropped.first().filter(|_| needs_all) {
                 return Err(Cause::TableDropped { table: Some(name.clone()) }.into());
             }
-            let mut catalog = self.transfers.live_catalog()?;
+            let mut catalog = self.transfers.catalog_for(None)?;
             if catalog.history != self.catalog.history {
                 return Err(Error::HistoryChanged);
             }
             let Some(name) = dropped.iter().find(|name| catalog.named(name).is_some()) else {
                 return Ok(checkpoint);
             };
-            if needed.is_some() && passes == MAX_PASSES_FOR_OTHERS {
-                tracing::warn!(
-                    "the checkpoint leaves out {dropped:?}, which kept being replaced while it was taken"
-                );
-                return Ok(checkpoint);
-            } else if passes == MAX_PASSES {
+            if passes == MAX_PASSES {
                 let why =
                     format!("table {name:?} kept being replaced while the checkpoint was taken: try again");
                 return Err(Cause::Conflict(why).into());
-            }
-            if let Some(table) = (self.catalog.tables.iter()).find(|it| {
-                needed.is_some_and(|names| names.contains(&it.name)) && catalog.table(it.id).is_none()
-            }) {
-                return Err(Cause::TableDropped { table: Some(table.name.clone()) }.into());
             }
             catalog.tables.retain(|table| names.contains(&table.name));
             self.base = Some(checkpoint).filter(|base| can_add_to(base, &catalog));
@@ -418,7 +413,7 @@ impl Save<'_> {
 
     /// One pass over the shards. Also returns the names of the tables that it lacks, because they were dropped.
     fn write_rows(&self, created: u64) -> Result<(Checkpoint, Vec<String>)> {
-        let threads = if self.is_direct { MAX_DIRECT_SHARDS } else { MAX_RELAYED_SHARDS };
+        let threads = self.transfers.shards_at_once(self.is_direct);
         let saved = self.transfers.for_each_shard("checkpoint", threads, |shard, on_progress| {
             self.write_shard(shard, on_progress)
         })?;
@@ -428,7 +423,7 @@ impl Save<'_> {
         let (gone, whole): (Vec<_>, Vec<_>) =
             self.catalog.tables.iter().enumerate().partition(|(_, table)| dropped.contains(&table.id));
         let tables = whole.iter().map(|&(i, table)| {
-            let stats = total(snapshots.iter().map(|snapshot_info| &snapshot_info.tables[i]));
+            let stats: TableStats = snapshots.iter().map(|snapshot_info| &snapshot_info.tables[i]).sum();
             let TableStats { rows, versions, updates, retention: retention_counts, .. } = stats;
             let TableInfo { id, name, spec, staleness, retention, salt, .. } = table.clone();
             let histories = snapshots.iter().map(|snapshot_info| &snapshot_info.histories[i]);

@@ -1,9 +1,8 @@
 //! What checkpoints, restores, exports and imports share: the cluster's catalog, and jobs on its shards.
 
-use std::cell::LazyCell;
 use std::fmt::Debug;
-use std::sync::Arc;
 use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use embank_checkpoint::row_file::{self, OnProgress};
@@ -15,6 +14,9 @@ use embank_wire::control::{Answer, Call, ServerAnswer, ServerCall, TableStats};
 use embank_wire::transfer::{JobId, Pace, RowChunk, RowFile, SnapshotInfo, TransferReply, TransferRequest};
 use embank_wire::{Catalog, Cause, ClusterId, History, LogIndex, Mark, Outage};
 
+use parking_lot::Mutex;
+
+use crate::cut::Cut;
 use crate::task_pool::TaskPool;
 use crate::{Error, Result};
 
@@ -28,15 +30,18 @@ pub(crate) const MAX_DIRECT_SHARDS: usize = 256;
 const ATTEMPTS: usize = 4;
 
 /// A server ends a job after a minute without a call, and one write to a slow destination can take longer.
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
-const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
+pub(crate) const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Checkpoints, restores, exports and imports one cluster's tables. It needs the operator's token.
 pub struct Transfers {
     /// For the caller's own thread.
     pub(crate) control: Arc<ControlClient>,
     /// For the threads of the task pool, whose calls give up when it stops.
-    pool_control: ControlClient,
+    pub(crate) pool_control: ControlClient,
+    keep_alive_control: OnceLock<Result<ControlClient>>,
+    /// What snapshots are taken from, if not from the shards as they are.
+    pub(crate) cut: Mutex<Option<Cut>>,
     pub(crate) pool: TaskPool,
     pub(crate) id: ClusterId,
     pub(crate) shards: u32,
@@ -55,7 +60,21 @@ impl Transfers {
                 break routes;
             }
         };
-        Ok(Self { control, pool_control, pool, id: routes.cluster, shards: routes.primaries.len() as u32 })
+        let (keep_alive_control, cut) = Default::default();
+        Ok(Self {
+            control,
+            pool_control,
+            keep_alive_control,
+            cut,
+            pool,
+            id: routes.cluster,
+            shards: routes.primaries.len() as u32,
+        })
+    }
+
+    /// Which cluster this is.
+    pub fn cluster(&self) -> ClusterId {
+        self.id
     }
 
     /// Opens a location whose waits end by the same interrupts as these transfers. Call it on their thread.
@@ -118,9 +137,16 @@ impl Transfers {
     ) -> Result<T> {
         let mut attempts = 1;
         loop {
-            let mut job = self.job(shard);
-            let begin =
-                TransferRequest::Begin { job: job.id, history, tables: tables.into(), pace, mark, weights };
+            let (mut job, cut) = (self.job(shard), self.cut.lock().as_ref().map(|cut| cut.id));
+            let begin = TransferRequest::Begin {
+                job: job.id,
+                history,
+                tables: tables.into(),
+                pace,
+                mark,
+                weights,
+                cut,
+            };
             let snapshot_info = match self.request(shard, begin)? {
                 TransferReply::Begun(snapshot_info) if snapshot_info.tables.len() == tables.len() => {
                     snapshot_info
@@ -128,6 +154,9 @@ impl Transfers {
                 other => return Err(unexpected(other)),
             };
             (job.is_begun, job.position) = (true, snapshot_info.position);
+            if let Some(cut) = &*self.cut.lock() {
+                cut.check(shard, tables.iter().map(|it| it.0), &snapshot_info)?;
+            }
             match self.keeping_alive(shard, job.id, || read(&mut job, snapshot_info)) {
                 Err(Error::Unavailable(why)) if attempts < ATTEMPTS => {
                     tracing::warn!(%shard, %why, "starting again")
@@ -138,11 +167,28 @@ impl Transfers {
         }
     }
 
+    /// Reads and checks some of a checkpoint's `files`, or if it `is_direct` has the primary of `shard` do so.
+    pub(crate) fn verify_files(
+        &self,
+        shard: ShardId,
+        location: &Location,
+        files: &[RowFile],
+        is_direct: bool,
+        on_progress: OnProgress<'_>,
+    ) -> Result<()> {
+        if !is_direct || files.is_empty() {
+            return row_file::verify(location, files, on_progress);
+        }
+        let (mut job, url) = (self.job(shard), location.to_string());
+        job.run_on_server(&TransferRequest::Verify { job: job.id, url, files: files.into() }, on_progress)
+            .map(drop)
+    }
+
     fn keeping_alive<T>(&self, shard: ShardId, job: JobId, work: impl FnOnce() -> T) -> T {
         std::thread::scope(|scope| {
             let (_until_done, done) = channel::<()>();
             scope.spawn(move || {
-                let control = LazyCell::new(|| self.pool_control.with_timeout(KEEP_ALIVE_TIMEOUT));
+                let connect = || self.pool_control.with_timeout(KEEP_ALIVE_TIMEOUT);
                 while done.recv_timeout(KEEP_ALIVE_INTERVAL) == Err(RecvTimeoutError::Timeout) {
                     let call = ServerCall::Transfer {
                         cluster: self.id,
@@ -150,7 +196,7 @@ impl Transfers {
                         transfer: TransferRequest::KeepAlive { job },
                     };
                     // A failure that lasts is met again by the work.
-                    if let Ok(control) = &*control {
+                    if let Ok(control) = self.keep_alive_control.get_or_init(connect) {
                         let _ = control.call_primary(shard, call);
                     }
                 }
@@ -287,26 +333,7 @@ pub(crate) fn totals(answers: Vec<ServerAnswer>, tables: usize) -> Result<Vec<Ta
         other => Err(unexpected(other)),
     });
     let shards = shards.collect::<Result<Vec<_>>>()?;
-    Ok((0..tables).map(|i| total(shards.iter().map(|shard| &shard[i]))).collect())
-}
-
-pub(crate) fn total<'a>(parts: impl Iterator<Item = &'a TableStats>) -> TableStats {
-    let add = |sum: TableStats, part: TableStats| TableStats {
-        rows: sum.rows + part.rows,
-        versions: sum.versions.wrapping_add(part.versions),
-        updates: sum.updates.wrapping_add(part.updates),
-        candidates: sum.candidates + part.candidates,
-        retention: sum.retention.plus(part.retention),
-        overwrites: sum.overwrites.wrapping_add(part.overwrites),
-        moment: [sum.moment, part.moment].into_iter().sum(),
-        announced: sum.announced.max(part.announced),
-        enforced: sum.enforced.max(part.enforced),
-        steps: sum.steps.max(part.steps),
-        state_reset_at: sum.state_reset_at.max(part.state_reset_at),
-        // A shard that an accepted loss has emptied has none.
-        origin: if sum.origin == part.origin { sum.origin } else { Default::default() },
-    };
-    parts.copied().reduce(add).unwrap_or_default()
+    Ok((0..tables).map(|i| shards.iter().map(|shard| &shard[i]).sum()).collect())
 }
 
 pub(crate) fn unexpected(answer: impl Debug) -> Error {

@@ -435,6 +435,12 @@ pub fn remove(location: &Location, id: u64, notes: &[String]) -> Result<()> {
     ["", LATE].iter().try_for_each(|ending| location.remove(&(note(id, &text) + ending)))
 }
 
+/// An empty file which says that checkpoint `id` has a damaged file. A save from a cut finds that out only after it has
+/// built on that checkpoint, so it tells the next one.
+pub fn damage_note(id: u64) -> String {
+    format!("damaged-{id:06}")
+}
+
 fn note(id: u64, text: &[u8]) -> String {
     format!("{UNCONFIRMED}{id:06}-{:08x}", frame::checksum(text))
 }

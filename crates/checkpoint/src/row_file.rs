@@ -53,12 +53,13 @@ pub fn write(
     mut take: impl FnMut() -> Result<RowChunk>,
     on_progress: OnProgress<'_>,
 ) -> Result<(RowFile, Vec<TableId>)> {
-    let mut upload = location.create(name)?;
+    let mut chunk = take()?;
+    let mut upload = location.create_large(name, chunk.most_bytes_left)?;
     upload.write(MAGIC)?;
     let mut file = RowFile { name: name.into(), bytes: MAGIC.len() as u64, checksum: 0 };
     let mut incomplete = Vec::new();
     loop {
-        let RowChunk { blocks, share, is_last, removed, dropped } = take()?;
+        let RowChunk { blocks, share, is_last, removed, dropped, .. } = chunk;
         incomplete.extend(dropped);
         let removed =
             removed.iter().map(|(table, ids)| (TableId(table.0 | REMOVED), ids.as_bytes().to_vec().into()));
@@ -74,6 +75,7 @@ pub fn write(
         if is_last {
             return upload.finish().map(|()| (file, incomplete));
         }
+        chunk = take()?;
     }
 }
 

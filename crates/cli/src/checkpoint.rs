@@ -105,10 +105,10 @@ pub(crate) fn run(args: Args) -> Result<()> {
         let options = SaveOptions { full: args.full, relay: args.relay, replaces_earlier: false };
         let saved = transfers.checkpoint(location, options);
         match (args.keep, &saved) {
-            (Some(keep), Ok(_)) => drop(transfers.prune(location, keep as usize)?),
+            (Some(keep), Ok(_)) => drop(transfers.prune(location, keep as usize, args.relay)?),
             // The place may be full of what only a prune removes, and then no later checkpoint would fit either.
             (Some(keep), Err(Error::Refused(Cause::File { fault: FileFault::Inaccessible, .. }))) => {
-                if let Err(why) = transfers.prune(location, keep as usize) {
+                if let Err(why) = transfers.prune(location, keep as usize, args.relay) {
                     tracing::warn!(%why, "the prune has failed too");
                 }
             }

@@ -44,11 +44,39 @@ impl Transfers {
         replaces_earlier: bool,
     ) -> PyResult<String> {
         let (transfers, options) = (self.0.get()?, SaveOptions { full, relay: false, replaces_earlier });
-        let typed = |(name, id, history)| (name, TableId(id), History(history));
-        let needed = needed.map(|tables| Needed(tables.into_iter().map(typed).collect()));
+        let needed = needed.map(typed_needed);
         with_warnings(py, || {
             Ok(json!(transfers.checkpoint_for(&open(url)?, options, needed.as_ref())?.summary()).to_string())
         })
+    }
+
+    /// Each table's name, moment and enforced generation. If it `holds` them, the next checkpoint or version has those rows.
+    #[pyo3(signature = (needed, holds = true))]
+    fn cut(
+        &self,
+        py: Python<'_>,
+        needed: Vec<(String, u32, u64)>,
+        holds: bool,
+    ) -> PyResult<Vec<(String, String, u64)>> {
+        let (transfers, needed) = (self.0.get()?, typed_needed(needed));
+        let states = detached(py, || if holds { transfers.cut(&needed) } else { transfers.states(&needed) })?;
+        Ok(states
+            .into_iter()
+            .map(|it| (it.info.name, it.moment.text(&it.info.spec), it.stats.enforced.0))
+            .collect())
+    }
+
+    fn end_cut(&self) -> PyResult<()> {
+        self.0.get().map(embank_admin::Transfers::end_cut)
+    }
+
+    fn cluster(&self) -> PyResult<u64> {
+        Ok(self.0.get()?.cluster().0)
+    }
+
+    fn verify_added(&self, py: Python<'_>, url: &str, checkpoint: u64) -> PyResult<()> {
+        let transfers = self.0.get()?;
+        with_warnings(py, || transfers.verify_added(&open(url)?, checkpoint))
     }
 
     /// Returns the checkpoint's summary and its identity.
@@ -167,6 +195,10 @@ impl Transfers {
     }
 }
 
+fn typed_needed(tables: Vec<(String, u32, u64)>) -> Needed {
+    Needed(tables.into_iter().map(|(name, id, history)| (name, TableId(id), History(history))).collect())
+}
+
 fn open(url: &str) -> Result<Location, Error> {
     Ok(Location::open(url)?.interrupted_by(interrupted))
 }
@@ -243,16 +275,6 @@ impl Advances {
 }
 
 #[pyfunction]
-pub(crate) fn verify_added(py: Python<'_>, url: &str, checkpoint: u64) -> PyResult<()> {
-    with_warnings(py, || embank_admin::verify_added(&open(url)?, checkpoint, interrupted))
-}
-
-#[pyfunction]
-pub(crate) fn prune_checkpoints(
-    py: Python<'_>,
-    url: &str,
-    keep: usize,
-    verified: Option<u64>,
-) -> PyResult<Vec<u64>> {
-    with_warnings(py, || Ok(embank_admin::prune_after(&open(url)?, keep, verified, interrupted)?.checkpoints))
+pub(crate) fn prune_checkpoints(py: Python<'_>, url: &str, keep: usize) -> PyResult<Vec<u64>> {
+    with_warnings(py, || Ok(embank_admin::prune(&open(url)?, keep, interrupted)?.checkpoints))
 }

@@ -16,6 +16,7 @@ mod logs;
 mod named;
 mod pack;
 mod packed;
+mod saves;
 mod serving;
 mod spread;
 mod table;
@@ -53,8 +54,7 @@ mod _native {
         bags::{pool, sum_rows},
         batch::{Batch, start_numpy},
         checkpoints::{
-            Advances, Transfers, checkpoint_tables, list_checkpoints, prune_checkpoints, verify_added,
-            verify_checkpoint,
+            Advances, Transfers, checkpoint_tables, list_checkpoints, prune_checkpoints, verify_checkpoint,
         },
         client::{Client, Listing},
         config::{check_lr, default_table, defaults, round_as_stored},
@@ -63,6 +63,7 @@ mod _native {
         named::{fetch, prefetch},
         packed::{OpenTables, Packed, add_up, announce, fetch_packed, merge, pack, packed_updates},
         run_command,
+        saves::{Files, absolute_url, remove_checkpoints},
         serving::Reader,
         table::{Table, counters, flush, harmed},
         updates::{Updates, check_step, count_updates, update},

@@ -64,6 +64,7 @@ impl ServerCall {
         match self {
             Self::TableStats { .. } | Self::IsHeld { .. } => Access::Reader,
             Self::Fence { .. } | Self::Draw { .. } | Self::IsTrained { .. } => Access::Worker,
+            Self::Cut { .. } | Self::KeepCut { .. } => Access::Worker,
             Self::Transfer { transfer, .. } => transfer.access(),
             _ => Access::Operator,
         }

@@ -163,6 +163,17 @@ pub enum ServerCall {
     /// To shard 0, for a generation that is above any of these tables' and that no other load of them gets:
     /// [`ServerAnswer::Drawn`]. That shard has then announced it.
     Draw { cluster: ClusterId, history: History, tables: Vec<TableId> },
+    /// Counts tables on those of the `shards` whose primary the server is: [`ServerAnswer::Cut`]. For a `cut`, each also
+    /// holds a snapshot of them, until a [`TransferRequest::Begin`] takes that over. It puts nothing in the log.
+    Cut {
+        cluster: ClusterId,
+        history: History,
+        cut: Option<crate::transfer::JobId>,
+        shards: Vec<ShardId>,
+        tables: Vec<TableId>,
+    },
+    /// Says that a cut's caller is still there, or no longer needs it: [`TransferReply::Done`].
+    KeepCut { cluster: ClusterId, cut: crate::transfer::JobId, has_ended: bool },
     /// Takes one shard to a stage of a load: [`ServerAnswer::Fenced`].
     Fence { cluster: ClusterId, shard: ShardId, fence: Fence },
 }
@@ -213,6 +224,8 @@ pub enum ServerAnswer {
     Trained(bool),
     /// The fence is committed, and all pushes that were logged ahead of it are applied.
     Fenced,
+    /// The shards that were counted, each with its [`TableStats::fingerprint`], and each table's sum over them.
+    Cut(Vec<(ShardId, u64)>, Vec<TableStats>),
     /// The load's generation.
     Drawn(Generation),
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use embank_rows::{Dtype, RowId, ShardSalt, TableId, number};
+use embank_rows::{Dtype, RowId, ShardSalt, TableId, mix, number};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::{History, LogIndex};
@@ -36,6 +36,8 @@ pub enum TransferRequest {
         pace: Pace,
         mark: Mark,
         weights: Option<Dtype>,
+        /// The snapshot is that of this [cut](crate::control::ServerCall::Cut), if the primary still has it.
+        cut: Option<JobId>,
     },
     /// For the snapshot's next rows, counting calls from 0: [`TransferReply::Rows`]. The `position` is the one that
     /// the caller was told, since a `Begin` that comes very late can start another snapshot under the same id.
@@ -122,6 +124,8 @@ pub struct RowChunk {
     pub removed: Vec<(TableId, Vec<RowId>)>,
     /// Tables that have just been dropped, so that the rest of their rows will not come.
     pub dropped: Vec<TableId>,
+    /// All later chunks have at most about so many bytes.
+    pub most_bytes_left: u64,
 }
 
 /// Rows of one table, which are not copied into their frame or out of it.
@@ -222,6 +226,40 @@ pub struct TableStats {
     /// The shard's latest reset of the optimizer's state. That raises no version, so the rows of a snapshot from before
     /// it must not be restored together with later ones.
     pub state_reset_at: LogIndex,
+}
+
+impl TableStats {
+    /// Changes whenever any of one shard's `tables` is written, and not when its rows expire.
+    pub fn fingerprint<'a>(tables: impl Iterator<Item = (TableId, &'a Self)>) -> u64 {
+        let of_table = |(id, it): (TableId, &Self)| {
+            [it.moment.0, it.updates, it.steps, it.state_reset_at.0]
+                .into_iter()
+                .fold(id.0.into(), |hash, it| mix(mix(hash) ^ it))
+        };
+        tables.filter(|(id, _)| !id.is_candidates()).map(of_table).fold(0, u64::wrapping_add)
+    }
+}
+
+/// Adds up the shards' parts of one table.
+impl<'a> std::iter::Sum<&'a Self> for TableStats {
+    fn sum<I: Iterator<Item = &'a Self>>(parts: I) -> Self {
+        let add = |sum: TableStats, part: TableStats| TableStats {
+            rows: sum.rows + part.rows,
+            versions: sum.versions.wrapping_add(part.versions),
+            updates: sum.updates.wrapping_add(part.updates),
+            candidates: sum.candidates + part.candidates,
+            retention: sum.retention.plus(part.retention),
+            overwrites: sum.overwrites.wrapping_add(part.overwrites),
+            moment: [sum.moment, part.moment].into_iter().sum(),
+            announced: sum.announced.max(part.announced),
+            enforced: sum.enforced.max(part.enforced),
+            steps: sum.steps.max(part.steps),
+            state_reset_at: sum.state_reset_at.max(part.state_reset_at),
+            // A shard that an accepted loss has emptied has none.
+            origin: if sum.origin == part.origin { sum.origin } else { Default::default() },
+        };
+        parts.copied().reduce(add).unwrap_or_default()
+    }
 }
 
 /// What a restore has said about a table's source. Shards only keep it.

@@ -29,7 +29,7 @@ impl Folder {
 }
 
 impl Backend for Folder {
-    fn create(&self, name: &str) -> io::Result<Box<dyn FileWriter>> {
+    fn create(&self, name: &str, _most_bytes: u64) -> io::Result<Box<dyn FileWriter>> {
         Ok(Box::new(match &self.roots {
             Some(roots) => NewFile::create_resolved(roots.resolve(&self.path.join(name))?)?,
             None => NewFile::create(self.path.join(name))?,

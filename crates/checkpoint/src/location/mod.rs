@@ -51,7 +51,7 @@ pub struct FileInfo {
 
 /// Names are relative, with `/` between their parts.
 trait Backend: Send + Sync {
-    fn create(&self, name: &str) -> io::Result<Box<dyn FileWriter>>;
+    fn create(&self, name: &str, most_bytes: u64) -> io::Result<Box<dyn FileWriter>>;
     /// Makes a small file appear whole and durable, or fails with `AlreadyExists`.
     fn publish(&self, name: &str, contents: Bytes) -> io::Result<()>;
     fn size(&self, name: &str) -> io::Result<u64>;
@@ -80,6 +80,11 @@ impl Location {
     /// S3's endpoint, region and credentials come from the usual `AWS_` variables, never from the URL.
     pub fn open(url: &str) -> Result<Self> {
         Self::open_within(url, None)
+    }
+
+    /// What a location at `url` displays as. Unlike opening one on S3, this is quick.
+    pub fn absolute_url(url: &str) -> Result<String> {
+        Ok(Url::parse(url)?.to_string())
     }
 
     fn open_within(url: &str, roots: Option<CheckpointRoots>) -> Result<Self> {
@@ -112,9 +117,14 @@ impl Location {
         }
     }
 
-    /// Starts writing a new file.
+    /// Starts writing a new file of at most 64 GiB.
     pub fn create(&self, name: &str) -> Result<Upload> {
-        let writer = self.attempt("create", name, |backend| backend.create(name))?;
+        self.create_large(name, 0)
+    }
+
+    /// The same for a file that may come to about so many bytes.
+    pub fn create_large(&self, name: &str, most_bytes: u64) -> Result<Upload> {
+        let writer = self.attempt("create", name, |backend| backend.create(name, most_bytes))?;
         Ok(Upload { path: self.path(name), writer })
     }
 

@@ -9,7 +9,8 @@ use bytes::Bytes;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::path::Path;
 use object_store::{
-    ClientConfigKey, MultipartUpload, ObjectStore, ObjectStoreExt, PutMode, PutPayloadMut, RetryConfig,
+    BackoffConfig, ClientConfigKey, MultipartUpload, ObjectStore, ObjectStoreExt, PutMode, PutPayloadMut,
+    RetryConfig,
 };
 use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
@@ -18,13 +19,15 @@ use super::interrupt::{INTERRUPT_CHECK_INTERVAL, Interrupt};
 use super::{Backend, FileInfo, FileWriter};
 use crate::Error;
 
-const FIRST_PART_BYTES: usize = 8 << 20;
-/// S3 takes 10,000 parts. Growing by the first's size this often, they hold over a terabyte.
-const PARTS_OF_ONE_SIZE: usize = 256;
+/// All of a file's parts but the last have one size, as Cloudflare R2 and other stores demand. It is at least this.
+const MIN_PART_BYTES: usize = 8 << 20;
+/// S3 takes 10,000 parts, which leaves room for a file that is a fifth longer than was expected.
+const MAX_PARTS: u64 = 8192;
 const PARTS_IN_FLIGHT: usize = 4;
 
 /// Long enough to ride out throttling, and short enough for a person to wait for the error.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
+const LONGEST_BACKOFF: Duration = Duration::from_secs(3);
 
 /// The library's timeouts cannot be turned off by name.
 const NO_TIMEOUT: &str = "365days";
@@ -55,7 +58,8 @@ impl S3 {
             .filter_map(|key| builder.get_config_value(key))
             .any(|it| it.starts_with("http://"));
         let builder = if names_http { builder.with_allow_http(true) } else { builder };
-        let retry = RetryConfig { retry_timeout: RETRY_TIMEOUT, ..RetryConfig::default() };
+        let backoff = BackoffConfig { max_backoff: LONGEST_BACKOFF, ..BackoffConfig::default() };
+        let retry = RetryConfig { retry_timeout: RETRY_TIMEOUT, max_retries: 1000, backoff };
         let [whole, silence] =
             [ClientConfigKey::Timeout, ClientConfigKey::ReadTimeout].map(AmazonS3ConfigKey::Client);
         let longest_silence = builder.get_config_value(&silence).or(builder.get_config_value(&whole));
@@ -157,14 +161,14 @@ impl Watch {
 }
 
 impl Backend for S3 {
-    fn create(&self, name: &str) -> io::Result<Box<dyn FileWriter>> {
+    fn create(&self, name: &str, most_bytes: u64) -> io::Result<Box<dyn FileWriter>> {
         let watch = self.watch(name)?;
         Ok(Box::new(Multipart {
             upload: self.waiter.wait(watch.clone().send(0, self.uploads()?.put_multipart(&watch.path)))??,
             watch,
             bytes: 0,
             part: PutPayloadMut::new(),
-            parts_sent: 0,
+            part_bytes: MIN_PART_BYTES.max((most_bytes / MAX_PARTS) as usize),
             in_flight: JoinSet::new(),
             is_finished: false,
             waiter: self.waiter.clone(),
@@ -208,7 +212,7 @@ struct Multipart {
     watch: Watch,
     bytes: u64,
     part: PutPayloadMut,
-    parts_sent: usize,
+    part_bytes: usize,
     in_flight: JoinSet<io::Result<()>>,
     is_finished: bool,
     waiter: Arc<Waiter>,
@@ -221,7 +225,6 @@ impl Multipart {
             let part = std::mem::take(&mut self.part).freeze();
             let sending = self.watch.clone().send(part.content_length(), self.upload.put_part(part));
             self.in_flight.spawn_on(sending, self.waiter.runtime.handle());
-            self.parts_sent += 1;
         }
         while self.in_flight.len() > in_flight
             && let Some(sent) = self.waiter.wait(self.in_flight.join_next())?
@@ -233,11 +236,13 @@ impl Multipart {
 }
 
 impl FileWriter for Multipart {
-    fn write(&mut self, bytes: Bytes) -> io::Result<()> {
+    fn write(&mut self, mut bytes: Bytes) -> io::Result<()> {
         self.bytes += bytes.len() as u64;
-        self.part.push(bytes);
-        if self.part.content_length() >= FIRST_PART_BYTES * (1 + self.parts_sent / PARTS_OF_ONE_SIZE) {
-            self.send_part(PARTS_IN_FLIGHT - 1)?;
+        while !bytes.is_empty() {
+            self.part.push(bytes.split_to(bytes.len().min(self.part_bytes - self.part.content_length())));
+            if self.part.content_length() == self.part_bytes {
+                self.send_part(PARTS_IN_FLIGHT - 1)?;
+            }
         }
         Ok(())
     }
@@ -247,7 +252,7 @@ impl FileWriter for Multipart {
         // S3 may take minutes to join the parts. If its answer is lost, the repeat finds no upload, but the file is there.
         let Watch { store, path } = &self.watch;
         if let Err(error) =
-            self.waiter.wait(self.watch.clone().send(FIRST_PART_BYTES, self.upload.complete()))?
+            self.waiter.wait(self.watch.clone().send(MIN_PART_BYTES, self.upload.complete()))?
             && (error.kind() != io::ErrorKind::NotFound
                 || !self.waiter.wait(store.head(path))?.is_ok_and(|found| found.size == self.bytes))
         {

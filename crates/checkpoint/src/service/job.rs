@@ -227,6 +227,7 @@ impl SnapshotReader {
             }
         }
         chunk.share = 1.0 - self.snapshot.rows_left() as f32 / self.rows.max(1) as f32;
+        chunk.most_bytes_left = self.snapshot.most_bytes_left();
         Ok(chunk)
     }
 }

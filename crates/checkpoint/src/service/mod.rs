@@ -3,6 +3,7 @@
 //! Files are written and read on a job's own thread. It keeps the shard from its other work only while it
 //! copies a few megabytes of rows.
 
+mod cuts;
 mod job;
 mod weights;
 
@@ -13,10 +14,11 @@ use std::time::{Duration, Instant};
 use embank_rows::{ShardId, TableId};
 use embank_shard::{LogEntry, RowBlock, Shard, Snapshot, SnapshotError};
 use embank_wire::control::ServerAnswer;
-use embank_wire::transfer::{JobId, SnapshotInfo, TransferReply, TransferRequest};
+use embank_wire::transfer::{JobId, SnapshotInfo, TableStats, TransferReply, TransferRequest};
 use embank_wire::{Cause, History, LogIndex, Mark, Refusal};
 use parking_lot::Mutex;
 
+use self::cuts::{Cuts, Held};
 use self::job::{Job, Pacer, SnapshotReader};
 use self::weights::WeightsOnly;
 use crate::location::CheckpointRoots;
@@ -46,12 +48,13 @@ pub struct TransferService {
     roots: CheckpointRoots,
     caller_timeout: Duration,
     jobs: Mutex<HashMap<JobId, Arc<Job>>>,
+    cuts: Cuts,
 }
 
 impl TransferService {
     /// Starts a service that uses files only under `roots`, and ends a job whose caller is silent for `caller_timeout`.
     pub fn start(roots: CheckpointRoots, caller_timeout: Duration) -> std::io::Result<Arc<Self>> {
-        let service = Arc::new(Self { roots, caller_timeout, jobs: Mutex::default() });
+        let service = Arc::new(Self { roots, caller_timeout, jobs: Mutex::default(), cuts: Cuts::default() });
         let watched = Arc::downgrade(&service);
         std::thread::Builder::new().name("transfer-watch".into()).spawn(move || watch(&watched))?;
         Ok(service)
@@ -85,6 +88,33 @@ impl TransferService {
         }
     }
 
+    /// One shard's part in a [cut](embank_wire::control::ServerCall::Cut), which does not block. The `primary` must just
+    /// have confirmed that it is one.
+    pub fn cut(
+        &self,
+        cut: Option<JobId>,
+        shard: ShardId,
+        primary: &dyn PrimaryReplica,
+        history: History,
+        tables: &[TableId],
+    ) -> Result<Vec<TableStats>> {
+        let Some(cut) = cut else {
+            return visit(primary, |shard| {
+                check_has_tables(shard, history, tables.iter().copied())?;
+                let stats = tables.iter().map(|&id| shard.table_stats(id));
+                stats.collect::<Option<_>>().ok_or(Cause::TableDropped { table: None }.into())
+            });
+        };
+        let all_rows = tables.iter().map(|&id| (id, LogIndex(0))).collect();
+        let (snapshot, info) = begin(primary, history, all_rows, Mark::default())?;
+        self.cuts.add(cut, shard, Held { tables: tables.into(), snapshot, info })
+    }
+
+    /// See [`embank_wire::control::ServerCall::KeepCut`].
+    pub fn keep_cut(&self, cut: JobId, has_ended: bool) {
+        self.cuts.keep(cut, has_ended);
+    }
+
     fn carry_out(
         &self,
         shard: ShardId,
@@ -98,9 +128,19 @@ impl TransferService {
             TransferRequest::CheckLocation { url } => {
                 self.roots.open(&url, []).map(|_| TransferReply::Direct(true))
             }
-            TransferRequest::Begin { job, history, tables, pace, mark, weights } => {
+            TransferRequest::Begin { job, history, tables, pace, mark, weights, cut } => {
                 let weights = weights.map(|dtype| WeightsOnly::new(dtype, &tables, primary.clone()));
-                let (snapshot, info) = begin(&*primary, history, tables, mark)?;
+                let (snapshot, info) = match cut.and_then(|cut| self.cuts.take(cut, shard)) {
+                    mut held @ Some(_) => visit(&*primary, |shard| {
+                        shard.check_history(history).map_err(refused)?;
+                        held.take().expect("a shard is visited once").narrow(shard, &tables, mark)
+                    })?,
+                    None => {
+                        // Only the true primary can commit, and by then it has applied all that was ever acknowledged.
+                        primary.submit(LogEntry::Epoch).map_err(refused)?;
+                        begin(&*primary, history, tables, mark)?
+                    }
+                };
                 // Of two copies of this call the first snapshot stays, and both are told of that one.
                 let reader = SnapshotReader::new(snapshot, info.position, pace);
                 let info = self.add(job, Job::new(Some((reader, info))).of_weights(weights))?.info.clone();
@@ -204,6 +244,7 @@ fn watch(service: &Weak<TransferService>) {
                 service.end(id);
             }
         }
+        service.cuts.drop_stalled(service.caller_timeout);
         drop(service);
         std::thread::sleep(WATCH_INTERVAL);
     }
@@ -215,25 +256,14 @@ fn begin(
     tables: Vec<(TableId, LogIndex)>,
     mark: Mark,
 ) -> Result<(Snapshot, SnapshotInfo)> {
-    // Only the true primary can commit, and by then it has applied all that was ever acknowledged.
-    primary.submit(LogEntry::Epoch).map_err(refused)?;
     let undelivered = primary.undelivered_times(&Vec::from_iter(tables.iter().map(|&(id, _)| id)));
     let undelivered = undelivered.ok_or_else(|| refused(Refusal::NotPrimary))?;
     visit(primary, |shard| {
-        shard.check_history(history).map_err(refused)?;
-        let is_yet_to_come = |&(id, _): &(TableId, _)| match shard.catalog().table(id.owner()) {
-            Some(listed) => listed.loading || shard.table_stats(id).is_none(),
-            None => id.owner() > shard.catalog().last_table,
-        };
-        if tables.iter().any(is_yet_to_come) {
-            return Err(refused(Refusal::Busy));
-        }
+        check_has_tables(shard, history, tables.iter().map(|&(id, _)| id))?;
         let positions = || tables.iter().map(|&(_, since)| since).filter(|&since| since > LogIndex(0));
-        let is_of_this_log =
-            positions().all(|since| since <= shard.applied() && shard.lineage().mark_at(since) == Some(mark));
         let (mut wanted, dropped): (Vec<_>, Vec<_>) =
             tables.iter().partition(|(id, _)| shard.catalog().table(id.owner()).is_some());
-        if !is_of_this_log {
+        if !is_of_this_log(shard, shard.applied(), &tables, mark) {
             wanted.iter_mut().for_each(|(_, since): &mut (TableId, _)| *since = LogIndex(0));
         }
         let snapshot = shard.snapshot(&wanted).map_err(snapshot_error)?;
@@ -250,6 +280,25 @@ fn begin(
         };
         Ok((snapshot, info))
     })
+}
+
+fn check_has_tables(
+    shard: &Shard,
+    history: History,
+    mut tables: impl Iterator<Item = TableId>,
+) -> Result<()> {
+    shard.check_history(history).map_err(refused)?;
+    let is_yet_to_come = |id: TableId| match shard.catalog().table(id.owner()) {
+        Some(listed) => listed.loading || shard.table_stats(id).is_none(),
+        None => id.owner() > shard.catalog().last_table,
+    };
+    if tables.any(is_yet_to_come) { Err(refused(Refusal::Busy)) } else { Ok(()) }
+}
+
+/// Whether the log, as far as `until`, has this `mark` at all of the `tables`' positions.
+fn is_of_this_log(shard: &Shard, until: LogIndex, tables: &[(TableId, LogIndex)], mark: Mark) -> bool {
+    let mut positions = tables.iter().map(|&(_, since)| since).filter(|&since| since > LogIndex(0));
+    positions.all(|since| since <= until && shard.lineage().mark_at(since) == Some(mark))
 }
 
 fn submit(primary: &dyn PrimaryReplica, entry: LogEntry) -> Result<()> {

@@ -1,5 +1,6 @@
 //! An operator's connection to a server, and that of a worker who counts a table's rows, fences it or saves it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use embank_rows::{ShardId, TableId};
 use embank_shard::{Deletion, LogEntry, Shard};
 use embank_wire::control::{DeletionId, ServerAnswer, ServerCall};
 use embank_wire::frame::{MAX_BODY_BYTES, read_message};
-use embank_wire::transfer::TransferRequest;
+use embank_wire::transfer::{JobId, TableStats, TransferReply, TransferRequest};
 use embank_wire::{ClusterId, Fence, FenceStage, History, Refusal, Role};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -63,6 +64,13 @@ pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<
                     _ => delete(server, cluster, shard, deletion).await,
                 }
             }
+            ServerCall::Cut { cluster, history, cut: id, shards, tables } => {
+                cut(server, cluster, history, id, &shards, &tables).await
+            }
+            ServerCall::KeepCut { cut, has_ended, .. } => {
+                server.transfers.keep_cut(cut, has_ended);
+                Ok(ServerAnswer::Transfer(TransferReply::Done))
+            }
             ServerCall::BeginDelete { cluster, shard } => begin_delete(server, cluster, shard).await,
             ServerCall::IsHeld { cluster, shard, table, job } => {
                 replica(server, cluster, shard).and_then(|it| {
@@ -99,6 +107,35 @@ async fn table_stats(
         tables.iter().map(|&table| shard.table_stats(table).ok_or(missing(table))).collect::<Result<_, _>>()
     });
     Ok(ServerAnswer::TableStats(counted.ok_or(Refusal::NotPrimary)??))
+}
+
+async fn cut(
+    server: &Server,
+    cluster: ClusterId,
+    history: History,
+    id: Option<JobId>,
+    shards: &[ShardId],
+    tables: &[TableId],
+) -> Result<ServerAnswer, Refusal> {
+    let mut counted = BTreeMap::new();
+    for &shard in shards {
+        let Ok(hosted) = replica(server, cluster, shard) else { continue };
+        match hosted.confirm().await {
+            Ok(()) => {}
+            Err(Refusal::NotPrimary) => continue,
+            // That has taken seconds, and so might each of the others.
+            Err(_) => break,
+        }
+        match server.transfers.cut(id, shard, &BlockingReplica(hosted, Handle::current()), history, tables) {
+            Ok(stats) => _ = counted.insert(shard, stats),
+            Err(embank_wire::Error::Unavailable(_)) => {}
+            Err(error) => return Ok(error.into()),
+        }
+    }
+    let fingerprint =
+        |(&shard, stats): (_, &Vec<_>)| (shard, TableStats::fingerprint(tables.iter().copied().zip(stats)));
+    let sums = (0..tables.len()).map(|place| counted.values().map(|stats| &stats[place]).sum());
+    Ok(ServerAnswer::Cut(counted.iter().map(fingerprint).collect(), sums.collect()))
 }
 
 async fn is_trained(

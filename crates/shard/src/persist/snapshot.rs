@@ -76,6 +76,16 @@ impl Snapshot {
         self.state.lock().tables.values().map(|part| part.cursor.rows_left()).sum()
     }
 
+    /// The most that is still to be taken.
+    pub fn most_bytes_left(&self) -> u64 {
+        let state = self.state.lock();
+        let unscanned = |part: &TableSnapshot| {
+            part.cursor.rows_left() * RowBlock::row_bytes(part.spec.row_floats()) as u64
+        };
+        let removed = state.removed.iter().map(|(_, ids)| size_of_val(&**ids) as u64);
+        state.tables.values().map(unscanned).chain(removed).sum::<u64>() + state.saved_bytes
+    }
+
     /// The saved rows that wait to be taken, as a share of their bound. Above 1, the shard refuses pushes.
     pub fn backlog(&self) -> f32 {
         self.state.lock().backlog()
@@ -122,6 +132,34 @@ impl Shard {
         let state = Arc::new(Mutex::new(state));
         self.snapshots.0.push(Arc::downgrade(&state));
         Ok(Snapshot { state, is_whole })
+    }
+
+    /// Makes a `snapshot` of all rows, of which none has been taken, one of the `wanted` tables' changes. Rows that have
+    /// been saved since it began stay in it.
+    ///
+    /// It stays whole if a table has forgotten which rows it has lost since its position, or has been reset since.
+    pub fn narrow(
+        &self,
+        snapshot: &mut Snapshot,
+        wanted: &[(TableId, LogIndex)],
+    ) -> Result<(), SnapshotError> {
+        self.check_own(snapshot)?;
+        let (state, wanted) = (&mut *snapshot.state.lock(), BTreeMap::from_iter(wanted.iter().copied()));
+        for (_, part) in state.tables.extract_if(.., |id, _| !wanted.contains_key(id)) {
+            state.saved_bytes -= part.saved.iter().map(|block| block.bytes() as u64).sum::<u64>();
+        }
+        let with_base = state.tables.iter().filter(|(id, _)| wanted[id] > LogIndex(0));
+        let removed = Option::<Vec<_>>::from_iter(with_base.map(|(&id, part)| {
+            let table = self.tables.get(&id).filter(|_| wanted[&id] >= part.state_reset_at)?;
+            Some(table.removed.between(wanted[&id], part.until)?.map(move |ids| (id, ids)))
+        }));
+        if let Some(removed) = removed.filter(|tables| !tables.is_empty()) {
+            (state.removed, snapshot.is_whole) = (removed.into_iter().flatten().collect(), false);
+            for (id, part) in &mut state.tables {
+                part.since = wanted[id]; // The walk has not begun.
+            }
+        }
+        Ok(())
     }
 
     /// Whether the snapshots have room for the rows that the next `entry` changes. If they lack it, this saves as many of
@@ -185,9 +223,7 @@ impl Shard {
 
     /// More rows of `snapshot`, in no particular order; perhaps none yet. `None` once all have been taken.
     pub fn next_rows(&self, snapshot: &Snapshot) -> Result<Option<(TableId, RowBlock)>, SnapshotError> {
-        if !self.snapshots.0.iter().any(|ours| ours.as_ptr() == Arc::as_ptr(&snapshot.state)) {
-            return Err(SnapshotError::Reloaded);
-        }
+        self.check_own(snapshot)?;
         let state = &mut *snapshot.state.lock();
         if state.overran {
             return Err(SnapshotError::Overrun);
@@ -221,6 +257,11 @@ impl Shard {
             }
         }
         Ok(Some((id, self.stamped(id, block))))
+    }
+
+    fn check_own(&self, snapshot: &Snapshot) -> Result<(), SnapshotError> {
+        let is_own = self.snapshots.0.iter().any(|ours| ours.as_ptr() == Arc::as_ptr(&snapshot.state));
+        is_own.then_some(()).ok_or(SnapshotError::Reloaded)
     }
 
     /// Rows take their ages along, since any table may yet get a retention.

@@ -48,8 +48,14 @@ impl RemovedIds {
 
     /// The ids that were removed after `position`, unless some of them are forgotten.
     pub fn after(&self, position: LogIndex) -> Option<impl Iterator<Item = Arc<[RowId]>>> {
+        self.between(position, LogIndex(u64::MAX))
+    }
+
+    /// The same, up to and including the entry `until`.
+    pub fn between(&self, position: LogIndex, until: LogIndex) -> Option<impl Iterator<Item = Arc<[RowId]>>> {
         let first = self.batches.partition_point(|&(index, _)| index <= position);
-        (position >= self.complete_after).then(|| self.batches.range(first..).map(|(_, ids)| ids.clone()))
+        let batches = self.batches.range(first..).take_while(move |&&(index, _)| index <= until);
+        (position >= self.complete_after).then(|| batches.map(|(_, ids)| ids.clone()))
     }
 
     pub fn bytes(&self) -> usize {
