@@ -40,6 +40,11 @@ CASES = {
         "rebuild": "How long a rebuild takes, and what it costs training",
         "restart": "Peak disk, disk writes, and a restart of all servers",
     },
+    "sizing": {
+        "wear": "Memory for a row, bytes written for a pushed row, peak disk, and the replay",
+        "int16": "The speed with rows of 16 bits",
+        "rounding": "The gate for rows of 16 bits: held-out loss after a million steps",
+    },
     "half_broken": {
         "ailing": "How soon a job is back at its speed when one server has a bad link, disk or CPU"
     },

@@ -35,6 +35,7 @@ pub mod workload;
 pub use interface::Store;
 pub use job::Job;
 pub use local_table::LocalTable;
+pub use model::{Input, Model};
 pub use protocol::{Counters, RowsMoved};
 pub use run::run;
 pub use wire::Wire;

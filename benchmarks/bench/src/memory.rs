@@ -37,7 +37,7 @@ pub(crate) fn check(job: &Job, servers: &ServerArgs) -> Result<()> {
     };
 
     let rows = if job.table.fill { job.workload.row_count()? as f64 } else { rows_in(samples) };
-    let row_bytes = 4.0 * job.spec().row_floats() as f64 + SERVER_BYTES_PER_ROW;
+    let row_bytes = 4.0 * job.spec().stored_words() as f64 + SERVER_BYTES_PER_ROW;
     let copies = f64::from(servers.count.min(2));
     let table = copies * rows * row_bytes;
     let folder = servers.data.clone().unwrap_or_else(std::env::temp_dir);

@@ -15,7 +15,7 @@ pub(crate) fn sigmoid(logit: f32) -> f32 {
 
 /// A batch as the model sees it.
 #[derive(Clone, Copy)]
-pub(crate) struct Input<'a> {
+pub struct Input<'a> {
     /// The distinct rows, one after another.
     pub values: &'a [f32],
     /// For each id of each sample, the index of its row in `values`.
@@ -25,7 +25,7 @@ pub(crate) struct Input<'a> {
 }
 
 /// The model's working memory; all its parameters are in the table.
-pub(crate) struct Model {
+pub struct Model {
     dim: usize,
     /// The sum of one sample's rows.
     sum: Vec<f32>,
@@ -38,7 +38,8 @@ pub(crate) struct Model {
 }
 
 impl Model {
-    pub(crate) fn new(dim: usize, seed: u64) -> Self {
+    /// For rows of `dim` values. The `seed` draws the noise that stands in for gradients where there are no labels.
+    pub fn new(dim: usize, seed: u64) -> Self {
         let (sum, noise) = (vec![0.0; dim], Rng::new(seed));
         Self { dim, sum, lengths: Vec::new(), errors: Vec::new(), drawn_noise: Vec::new(), noise }
     }
@@ -50,7 +51,7 @@ impl Model {
     }
 
     /// Returns the summed loss, and writes its gradient for each row of `input.values`.
-    pub(crate) fn gradients(&mut self, input: Input, labels: &[f32], gradients: &mut [f32]) -> f64 {
+    pub fn gradients(&mut self, input: Input, labels: &[f32], gradients: &mut [f32]) -> f64 {
         pulp::Arch::new().dispatch(
             #[inline(always)]
             || self.backward(input, labels, gradients),

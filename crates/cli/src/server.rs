@@ -36,7 +36,7 @@ pub(crate) struct Args {
     /// [default: the host's name; on loopback, each server is a machine of its own]
     #[arg(long, env = "EMBANK_MACHINE", value_name = "NAME", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     machine: Option<String>,
-    /// How long SIGTERM waits for other servers to take over
+    /// How long SIGTERM waits for other servers to take over, and for the changed rows to be written
     #[arg(long, env = "EMBANK_HANDOVER_TIMEOUT", default_value = "25", value_name = "SECONDS", value_parser = seconds)]
     handover_timeout: Duration,
     /// For tests: how long the caller of a checkpoint or a restore may be silent
@@ -68,6 +68,14 @@ pub(crate) struct ResourceArgs {
     /// The most of one shard to copy to another server each second. A copy slows down by itself for training
     #[arg(long, env = "EMBANK_COPY_RATE", default_value = "1GiB", value_name = "SIZE", value_parser = copy_rate)]
     pub copy_rate: u64,
+    /// Write the changed rows each time that the log has grown by this share of the rows' size, or sooner if the disk lacks
+    /// room. A larger share wears the disk less, and takes more of it
+    #[arg(long, env = "EMBANK_LOG_SHARE", default_value = "1", value_name = "SHARE", value_parser = log_share)]
+    pub log_share: f64,
+    /// Write them sooner if a restart would otherwise replay a shard's log for longer than about this, on one core
+    #[arg(long, env = "EMBANK_MAX_REPLAY", default_value = "300", value_name = "SECONDS")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    pub max_replay: u32,
     /// Threads that answer workers and peers [default: the machine's cores, shared out; at most 16]
     #[arg(long, env = "EMBANK_THREADS", value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -102,6 +110,11 @@ fn copy_rate(text: &str) -> Result<u64, String> {
         .ok_or_else(|| "expected at least 1kB, with a unit as in 100MiB; for no limit, give 1TiB".into())
 }
 
+fn log_share(text: &str) -> Result<f64, String> {
+    let share = text.parse().ok().filter(|share| (0.01..=100.0).contains(share));
+    share.ok_or_else(|| "expected a number from 0.01 to 100".into())
+}
+
 pub(crate) fn run(args: Args) -> Result<()> {
     let settings = ServerConfig {
         data: args.data,
@@ -113,6 +126,8 @@ pub(crate) fn run(args: Args) -> Result<()> {
         transfer_timeout: args.transfer_timeout,
         copy_bytes_per_s: args.resources.copy_rate,
         scrub_period: args.scrub_period,
+        log_share: args.resources.log_share,
+        max_replay: Duration::from_secs(args.resources.max_replay.into()),
         threads: args.resources.threads(1),
         handover_timeout: args.handover_timeout,
         addresses: args.listen.into(),

@@ -116,6 +116,8 @@ impl Args {
                 .with("threads", self.resources.threads(servers).to_string())
                 .with_any("checkpoint-root", &self.resources.checkpoint_root)
                 .with("copy-rate", self.resources.copy_rate.to_string())
+                .with("log-share", self.resources.log_share.to_string())
+                .with("max-replay", self.resources.max_replay.to_string())
                 .with("disk-reserve", self.resources.disk_reserve.to_string());
             children.spawn("server", &name, flags)?;
         }

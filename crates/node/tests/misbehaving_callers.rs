@@ -56,6 +56,8 @@ async fn start_server(folder: &TempDir, coordinator: String) -> String {
         checkpoint_roots: Default::default(),
         transfer_timeout: Duration::from_secs(60),
         copy_bytes_per_s: 1 << 30,
+        log_share: 1.0,
+        max_replay: Duration::from_secs(300),
         scrub_period: Duration::from_secs(3600),
         threads: 1,
         handover_timeout: Duration::from_secs(1),

@@ -31,6 +31,8 @@ pub struct ReplicaConfig {
     pub log_share: f64,
     /// They are saved no more often than each time that it has grown by about this much.
     pub min_log_bytes: u64,
+    /// They are saved sooner if replaying the log would otherwise take longer than about this.
+    pub max_replay: Duration,
     /// The least pace at which rows are saved. It is higher if it must be, to keep the log short.
     pub save_bytes_per_s: u64,
     /// The highest pace of a copy to another server. It goes slower if training needs the link.
@@ -52,8 +54,9 @@ impl Default for ReplicaConfig {
             window_bytes: 32 << 20,
             recent_bytes: 64 << 20,
             batch_bytes: 1 << 20,
-            log_share: 0.2,
+            log_share: 1.0,
             min_log_bytes: 128 << 20,
+            max_replay: Duration::from_secs(300),
             save_bytes_per_s: 16 << 20,
             copy_bytes_per_s: 1 << 30,
             scrub_period: Duration::from_secs(24 * 3600),

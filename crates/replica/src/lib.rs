@@ -319,6 +319,21 @@ impl Replica {
         self.core.headroom = headroom;
     }
 
+    /// Says how much more of the server's disk is this replica's to take. With little, it keeps its log shorter.
+    pub fn set_spare_disk(&mut self, bytes: u64) {
+        self.core.state.set_spare_disk(bytes);
+    }
+
+    /// Saves the changed rows as fast as the disk takes them, if a restart would have much to replay. It may stop at any time.
+    pub fn prepare_to_stop(&mut self) {
+        self.core.state.prepare_to_stop();
+    }
+
+    /// Whether the disk has yet to take some of those rows.
+    pub fn is_preparing_to_stop(&self) -> bool {
+        self.core.state.is_preparing_to_stop()
+    }
+
     /// Says how much of the server's memory this replica may take.
     pub fn set_memory_share(&mut self, share: MemoryShare) {
         self.core.share = share;

@@ -341,11 +341,16 @@ fn push_in_a_hurry(pair: &mut Pair, writer: WriterId, sequences: std::ops::Range
 }
 
 #[test]
-fn a_busy_replica_keeps_its_disk_under_twice_its_rows() {
-    let mut pair = Pair::with(["one", "other"], USUAL_LOG_BYTES, 0);
-    let writer = pair.open();
-    let peak = push_in_a_hurry(&mut pair, writer, 1..2000);
-    assert!(peak <= 2.0 && pair.updates() > 1990 * 40, "{peak}");
+fn a_busy_replica_keeps_its_disk_under_twice_its_rows_unless_it_has_room_to_write_less() {
+    let [tight, roomy] = [(0, 2.0), (u64::MAX, 3.5)].map(|(spare_bytes, most)| {
+        let mut pair = Pair::with(["one", "other"], USUAL_LOG_BYTES, 0);
+        let writer = pair.open();
+        pair.replicas[0].0.set_spare_disk(spare_bytes);
+        let peak = push_in_a_hurry(&mut pair, writer, 1..2000);
+        assert!(peak <= most && pair.updates() > 1990 * 40, "{peak}");
+        pair.replicas[0].0.stats().bytes_saved
+    });
+    assert!(roomy < tight * 2 / 3, "{roomy} and {tight}");
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! What a row costs one replica, stage by stage: `cargo bench -p embank-shard --bench hot_path [ROWS]`.
+//! What a row costs one replica, stage by stage: `cargo bench -p embank-shard --bench hot_path -- [ROWS] [int16]`.
 //!
 //! Rows have 64 floats under row-wise Adagrad. Ids are uniform, so nearly every access misses the caches.
 //! 100 ns a row is 0.1 CPU-seconds per million rows.
@@ -28,7 +28,9 @@ fn main() {
     let mut shard = Shard::new(config);
     let optimizer =
         Optimizer::RowwiseAdagrad { lr: 0.05, eps: 1e-10, initial_accumulator: 0.0, weight_decay: 0.0 };
-    let spec = TableSpec::new(DIM, optimizer, Init::Normal { mean: 0.0, std: 0.01, seed: 0 });
+    let storage = std::env::args().find_map(|arg| arg.parse().ok()).unwrap_or_default();
+    let spec =
+        TableSpec { dim: DIM, optimizer, init: Init::Normal { mean: 0.0, std: 0.01, seed: 0 }, storage };
     let table = TableInfo::new(TABLE, "t".into(), spec);
     shard.apply(
         LogIndex(1),

@@ -5,12 +5,13 @@ mod host;
 use std::path::Path;
 use std::sync::LazyLock;
 
-use embank_rows::{Basis, Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec};
+use embank_rows::{Basis, Format, Init, Optimizer, RowId, ShardId, Storage, TableId, TableSpec};
 use embank_shard::{LogEntry, Round, Shard, ShardConfig, WriterState};
 use embank_wire::{
     Author, Catalog, Contents, Push, PushedRow, PushedRowsBuilder, Retention, Sequence, Shape, Staleness,
     Step, TableInfo, WriterId,
 };
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
 
@@ -27,8 +28,16 @@ pub fn values<T: DeserializeOwned>(mut data: &[u8]) -> impl Iterator<Item = T> {
     })
 }
 
+/// Adds an input to the corpus of a `target`: some `first` bytes, and then [`values`]. Unlike a file, it follows their types.
+pub fn seed<T: Serialize>(target: &str, name: &str, first: &[u8], values: impl IntoIterator<Item = T>) {
+    let bytes = values.into_iter().fold(first.to_vec(), |bytes, it| postcard::to_extend(&it, bytes).unwrap());
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("corpus").join(target);
+    std::fs::create_dir_all(&folder).unwrap();
+    std::fs::write(folder.join(name), bytes).unwrap();
+}
+
 /// One narrow table for each optimizer, so that short inputs can be whole rows. The last two have a retention, and
-/// the last is being loaded.
+/// the last is being loaded. That one and the second keep their rows in 16 bits.
 pub fn catalog() -> Catalog {
     let optimizers = [
         Optimizer::RowwiseAdagrad { lr: 0.1, eps: 1e-10, initial_accumulator: 0.0, weight_decay: 0.0 },
@@ -49,7 +58,12 @@ pub fn catalog() -> Catalog {
     let tables = (0..).zip(optimizers).map(|(id, optimizer)| TableInfo {
         id: TableId(id),
         name: format!("table-{id}"),
-        spec: TableSpec::new(1, optimizer, Init::Zeros),
+        spec: TableSpec {
+            dim: 1,
+            optimizer,
+            init: Init::Zeros,
+            storage: if id % 3 == 1 { Storage::Int16 } else { Storage::F32 },
+        },
         staleness: Staleness { read_bound: 8, write_bound: 6, adaptive: id != 1, ..Staleness::default() },
         revision: 0,
         loading: id == 4,

@@ -5,12 +5,12 @@ use std::sync::{Arc, Mutex};
 use std::task::Poll;
 use std::time::Duration;
 
-use embank_cache::{Arena, Control, FetchedRows, Handle, PendingCall, Rank};
+use embank_cache::{Arena, Control, FetchedRows, Handle, Objection, PendingCall, Rank};
 use embank_client::agent::loans::{Loans, Place, Transfer};
 use embank_client::agent::protocol::{Hello, Part, Payload, Request};
 use embank_client::agent::service::Service;
 use embank_client::session::{Answer, Calls, Given, Operation};
-use embank_fuzz::{Host, catalog, values};
+use embank_fuzz::{Host, catalog, seed, values};
 use embank_wire::{Error, History, Reply, Result};
 use memmap2::{MmapMut, MmapRaw};
 
@@ -20,7 +20,7 @@ const MEMORY_BYTES: usize = 4096;
 /// A trainer of a host whose shards answer only when the input says so. A call that would wait is given up at once.
 struct Trainer(Arc<Mutex<Host>>, Rank);
 
-#[derive(serde::Deserialize)]
+#[derive(serde::Serialize, serde::Deserialize)]
 enum Input {
     /// Raw bytes seldom make a whole call, so this one has only its operation and the shapes of its parts to choose.
     Call(u8, Operation, Vec<(u8, u8)>),
@@ -58,7 +58,32 @@ fn call(operation: Operation, parts: Vec<Part>) -> Request {
     Request::Call { operation, parts, ids: Place::default(), transfer, timeout: Duration::ZERO }
 }
 
-libfuzzer_sys::fuzz_target!(|data: &[u8]| {
+fn write_seeds() {
+    let both = |operation: fn() -> Operation, rows| {
+        [0, 1].map(|trainer| Input::Call(trainer, operation(), vec![(0, rows), (1, 2)]))
+    };
+    for kind in 0..4 {
+        // The shapes differ from step to step, and the last do not fit in the shared memory.
+        let steps = [3, 7, 255].into_iter().flat_map(|rows| {
+            [
+                both(|| Operation::Prefetch { steps_ahead: 2 }, rows),
+                both(|| Operation::Lookup, rows),
+                both(|| Operation::Step(Objection::None), rows),
+            ]
+        });
+        seed(
+            "agent",
+            &format!("steps-{kind}"),
+            &[kind],
+            steps.flatten().chain([Input::Scribble(4, 0), Input::Departure(1)]),
+        );
+    }
+    let part = Part { table: Handle(0), rows: 7, payload: Payload::Versions };
+    let requests = [call(Operation::Read, vec![part]), call(Operation::Close, Vec::new())];
+    seed("agent", "whole-requests", &[1], requests.map(|it| Input::Request(0, it)));
+}
+
+libfuzzer_sys::fuzz_target!(init: write_seeds(), |data: &[u8]| {
     let _ = postcard::from_bytes::<Hello>(data);
     let Some((&kind, data)) = data.split_first() else { return };
     let host = Arc::new(Mutex::new(Host::new(kind, 2, 2)));

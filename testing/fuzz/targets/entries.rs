@@ -1,16 +1,16 @@
 //! Whatever workers and operators ask of a shard: what passes its checks applies, poisons no row, and scans.
 #![no_main]
 
-use embank_fuzz::{Row, catalog, push, round, rows_of, settings, values};
+use embank_fuzz::{Row, catalog, push, round, rows_of, seed, settings, values};
 use embank_rows::{Format, Precision, RowId, RowUpdate, TableId};
 use embank_shard::{Admission, Listener, Loader, LogEntry, Preview, RowBlock, Shard, SweepState};
 use embank_wire::{
     Contents, Forecast, InForecast, JobId, LogIndex, OpenTables, Part, Push, PushedRow, Read, ReadKind,
-    RoundTag, Shape, WantedRowsBuilder,
+    RoundTag, RowListBuilder, Shape, WantedRowsBuilder,
 };
 
 /// Raw bytes almost never make whole rows, so most of the steps help them along.
-#[derive(serde::Deserialize)]
+#[derive(serde::Serialize, serde::Deserialize)]
 enum Step {
     Push(Row, f32, f32),
     Round(Option<embank_wire::Step>, Vec<(Row, f32)>, f32),
@@ -45,7 +45,37 @@ fn read_ahead(shard: &Shard, forecast: InForecast) {
     assert!(shard.read(&read, &listener, None).unwrap().row_bytes() <= shard.max_reply_bytes(&read));
 }
 
-libfuzzer_sys::fuzz_target!(|data: &[u8]| {
+fn write_seeds() {
+    let row = |table| (table, 1, 1, 2);
+    let list = |ids: [u64; 2]| {
+        let mut list = RowListBuilder::default();
+        ids.into_iter().for_each(|id| list.add(TableId(0), RowId(id)));
+        list.finish()
+    };
+    let forecasts = [[1, 2], [2, 3]].map(|ids| Forecast { pushes: list(ids), reads: list(ids) });
+    seed("entries", "forecasts", &[], [Step::Forecasts(forecasts.into(), (0, 0), row(0))]);
+    for table in 0..4 {
+        let mut rows = WantedRowsBuilder::default();
+        rows.begin_block(Shape::of(Format::Compact, &catalog().tables[usize::from(table)].spec));
+        rows.add_id(TableId(table.into()), RowId(1));
+        let step = embank_wire::Step(1);
+        let peek = Read { kind: ReadKind::Peek { step }, rows: rows.finish(), ..Read::default() };
+        let steps = [
+            Step::Write(LogEntry::Push(push(&embank_fuzz::shard(), 0, row(table), 1.0, 0.1))),
+            Step::Round(Some(embank_wire::Step(0)), vec![(row(table), 1.0); 2], 0.1),
+            Step::Stage(RoundTag { step, hosts: 1, ..RoundTag::default() }, row(table), 1.0),
+            Step::Read(peek, OpenTables::default(), LogIndex(0)),
+            // A negative sum of squares once made the next step's values NaN.
+            Step::WholeRow(row(table), 1.0, -1.0),
+            Step::Push(row(table), 0.5, 0.1),
+            Step::Load([[1; 20]; 2]),
+            Step::Sweep(0),
+        ];
+        seed("entries", &format!("table-{table}"), &[], steps);
+    }
+}
+
+libfuzzer_sys::fuzz_target!(init: write_seeds(), |data: &[u8]| {
     let mut shard = embank_fuzz::shard();
     let mut preview = None;
     for step in values(data) {

@@ -6,7 +6,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use embank_cache::{Call, Control, Gradients, Handle, Outcome, PendingCall, Rank};
-use embank_fuzz::{Host, catalog, values};
+use embank_fuzz::{Host, catalog, seed, values};
 use embank_rows::{Batch, RowId, ShardId, Version};
 use embank_shard::{Listener, LogEntry, Round, Shard};
 use embank_wire::{
@@ -14,7 +14,7 @@ use embank_wire::{
 };
 
 /// Raw bytes almost never get a host far, so a real shard answers in between.
-#[derive(serde::Deserialize)]
+#[derive(serde::Serialize, serde::Deserialize)]
 enum Input {
     Honest,
     /// The honest answer to a read, but with these rows.
@@ -68,7 +68,17 @@ fn answer(shard: &mut Shard, Request { body, tables, heard, .. }: Request) -> Op
     shard.reply(History(0), subject, shard.applied()).ok()
 }
 
-libfuzzer_sys::fuzz_target!(|data: &[u8]| {
+/// For each kind of job and each wire, a training loop. One of its answers has no rows, and another no marks.
+fn write_seeds() {
+    for kind in 0..16 {
+        let honest = || std::iter::repeat_with(|| Input::Honest).take(20 + usize::from(kind));
+        let (rows, marks) = (Input::Rows(FoundRows::default()), Input::Peeked(Marks::default()));
+        let inputs = honest().chain([marks]).chain(honest()).chain([rows]).chain(honest());
+        seed("replies", &format!("loop-{kind}"), &[kind, kind / 4], inputs);
+    }
+}
+
+libfuzzer_sys::fuzz_target!(init: write_seeds(), |data: &[u8]| {
     let Some((&[kind, table], data)) = data.split_first_chunk() else { return };
     let (mut host, mut shard) = (Host::new(kind, 1, 1), embank_fuzz::shard());
     let open = Call::from(Control::Open {

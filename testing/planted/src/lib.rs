@@ -164,6 +164,10 @@ bugs! {
     ResetKeepsState = "reset-keeps-state",
     /// A round steps at its table's default learning rate, whatever its hosts name.
     RoundIgnoresSchedule = "round-ignores-schedule",
+    /// A peek shows a row of 16 bits as it is before it is rounded.
+    PeekIsNotRounded = "peek-is-not-rounded",
+    /// A row of 16 bits is rounded by its entry's place in the log, which depends on timing.
+    RoundsByLogPosition = "rounds-by-log-position",
     /// A round's gradients are added up in the order in which they came.
     RoundInArrivalOrder = "round-in-arrival-order",
     /// A synchronous round closes though its parts name different generations.

@@ -71,6 +71,8 @@ pub enum Mode {
     HalfBroken,
     /// A synchronous job that goes on with other hosts whenever some die, pause or are cut off. Some object to steps.
     Members,
+    /// As `repeatable` or a mode that loads, restores or removes rows, with weights that are stored in 16 bits.
+    Int16,
 }
 
 impl Mode {
@@ -149,7 +151,8 @@ impl Mode {
                 ..Self::Restarts.draw(seed)
             },
             Self::Watermarks => Self::Loads.draw(seed).with_ttl(),
-            Self::ManyTables => Self::model_of_many_tables(seed).draw(seed).with_many_tables(),
+            Self::ManyTables => self.model(seed).draw(seed).with_many_tables(),
+            Self::Int16 => self.model(seed).draw(seed).with_int16(),
             Self::Objections => {
                 let like =
                     [Self::Repeatable, Self::Repeatable, Self::Penalties, Self::Admission, Self::Restarts];
@@ -164,22 +167,36 @@ impl Mode {
         }
     }
 
-    fn model_of_many_tables(seed: u64) -> Self {
-        let models = [
-            Self::Repeatable,
-            Self::Repeatable,
-            Self::Exact,
-            Self::Restarts,
-            Self::FreeRunning,
-            Self::TableChanges,
-        ];
+    /// The mode that this one varies, or else itself.
+    fn model(self, seed: u64) -> Self {
+        let models: &[Self] = match self {
+            Self::Int16 => &[
+                Self::Repeatable,
+                Self::Repeatable,
+                Self::Repeatable,
+                Self::Admission,
+                Self::FreeRunning,
+                Self::TableChanges,
+                Self::Retention,
+                Self::Loads,
+            ],
+            Self::ManyTables => &[
+                Self::Repeatable,
+                Self::Repeatable,
+                Self::Exact,
+                Self::Restarts,
+                Self::FreeRunning,
+                Self::TableChanges,
+            ],
+            _ => return self,
+        };
         models[seed as usize % models.len()]
     }
 
     fn attack_and_judge(self, plan: Plan) -> Counters {
         let mut world = World::new(plan.clone());
         let tables = world.map().catalog.tables.clone();
-        match if self == Self::ManyTables { Self::model_of_many_tables(plan.seed) } else { self } {
+        match self.model(plan.seed) {
             Self::TableChanges => nemesis::attack_with_table_changes(&mut world),
             Self::Removals => nemesis::attack_with_removals(&mut world, false),
             Self::RemovalsInUse => nemesis::attack_with_removals(&mut world, true),

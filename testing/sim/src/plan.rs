@@ -6,7 +6,7 @@ use std::time::Duration;
 use embank_cache::CacheConfig;
 use embank_placement::{ClusterSettings, Durability};
 use embank_replica::ReplicaConfig;
-use embank_rows::{Format, Init, Optimizer, TableSpec, mix};
+use embank_rows::{Format, Init, Optimizer, Storage, TableSpec, mix};
 use embank_wire::{Retention, Staleness, TableInfo};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -169,6 +169,7 @@ impl Plan {
                 batch_bytes: 256,
                 min_log_bytes: 8192,
                 log_share: 0.2,
+                max_replay: Duration::from_secs(300),
                 save_bytes_per_s: 8192,
                 copy_bytes_per_s: 8192,
                 scrub_period: Duration::from_secs(10),
@@ -312,6 +313,15 @@ impl Plan {
         // At the slowest rate, a copy of so many rows would take minutes.
         self.replica.copy_bytes_per_s = self.replica.copy_bytes_per_s.max(1 << 15);
         self
+    }
+
+    /// The same plan with every other table of weights in 16 bits, under any optimizer, and with logs of any length.
+    pub(crate) fn with_int16(mut self) -> Self {
+        let rng = &mut SmallRng::seed_from_u64(mix(mix(self.seed)));
+        self.weights.iter_mut().step_by(2).for_each(|spec| spec.storage = Storage::Int16);
+        self.replica.log_share = pick(rng, &[0.2, 1.0, 5.0]);
+        self.replica.max_replay = Duration::from_micros(pick(rng, &[100, 1_000_000]));
+        if rng.random_bool(0.3) { self.with_penalties() } else { self }
     }
 
     /// The same plan with a `ttl`, and with so many rows that the rarest are updated about once in that time.

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use embank_cache::Rank;
-use embank_rows::{RowId, TableId, Version, accumulate};
+use embank_rows::{Rounding, RowId, TableId, Version, accumulate};
 use embank_wire::{TableInfo, Time};
 
 #[derive(Default)]
@@ -82,7 +82,7 @@ impl Transcript {
 
     /// Panics unless every lookup of a table, and its end, are equal to those of plain synchronous training.
     pub fn compare_with_plain_training(&self, table: &TableInfo) {
-        let mut plain = PlainTable { table, rows: BTreeMap::new() };
+        let (mut plain, mut versions) = (PlainTable { table, rows: BTreeMap::new() }, BTreeMap::new());
         let calls = self.calls.iter().flat_map(|(key, calls)| calls.iter().map(move |call| (key, call)));
         let calls = Vec::from_iter(calls.filter(|(_, (_, rows))| rows.table == table.id));
         for of_one_step in calls.chunk_by(|a, b| a.0.0 == b.0.0) {
@@ -109,6 +109,9 @@ impl Transcript {
                         .for_each(|(sum, value)| *sum += optimizer.weight_decay() * value);
                 }
                 optimizer.step(row, &sum, rate);
+                let version: &mut Version = versions.entry(id).or_default();
+                *version = version.next();
+                table.spec.round(row, Rounding::Random(id, *version));
             }
         }
         for rows in self.tables.iter().filter(|rows| rows.table == table.id && !self.is_cut) {

@@ -119,6 +119,12 @@ impl Capacity {
         self.disk_free_bytes.load(Relaxed) / 2 <= self.disk_reserve_bytes
     }
 
+    /// Each replica's part of the disk that is free beyond the reserve.
+    pub fn spare_disk_for_each(&self) -> u64 {
+        self.disk_free_bytes.load(Relaxed).saturating_sub(self.disk_reserve_bytes)
+            / self.replicas().max(1) as u64
+    }
+
     /// Notes that more or less can be reclaimed.
     pub fn count_reclaimable(&self, before: u64, after: u64) {
         self.reclaimable_bytes.fetch_add(after.wrapping_sub(before), Relaxed);

@@ -145,6 +145,14 @@ impl HostedReplica {
         self.summary.lock().clone()
     }
 
+    /// See [`Replica::prepare_to_stop`]. It takes the lock, so it is not for the control thread.
+    pub async fn prepare_to_stop(self: Arc<Self>) {
+        self.drive(|replica, _| replica.prepare_to_stop());
+        while self.drive(|replica, _| replica.is_preparing_to_stop()) == Some(true) {
+            tokio::time::sleep(super::capacity::POLL_INTERVAL).await;
+        }
+    }
+
     /// Takes no more input, and has the disk sync all that it was given.
     pub fn stop(&self) -> Option<Synced> {
         let Running { replica, disk, .. } = self.running.lock().take()?;
@@ -158,6 +166,7 @@ impl HostedReplica {
         let running = slot.as_mut()?;
         running.follow_map();
         running.replica.set_headroom(self.server.capacity.headroom());
+        running.replica.set_spare_disk(self.server.capacity.spare_disk_for_each());
         running.replica.set_memory_share(self.memory_share());
         let began = host::now();
         running.replica.note_wall_clock(began, UNIX_EPOCH.elapsed().unwrap_or_default());

@@ -89,9 +89,13 @@ pub struct ServerConfig {
     pub copy_bytes_per_s: u64,
     /// About how often all files are read back, to find damage.
     pub scrub_period: Duration,
+    /// See [`ReplicaConfig::log_share`].
+    pub log_share: f64,
+    /// See [`ReplicaConfig::max_replay`].
+    pub max_replay: Duration,
     /// How many data threads.
     pub threads: usize,
-    /// How long a handover may take before the server stops regardless.
+    /// How long a handover and the last flush may take before the server stops regardless.
     pub handover_timeout: Duration,
     /// Where to listen.
     pub addresses: Addresses,
@@ -228,6 +232,14 @@ impl Server {
         let files = self.open_files.for_callers(replicas * (self.replica_files + MORE_FILES_A_REPLICA));
         // Connections for calls take little memory.
         self.seats.set_room(files.min(2 * self.buffers.max_connections));
+    }
+
+    /// Has all replicas save their changed rows, and returns once they have.
+    async fn prepare_to_stop(&self) {
+        let start = |hosted: Arc<HostedReplica>| self.data_threads.spawn(hosted.prepare_to_stop());
+        for task in Vec::from_iter(self.all_replicas().into_iter().map(start)) {
+            let _ = task.await;
+        }
     }
 
     /// Takes no more input, and syncs every log, so that the next run can trust them.

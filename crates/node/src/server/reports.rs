@@ -112,7 +112,7 @@ pub(super) async fn first_contact(
     }
 }
 
-/// Reports, and passes maps on to the replicas. Returns once a handover was asked for and is done.
+/// Reports, and passes maps on to the replicas. Returns once a handover was asked for and is done, and the last flush too.
 pub(super) async fn run(
     server: &Arc<Server>,
     reporter: &mut Reporter,
@@ -137,7 +137,8 @@ pub(super) async fn run(
         ));
     }
 
-    let (mut is_leaving, mut round_times_due) = (false, Instant::now());
+    let (mut is_leaving, mut has_flushed, mut round_times_due) = (false, false, Instant::now());
+    let mut last_flush = std::pin::pin!(server.prepare_to_stop());
     loop {
         let summaries = Vec::from_iter(server.all_replicas().iter().map(|hosted| hosted.summary()));
         let replicas = summaries.iter().map(|it| it.report).collect();
@@ -158,7 +159,7 @@ pub(super) async fn run(
             heartbeats.send_replace(Some(Arc::new(ServerMessage::Heartbeat(report.into(), figures.into()))));
             tell_peers(server, reporter);
         }
-        if is_leaving && server.map().is_none_or(|map| map.may_stop(server.member.server)) {
+        if has_flushed && server.map().is_none_or(|map| map.may_stop(server.member.server)) {
             return Ok(());
         }
         tokio::select! {
@@ -179,6 +180,7 @@ pub(super) async fn run(
                 server.metrics.note_leaving();
                 reporter.leave();
             }
+            () = &mut last_flush, if is_leaving && !has_flushed => has_flushed = true,
         }
         if let Some(map) = reporter.poll_map_to_save() {
             map_file.save(map);

@@ -58,7 +58,7 @@ pub async fn run(
     };
     tokio::select! {
         handed_over = work => handed_over?,
-        () = overdue => tracing::warn!("stopping before the handover has ended"),
+        () = overdue => tracing::warn!("stopping before the handover or the last flush has ended"),
         () = run_state_reaches(&run_state, RunState::Stop) => {}
     }
     server.stop()?;
@@ -192,14 +192,20 @@ impl Opened {
 
         let buffers = Arc::new(Buffers::new(memory_budget));
         let (from_coordinators, told) = mpsc::channel(MAX_QUEUED);
-        let (copy_bytes_per_s, scrub_period) = (settings.copy_bytes_per_s, settings.scrub_period);
+        let ServerConfig { copy_bytes_per_s, scrub_period, log_share, max_replay, .. } = settings;
         let server = Arc::new(Server {
             identity,
             member: Member { server: identity.server, incarnation: starting.borrow().incarnation },
             coordinators: settings.coordinators,
             capacity: Capacity::new(data_dir.path(), memory_budget, settings.disk_reserve_bytes)?,
             shards,
-            config: ReplicaConfig { copy_bytes_per_s, scrub_period, ..ReplicaConfig::default() },
+            config: ReplicaConfig {
+                copy_bytes_per_s,
+                scrub_period,
+                log_share,
+                max_replay,
+                ..ReplicaConfig::default()
+            },
             data_dir,
             security: settings.security,
             data_threads,

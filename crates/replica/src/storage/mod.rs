@@ -2,5 +2,6 @@
 
 pub(crate) mod held_room;
 pub(crate) mod saving;
+pub(crate) mod schedule;
 pub(crate) mod scrubbing;
 pub(crate) mod state;

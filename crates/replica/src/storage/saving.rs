@@ -1,13 +1,12 @@
 //! When a replica saves its rows, and the queue that takes them to its disk.
 //!
-//! A flush begins once the log has grown by a share of the rows' size, and is paced to end before the log has
-//! grown by half as much again. So the log stays short whatever the load, and a quiet replica writes gently.
+//! A flush begins once the log has grown by its [interval](FlushSchedule), and is paced to end before the log has
+//! grown by half as much again. So the log stays bounded whatever the load, and a quiet replica writes gently.
 //! If the disk cannot keep that pace, the flush becomes *overdue*, and the shard's writes wait for it.
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use embank_rows::mix;
 use embank_shard::{SaveStep, Saver, Shard};
 use embank_store::{Command, Damaged, ExtentId, Manifest, Save};
 use embank_wire::{LogIndex, Time};
@@ -15,6 +14,7 @@ use embank_wire::{LogIndex, Time};
 use crate::interface::{Outbox, ReplicaConfig, time_for};
 use crate::replication::log::Log;
 use crate::replication::message::Headroom;
+use crate::storage::schedule::FlushSchedule;
 
 /// How many blocks of rows may be on their way to a disk. A busy one takes them a sync at a time.
 const BLOCKS_AT_ONCE: u64 = 8;
@@ -30,16 +30,16 @@ const CATCH_UP_RATIO: u64 = 8;
 const OVERDUE_SHARE: f64 = 0.5;
 /// How long to wait after the disk had no room.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
-/// On a disk that is short of room, a flush begins after this part of [`ReplicaConfig::min_log_bytes`].
-const LOW_DISK_PART: u64 = 8;
-/// The log goes a file at a time, and one holds about this part of the same.
+/// The log goes a file at a time, and one holds about this part of [`ReplicaConfig::min_log_bytes`].
 const LOG_FILE_PART: u64 = 4;
 
 /// Paces one shard's [`Saver`] by the growth of its log.
 pub(crate) struct Pacer {
     saver: Saver,
-    /// Shortens the intervals, so that a server's shards, and a shard's two copies, do not all write at once.
-    jitter: u64,
+    pub schedule: FlushSchedule,
+    pub last_flush: LastFlush,
+    /// The interval when the latest flush began.
+    interval_at_flush: u64,
     /// How many bytes had been logged when the latest flush began.
     logged_at_flush: u64,
     /// At least how much of the log goes when that flush ends. For a drop there is no limit: the server holds room for it.
@@ -64,11 +64,21 @@ pub(crate) struct Pacer {
     pub is_removing: bool,
 }
 
+/// The flush before a planned stop, which spares the next start a long replay.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum LastFlush {
+    NotNeeded,
+    Wanted,
+    UnderWay,
+}
+
 impl Pacer {
     pub fn new(saver: Saver, shard: &Shard, seed: u64, logged_at_flush: u64) -> Self {
         Self {
             saver,
-            jitter: mix(seed),
+            schedule: FlushSchedule::new(seed),
+            last_flush: LastFlush::NotNeeded,
+            interval_at_flush: 0,
             logged_at_flush,
             freed_by_flush: 0,
             logged_at_turn: logged_at_flush,
@@ -152,15 +162,16 @@ impl Pacer {
         let is_disk_low = !headroom.disk;
         (self.is_disk_low, self.is_idle) = (is_disk_low, false);
         self.is_removing = self.is_removing && shard.swept_tables().any(|table| shard.is_over_limit(table));
-        let interval = match is_disk_low {
-            true => config.min_log_bytes / LOW_DISK_PART,
-            false => config.min_log_bytes.max((shard.rows_bytes() as f64 * config.log_share) as u64),
-        };
-        let interval = (interval - interval * (self.jitter % 32) / 256).max(1);
+        let interval = self.schedule.interval(shard.rows_bytes(), is_disk_low, config);
+        let is_log_long =
+            logged - self.logged_at_flush >= self.schedule.shortened_if_idle(interval, now, logged, config);
+        self.advance_last_flush(logged, config, queue);
         let is_for_drop = self.flush_for_drop.is_some_and(|after| shard.applied() >= after);
-        let is_flush_due = logged - self.logged_at_flush >= interval || self.is_flush_wanted || is_for_drop;
+        let is_flush_due = is_log_long || self.is_flush_wanted || is_for_drop;
         if self.saver.flush_progress().is_none() && is_flush_due {
             self.saver.begin_flush(shard);
+            self.schedule.note_flush();
+            self.interval_at_flush = interval;
             let last_file_bytes = config.min_log_bytes / LOG_FILE_PART;
             self.freed_by_flush = match self.flush_for_drop {
                 Some(_) => u64::MAX,
@@ -172,11 +183,18 @@ impl Pacer {
         }
         let flushes_for_drop = self.freed_by_flush == u64::MAX && self.saver.flush_progress().is_some();
         self.saver.set_log_in_the_way(is_disk_low && (flushes_for_drop || self.flush_for_drop.is_some()));
-        let due = 2.0 * (logged - self.logged_at_flush) as f64 / interval as f64;
+        let grown = (logged - self.logged_at_flush) as f64;
+        let due = if self.last_flush == LastFlush::NotNeeded {
+            2.0 * grown / interval as f64
+        } else {
+            f64::INFINITY
+        };
         // Compactions go first, and after a table is dropped they may take long. Writes must go on meanwhile.
-        let slack = OVERDUE_SHARE + 2.0 * (self.saved_since_flush / CATCH_UP_RATIO) as f64 / interval as f64;
+        let unexcused = grown - (self.saved_since_flush / CATCH_UP_RATIO) as f64;
+        // An interval that has shrunk since only hurries the flush.
+        let least = 2.0 * unexcused / interval.max(self.interval_at_flush) as f64 - OVERDUE_SHARE;
         // Waiting is of no use if the disk is full. Writes are then refused, and told why.
-        self.is_overdue = self.saver.flush_progress().is_some_and(|progress| progress + slack < due)
+        self.is_overdue = self.saver.flush_progress().is_some_and(|progress| progress < least)
             && !is_disk_low
             && !queue.lacks_room;
         let logged_lately = logged - std::mem::replace(&mut self.logged_at_turn, logged);
@@ -212,6 +230,20 @@ impl Pacer {
             }
         }
         Some(now)
+    }
+
+    fn advance_last_flush(&mut self, logged: u64, config: &ReplicaConfig, queue: &SaveQueue) {
+        let has_ended = self.saver.flush_progress().is_none()
+            && [&queue.sent, &queue.gathered].iter().all(|it| it.manifest.is_none());
+        self.last_flush = match self.last_flush {
+            _ if self.is_disk_low => LastFlush::NotNeeded,
+            stage if !has_ended => stage,
+            LastFlush::Wanted if logged - self.logged_at_flush >= config.min_log_bytes => {
+                self.is_flush_wanted = true;
+                LastFlush::UnderWay
+            }
+            _ => LastFlush::NotNeeded,
+        };
     }
 }
 

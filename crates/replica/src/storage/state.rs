@@ -14,7 +14,7 @@ use embank_wire::{LogIndex, Time};
 use crate::interface::{MemoryShare, Outbox, ReplicaConfig};
 use crate::replication::log::{Log, LogCursor, record_bytes};
 use crate::replication::message::Headroom;
-use crate::storage::saving::{Pacer, SaveQueue};
+use crate::storage::saving::{LastFlush, Pacer, SaveQueue};
 use crate::storage::scrubbing::ScrubTimer;
 
 const SHORT_TURN_BYTES: usize = 256 << 10;
@@ -208,11 +208,12 @@ impl AppliedState {
         if let Rows::Arriving { loader: Some(loader), .. } = &mut self.rows {
             loader.apply_logged(index, entry, payload);
         }
-        if let Rows::Present { shard, pacer, .. } = &mut self.rows
-            && entry.may_remove_rows_of(shard.catalog())
-        {
-            out.stats.removals += 1;
-            pacer.is_removing = true;
+        if let Rows::Present { shard, pacer, .. } = &mut self.rows {
+            pacer.schedule.note_applied(entry, payload.len());
+            if entry.may_remove_rows_of(shard.catalog()) {
+                out.stats.removals += 1;
+                pacer.is_removing = true;
+            }
         }
         let Some(digest) = self.shard_mut().and_then(|shard| shard.apply_logged(index, entry, payload))
         else {
@@ -264,6 +265,22 @@ impl AppliedState {
         }
         self.send_saves(now, log, out);
         wake
+    }
+
+    pub fn set_spare_disk(&mut self, bytes: u64) {
+        if let Rows::Present { pacer, .. } = &mut self.rows {
+            pacer.schedule.spare_disk_bytes = bytes;
+        }
+    }
+
+    pub fn prepare_to_stop(&mut self) {
+        if let Rows::Present { pacer, caught_up: true, .. } = &mut self.rows {
+            pacer.last_flush = LastFlush::Wanted;
+        }
+    }
+
+    pub fn is_preparing_to_stop(&self) -> bool {
+        matches!(&self.rows, Rows::Present { pacer, .. } if pacer.last_flush != LastFlush::NotNeeded)
     }
 
     pub fn compaction_bytes(&self) -> u64 {

@@ -1,5 +1,6 @@
 //! Shows readers the step that an open round will take, before it is logged. It works on copies, and changes no row.
 
+use embank_planted::planted;
 use embank_rows::{Rounding, RowId, TableId, Version};
 use embank_store::Row;
 use embank_wire::{LogIndex, Push, Rates, Step};
@@ -136,6 +137,7 @@ impl OpenRows<'_> {
             let history = self.histories.get(table.id).expect("each table has one");
             let (stepper, floats) = (Stepper::new(table, history, self.terms), &mut floats[start..]);
             let usage = stepper.step(floats, usage, sum, &mut self.scratch);
+            planted!(Bug::PeekIsNotRounded, return (start, usage));
             let version = stored.map_or(table.push_stats.first_version, |row| row.header.version);
             table.spec.round(floats, Rounding::Random(id, Version(version.0.saturating_add(1))));
             (start, usage)

@@ -150,3 +150,10 @@ fn hosts_that_have_all_lost_their_connections_do_not_take_each_other_for_gone() 
     });
     assert_eq!(counters.get("hosts missed"), None);
 }
+
+#[test]
+fn rows_of_16_bits_are_rounded_alike_through_any_faults() {
+    let counters = run_seeds(Mode::Int16, 160);
+    assert!(counters["tables compared with plain training"] > 5);
+    assert!(counters["runs compared with a calm one to the end"] > 40);
+}

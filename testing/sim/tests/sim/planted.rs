@@ -174,3 +174,13 @@ fn whatever_outlives_its_term_is_caught() {
     assert_caught_in(Mode::Members, Bug::CopyOutlivesTerm, &["own updates:"]);
     assert_caught_in(Mode::Members, Bug::RoundMixesTerms, &["mixed:"]);
 }
+
+#[test]
+fn a_peek_that_is_not_rounded_is_caught() {
+    assert_caught_in(Mode::Int16, Bug::PeekIsNotRounded, &["inexact:", "unrepeatable:"]);
+}
+
+#[test]
+fn rounding_by_the_place_in_the_log_is_caught() {
+    assert_caught_in(Mode::Int16, Bug::RoundsByLogPosition, &["unrepeatable:"]);
+}
