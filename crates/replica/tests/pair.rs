@@ -54,8 +54,14 @@ impl Pair {
         Self::with(machines, 4096, 0)
     }
 
+    /// Its logs are short, so that a few pushes bring several flushes.
     fn with(machines: [&str; 2], min_log_bytes: u64, reserve_bytes: u64) -> Self {
+        Self::with_log_share(0.2, machines, min_log_bytes, reserve_bytes)
+    }
+
+    fn with_log_share(log_share: f64, machines: [&str; 2], min_log_bytes: u64, reserve_bytes: u64) -> Self {
         let config = ReplicaConfig {
+            log_share,
             min_log_bytes,
             batch_bytes: 256,
             writer_expiry: EXPIRY,
@@ -343,7 +349,8 @@ fn push_in_a_hurry(pair: &mut Pair, writer: WriterId, sequences: std::ops::Range
 #[test]
 fn a_busy_replica_keeps_its_disk_under_twice_its_rows_unless_it_has_room_to_write_less() {
     let [tight, roomy] = [(0, 2.0), (u64::MAX, 3.5)].map(|(spare_bytes, most)| {
-        let mut pair = Pair::with(["one", "other"], USUAL_LOG_BYTES, 0);
+        let mut pair =
+            Pair::with_log_share(ReplicaConfig::default().log_share, ["one", "other"], USUAL_LOG_BYTES, 0);
         let writer = pair.open();
         pair.replicas[0].0.set_spare_disk(spare_bytes);
         let peak = push_in_a_hurry(&mut pair, writer, 1..2000);
@@ -355,19 +362,21 @@ fn a_busy_replica_keeps_its_disk_under_twice_its_rows_unless_it_has_room_to_writ
 
 #[test]
 fn a_flush_that_finds_no_room_goes_on_when_there_is_some() {
-    let mut pair = Pair::with(["one", "other"], USUAL_LOG_BYTES, 1 << 30);
-    let writer = pair.open();
-    push_in_a_hurry(&mut pair, writer, 1..300);
-    pair.replicas[0].1.fs_mut().set_capacity(Some(1 << 30));
-    push_in_a_hurry(&mut pair, writer, 300..600);
-    let stuck_at = pair.replicas[0].0.report().base;
-    pair.wait(Duration::from_secs(3));
-    assert_eq!(pair.replicas[0].0.report().base, stuck_at);
+    for (log_share, pushes) in [(0.2, 300), (1.0, 1500)] {
+        let mut pair = Pair::with_log_share(log_share, ["one", "other"], USUAL_LOG_BYTES, 1 << 30);
+        let writer = pair.open();
+        push_in_a_hurry(&mut pair, writer, 1..pushes);
+        pair.replicas[0].1.fs_mut().set_capacity(Some(1 << 30));
+        push_in_a_hurry(&mut pair, writer, pushes..2 * pushes);
+        let stuck_at = pair.replicas[0].0.report().base;
+        pair.wait(Duration::from_secs(3));
+        assert_eq!(pair.replicas[0].0.report().base, stuck_at);
 
-    pair.replicas[0].1.fs_mut().set_capacity(None);
-    pair.wait(Duration::from_secs(3));
-    push_in_a_hurry(&mut pair, writer, 600..900);
-    assert!(pair.replicas[0].0.report().base.index.0 > 600);
+        pair.replicas[0].1.fs_mut().set_capacity(None);
+        pair.wait(Duration::from_secs(3));
+        push_in_a_hurry(&mut pair, writer, 2 * pushes..3 * pushes);
+        assert!(pair.replicas[0].0.report().base.index.0 > 2 * pushes);
+    }
 }
 
 /// A pair whose table has these rows, each pushed once.

@@ -52,13 +52,17 @@ struct Server {
     rng: SmallRng,
 }
 
+/// From this seed on, logs are as long as by default. Below it, they are as short as on a disk with little room.
+const LONG_LOG_SEEDS: u64 = 1_000_000;
+
 fn member(server: u32) -> Member {
     Member { server: ServerId(server), incarnation: Incarnation(1) }
 }
 
 impl Shard {
-    fn new(reserve: &SharedReserve, rng: &mut SmallRng) -> Self {
+    fn new(log_share: f64, reserve: &SharedReserve, rng: &mut SmallRng) -> Self {
         let config = ReplicaConfig {
+            log_share,
             min_log_bytes: 128 * BLOCK_BYTES,
             batch_bytes: BLOCK_BYTES as usize,
             save_bytes_per_s: 16 * BLOCK_BYTES,
@@ -140,7 +144,9 @@ impl Server {
         map.shards[0].form(member(0), Some(member(1)));
         let reserve = SharedReserve::default();
         let mut server = Self {
-            shards: (0..shards).map(|_| Shard::new(&reserve, &mut rng)).collect(),
+            shards: (0..shards)
+                .map(|_| Shard::new(if seed < LONG_LOG_SEEDS { 0.2 } else { 1.0 }, &reserve, &mut rng))
+                .collect(),
             saved: map.clone(),
             map,
             room: HeldRoom::new(RESERVE_BYTES, BLOCK_BYTES as usize),
@@ -363,7 +369,7 @@ fn for_seeds(usual: Range<u64>, test: impl Fn(u64)) {
         let (first, end) = seeds.split_once('-').unwrap();
         first.parse().unwrap()..end.parse().unwrap()
     };
-    for seed in std::env::var("SEEDS").map_or(usual, parse) {
+    for seed in std::env::var("SEEDS").map_or(usual, parse).flat_map(|seed| [seed, LONG_LOG_SEEDS + seed]) {
         println!("seed {seed}");
         test(seed);
     }
