@@ -42,7 +42,7 @@ pub(crate) struct Args {
     /// For tests: how long the caller of a checkpoint or a restore may be silent
     #[arg(long, hide = true, default_value = "60", value_parser = seconds)]
     transfer_timeout: Duration,
-    /// Read all files back about this often, and write any damaged one anew from memory
+    /// Read all files back about this often, and write any damaged one anew
     #[arg(long, env = "EMBANK_SCRUB_PERIOD", default_value = "86400", value_name = "SECONDS", value_parser = seconds)]
     scrub_period: Duration,
     #[command(flatten)]
@@ -59,9 +59,12 @@ pub(crate) struct Args {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Resources of a server")]
 pub(crate) struct ResourceArgs {
-    /// Refuse writes rather than take more memory than this [default: 85% of the machine's or its container's, shared out]
+    /// Leave rows on disk rather than take more memory than this [default: 85% of the machine's or its container's, shared out]
     #[arg(long, env = "EMBANK_MEMORY", value_name = "SIZE", value_parser = size::parse)]
     memory: Option<u64>,
+    /// Refuse writes rather than keep less than this share of the rows in memory. With 1, no row is left on disk. Give all servers the same
+    #[arg(long, env = "EMBANK_MIN_IN_MEMORY", default_value = "0.02", value_name = "SHARE", value_parser = share)]
+    pub min_in_memory: f64,
     /// Refuse writes while the disk has less than this free
     #[arg(long, env = "EMBANK_DISK_RESERVE", default_value = "256MiB", value_name = "SIZE", value_parser = size::parse)]
     pub disk_reserve: u64,
@@ -95,6 +98,11 @@ impl ResourceArgs {
     }
 }
 
+fn share(text: &str) -> Result<f64, String> {
+    let share = text.parse().ok().filter(|share| (0.0..=1.0).contains(share));
+    share.ok_or_else(|| "expected a number from 0 to 1, such as 0.25".into())
+}
+
 /// Below a kilobyte no shard would ever get its second copy back. Such a figure has lost its unit, or means "no limit".
 fn copy_rate(text: &str) -> Result<u64, String> {
     Some(size::parse(text)?)
@@ -108,6 +116,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         coordinators: args.coordinator,
         machine: args.machine,
         memory_budget_bytes: args.resources.memory(1),
+        min_in_memory: args.resources.min_in_memory,
         disk_reserve_bytes: args.resources.disk_reserve,
         checkpoint_roots: CheckpointRoots::new(&args.resources.checkpoint_root)?,
         transfer_timeout: args.transfer_timeout,

@@ -66,7 +66,12 @@ fn describe(status: &Status, address: &str) -> String {
 fn server_row(server: &ServerStatus) -> [String; 8] {
     let (memory, disk) = server.usage.map_or(("-".into(), "-".into()), |usage| {
         let (used, budget) = (size::show(usage.memory_bytes), size::show(usage.memory_budget_bytes));
-        (format!("{used} of {budget}"), size::show(usage.disk_free_bytes))
+        let on_disk = if usage.rows_on_disk > 0 {
+            format!(", {} rows on disk", usage.rows_on_disk)
+        } else {
+            String::new()
+        };
+        (format!("{used} of {budget}{on_disk}"), size::show(usage.disk_free_bytes))
     });
     let (id, primaries, copies) =
         (server.id.to_string(), server.primaries.to_string(), server.replicas.to_string());

@@ -115,6 +115,7 @@ impl Args {
                 .with("memory", self.resources.memory(servers).to_string())
                 .with("threads", self.resources.threads(servers).to_string())
                 .with_any("checkpoint-root", &self.resources.checkpoint_root)
+                .with("min-in-memory", self.resources.min_in_memory.to_string())
                 .with("copy-rate", self.resources.copy_rate.to_string())
                 .with("disk-reserve", self.resources.disk_reserve.to_string());
             children.spawn("server", &name, flags)?;

@@ -8,6 +8,8 @@ use rustix::process::{Resource, getrlimit};
 const BASIC_FILES: usize = 48;
 /// Besides its files, a replica has links to and from its partner.
 const REPLICA_LINKS: usize = 2;
+/// Up to this, callers need all that a node can do without.
+const LOW_LIMIT: usize = 8192;
 /// Beyond this, other bounds come first.
 const AMPLE_FILES: u64 = 1 << 24;
 
@@ -55,13 +57,19 @@ impl OpenFiles {
         (self.0 / 32).clamp(1, crate::http::MAX_CALLERS)
     }
 
+    /// For extents that stay open, so that cold rows are quicker to read. A low limit has none to spare.
+    pub fn for_extents(self) -> usize {
+        self.0.saturating_sub(LOW_LIMIT) / 2
+    }
+
     /// For workers and operators, if the node's shards or servers take so many files.
     ///
     /// That figure allows for the worst, so a node that seems to have none left still takes a few callers.
     pub fn for_callers(self, taken: usize) -> usize {
         // For the files and sockets of checkpoints, and for connections that are about to be closed.
         let passing = (self.0 / 8).min(2048);
-        let own = BASIC_FILES + self.for_handshakes() + self.for_probes() + passing + taken;
+        let own =
+            BASIC_FILES + self.for_handshakes() + self.for_probes() + self.for_extents() + passing + taken;
         self.0.saturating_sub(own).max(self.0 / 16)
     }
 }

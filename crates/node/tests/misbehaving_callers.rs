@@ -48,6 +48,7 @@ async fn start_coordinator(folder: &TempDir) -> String {
 
 async fn start_server(folder: &TempDir, coordinator: String) -> String {
     let settings = ServerConfig {
+        min_in_memory: 1.0,
         data: folder.path().join("data"),
         coordinators: vec![coordinator],
         machine: None,

@@ -25,6 +25,8 @@ pub(crate) struct FreeSpace<'a> {
     monitor: &'a Monitor,
     /// The memory that a whole copy of each shard takes.
     sizes: Vec<u64>,
+    /// The size of its rows, which is more than that if some may stay on disk.
+    rows_sizes: Vec<u64>,
     left: BTreeMap<ServerId, Left>,
 }
 
@@ -39,7 +41,8 @@ struct Left {
 
 impl<'a> FreeSpace<'a> {
     pub fn of(map: &ClusterMap, monitor: &'a Monitor) -> Self {
-        let mut space = Self { monitor, sizes: vec![0; map.shards.len()], left: BTreeMap::new() };
+        let sizes = vec![0; map.shards.len()];
+        let mut space = Self { monitor, rows_sizes: sizes.clone(), sizes, left: BTreeMap::new() };
         for report in monitor.reports() {
             let Space { memory_budget_bytes, memory_bytes, disk_bytes, max_replicas } = report.free;
             let replicas = i128::from(max_replicas.unwrap_or(u32::MAX)) - report.replicas.len() as i128;
@@ -51,6 +54,8 @@ impl<'a> FreeSpace<'a> {
             for replica in &report.replicas {
                 let size = &mut space.sizes[replica.shard.0 as usize];
                 *size = replica.memory_bytes.max(*size);
+                let size = &mut space.rows_sizes[replica.shard.0 as usize];
+                *size = replica.rows_bytes.max(*size);
             }
         }
         map.placements().for_each(|(shard, placement)| space.count(shard, placement, 1));
@@ -78,7 +83,9 @@ impl<'a> FreeSpace<'a> {
         let (placement, needed) = (map.placement(shard), self.needed(shard, member));
         let is_reserved =
             placement.members().any(|it| it == member) && placement.log_only_backup() != Some(member);
-        let fits = |left: &Left| left.memory - needed >= left.slack && left.disk >= needed * DISK_PER_BYTE;
+        let fits = |left: &Left| {
+            left.memory - needed >= left.slack && left.disk >= self.disk_needed(shard, member) * DISK_PER_BYTE
+        };
         is_reserved
             || !self.needs_copy(shard, member)
             || (self.left.get(&member.server).is_some_and(fits) && self.has_files(map, shard, member))
@@ -149,12 +156,20 @@ impl<'a> FreeSpace<'a> {
         }
     }
 
+    /// How much more of its disk `member` will take for a copy of `shard`.
+    fn disk_needed(&self, shard: ShardId, member: Member) -> i128 {
+        let arrived = self.monitor.replica(member, shard).map_or(0, |replica| replica.rows_bytes);
+        self.needed(shard, member).max((self.rows_sizes[shard.0 as usize] - arrived).into())
+    }
+
     /// Reserves the room for a copy or, if `sign` is -1, gives it back.
     fn reserve(&mut self, shard: ShardId, member: Member, sign: i128) {
-        let (needed, needs_copy) = (self.needed(shard, member) * sign, self.needs_copy(shard, member));
+        let needed = self.needed(shard, member) * sign;
+        let disk_needed =
+            if self.needs_copy(shard, member) { self.disk_needed(shard, member) * sign } else { 0 };
         if let Some(left) = self.left.get_mut(&member.server) {
             left.memory -= needed;
-            left.disk -= if needs_copy { needed } else { 0 };
+            left.disk -= disk_needed;
         }
     }
 }

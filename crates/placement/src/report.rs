@@ -81,7 +81,7 @@ pub struct ReplicaReport {
     pub committed: Position,
     /// Whether it has the rows as well as the log.
     pub rows: RowsHeld,
-    /// The memory that its rows take, those still arriving included.
+    /// The memory that its rows need, those still arriving included, if as many as may stay on disk.
     pub memory_bytes: u64,
     /// A sync has been outstanding for too long.
     pub disk_stalled: bool,
@@ -107,6 +107,8 @@ pub struct ReplicaReport {
     pub backup_waits: Waits,
     /// From a primary: the same for its learner.
     pub learner_waits: Waits,
+    /// What its rows take in extents.
+    pub rows_bytes: u64,
 }
 
 /// A log's waits for one disk or follower to save entries, or to answer at all.

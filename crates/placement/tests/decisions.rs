@@ -118,6 +118,7 @@ impl Cluster {
             };
             let has_rows = placement.log_only_backup() != Some(member(server));
             ReplicaReport {
+                rows_bytes: 0,
                 shard,
                 epoch,
                 base: Position::default(),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use embank_placement::Position;
 use embank_rows::ShardId;
 use embank_shard::SaveConfig;
-use embank_store::Command;
+use embank_store::{Command, Fetch};
 use embank_wire::{Refusal, Reply, RetentionCounts, ServerId};
 
 use crate::replication::message::{Message, PeerMessage};
@@ -31,6 +31,8 @@ pub struct ReplicaConfig {
     pub log_share: f64,
     /// They are saved no more often than each time that it has grown by about this much.
     pub min_log_bytes: u64,
+    /// When memory is full, rows stay on disk until only this share of them is in memory. With 1, none does.
+    pub min_in_memory: f64,
     /// The least pace at which rows are saved. It is higher if it must be, to keep the log short.
     pub save_bytes_per_s: u64,
     /// The highest pace of a copy to another server. It goes slower if training needs the link.
@@ -54,6 +56,7 @@ impl Default for ReplicaConfig {
             batch_bytes: 1 << 20,
             log_share: 0.2,
             min_log_bytes: 128 << 20,
+            min_in_memory: 0.02,
             save_bytes_per_s: 16 << 20,
             copy_bytes_per_s: 1 << 30,
             scrub_period: Duration::from_secs(24 * 3600),
@@ -76,7 +79,7 @@ impl ReplicaConfig {
 /// A replica's share of its server's memory, which changes as the server fills and as replicas come and go.
 #[derive(Clone, Copy, Debug)]
 pub struct MemoryShare {
-    /// No write is logged that could take the replica's rows past this.
+    /// Rows leave memory as they near this. If none may, no write is logged that could take them past it.
     pub rows_bytes: u64,
     /// About what its waiting requests and its recent log may take, if that is less than [`ReplicaConfig`] allows.
     pub queue_bytes: usize,
@@ -98,6 +101,8 @@ pub enum Output {
     Peer(ServerId, PeerMessage),
     /// Run on the replica's disk, in order. If that fails, stop the process.
     Disk(Command),
+    /// Have the disk's [directory](embank_store::ExtentDirectory) carry this out, at any time, and then give the replica a turn.
+    Fetch(Fetch),
     /// The entry submitted with this ticket is committed and applied, or may never be.
     Submitted(u64, Result<(), Refusal>),
     /// Two other servers hold the shard: drop the replica and delete its folder.
@@ -145,7 +150,7 @@ pub struct ReplicaStats {
     pub bytes_saved: u64,
     /// Bytes read back from the disk and found sound.
     pub bytes_scrubbed: u64,
-    /// How often a file was found damaged instead. Each is written anew from memory.
+    /// How often a file was found damaged instead. Each is written anew.
     pub files_damaged: u64,
     /// Changes to the tables that it has applied, and that dropped one or gave it another retention.
     pub removals: u64,
@@ -153,6 +158,14 @@ pub struct ReplicaStats {
     pub bytes_copied: u64,
     /// Bytes added to the log.
     pub bytes_logged: u64,
+    /// Cold rows that were asked back to memory.
+    pub rows_fetched: u64,
+    /// How often a peek was due, and had to wait for the disk.
+    pub peeks_delayed: u64,
+    /// How often a cold row could not be read. Then the replica takes a new copy, or with no other, tries again.
+    pub unreadable_rows: u64,
+    /// Now: the rows that are only on disk.
+    pub cold_rows: u64,
     /// Now: see [`embank_shard::Shard::updates_abandoned`].
     pub updates_abandoned: u64,
     /// Now: the bytes of requests that wait, staged parts included.

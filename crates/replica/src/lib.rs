@@ -25,7 +25,7 @@ use embank_placement::{ClusterMap, ClusterSettings, GivenUp, Member, Position, R
 use embank_planted::planted;
 use embank_rows::TableId;
 use embank_shard::{LogEntry, Shard};
-use embank_store::{Completion, Recovered};
+use embank_store::{Completion, Purpose, Recovered};
 use embank_wire::status::ExpiryLag;
 use embank_wire::{Epoch, JobId, Refusal, ReplyBody, Request, RoundTimes, ServerId, Time};
 
@@ -329,6 +329,13 @@ impl Replica {
     pub fn advance(&mut self, now: Time, reserve_reply: ReserveReply<'_>) {
         let core = &mut self.core;
         (core.now, core.wake) = (now, now + core.settings.heartbeat());
+        core.state.take_fetched(&mut core.out);
+        let has_other_copy = match &self.role {
+            Role::Idle => false,
+            Role::Follower(follower) => follower.has_other_copy(core),
+            Role::Primary(primary, _) => primary.has_other_copy(core),
+        };
+        core.state.handle_unreadable(now, has_other_copy, &mut core.out);
         let mut unneeded = core.log.tip();
         match &mut self.role {
             Role::Idle => {
@@ -370,7 +377,13 @@ impl Replica {
 
     /// The next thing for the driver to do.
     pub fn poll_output(&mut self) -> Option<Output> {
-        let (mut output, recipient) = self.core.out.outputs.pop_front()?;
+        let Some((mut output, recipient)) = self.core.out.outputs.pop_front() else {
+            let fetch = self.core.state.partial_shard()?.extent_reads().poll()?;
+            if fetch.purpose() == Purpose::Use {
+                self.core.out.stats.rows_fetched += fetch.spans().len() as u64;
+            }
+            return Some(Output::Fetch(fetch));
+        };
         let (Output::Reply(_, reply), Some(recipient)) = (&mut output, recipient) else {
             return Some(output);
         };
@@ -391,6 +404,7 @@ impl Replica {
     /// Whether [`Self::poll_output`] has anything.
     pub fn has_output(&self) -> bool {
         !self.core.out.outputs.is_empty()
+            || self.core.state.partial_shard().is_some_and(|shard| shard.extent_reads().has_fetch())
     }
 
     /// When to call [`Self::advance`] if nothing arrives.
@@ -421,7 +435,7 @@ impl Replica {
             tip: log.outline.tip,
             committed: log.position(log.committed),
             rows: state.held(),
-            memory_bytes: self.memory_bytes(),
+            memory_bytes: self.core.least_memory_bytes(),
             disk_stalled: log
                 .syncing_since()
                 .is_some_and(|at| *now >= at + settings.failure_timeout * DISK_TIMEOUTS),
@@ -435,6 +449,7 @@ impl Replica {
             disk_waits: log.disk_waits.waits(*now),
             backup_waits,
             learner_waits,
+            rows_bytes: state.partial_shard().map_or(0, Shard::rows_bytes),
             learner: follower_statuses.and_then(|follower_statuses| follower_statuses.1),
         }
     }
@@ -444,6 +459,7 @@ impl Replica {
         let log = &self.core.log;
         ReplicaStats {
             bytes_logged: log.appended_bytes,
+            cold_rows: self.core.state.partial_shard().map_or(0, Shard::cold_rows),
             updates_abandoned: self.shard().map_or(0, Shard::updates_abandoned),
             held_bytes: if let Role::Primary(_, service) = &self.role {
                 service.held_bytes() as u64
@@ -482,7 +498,7 @@ impl Replica {
         Some(self.service()?.holds_up_load(table, own))
     }
 
-    /// The applied state, if the rows are in memory.
+    /// The applied state, once the rows are loaded.
     pub fn shard(&self) -> Option<&Shard> {
         self.core.state.shard()
     }
@@ -535,7 +551,7 @@ impl Replica {
 
 impl Core {
     fn apply(&mut self) {
-        if self.state.apply(&self.log, &self.config, &mut self.out) {
+        if self.state.apply(&self.log, &self.config, self.share, &mut self.out) {
             self.wake_by(self.now);
         }
     }
@@ -576,10 +592,15 @@ impl Core {
         self.log.flush(self.now, self.settings.durability, &mut self.out);
     }
 
-    /// How much more the rows may take.
+    /// How much more the rows may take. With a small share, a large write may also count on those that can leave right after it.
     fn spare_bytes(&self) -> u64 {
-        let taken_bytes = self.state.memory_bytes() + self.owed_bytes();
-        self.share.rows_bytes.saturating_sub(taken_bytes).saturating_add(GROWTH_MARGIN_BYTES)
+        let left = |bytes: u64| self.share.rows_bytes.saturating_sub(bytes + self.owed_bytes());
+        let after_spilling = left(self.least_memory_bytes()).min(self.config.held_bytes as u64);
+        left(self.state.memory_bytes()).max(after_spilling).saturating_add(GROWTH_MARGIN_BYTES)
+    }
+
+    fn least_memory_bytes(&self) -> u64 {
+        self.state.least_memory_bytes(&self.config)
     }
 
     /// A copy that does not fit is given up, so it owes nothing.
@@ -587,12 +608,12 @@ impl Core {
         let is_behind =
             self.state.held() == RowsHeld::Loading || self.state.applied() < Some(self.log.committed);
         let is_owed = self.has_rows() && is_behind;
-        if is_owed { self.primary_memory_bytes.saturating_sub(self.state.memory_bytes()) } else { 0 }
+        if is_owed { self.primary_memory_bytes.saturating_sub(self.least_memory_bytes()) } else { 0 }
     }
 
     /// Whether there is memory for what it owes.
     fn can_catch_up(&self) -> bool {
-        self.owed_bytes() <= self.share.rows_bytes.saturating_sub(self.state.memory_bytes())
+        self.owed_bytes() <= self.share.rows_bytes.saturating_sub(self.least_memory_bytes())
     }
 
     /// The bound on one of the queues, which would be `configured` with memory to spare.

@@ -124,7 +124,7 @@ impl Run {
                     self.totals.peak_bytes = self.totals.peak_bytes.max(self.extents.values().sum());
                     self.extents = manifest.extents.iter().map(|id| (*id, self.extents[id])).collect();
                 }
-                SaveStep::Nothing => {}
+                SaveStep::Nothing | SaveStep::Waiting => {}
             }
         }
         self.totals.saving += began.elapsed();

@@ -17,12 +17,25 @@ pub struct ShardConfig {
     pub checksums: usize,
     /// A [`crate::Snapshot`] may hold this many bytes of rows, or a tenth of the shard if that is more.
     pub snapshot_bytes: u64,
+    /// How many bits of an id's hash the index goes by. Tests take few, so that many ids share a tag.
+    pub hash_bits: u32,
+    /// For tests: it keeps a copy of all that it saves, so that [`crate::Shard::digest`] and its like can see cold rows.
+    pub is_inspected: bool,
 }
 
 impl ShardConfig {
     /// The usual settings for `shard` out of `shards`.
     pub fn new(shard: ShardId, shards: u32, hash_seed: u64) -> Self {
-        Self { shard, shards, hash_seed, tombstones: 1 << 16, checksums: 1 << 16, snapshot_bytes: 16 << 20 }
+        Self {
+            shard,
+            shards,
+            hash_seed,
+            tombstones: 1 << 16,
+            checksums: 1 << 16,
+            snapshot_bytes: 16 << 20,
+            hash_bits: u64::BITS,
+            is_inspected: false,
+        }
     }
 }
 
@@ -34,6 +47,7 @@ pub struct SaveConfig {
     /// A full extent holds a 256th of the rows, or this much if that is more.
     pub min_extent_bytes: u64,
     /// Extents are compacted while their outdated copies of rows take more than this share of the rows' size.
+    /// Cold rows count four times, since compacting them takes reads too.
     pub garbage_share: f64,
 }
 

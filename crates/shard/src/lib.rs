@@ -11,7 +11,7 @@
 //!
 //! Two ways lead out of it while pushes go on, and neither copies the table:
 //! a [`Scan`] is fuzzy and needs the log to make it exact; a [`Snapshot`] is exact by itself.
-//! A [`Saver`] scans just the rows that its disk lacks.
+//! A [`Saver`] scans just the rows that its disk lacks. When memory is full, rows stay on that disk until they are [fetched](Shard::fetch).
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod apply;
@@ -24,6 +24,7 @@ mod retention;
 mod shard;
 mod table;
 mod tables;
+mod tier;
 mod writers;
 
 pub use apply::earlier::EarlierRound;
@@ -46,5 +47,6 @@ pub use retention::cuts::LoggedCut;
 pub use retention::deletion::Deletion;
 pub use retention::sweep::{Sweep, SweepState};
 pub use shard::Shard;
+pub use tier::fetching::FetchWait;
 pub use writers::authors::LastWrites;
 pub use writers::{WriterState, is_repeated_push};

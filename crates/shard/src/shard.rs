@@ -21,6 +21,7 @@ use crate::read::news::Newest;
 use crate::retention::ages::{Ages, Timeline};
 use crate::table::{ApplyContext, RowBatch};
 use crate::tables::Tables;
+use crate::tier::Tier;
 use crate::writers::trail::Trail;
 use crate::writers::{WriterState, Writers};
 
@@ -48,6 +49,7 @@ pub struct Shard {
     pub(crate) lineage: Lineage,
     pub(crate) trail: Trail,
     pub(crate) snapshots: Snapshots,
+    pub(crate) tier: Tier,
     /// These two are kept between entries only for their memory.
     pub(crate) sums: Sums,
     pub(crate) batch: RowBatch,
@@ -74,6 +76,7 @@ impl Shard {
             lineage: Lineage::default(),
             trail: Trail::default(),
             snapshots: Snapshots::default(),
+            tier: Tier::new(&config),
             sums: Sums::new(config.hash_seed),
             batch: RowBatch::default(),
             last_trained: LogIndex(0),
@@ -270,7 +273,7 @@ impl Shard {
         self.tables
             .values()
             .fold(frame::checksum(&self.header_with(Trail::default())).into(), |hash, table| {
-                mix(hash ^ table.whole_digest())
+                mix(hash ^ self.tier.reads.inspect(|| table.whole_digest()))
             })
     }
 
@@ -291,7 +294,9 @@ impl Shard {
         self.writers.check_invariants(self.applied, self.config.tombstones);
         assert_eq!(self.overview, self.survey(), "the overview is that of the tables");
         for table in self.tables.values() {
-            table.check_invariants(self.applied, self.applied.max(self.consistent_at));
+            self.tier
+                .reads
+                .inspect(|| table.check_invariants(self.applied, self.applied.max(self.consistent_at)));
         }
     }
 

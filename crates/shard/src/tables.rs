@@ -23,15 +23,27 @@ pub(crate) struct Footprint {
     pub saved_bytes: u64,
     /// The same, of the rows that are new or have changed since.
     pub unsaved_bytes: u64,
+    /// The same, of the cold rows and of those that could become so.
+    pub cold_bytes: u64,
+    pub movable_bytes: u64,
+    pub cold_rows: u64,
+    /// The memory of the free slots.
+    pub free_bytes: u64,
 }
 
 impl Footprint {
     fn of(table: &ShardTable) -> Self {
+        let (rows, cold_rows, row_bytes) = (table.row_count(), table.count_cold(), table.row_bytes());
+        let bytes = |rows: u32| u64::from(rows) * row_bytes;
         Self {
             memory_bytes: table.bytes(),
-            rows_bytes: u64::from(table.row_count()) * table.row_bytes(),
-            saved_bytes: u64::from(table.count_saved()) * table.row_bytes(),
-            unsaved_bytes: u64::from(table.count_unsaved()) * table.row_bytes(),
+            rows_bytes: bytes(rows),
+            saved_bytes: bytes(table.count_saved()),
+            unsaved_bytes: bytes(table.count_unsaved()),
+            cold_bytes: bytes(cold_rows),
+            movable_bytes: if table.is_movable() { bytes(rows - cold_rows) } else { 0 },
+            cold_rows: cold_rows.into(),
+            free_bytes: bytes(table.count_free()),
         }
     }
 
@@ -46,6 +58,10 @@ impl Footprint {
             rows_bytes: self.rows_bytes - old.rows_bytes + new.rows_bytes,
             saved_bytes: self.saved_bytes - old.saved_bytes + new.saved_bytes,
             unsaved_bytes: self.unsaved_bytes - old.unsaved_bytes + new.unsaved_bytes,
+            cold_bytes: self.cold_bytes - old.cold_bytes + new.cold_bytes,
+            movable_bytes: self.movable_bytes - old.movable_bytes + new.movable_bytes,
+            cold_rows: self.cold_rows - old.cold_rows + new.cold_rows,
+            free_bytes: self.free_bytes - old.free_bytes + new.free_bytes,
         }
     }
 }
@@ -155,17 +171,14 @@ impl Tables {
         self.with_free_slots.insert(id);
     }
 
-    /// The table of which [`Self::shrink`] would next move rows, to keep no spare slots.
-    pub fn next_to_shrink_fully(&self) -> Option<(TableId, &ShardTable)> {
-        let &id = self.with_free_slots.first()?;
-        Some((id, self.get(&id).filter(|table| table.is_sparse(SpareSlots::None))?))
-    }
-
     /// Gives back a little of the memory of removed rows. Returns whether there may be more to give at once.
     pub fn shrink(&mut self, spare: SpareSlots) -> bool {
         let Some(&id) = self.shrinkable(spare).first() else { return false };
         match self.get_mut(&id).filter(|table| table.is_sparse(spare)) {
-            Some(table) => table.shrink(spare),
+            Some(table) => {
+                table.shrink(spare);
+                true
+            }
             None => self.shrinkable(spare).remove(&id),
         }
     }

@@ -71,7 +71,9 @@ fn reopen<F: Fs>(fs: F) -> (Disk<F>, Found) {
     while let Some(so_far) = &mut blocks {
         match disk.run(Command::Load { bytes: 1 }).unwrap().unwrap() {
             Completion::Loaded(more) if more.is_empty() => break,
-            Completion::Loaded(more) => so_far.extend(more),
+            Completion::Loaded(more) => {
+                more.into_iter().for_each(|(place, block)| so_far.insert(0, (place.extent(), block)))
+            }
             _ => blocks = None,
         }
     }

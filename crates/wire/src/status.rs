@@ -83,6 +83,10 @@ pub struct Usage {
     pub full: bool,
     /// What its present replicas have admitted and removed as primaries.
     pub retention: RetentionCounts,
+    /// The rows that its memory has no room for.
+    pub rows_on_disk: u64,
+    /// How many its present replicas have read back for use.
+    pub rows_fetched: u64,
 }
 
 /// Whether a server can be counted on.

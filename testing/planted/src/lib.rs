@@ -84,12 +84,20 @@ bugs! {
     DefaultRowOnTimeout = "default-row-on-timeout",
     /// An exporter leaves some changed rows out of its deltas.
     DeltaMissesRows = "delta-misses-rows",
+    /// A walk over changed rows skips a block on disk unless all of its rows have changed.
+    DeltaSkipsColdChanges = "delta-skips-cold-changes",
     /// Rows expire by the clock alone.
     ExpiryIgnoresWatermarks = "expiry-ignores-watermarks",
     /// A failover empties the workers' caches, so that they all read everything again.
     FailoverForgetsCopies = "failover-forgets-copies",
+    /// A replica asks for an entry's cold rows only once it has applied the entry before.
+    FetchesEntryByEntry = "fetches-entry-by-entry",
     /// A cache sends all its old gradients at one moment, instead of spreading them out.
     FlushesInLockstep = "flushes-in-lockstep",
+    /// Rows leave memory however lately they were asked for, so that peeks have to wait for the disk.
+    ForgetsAnnouncedRows = "forgets-announced-rows",
+    /// A row that has changed since it was saved leaves memory without being written.
+    ForgetsChangedRow = "forgets-changed-row",
     /// A table forgets that someone else wrote it before its last author.
     ForgetsForeignWrite = "forgets-foreign-write",
     /// A server starts without the map that it saved.
@@ -152,16 +160,22 @@ bugs! {
     PushNamesLatestGeneration = "push-names-latest-generation",
     /// A reader of deltas goes on serving the rows that they remove.
     ReaderKeepsRemovedRows = "reader-keeps-removed-rows",
+    /// A cold row is read from the disk though its block is still waiting for room there.
+    ReadsUnwrittenBlock = "reads-unwritten-block",
     /// A coordinator relieves every server that it finds slow, however many there are.
     RelievesAnyNumber = "relieves-any-number",
     /// A row that was removed reads as being at version 0 again.
     RemovedRowLosesVersion = "removed-row-loses-version",
     /// A shard saves no tombstones, so a restart brings removed rows back.
     RemovedRowReturns = "removed-row-returns",
+    /// No row leaves memory until the log has been replayed.
+    ReplayKeepsAllRows = "replay-keeps-all-rows",
     /// A restart applies entries again to rows that were saved after them.
     ReplaysOverNewerRows = "replays-over-newer-rows",
     /// A reset of the optimizer's state leaves the state as it was.
     ResetKeepsState = "reset-keeps-state",
+    /// A restart takes two saved rows with one tag for copies of one row.
+    RestartTrustsTags = "restart-trusts-tags",
     /// A round steps at its table's default learning rate, whatever its hosts name.
     RoundIgnoresSchedule = "round-ignores-schedule",
     /// A round's gradients are added up in the order in which they came.
@@ -178,6 +192,12 @@ bugs! {
     StaleAfterReadDelay = "stale-after-read-delay",
     /// A host adds up its trainers' gradients in the order in which their batches came.
     StepInArrivalOrder = "step-in-arrival-order",
+    /// A sweep takes all rows on disk for young.
+    SweepSkipsColdRows = "sweep-skips-cold-rows",
+    /// Only the first row with an id's tag is fetched, and is taken to settle whether that id has a row.
+    TagPassesForId = "tag-passes-for-id",
+    /// A row is taken from a read although its address has been given to another copy since.
+    TakesOutdatedRead = "takes-outdated-read",
     /// A primary takes rows as they are, overlooking another's write that is not applied yet.
     TakesRowsOverForeignWrite = "takes-rows-over-foreign-write",
     /// A host begins its job's next term without waiting for its flush.
@@ -188,6 +208,10 @@ bugs! {
     TrustsSlowServerAgain = "trusts-slow-server-again",
     /// A coordinator changes the map that it loaded before it has heard from the servers.
     TrustsStoredMap = "trusts-stored-map",
+    /// The pages that are read for cold rows are not checked.
+    TrustsWhatIsRead = "trusts-what-is-read",
+    /// A cold row that cannot be read counts as never written.
+    UnreadableRowPassesForNew = "unreadable-row-passes-for-new",
     /// A cache serves an older version of a row than it has served before.
     VersionFalls = "version-falls",
     /// A shard vouches for a position whose checksum it has forgotten.
@@ -200,6 +224,10 @@ bugs! {
     WaitsForSilentHost = "waits-for-silent-host",
     /// A server makes all workers wait for one that has fallen silent.
     WaitsForSlowWorker = "waits-for-slow-worker",
+    /// A walk misses a row that comes back to memory behind it.
+    WalkMissesMovedRow = "walk-misses-moved-row",
+    /// A walk visits a row again once that has left memory.
+    WalkRepeatsMovedRow = "walk-repeats-moved-row",
     /// A host's watermark passes updates that it still holds.
     WatermarkSkipsHeldRows = "watermark-skips-held-rows",
     /// A host's watermark passes updates that it has sent, before they are acknowledged.

@@ -78,6 +78,8 @@ pub(crate) enum Input {
     Wake,
     /// A shard's disk has got round to its queue.
     Disk(ShardId),
+    /// It gets round to a read of cold rows, which has been held up by a fault or not.
+    Fetch(ShardId, embank_store::Fetch, bool),
     /// That run of a server has this map on its disk.
     MapSaved(Member, Arc<ClusterMap>),
     /// A worker notices that its connection to this server broke.

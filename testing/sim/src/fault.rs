@@ -27,6 +27,10 @@ pub enum Fault {
     FailDisk(usize, u64),
     /// Makes every batch on a server's disk take this much longer.
     SlowDisk(usize, Duration),
+    /// Makes a server's reads of cold rows take up to this much longer.
+    SlowReads(usize, Duration),
+    /// Makes all of those fail, or work again.
+    FailReads(usize, bool),
     /// Freezes all of a server's replicas, or wakes them, while its heartbeats go on.
     Hang(usize, bool),
     /// Fills or frees a server's memory and disk.

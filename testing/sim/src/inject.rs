@@ -38,6 +38,10 @@ impl World {
                 replicas.for_each(|hosted| hosted.disk.fs_mut().fail_after(writes));
             }
             Fault::SlowDisk(server, delay) => self.servers[server].disk_delay = delay,
+            Fault::SlowReads(server, delay) => self.servers[server].reads.delay = delay,
+            Fault::FailReads(server, do_fail) => {
+                (self.servers[server].reads.do_fail, env.oracle.expects_rot) = (do_fail, true)
+            }
             Fault::SetMemoryBudget(server, bytes) => self.servers[server].memory_budget_bytes = bytes,
             Fault::Hang(server, is_hung) => self.servers[server].set_hung(is_hung, env),
             Fault::SetHeadroom(server, headroom) => self.servers[server].headroom = headroom,

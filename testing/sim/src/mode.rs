@@ -71,6 +71,8 @@ pub enum Mode {
     HalfBroken,
     /// A synchronous job that goes on with other hosts whenever some die, pause or are cut off. Some object to steps.
     Members,
+    /// One of most other modes, on replicas with 5%, 25% or all of their rows in memory, whose disks read slowly, wrongly or not at all.
+    Tier,
 }
 
 impl Mode {
@@ -148,6 +150,7 @@ impl Mode {
                 objections: if seed % 4 == 3 { Objections::Raised } else { Objections::Never },
                 ..Self::Restarts.draw(seed)
             },
+            Self::Tier => Self::model_of_tier(seed).draw(seed).with_any_tier(),
             Self::Watermarks => Self::Loads.draw(seed).with_ttl(),
             Self::ManyTables => Self::model_of_many_tables(seed).draw(seed).with_many_tables(),
             Self::Objections => {
@@ -176,7 +179,20 @@ impl Mode {
         models[seed as usize % models.len()]
     }
 
+    fn model_of_tier(seed: u64) -> Self {
+        use Mode::*;
+        #[rustfmt::skip]
+        let models = [
+            Repeatable, Repeatable, Undeclared, Exact, FreeRunning, Restarts, Retention, Retention, RemovalsInUse,
+            Admission, TableChanges, ManyTables, Loads, Moves,
+        ];
+        models[mix(mix(seed)) as usize % models.len()]
+    }
+
     fn attack_and_judge(self, plan: Plan) -> Counters {
+        if self == Self::Tier {
+            return Self::model_of_tier(plan.seed).attack_and_judge(plan);
+        }
         let mut world = World::new(plan.clone());
         let tables = world.map().catalog.tables.clone();
         match if self == Self::ManyTables { Self::model_of_many_tables(plan.seed) } else { self } {

@@ -23,7 +23,7 @@ use crate::world::World;
 
 const ATTACK_DURATION: Duration = Duration::from_secs(20);
 
-type Attack = fn(&mut World, usize);
+pub(crate) type Attack = fn(&mut World, usize);
 
 /// Each run uses a random half of these, so that rare combinations get their turn.
 const ATTACKS: [Attack; 20] = [
@@ -107,6 +107,7 @@ fn attack_with(world: &mut World, extra: &[Attack]) {
     let mut attacks: Vec<Attack> = ATTACKS.into_iter().filter(|_| world.env.chance(0.5)).collect();
     attacks.push(pick(&mut world.env.rng, &ATTACKS));
     attacks.extend(extra);
+    attacks.extend(world.env.plan.tier.iter().flat_map(|_| crate::tier::ATTACKS));
     let gap = Duration::from_millis(pick(&mut world.env.rng, &[800, 2000, 5000]));
     let end = world.now() + ATTACK_DURATION;
     while world.now() < end {
@@ -117,7 +118,7 @@ fn attack_with(world: &mut World, extra: &[Attack]) {
             let moment = world.env.up_to(world.env.plan.latency * 8);
             world.run_for(moment);
         }
-        world.has_harmed_disk &= !world.is_fully_replicated();
+        world.has_harmed_disk &= !world.is_fully_replicated() || world.has_hidden_damage();
         let victim = choose_victim(world);
         if world.env.chance(0.3) {
             world.inject(Fault::CopyDisk(victim));
@@ -170,7 +171,7 @@ pub(crate) fn attack_moves(world: &mut World) {
             let latencies = pick(&mut world.env.rng, &[0, 3, 10, 100]);
             let moment = world.env.up_to(world.env.plan.latency * latencies);
             world.run_for(moment);
-            world.has_harmed_disk &= !world.is_fully_replicated();
+            world.has_harmed_disk &= !world.is_fully_replicated() || world.has_hidden_damage();
             let former = before.shards[shard as usize].members().map(|it| host_number(it.server));
             let involved = Vec::from_iter(world.holders(shard).into_iter().chain(former));
             let victim = pick(&mut world.env.rng, &involved);
@@ -277,7 +278,7 @@ fn choose_victim(world: &mut World) -> usize {
 }
 
 /// Injects `fault`, and `repair` after a time that is short, near the failure timeout, or long.
-fn for_a_while(world: &mut World, fault: Fault, repair: Fault) {
+pub(crate) fn for_a_while(world: &mut World, fault: Fault, repair: Fault) {
     world.inject(fault);
     let longest = Duration::from_millis(pick(&mut world.env.rng, &[100, 1500, 3000, 12_000]));
     let delay = world.env.up_to(longest);
@@ -285,7 +286,7 @@ fn for_a_while(world: &mut World, fault: Fault, repair: Fault) {
 }
 
 /// Whether a disk may lose data now. If so, none may after it for a while.
-fn may_lose_data(world: &mut World) -> bool {
+pub(crate) fn may_lose_data(world: &mut World) -> bool {
     world.map.settings.min_copies > 1 && !std::mem::replace(&mut world.has_harmed_disk, true)
 }
 

@@ -167,6 +167,9 @@ impl Steps {
 /// A row's version and values, if the shard has its table.
 pub(crate) fn read_row(state: &Shard, table: TableId, id: RowId) -> Option<(Version, Vec<f32>)> {
     let TableInfo { spec, .. } = state.catalog().table(table).filter(|_| state.is_consistent())?;
+    if state.cold_rows() > 0 {
+        return state.inspect_row(table, id).map(|(version, floats)| (version, floats[..spec.dim].to_vec()));
+    }
     let mut wanted = WantedRowsBuilder::default();
     wanted.begin_block(Shape::of(Format::F32, spec));
     wanted.add_id(table, id);

@@ -106,6 +106,8 @@ pub struct Plan {
     pub cache: CacheConfig,
     /// The replicas' bounds and paces.
     pub replica: ReplicaConfig,
+    /// With this, replicas have memory for only some of their rows.
+    pub tier: Option<crate::TierPlan>,
     /// How many closed writers a shard remembers.
     pub tombstones: usize,
     /// For how many entries a shard keeps the log's checksum.
@@ -174,11 +176,13 @@ impl Plan {
                 batch_bytes: 256,
                 min_log_bytes: 8192,
                 log_share: 0.2,
+                min_in_memory: 1.0,
                 save_bytes_per_s: 8192,
                 copy_bytes_per_s: 8192,
                 scrub_period: Duration::from_secs(10),
                 writer_expiry: Duration::from_secs(60),
             },
+            tier: None,
             tombstones: 1024,
             checksums: 1 << 16,
             latency: Duration::from_millis(1),
@@ -354,6 +358,7 @@ impl Plan {
             mishaps: 0.0,
             disk_latency: calm.disk_latency,
             drift: 0.0,
+            tier: None,
             ..self.clone()
         }
     }

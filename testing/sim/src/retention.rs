@@ -150,7 +150,7 @@ pub(crate) fn whole_rows(state: &mut Shard, table: &TableInfo) -> BTreeMap<RowId
 }
 
 /// Applies a snapshot of the changes `since` some position to `rows`, and says whether it was whole.
-fn restore(
+pub(crate) fn restore(
     state: &mut Shard,
     (table, floats): (TableId, usize),
     since: LogIndex,
@@ -161,7 +161,9 @@ fn restore(
     std::iter::from_fn(|| snapshot.next_removed())
         .flat_map(|(_, ids)| ids)
         .for_each(|id| _ = rows.remove(&id));
-    while let Some((_, block)) = state.next_rows(&snapshot).expect("nothing happens meanwhile") {
+    while let Some((_, block)) =
+        state.extent_reads().inspect(|| state.next_rows(&snapshot)).expect("nothing happens meanwhile")
+    {
         let saved = block.rows(floats).expect("they are the table's");
         rows.extend(saved.map(|row| (row.header.id, (row.header.version, row.floats.to_vec()))));
     }

@@ -19,6 +19,7 @@ use crate::frames::Gatherers;
 use crate::hosts::{Host, host_number, host_of, worker_of};
 use crate::oracle::Oracle;
 use crate::rules::Epochs;
+use crate::tier::{self, ReadFaults, TieredReplica};
 use crate::{loader, removals, rival, rules};
 
 /// A disk this large has room for the log, and none for an extent.
@@ -49,6 +50,9 @@ pub(crate) struct Server {
     pub headroom: Headroom,
     pub memory_budget_bytes: u64,
     pub disk_delay: Duration,
+    pub reads: ReadFaults,
+    /// The files in which a bit was flipped while it ran.
+    pub rotten: Vec<(ShardId, String)>,
     stopped_cleanly: bool,
 }
 
@@ -78,6 +82,7 @@ pub(crate) struct Hosted {
     /// What the oracle has seen of it.
     checked: LogIndex,
     epochs: Epochs,
+    tier: Option<TieredReplica>,
 }
 
 impl Server {
@@ -94,6 +99,8 @@ impl Server {
             headroom: Headroom::AMPLE,
             memory_budget_bytes: u64::MAX,
             disk_delay: Duration::ZERO,
+            reads: ReadFaults::default(),
+            rotten: Vec::new(),
             stopped_cleanly: false,
         }
     }
@@ -184,11 +191,12 @@ impl Server {
 
     pub fn rot(&mut self, prefix: &str, env: &mut Env) {
         env.oracle.expects_rot = true;
-        for hosted in self.process.iter_mut().flat_map(|process| process.replicas.values_mut()) {
+        for (&shard, hosted) in self.process.iter_mut().flat_map(|process| &mut process.replicas) {
             let fs = hosted.disk.fs_mut();
             for name in fs.list().into_iter().flatten().filter(|name| name.starts_with(prefix)) {
                 let bits = 8 * fs.size(&name).expect("the file was just listed") as usize;
                 fs.flip_bit(&name, env.rng.random_range(0..bits.max(1))).expect("the file was just listed");
+                self.rotten.push((shard, name));
             }
         }
     }
@@ -265,6 +273,15 @@ impl Server {
                 completions.into_iter().for_each(|completion| hosted.replica.handle_disk(now, completion));
                 hosted.is_ready = true;
             }
+            Input::Fetch(shard, fetch, false) if !self.reads.delay.is_zero() => {
+                let delay = env.up_to(self.reads.delay);
+                return env.schedule(delay, Event::Input(host, Input::Fetch(shard, fetch, true)));
+            }
+            Input::Fetch(shard, fetch, _) => {
+                let Some(hosted) = process.replicas.get_mut(&shard) else { return };
+                tier::carry_out(fetch, &mut hosted.disk, self.reads, env);
+                hosted.is_ready = true;
+            }
             Input::Wake | Input::Disconnected(_) => {
                 process.advance(now, free, self.disk_delay, env);
                 let may_stop = || process.map.as_ref().is_some_and(|map| map.may_stop(self.id));
@@ -289,6 +306,9 @@ impl Process {
         let mut settings = embank_shard::ShardConfig::new(shard, env.plan.settings.shards, env.rng.random());
         settings.tombstones = env.plan.tombstones;
         settings.checksums = env.plan.checksums;
+        if let Some(tier) = env.plan.tier {
+            (settings.hash_bits, settings.is_inspected) = (tier.hash_bits, true);
+        }
         let epochs = Epochs::new(&found);
         let replica =
             Replica::new(settings, self.member, env.plan.replica.clone(), found, self.clock.read(env));
@@ -302,6 +322,7 @@ impl Process {
                 is_ready: true,
                 checked: LogIndex(0),
                 epochs,
+                tier: TieredReplica::new(env),
             },
         );
     }
@@ -426,6 +447,7 @@ impl Process {
             if let Some(rival) = &mut env.rival {
                 rival.take_turn(env.now, now, shard, &mut hosted.replica);
             }
+            hosted.tier.iter_mut().for_each(|tier| tier.take_turn(&mut hosted.replica, env));
             loader::take_turn(now, shard, &mut hosted.replica, env);
             // Now and then a worker has not taken its earlier replies, so that its reads have to wait.
             let is_backed_up =
@@ -527,6 +549,10 @@ impl Hosted {
                     }
                     self.queue.push(command);
                 }
+                Output::Fetch(fetch) => {
+                    let delay = env.up_to(env.plan.tier.expect("a table that fits reads nothing").latency);
+                    env.schedule(delay, Event::Input(host, Input::Fetch(shard, fetch, false)));
+                }
                 Output::Submitted(ticket, outcome) if loader::is_ticket(ticket) => {
                     loader::handle_outcome(ticket, outcome, env)
                 }
@@ -561,7 +587,8 @@ impl Hosted {
     fn check(&mut self, shard: ShardId, env: &mut Env) {
         assert_eq!(self.replica.stats().digests_mismatched, 0, "diverged: a backup's digest differs");
         assert!(
-            env.oracle.expects_rot || self.replica.stats().files_damaged == 0,
+            env.oracle.expects_rot
+                || self.replica.stats().files_damaged + self.replica.stats().unreadable_rows == 0,
             "a sound file was condemned"
         );
         self.note_service(shard, env);
@@ -596,6 +623,8 @@ impl Hosted {
         env.count("writers expired", stats.writers_expired);
         env.count("bytes of rows copied", stats.bytes_copied);
         env.count("bytes of rows saved", stats.bytes_saved);
+        env.count("rows fetched from disk", stats.rows_fetched);
+        env.count("unreadable rows met", stats.unreadable_rows);
         env.count("bytes scrubbed", stats.bytes_scrubbed);
         env.count("damaged files found by a scrub", stats.files_damaged);
         env.count("digests compared by backups", stats.digests_compared);

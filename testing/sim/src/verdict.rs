@@ -90,7 +90,7 @@ impl World {
         for server in &mut self.servers {
             server.set_hung(false, &mut self.env);
             (server.headroom, server.disk_delay) = (Headroom::AMPLE, Duration::ZERO);
-            server.memory_budget_bytes = u64::MAX;
+            (server.memory_budget_bytes, server.reads) = (u64::MAX, Default::default());
             let replicas = server.process.iter_mut().flat_map(|process| process.replicas.values_mut());
             replicas.for_each(|hosted| hosted.disk.fs_mut().fail_after(u64::MAX));
         }

@@ -25,6 +25,8 @@ const LONGEST_REST: Duration = Duration::from_millis(500);
 const URGENT_BACKLOG: f32 = 0.5;
 const BACKLOG_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 
+/// How often a snapshot that waits for cold rows looks whether they have come.
+const DISK_POLL_INTERVAL: Duration = Duration::from_micros(200);
 /// How long a call waits for its job to finish before it reports progress instead.
 const LONG_POLL: Duration = Duration::from_millis(100);
 /// A snapshot that holds up pushes is dropped when no rows have been taken from it for this long.
@@ -105,6 +107,16 @@ impl Job {
     /// The snapshot's next rows.
     pub fn take(&self, primary: &dyn PrimaryReplica) -> Result<RowChunk> {
         self.rest();
+        let began = Instant::now();
+        while self
+            .reader
+            .lock()
+            .as_ref()
+            .is_some_and(|it| it.snapshot.is_waiting() && it.snapshot.backlog() < URGENT_BACKLOG)
+            && began.elapsed() < LONG_POLL
+        {
+            std::thread::sleep(DISK_POLL_INTERVAL);
+        }
         let dropped = "the destination stalled, and the snapshot was dropped so that training could go on";
         visit(primary, |shard| {
             self.reader.lock().as_mut().ok_or_else(|| Error::unavailable(dropped))?.take(shard)

@@ -38,6 +38,8 @@ pub(super) struct Capacity {
     disk_reserve_bytes: u64,
     replicas: AtomicUsize,
     rows_bytes: AtomicU64,
+    /// The part of that which can be left on disk.
+    spillable_bytes: AtomicU64,
     /// What the rows of replicas that are catching up have yet to take.
     owed_bytes: AtomicU64,
     /// When a write last found too little memory.
@@ -65,6 +67,7 @@ impl Capacity {
             disk_reserve_bytes,
             replicas: 0.into(),
             rows_bytes: 0.into(),
+            spillable_bytes: 0.into(),
             owed_bytes: 0.into(),
             refused_at: Mutex::new(None),
             overhead_bytes: 0.into(),
@@ -79,7 +82,7 @@ impl Capacity {
 
     pub fn headroom(&self) -> Headroom {
         Headroom {
-            memory: self.free_memory_bytes() > 0,
+            memory: self.obtainable_memory_bytes() > 0,
             disk: self.disk_free_bytes.load(Relaxed) > self.disk_reserve_bytes,
         }
     }
@@ -104,7 +107,7 @@ impl Capacity {
     pub fn free_space(&self, max_replicas: u32) -> Space {
         Space {
             memory_budget_bytes: self.memory_budget_bytes,
-            memory_bytes: self.free_memory_bytes(),
+            memory_bytes: self.obtainable_memory_bytes(),
             disk_bytes: (self
                 .disk_free_bytes
                 .load(Relaxed)
@@ -126,6 +129,22 @@ impl Capacity {
 
     pub fn free_memory_bytes(&self) -> u64 {
         self.rows_budget_bytes().saturating_sub(self.rows_bytes.load(Relaxed))
+    }
+
+    /// What the rows would take if as many as may were left on disk.
+    pub fn least_memory_bytes(&self) -> u64 {
+        self.rows_bytes.load(Relaxed).saturating_sub(self.spillable_bytes.load(Relaxed))
+    }
+
+    fn obtainable_memory_bytes(&self) -> u64 {
+        self.rows_budget_bytes().saturating_sub(self.least_memory_bytes())
+    }
+
+    /// Notes that one replica can leave more or less on disk.
+    pub fn count_spillable(&self, before: u64, after: u64) {
+        if before != after {
+            self.spillable_bytes.fetch_add(after.wrapping_sub(before), Relaxed);
+        }
     }
 
     /// The part of the free memory that is for a replica which owes so much. What is owed comes first, and the rest is

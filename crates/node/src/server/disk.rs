@@ -61,7 +61,7 @@ fn run_disk(
         Some(damage) => tracing::error!(shard = shard.0, damage, "a replica is damaged, and counts as empty"),
         None => tracing::info!(shard = shard.0, last = found.last.1.0, found.log_bytes, "opened a replica"),
     }
-    let hosted = HostedReplica::start(server.clone(), shard, found, queue);
+    let hosted = HostedReplica::start(server.clone(), shard, found, queue, disk.directory());
     let mut former = FormerCopy::find(server, &hosted, None)?;
     server.replicas.write().insert(shard, Some(hosted.clone()));
     server.opened.notify_waiters();
@@ -149,7 +149,7 @@ fn run_requests(
                 ?orphan,
                 "a replica may have updates that an accepted loss gave up: it is set aside, and may be deleted"
             );
-            *disk = open(server, hosted.shard)?.0;
+            *disk = open(server, hosted.shard)?.0.listing_in(&disk.directory());
         }
         let is_replaced = superseded.is_some() || matches!(shutdown, Some(Shutdown::Retire(_)));
         let has_ended =
@@ -159,7 +159,7 @@ fn run_requests(
             // Or a power cut could leave its log shorter than is noted, which counts as damage.
             disk.run(Command::Sync { ticket: 0 })?;
             server.data_dir.supersede(hosted.shard)?;
-            *disk = open(server, hosted.shard)?.0;
+            *disk = open(server, hosted.shard)?.0.listing_in(&disk.directory());
             *former = FormerCopy::find(server, hosted, superseded)?;
         }
         if let Some(shutdown) = shutdown {

@@ -1,14 +1,14 @@
 //! One replica in a server: its lock, its timer, and the carrying out of what it asks.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, UNIX_EPOCH};
 
 use embank_placement::{ClusterMap, ReplicaReport};
 use embank_replica::{MemoryShare, Output, Replica, ReplicaConfig, ReplicaStats};
 use embank_rows::ShardId;
 use embank_shard::LogEntry;
-use embank_store::Recovered;
+use embank_store::{ExtentDirectory, Recovered};
 use embank_wire::status::ExpiryLag;
 use embank_wire::{Full, Refusal, ReplyBody, Time};
 use parking_lot::Mutex;
@@ -16,6 +16,7 @@ use tokio::sync::{Notify, oneshot, watch};
 
 use super::Server;
 use super::disk_queue::{DiskQueue, Ending, Shutdown, Synced};
+use super::fetcher::Fetcher;
 use super::peers::Peers;
 use crate::host;
 
@@ -28,6 +29,7 @@ const WORTH_A_WAKE_UP_BYTES: u64 = 8 << 10;
 pub(super) struct HostedReplica {
     pub shard: ShardId,
     server: Arc<Server>,
+    itself: Weak<Self>,
     /// `None` once the replica has retired, or the server is stopping.
     running: Mutex<Option<Running>>,
     summary: Mutex<Summary>,
@@ -44,6 +46,7 @@ pub(super) struct Summary {
     pub expiry_lag: Option<Arc<ExpiryLag>>,
     pub memory_bytes: u64,
     owed_bytes: u64,
+    spillable_bytes: u64,
     unsaved_bytes: u64,
     compaction_bytes: u64,
 }
@@ -52,6 +55,8 @@ struct Running {
     replica: Replica,
     maps: watch::Receiver<Option<Arc<ClusterMap>>>,
     disk: DiskQueue,
+    extents: ExtentDirectory,
+    fetcher: Option<Fetcher>,
     peers: Peers,
     timer_set_for: Time,
     /// Operators' entries that are not yet committed, by ticket.
@@ -66,6 +71,7 @@ impl HostedReplica {
         shard: ShardId,
         found: Recovered,
         disk: DiskQueue,
+        extents: ExtentDirectory,
     ) -> Arc<HostedReplica> {
         let settings = embank_shard::ShardConfig::new(shard, server.shards, embank_link::random());
         let config = ReplicaConfig { mark_seed: embank_link::random(), ..server.config.clone() };
@@ -82,6 +88,8 @@ impl HostedReplica {
             replica,
             maps,
             disk,
+            extents,
+            fetcher: None,
             peers: Peers::default(),
             timer_set_for: Time::default(),
             submitted: HashMap::new(),
@@ -89,7 +97,14 @@ impl HostedReplica {
         };
         let running = Mutex::new(Some(running));
         server.capacity.add_replica();
-        let hosted = Arc::new(HostedReplica { shard, server, running, summary, sooner: Notify::new() });
+        let hosted = Arc::new_cyclic(|itself| HostedReplica {
+            shard,
+            server,
+            itself: itself.clone(),
+            running,
+            summary,
+            sooner: Notify::new(),
+        });
         hosted.server.data_threads.spawn(hosted.clone().run_timer());
         hosted
     }
@@ -183,7 +198,7 @@ impl HostedReplica {
             && let Some(Running { replica, disk, .. }) = slot.take()
         {
             (summary.memory_bytes, summary.owed_bytes, summary.unsaved_bytes) = (0, 0, 0);
-            summary.compaction_bytes = 0;
+            (summary.compaction_bytes, summary.spillable_bytes) = (0, 0);
             self.server.capacity.remove_replica();
             disk.end(how, replica);
         }
@@ -220,6 +235,11 @@ impl HostedReplica {
                 // Its files are about to go, or have been set aside.
                 Output::Disk(_) if ending.is_some() => {}
                 Output::Disk(command) => running.disk.run(command),
+                Output::Fetch(fetch) => {
+                    let start =
+                        || Fetcher::start(self.server.clone(), self.itself.clone(), running.extents.clone());
+                    running.fetcher.get_or_insert_with(start).run(fetch);
+                }
                 Output::Submitted(ticket, outcome) => {
                     running.submitted.remove(&ticket).map(|caller| caller.send(outcome));
                 }
@@ -238,6 +258,7 @@ impl HostedReplica {
         // Before the room that a drop frees shows.
         self.server.capacity.count_compaction(before.compaction_bytes, summary.compaction_bytes);
         self.server.capacity.count_memory(before.memory_bytes, summary.memory_bytes);
+        self.server.capacity.count_spillable(before.spillable_bytes, summary.spillable_bytes);
         self.server.capacity.count_owed(before.owed_bytes, summary.owed_bytes);
         self.server.capacity.count_unsaved(before.unsaved_bytes, summary.unsaved_bytes);
         // A shard may come to a removal well after the map did, and after the others have eased the disk.
@@ -251,6 +272,12 @@ impl HostedReplica {
             tracing::error!(
                 shard = self.shard.0,
                 "a file is damaged, and will be written anew: check the disk"
+            );
+        }
+        if summary.stats.unreadable_rows > before.stats.unreadable_rows {
+            tracing::error!(
+                shard = self.shard.0,
+                "a row cannot be read: check the disk. The shard is copied anew if another server has it"
             );
         }
         if summary.stats.digests_mismatched > before.stats.digests_mismatched {
@@ -300,8 +327,10 @@ impl Running {
 impl Summary {
     fn of(replica: &Replica) -> Summary {
         let (is_serving, memory_bytes) = (replica.is_serving(), replica.memory_bytes());
+        let report = replica.report();
         Summary {
-            report: replica.report(),
+            report,
+            spillable_bytes: memory_bytes - report.memory_bytes,
             stats: replica.stats(),
             is_serving,
             expiry_lag: replica.expiry_lag(),

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use embank_placement::{ClusterMap, CoordinatorId, Member};
+use embank_store::{Purpose, ReadCounts};
 use embank_wire::RoundTimes;
 use parking_lot::Mutex;
 use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
@@ -27,6 +28,10 @@ const PER_SHARD: &[PerShard] = &[
     (Gauge, "embank_shard_unapplied_entries", "Entries logged and not yet applied.", |it| it.stats.unapplied_entries),
     (Gauge, "embank_shard_held_bytes", "Requests that have to wait.", |it| it.stats.held_bytes),
     (Gauge, "embank_shard_memory_bytes", "What the rows take.", |it| it.memory_bytes),
+    (Gauge, "embank_shard_rows_on_disk", "Rows that memory has no room for.", |it| it.stats.cold_rows),
+    (Counter, "embank_rows_fetched", "Such rows that were read back for use.", |it| it.stats.rows_fetched),
+    (Counter, "embank_delayed_peeks", "Times that a step had to wait for them.", |it| it.stats.peeks_delayed),
+    (Counter, "embank_unreadable_rows", "Times that one could not be read.", |it| it.stats.unreadable_rows),
     (Counter, "embank_reads", "Reads answered.", |it| it.stats.reads),
     (Counter, "embank_rows_read", "Rows in those reads.", |it| it.stats.rows_read),
     (Counter, "embank_pushes", "Pushes logged as the primary.", |it| it.stats.pushes),
@@ -59,6 +64,8 @@ pub(super) struct ServerMetrics {
     pub sync_seconds: Histogram,
     round_times: Mutex<RoundTimes>,
     work_us: AtomicU64,
+    /// For rows in use, and for walks.
+    disk_reads: Mutex<[ReadCounts; 2]>,
     connections_refused: AtomicU64,
     has_caught_up: AtomicBool,
     is_leaving: AtomicBool,
@@ -84,6 +91,7 @@ impl Default for ServerMetrics {
             sync_seconds: durations(),
             round_times: Mutex::default(),
             work_us: 0.into(),
+            disk_reads: Mutex::default(),
             connections_refused: 0.into(),
             has_caught_up,
             is_leaving,
@@ -105,6 +113,11 @@ impl ServerMetrics {
 
     pub fn count_rounds(&self, times: &RoundTimes) {
         self.round_times.lock().add(times);
+    }
+
+    pub fn count_disk_reads(&self, purpose: Purpose, ReadCounts { reads, bytes }: ReadCounts) {
+        let counts = &mut self.disk_reads.lock()[usize::from(purpose == Purpose::Walk)];
+        (counts.reads, counts.bytes) = (counts.reads + reads, counts.bytes + bytes);
     }
 
     /// Counts one turn of a primary.
@@ -152,6 +165,18 @@ impl Observable for Server {
             "What they may take: --memory, less all else.",
             usage.memory_budget_bytes,
         )?;
+        page.gauge(
+            "embank_least_memory_bytes",
+            "What they need, with as many rows on disk as may be.",
+            self.capacity.least_memory_bytes(),
+        )?;
+        let reads = || ["use", "walk"].into_iter().zip(*metrics.disk_reads.lock());
+        let (count, size) = (
+            ("embank_disk_reads", "Reads of rows on disk."),
+            ("embank_disk_read_bytes", "Bytes in those reads."),
+        );
+        page.family(Counter, count, "purpose", reads().map(|(purpose, it)| (purpose, it.reads)))?;
+        page.family(Counter, size, "purpose", reads().map(|(purpose, it)| (purpose, it.bytes)))?;
         page.gauge("embank_disk_free_bytes", "What is left on the disk.", usage.disk_free_bytes)?;
         page.gauge("embank_full", "1 while writes are refused for lack of room.", usage.full)?;
         page.gauge("embank_worker_connections", "Workers connected.", self.workers.count())?;

@@ -18,6 +18,7 @@ mod capacity;
 pub(crate) mod data_dir;
 mod disk;
 mod disk_queue;
+mod fetcher;
 mod former_copy;
 mod hosted;
 mod mailbox;
@@ -45,7 +46,7 @@ use embank_link::{Listener, Security};
 use embank_placement::{ClusterMap, Mark, Member};
 use embank_replica::ReplicaConfig;
 use embank_rows::ShardId;
-use embank_store::SharedReserve;
+use embank_store::{SharedReserve, SpareFiles};
 use embank_wire::{Role, ServerId};
 use parking_lot::RwLock;
 use tokio::runtime::Handle;
@@ -76,8 +77,10 @@ pub struct ServerConfig {
     pub coordinators: Vec<String>,
     /// What fails together with it. By default what it was last told, or else its host.
     pub machine: Option<String>,
-    /// It refuses writes rather than let the process take more than this.
+    /// It leaves rows on disk, or else refuses writes, rather than let the process take more than this.
     pub memory_budget_bytes: u64,
+    /// See [`ReplicaConfig::min_in_memory`].
+    pub min_in_memory: f64,
     /// It refuses writes while its disk has less than this free.
     pub disk_reserve_bytes: u64,
     // None by default: see `checkpoint_root` in crates/cli/src/server.rs.
@@ -131,6 +134,7 @@ struct Server {
     open_files: OpenFiles,
     /// How many files each replica keeps open.
     replica_files: usize,
+    spare_files: SpareFiles,
     seats: Seats,
     workers: ReplyQueues,
     transfers: Arc<TransferService>,

@@ -194,6 +194,8 @@ pub(super) async fn run(
 
 fn figures(server: &Server, replicas: &[Summary], with_round_times: bool) -> Figures {
     let mut usage = server.capacity.usage();
+    usage.rows_on_disk = replicas.iter().map(|it| it.stats.cold_rows).sum();
+    usage.rows_fetched = replicas.iter().map(|it| it.stats.rows_fetched).sum();
     usage.retention = replicas.iter().fold(usage.retention, |sum, it| sum.plus(it.stats.retention));
     let lag = |it: &Summary| Some((it.report.shard, it.expiry_lag.as_deref()?.clone()));
     let abandoned = replicas.iter().map(|it| (it.report.shard, it.stats.updates_abandoned));

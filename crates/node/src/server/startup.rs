@@ -199,7 +199,12 @@ impl Opened {
             coordinators: settings.coordinators,
             capacity: Capacity::new(data_dir.path(), memory_budget, settings.disk_reserve_bytes)?,
             shards,
-            config: ReplicaConfig { copy_bytes_per_s, scrub_period, ..ReplicaConfig::default() },
+            config: ReplicaConfig {
+                copy_bytes_per_s,
+                scrub_period,
+                min_in_memory: settings.min_in_memory,
+                ..ReplicaConfig::default()
+            },
             data_dir,
             security: settings.security,
             data_threads,
@@ -214,6 +219,7 @@ impl Opened {
             report_due: Notify::new(),
             open_files: listeners.open_files,
             replica_files,
+            spare_files: embank_store::SpareFiles::new(listeners.open_files.for_extents()),
             seats: Seats::new(0),
             workers: ReplyQueues::new(buffers.clone()),
             buffers,

@@ -130,6 +130,7 @@ impl Attempt {
         self.pace.note_work(core.now, core.log.appended_bytes, core.reads);
         match self.pace.next_block_at(&core.config) {
             None => return,
+            Some(_) if scan.is_waiting() => return,
             Some(time) if core.now < time => return core.wake_by(time),
             Some(_) => {}
         }

@@ -2,7 +2,7 @@
 
 use embank_placement::RowsHeld;
 use embank_shard::Shard;
-use embank_wire::{Epoch, LogIndex, ServerId};
+use embank_wire::{Epoch, LogIndex, ServerId, Time};
 
 use crate::Core;
 use crate::replication::message::{Ack, Append, Chunk, Headroom, LeaseStamp, LogProbe, Message};
@@ -21,6 +21,8 @@ pub(crate) struct Follower {
     /// 0 until the log has been matched with the primary's. From then on it is a prefix of that.
     session: u64,
     stamp: Option<LeaseStamp>,
+    /// When the primary last said that it has the rows, unless it has said otherwise since.
+    primary_had_rows: Option<Time>,
     copy: u64,
     /// How many chunks of that copy have come, and where its scan ended if the last has.
     chunks: u64,
@@ -39,6 +41,7 @@ impl Follower {
             has_yielded: false,
             session: 0,
             stamp: None,
+            primary_had_rows: None,
             copy: 0,
             chunks: 0,
             copy_end: None,
@@ -55,6 +58,11 @@ impl Follower {
         }
     }
 
+    /// Whether the primary could give it a new copy.
+    pub fn has_other_copy(&self, core: &Core) -> bool {
+        self.primary_had_rows.is_some_and(|at| core.now < at + core.settings.failure_timeout)
+    }
+
     /// Whether applying should wait for the next turn, so that a large write can start now. The primary
     /// waits for our disk, and not for our rows.
     pub fn yields_to_disk(&mut self, core: &Core) -> bool {
@@ -64,7 +72,9 @@ impl Follower {
     }
 
     pub fn advance(&mut self, core: &mut Core) {
-        if let Some(end) = self.copy_end.take_if(|end| *end <= core.log.tip()) {
+        if let Some(end) =
+            self.copy_end.take_if(|end| *end <= core.log.tip() && core.state.blocks_waiting() == 0)
+        {
             core.state.finish_copy(end, &mut core.log);
         }
         let ack = Ack {
@@ -152,6 +162,7 @@ impl Follower {
         }
         core.log.commit(append.committed);
         core.primary_memory_bytes = append.memory_bytes;
+        self.primary_had_rows = append.has_rows.then_some(core.now);
         if append.has_rows {
             core.log.anchor = core.log.anchor.max(append.committed.min(core.log.tip()));
         }

@@ -19,7 +19,7 @@ const LAZY_SYNC: Duration = Duration::from_millis(200);
 /// With durability "memory": how far acknowledgements may run ahead of the disk.
 const MAX_UNSYNCED_BYTES: u64 = 256 << 20;
 /// Counted for each entry on top of its payload, so that tiny ones are bounded too.
-const RECORD_OVERHEAD: usize = 64;
+pub(crate) const RECORD_OVERHEAD: usize = 64;
 
 #[derive(Debug)]
 pub(crate) struct Log {

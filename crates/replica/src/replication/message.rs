@@ -69,7 +69,7 @@ pub(crate) struct Append {
     pub digest: Option<(LogIndex, u64)>,
     /// Empty but on a connection.
     pub cut_ids: Vec<CutIds>,
-    /// For a follower that does not keep up: the memory of the primary's rows, which its own will come to. Otherwise 0.
+    /// For a follower that does not keep up: the least memory of the primary's rows, which its own will come to. Otherwise 0.
     pub memory_bytes: u64,
 }
 
@@ -125,7 +125,7 @@ pub(crate) struct Ack {
     pub copy: u64,
     /// How many of that one's chunks it has taken, unless it gave up. It counts fewer while its disk is behind.
     pub chunks: Option<u64>,
-    /// It does not save its rows as fast as the log grows.
+    /// It does not save its rows as fast as the log grows, or as they have to leave memory.
     pub is_flush_overdue: bool,
     /// It knows that commits wait for it, so no older map can yet make it delete its copy.
     pub is_awaited: bool,

@@ -239,6 +239,12 @@ impl Primary {
         backup.fold((core.spare_bytes(), core.me.server), Ord::min)
     }
 
+    /// Whether the backup could take over, and give it a new copy.
+    pub fn has_other_copy(&self, core: &Core) -> bool {
+        self.is_active
+            && self.backup.as_ref().is_some_and(|it| it.rows == RowsHeld::Ready && !it.is_silent(core))
+    }
+
     /// The backup, and how far it has saved the log.
     pub fn saved_by_backup(&self) -> Option<(ServerId, LogIndex)> {
         self.backup.as_ref().map(|backup| (backup.member.server, backup.saved))

@@ -223,7 +223,7 @@ impl Progress {
                 has_rows,
                 digest,
                 cut_ids: Vec::new(),
-                memory_bytes: if self.keeps_up() { 0 } else { core.state.memory_bytes() },
+                memory_bytes: if self.keeps_up() { 0 } else { core.least_memory_bytes() },
             };
             self.send(Message::Append(append), core);
         }

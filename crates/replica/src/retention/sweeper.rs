@@ -53,8 +53,16 @@ enum Stage {
     /// The table's sweep begins once this tick is applied.
     Dating(TableId, LogIndex),
     Walking(Sweep),
+    /// Its victims are on their way from the disk.
+    Fetching(Sweep),
     /// Its victims are logged once all that is in the log is applied.
     Removing(Sweep),
+}
+
+impl Stage {
+    fn with_victims(mut sweep: Sweep, shard: &Shard) -> Self {
+        if shard.fetch_victims(&mut sweep) { Self::Removing(sweep) } else { Self::Fetching(sweep) }
+    }
 }
 
 impl Sweeper {
@@ -128,16 +136,19 @@ impl Sweeper {
                 self.next_step = core.now + SLICE_PAUSE;
                 match shard.advance_sweep(&mut sweep) {
                     SweepState::Walking => Stage::Walking(sweep),
-                    SweepState::HasVictims => Stage::Removing(sweep),
+                    SweepState::HasVictims => Stage::with_victims(sweep, shard),
                     SweepState::Done => Stage::Idle,
                 }
             }
-            Stage::Removing(mut sweep) if is_quiet => {
-                let cut = watermarks.cut(shard, sweep.table());
-                removals = shard.take_victims(&mut sweep, cut);
-                self.next_step = core.now + SLICE_PAUSE;
-                Stage::Walking(sweep)
-            }
+            Stage::Fetching(sweep) | Stage::Removing(sweep) => match Stage::with_victims(sweep, shard) {
+                Stage::Removing(mut sweep) if is_quiet => {
+                    let cut = watermarks.cut(shard, sweep.table());
+                    removals = shard.take_victims(&mut sweep, cut);
+                    self.next_step = core.now + SLICE_PAUSE;
+                    Stage::Walking(sweep)
+                }
+                waiting => waiting,
+            },
             waiting => waiting,
         };
         match self.stage {

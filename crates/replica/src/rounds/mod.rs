@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embank_planted::planted;
-use embank_shard::Shard;
+use embank_shard::{FetchWait, Shard};
 use embank_wire::{
     Claim, JobId, LogIndex, Part, PerTable, Push, Refusal, ReplyBody, RoundTag, Sequence, Step, Time,
     WriterId,
@@ -139,6 +139,7 @@ impl Rounds {
         }
         let step_time =
             if part == Part::Free { self.time_step(&push, logged, core.now) } else { Duration::ZERO };
+        shard.fetch_pushes([&push], &mut FetchWait::yielding_beyond(core.share.fetching_bytes()));
         let round = self.open.entry(job).or_insert_with(|| OpenRound::new(tag, history, core.now));
         round.add(StagedPart {
             growth_bytes: shard.max_push_growth_bytes(&push),
@@ -259,6 +260,11 @@ impl Rounds {
         let deadline = round.deadline();
         deadline.filter(|&deadline| core.now < deadline).inspect(|&deadline| core.wake_by(deadline));
         round.is_complete() || deadline.is_some_and(|deadline| core.now >= deadline)
+    }
+
+    /// See [`OpenRound::fetch`].
+    pub fn fetch(&mut self, job: JobId, shard: &Shard) -> bool {
+        self.open.get_mut(&job).expect("the job has an open round").fetch(shard)
     }
 
     /// See [`OpenRound::refusals`].

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embank_planted::planted;
-use embank_shard::{Admission, Growth, LogEntry, Preview, RoundRates, Shard};
+use embank_shard::{Admission, FetchWait, Growth, LogEntry, Preview, RoundRates, Shard};
 use embank_wire::{
     Author, Claim, History, Landmark, LogIndex, MAX_ROUND_ENTRY_BYTES, Part, PerTable, Push, Refusal,
     RoundTag, Sequence, Step, Subject, Time, WriterId,
@@ -44,6 +44,7 @@ pub(crate) struct OpenRound {
     /// The most memory that it can come to, if no two parts have a row in common and all rows are new.
     pub max_growth_bytes: u64,
     counted_growth: Option<CountedGrowth>,
+    rows_wait: FetchWait,
     /// The sum of its parts'.
     step_time: Duration,
     /// What readers have been shown, and how many parts there were by then.
@@ -121,6 +122,7 @@ impl OpenRound {
             claims_bytes: 0,
             max_growth_bytes: 0,
             counted_growth: None,
+            rows_wait: FetchWait::default(),
             step_time: Duration::ZERO,
             preview: None,
             is_set_aside: false,
@@ -201,6 +203,11 @@ impl OpenRound {
         checks()
             .any(|check| check.is_err())
             .then(|| checks().map(|check| check.err().unwrap_or(Refusal::Busy)).collect())
+    }
+
+    /// As [`Shard::fetch`], for the rows of its parts. No entry is logged before its rows have been read.
+    pub fn fetch(&mut self, shard: &Shard) -> bool {
+        shard.fetch_pushes(self.parts.iter().map(|part| &part.push), &mut self.rows_wait)
     }
 
     pub fn has_room_for(&self, push: &Push) -> bool {

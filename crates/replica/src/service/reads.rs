@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use embank_planted::planted;
-use embank_shard::{Listener, Preview, Shard, WriterState};
+use embank_shard::{FetchWait, Listener, Preview, Shard, WriterState};
 use embank_wire::{LogIndex, Read, ReadKind, Refusal, ReplyBody, Sequence, Time};
 
 use crate::Core;
@@ -47,6 +47,7 @@ struct Pass {
     last_read: u64,
     applied: LogIndex,
     rounds_progress: u64,
+    fetch_progress: u64,
     has_lease: bool,
     first_unconfirmed: Option<u64>,
 }
@@ -61,6 +62,7 @@ struct HeldRead {
     until: Time,
     /// The latest free-running round that was logged before it came.
     last_free_round: LogIndex,
+    rows_wait: FetchWait,
 }
 
 /// What a read has to wait for. Each kind has a bound of its own, since one host's read of an earlier kind
@@ -129,6 +131,9 @@ impl Reads {
         self.held_bytes[awaited as usize] += bytes;
         let until = core.now + core.settings.failure_timeout * HOLD_TIMEOUTS;
         let (number, last_free_round) = (core.reads, rounds.last_free_round);
+        // Most reads wait for a round, in which time their cold rows can come.
+        let rows_wait = FetchWait::yielding_beyond(core.share.fetching_bytes());
+        core.state.shard().inspect(|shard| _ = shard.fetch_read(&read, &mut { rows_wait }));
         self.held.push_back(HeldRead {
             number,
             caller,
@@ -138,6 +143,7 @@ impl Reads {
             awaited,
             until,
             last_free_round,
+            rows_wait,
         });
         self.next_deadline = self.next_deadline.min(until);
     }
@@ -160,9 +166,11 @@ impl Reads {
         let has_lease = primary.has_lease(core);
         planted!(Bug::NoLease, let has_lease = true);
         let Some(shard) = core.state.shard() else { return };
-        let (applied, rounds_progress) = (shard.applied(), rounds.progress);
+        let (applied, rounds_progress, fetch_progress) =
+            (shard.applied(), rounds.progress, shard.fetch_progress());
         let unchanged = self.last_pass.filter(|pass| {
             (pass.applied, pass.rounds_progress, pass.has_lease) == (applied, rounds_progress, has_lease)
+                && pass.fetch_progress == fetch_progress
                 && pass.first_unconfirmed.is_none_or(|read| !primary.has_confirmed(read))
         });
         let (last_read, mut first_unconfirmed) =
@@ -171,7 +179,9 @@ impl Reads {
         let mut lacks_room = false;
         let limit = core.queue_limit(core.config.held_bytes);
         reads.retain_mut(
-            |HeldRead { number, caller, read, listener, bytes, awaited, last_free_round, .. }| {
+            |HeldRead {
+                 number, caller, read, listener, bytes, awaited, last_free_round, rows_wait, ..
+             }| {
                 if (read.confirm || !has_lease) && !primary.has_confirmed(*number) {
                     self.unconfirmed = self.unconfirmed.max(*number);
                     first_unconfirmed.get_or_insert(*number);
@@ -194,6 +204,13 @@ impl Reads {
                     }
                     Readiness::Now(open_round) => open_round,
                 };
+                let had_waited = rows_wait.has_waited();
+                if !shard.fetch_read(read, rows_wait) {
+                    let is_peek = matches!(read.kind, ReadKind::Peek { .. });
+                    core.out.stats.peeks_delayed +=
+                        u64::from(is_peek && !had_waited && rows_wait.has_waited());
+                    return true;
+                }
                 if !reserve_reply(connection, shard.max_reply_bytes(read)) {
                     core.wake = core.wake.min(core.now + REPLY_ROOM_POLL_INTERVAL);
                     lacks_room = true;
@@ -238,6 +255,7 @@ impl Reads {
             last_read: core.reads,
             applied,
             rounds_progress,
+            fetch_progress,
             has_lease,
             first_unconfirmed,
         });

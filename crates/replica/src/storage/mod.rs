@@ -3,4 +3,6 @@
 pub(crate) mod held_room;
 pub(crate) mod saving;
 pub(crate) mod scrubbing;
+pub(crate) mod spilling;
 pub(crate) mod state;
+mod upcoming;

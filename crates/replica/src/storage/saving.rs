@@ -37,7 +37,7 @@ const LOG_FILE_PART: u64 = 4;
 
 /// Paces one shard's [`Saver`] by the growth of its log.
 pub(crate) struct Pacer {
-    saver: Saver,
+    pub saver: Saver,
     /// Shortens the intervals, so that a server's shards, and a shard's two copies, do not all write at once.
     jitter: u64,
     /// How many bytes had been logged when the latest flush began.
@@ -125,9 +125,9 @@ impl Pacer {
         if self.is_idle && !self.is_removing { 0 } else { self.saver.batch_bytes(shard, false) }
     }
 
-    /// See [`Saver::shrink_at_once`].
-    pub fn shrink_at_once(&mut self, shard: &mut Shard) -> bool {
-        self.saver.shrink_at_once(shard)
+    /// Lets the next step come at once. Each spill does that, so that compaction keeps up with their garbage.
+    pub fn hurry(&mut self) {
+        self.next_block = Time::default();
     }
 
     /// Takes the disk's refusal of the `queue`'s command.
@@ -198,18 +198,15 @@ impl Pacer {
                 self.is_idle = self.flush_for_drop.is_none() && queue.bytes() == 0;
                 return None;
             };
-            match step {
-                SaveStep::Block(extent, block) => {
+            match &step {
+                SaveStep::Block(_, block) => {
                     self.next_block = now + time_for(block.len(), config.save_bytes_per_s);
                     self.saved_since_flush += block.len() as u64;
-                    queue.add_block(extent, block);
                 }
-                SaveStep::Manifest(manifest) => {
-                    queue.add_manifest(manifest);
-                    queue.gathered_frees = self.saver.has_freed();
-                }
-                SaveStep::Nothing => {}
+                SaveStep::Waiting => return None,
+                SaveStep::Manifest(_) | SaveStep::Nothing => {}
             }
+            queue.add_step(step, &self.saver);
         }
         Some(now)
     }
@@ -223,7 +220,7 @@ pub(crate) struct SaveQueue {
     /// When `sent` goes out again, if the disk has refused it.
     retry_at: Option<Time>,
     /// The disk has refused `sent` at least once.
-    lacks_room: bool,
+    pub lacks_room: bool,
     /// If `sent` may use the disk's reserve next time: how many bytes must follow it before any room comes back.
     bytes_until_room: Option<u64>,
     gathered: Save,
@@ -247,6 +244,27 @@ impl SaveQueue {
     /// The size of the blocks that wait for the disk.
     pub fn bytes(&self) -> u64 {
         self.sent.blocks.iter().chain(&self.gathered.blocks).map(|(_, block)| block.len() as u64).sum()
+    }
+
+    /// How many blocks the disk has been sent, and has yet to confirm.
+    pub fn blocks_sent(&self) -> usize {
+        self.sent.blocks.len()
+    }
+
+    pub fn has_room_to_spill(&self) -> bool {
+        !self.lacks_room && self.has_room(MAX_GATHERED_BLOCKS)
+    }
+
+    /// Takes the `step` that `saver` has just given.
+    pub fn add_step(&mut self, step: SaveStep, saver: &Saver) {
+        match step {
+            SaveStep::Block(extent, block) => self.add_block(extent, block),
+            SaveStep::Manifest(manifest) => {
+                self.add_manifest(manifest);
+                self.gathered_frees = saver.has_freed();
+            }
+            SaveStep::Nothing | SaveStep::Waiting => {}
+        }
     }
 
     pub fn add_block(&mut self, extent: ExtentId, block: Bytes) {

@@ -4,23 +4,29 @@
 //! the primary replays while it arrives, so it is up to date as soon as it is whole.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use embank_placement::RowsHeld;
-use embank_shard::{Loader, LogEntry, SaveConfig, Saver, Shard, ShardConfig};
+use embank_planted::planted;
+use embank_shard::{FetchWait, Loader, LogEntry, SaveConfig, Saver, Shard, ShardConfig};
 use embank_store::{Command, Completion, Manifest, Recovered};
 use embank_wire::{LogIndex, Time};
 
 use crate::interface::{MemoryShare, Outbox, ReplicaConfig};
-use crate::replication::log::{Log, LogCursor, record_bytes};
+use crate::replication::log::{Log, LogCursor, RECORD_OVERHEAD};
 use crate::replication::message::Headroom;
 use crate::storage::saving::{Pacer, SaveQueue};
 use crate::storage::scrubbing::ScrubTimer;
+use crate::storage::spilling::Spiller;
+use crate::storage::upcoming::Upcoming;
 
 const SHORT_TURN_BYTES: usize = 256 << 10;
 /// A replica that takes the log while it loads gets one turn at its disk for each sync, so the turn is long.
 const BLOCKS_LOADED_AT_ONCE: usize = 16;
 const MAX_EXPECTED_DIGESTS: usize = 64;
+/// A row that cannot be read, and of which there is no other copy, is tried again this often.
+const REREAD_INTERVAL: Duration = Duration::from_secs(1);
 /// Memory is short once the rows could not grow by one part in this many. Tables then give back all their free slots.
 const SHORT_MEMORY_PART: u64 = 8;
 
@@ -35,6 +41,9 @@ pub(crate) struct AppliedState {
     /// How many bytes had been logged, `inherited_bytes` included, when the rows last began anew.
     logged_at_start: u64,
     queue: SaveQueue,
+    spiller: Spiller,
+    upcoming: Upcoming,
+    reread_at: Option<Time>,
     /// Commands on extents that the disk has not answered, and how many of those we have given up on.
     outstanding: u64,
     stale: u64,
@@ -53,6 +62,8 @@ enum Rows {
         /// Where the primary took the latest block. Entries up to there can be replayed.
         position: LogIndex,
         is_whole: bool,
+        /// Later blocks, which wait for the cold rows that they may replace, each with its position.
+        waiting: VecDeque<(Bytes, LogIndex, FetchWait)>,
     },
     Loading {
         loader: Loader,
@@ -66,6 +77,28 @@ enum Rows {
     },
 }
 
+impl Rows {
+    fn shard(&self) -> Option<&Shard> {
+        match self {
+            Self::Missing | Self::Arriving { loader: None, .. } => None,
+            Self::Arriving { loader: Some(loader), .. } | Self::Loading { loader, .. } => {
+                Some(loader.shard())
+            }
+            Self::Present { shard, .. } => Some(shard),
+        }
+    }
+
+    fn shard_and_saver(&mut self) -> Option<(&mut Shard, &mut Saver)> {
+        match self {
+            Self::Missing | Self::Arriving { loader: None, .. } => None,
+            Self::Arriving { loader: Some(loader), .. } | Self::Loading { loader, .. } => {
+                Some(loader.shard_and_saver())
+            }
+            Self::Present { shard, pacer, .. } => Some((shard, &mut pacer.saver)),
+        }
+    }
+}
+
 impl AppliedState {
     pub fn new(settings: ShardConfig, config: &ReplicaConfig, found: &Recovered, out: &mut Outbox) -> Self {
         let mut state = Self {
@@ -76,6 +109,9 @@ impl AppliedState {
             inherited_bytes: found.log_bytes,
             logged_at_start: 0,
             queue: SaveQueue::default(),
+            spiller: Spiller::default(),
+            upcoming: Upcoming::default(),
+            reread_at: None,
             outstanding: 0,
             stale: 0,
             cursor: LogCursor::default(),
@@ -118,19 +154,25 @@ impl AppliedState {
         }
     }
 
-    /// Whether writes have to wait for the flush, so that the log stays short.
+    /// Whether writes have to wait for rows to be saved, so that the log stays short and memory within its share.
     pub fn is_flush_overdue(&self) -> bool {
-        matches!(&self.rows, Rows::Present { pacer, .. } if pacer.is_overdue)
+        matches!(&self.rows, Rows::Present { pacer, .. } if pacer.is_overdue) || self.spiller.is_behind
+    }
+
+    /// The rows so far, even while they load or arrive.
+    pub fn partial_shard(&self) -> Option<&Shard> {
+        self.rows.shard()
     }
 
     pub fn memory_bytes(&self) -> u64 {
-        match &self.rows {
-            Rows::Missing | Rows::Arriving { loader: None, .. } => 0,
-            Rows::Arriving { loader: Some(loader), .. } | Rows::Loading { loader, .. } => {
-                loader.memory_bytes()
-            }
-            Rows::Present { shard, .. } => shard.memory_bytes(),
-        }
+        self.rows.shard().map_or(0, Shard::memory_bytes)
+    }
+
+    /// What that would be if as many rows as may were left on disk.
+    pub fn least_memory_bytes(&self, config: &ReplicaConfig) -> u64 {
+        self.rows
+            .shard()
+            .map_or(0, |shard| shard.memory_bytes() - shard.spillable_bytes(config.min_in_memory))
     }
 
     /// The log up to here is not needed for a restart.
@@ -142,7 +184,7 @@ impl AppliedState {
     pub fn discard(&mut self, out: &mut Outbox) {
         out.disk(Command::AbandonExtents);
         (self.rows, self.saved, self.stale) = (Rows::Missing, LogIndex(0), self.outstanding);
-        (self.queue, self.digest) = Default::default();
+        (self.queue, self.digest, self.spiller, self.upcoming, self.reread_at) = Default::default();
         self.expected.clear();
     }
 
@@ -164,14 +206,48 @@ impl AppliedState {
         }
     }
 
+    /// Takes in the cold rows that have been read, and the blocks of a copy that were waiting for them. It comes first in a turn.
+    pub fn take_fetched(&mut self, out: &mut Outbox) {
+        if let Some((shard, _)) = self.rows.shard_and_saver() {
+            shard.take_fetched();
+        }
+        while let Rows::Arriving { loader: Some(loader), position, waiting, .. } = &mut self.rows
+            && let Some((block, taken_at, _)) =
+                waiting.pop_front_if(|it| loader.fetch_copied(&it.0, &mut it.2))
+        {
+            let is_in_order = std::mem::replace(position, taken_at) <= taken_at;
+            match loader.add_copied(&block) {
+                Ok(extent) if is_in_order => self.queue.add_block(extent, block),
+                _ => self.discard(out),
+            }
+        }
+    }
+
+    /// Gives up all rows if one cannot be read and another server `has_copy` of them. Without one, only those who need that row
+    /// wait, and the disk gets further tries.
+    pub fn handle_unreadable(&mut self, now: Time, has_copy: bool, out: &mut Outbox) {
+        let is_whole = self.shard().is_some();
+        let Some((shard, _)) = self.rows.shard_and_saver() else { return };
+        if !shard.extent_reads().has_unreadable() {
+            return;
+        }
+        out.stats.unreadable_rows += u64::from(self.reread_at.is_none());
+        if now >= *self.reread_at.get_or_insert(now + REREAD_INTERVAL) {
+            self.reread_at = None;
+            shard.retry_unreadable();
+        } else if !is_whole || has_copy {
+            self.discard(out);
+        }
+    }
+
     /// Applies committed entries. Returns whether it stopped only to let other work have a turn.
-    pub fn apply(&mut self, log: &Log, config: &ReplicaConfig, out: &mut Outbox) -> bool {
+    pub fn apply(&mut self, log: &Log, config: &ReplicaConfig, share: MemoryShare, out: &mut Outbox) -> bool {
         let Some(mut applied) = self.applied() else { return false };
         let last = match self.rows {
             Rows::Arriving { position, .. } => position.min(log.committed),
             _ => log.committed,
         };
-        let mut bytes = 0;
+        let (mut bytes, mut is_stopped) = (0, false);
         // Reads and acknowledgements wait meanwhile, so turns are short. They grow with the backlog, or a
         // busy server that gives few of them would never catch up.
         let at_least = applied.0 + last.0.saturating_sub(applied.0) / 4;
@@ -179,18 +255,22 @@ impl AppliedState {
             && bytes < config.uncommitted_bytes
             && (bytes < SHORT_TURN_BYTES || applied.0 < at_least)
         {
-            if self.shard().is_some_and(Shard::awaits_snapshot) {
+            let shard = self.rows.shard().expect("it has applied entries");
+            // On a full disk an entry behind this one may be what makes room.
+            let awaits_memory = !self.queue.lacks_room && share.is_pressed(shard, config);
+            if shard.awaits_snapshot() || (self.spiller.is_behind && !self.upcoming.is_waiting) {
                 return false;
+            } else if awaits_memory && bytes > 0 {
+                return true;
             }
-            applied = applied.next();
-            let Some(record) = self.cursor.read(log, applied, config, out) else { return false };
-            bytes += record_bytes(&record);
-            let entry = LogEntry::decode(&record.payload)
-                .unwrap_or_else(|error| panic!("committed entry {applied} cannot be applied: {error}"));
-            if self.shard().is_some_and(|shard| !shard.make_room_for(&entry)) {
-                return false;
-            }
-            if !self.apply_entry(applied, &entry, &record.payload, out) {
+            let read = |index| self.cursor.read(log, index, config, out);
+            let Some((entry, payload)) = self.upcoming.take_next(shard, last, share.fetching_bytes(), read)
+            else {
+                is_stopped = true;
+                break;
+            };
+            (applied, bytes) = (applied.next(), bytes + payload.len() + RECORD_OVERHEAD);
+            if !self.apply_entry(applied, &entry, &payload, out) {
                 // The primary's rows are the ones that workers have seen.
                 out.stats.digests_mismatched += 1;
                 self.discard(out);
@@ -200,7 +280,7 @@ impl AppliedState {
         if let Rows::Present { shard, caught_up, .. } = &mut self.rows {
             *caught_up |= applied == last || (shard.is_consistent() && log.is_in_memory(applied.next()));
         }
-        applied < last
+        applied < last && !is_stopped
     }
 
     /// Returns whether the result is the primary's, as far as that is known.
@@ -238,32 +318,41 @@ impl AppliedState {
         let (logged, mut wake) = (self.logged(log), None);
         // The queue may have been full, so it is emptied first.
         self.send_saves(now, log, out);
+        let (was_overdue, queued_bytes) = (self.is_flush_overdue(), self.queue.bytes());
+        let is_shrinking = self.free_memory(config, headroom, share);
         if let Rows::Present { shard, caught_up: true, pacer, scrub } = &mut self.rows {
-            let was_overdue = pacer.is_overdue;
-            let wanted_bytes = shard.memory_bytes() + shard.memory_bytes() / SHORT_MEMORY_PART;
-            let is_memory_short = !headroom.memory || share.rows_bytes < wanted_bytes;
-            let spare_bytes = share.rows_bytes.saturating_sub(shard.memory_bytes());
-            let may_refuse_writes = !headroom.memory || spare_bytes < config.uncommitted_bytes as u64;
-            let is_shrinking = match is_memory_short {
-                true if may_refuse_writes => pacer.shrink_at_once(shard),
-                true => shard.shrink_fully(),
-                false => shard.shrink(),
-            };
-            // A flush frees the tombstones, but would have to begin again whenever rows move.
+            if self.queue.bytes() > queued_bytes {
+                pacer.hurry();
+            }
+            // A flush frees the tombstones.
             if !headroom.memory && !is_shrinking && shard.has_tombstones(shard.applied()) {
                 pacer.want_flush();
             }
             pacer.free_log_of_dropped_tables(shard, headroom, log, out);
             wake = pacer.advance(now, shard, logged, headroom, config, &mut self.queue);
-            if is_shrinking || pacer.is_overdue != was_overdue {
-                wake = Some(now);
-            }
             if headroom.disk && scrub.poll(now, shard.rows_bytes(), config) {
                 self.command(Command::Scrub, out);
             }
         }
         self.send_saves(now, log, out);
-        wake
+        if is_shrinking || self.is_flush_overdue() != was_overdue { Some(now) } else { wake }
+    }
+
+    /// Leaves some rows on disk and gives back some free slots, as far as is needed. Returns whether there is more to do at once.
+    fn free_memory(&mut self, config: &ReplicaConfig, headroom: Headroom, share: MemoryShare) -> bool {
+        planted!(Bug::ReplayKeepsAllRows if matches!(self.rows, Rows::Present { caught_up: false, .. }), return false);
+        let Some((shard, saver)) = self.rows.shard_and_saver() else { return false };
+        let is_spilling = self.spiller.advance((shard, saver), &mut self.queue, share, config);
+        let is_memory_short = match shard.cold_rows() {
+            0 => share.rows_bytes < shard.memory_bytes() + shard.memory_bytes() / SHORT_MEMORY_PART,
+            _ => share.has_idle_slots(shard),
+        };
+        let is_shrinking = if is_memory_short || !headroom.memory {
+            shard.shrink_fully()
+        } else {
+            shard.cold_rows() == 0 && shard.shrink()
+        };
+        is_shrinking || is_spilling
     }
 
     pub fn compaction_bytes(&self) -> u64 {
@@ -280,29 +369,37 @@ impl AppliedState {
     /// Starts on a copy from the primary.
     pub fn begin_copy(&mut self, log: &Log, out: &mut Outbox) {
         self.discard(out);
-        self.rows = Rows::Arriving { loader: None, position: LogIndex(0), is_whole: false };
+        self.rows =
+            Rows::Arriving { loader: None, position: LogIndex(0), is_whole: false, waiting: VecDeque::new() };
         self.logged_at_start = self.logged(log);
     }
 
     /// Adds a block that was `taken_at` some position to the copy, or gives the copy up if the block makes no sense.
     pub fn add_block(&mut self, block: Bytes, taken_at: LogIndex, out: &mut Outbox) {
-        let Rows::Arriving { loader, position, is_whole: false } = &mut self.rows else { return };
-        let is_in_order = std::mem::replace(position, taken_at) <= taken_at;
-        let is_sound = match loader {
-            Some(loader) => loader.add_copied(&block).map(|it| self.queue.add_block(it, block)).is_ok(),
-            None => {
-                *loader = Loader::new(self.settings, self.save_config, block).ok();
-                loader.as_ref().is_some_and(|loader| loader.applied() == taken_at)
+        let Rows::Arriving { loader, position, is_whole: false, waiting } = &mut self.rows else { return };
+        if let Some(loader) = loader {
+            let mut wait = FetchWait::default();
+            if !waiting.is_empty() {
+                loader.fetch_copied(&block, &mut wait);
             }
-        };
-        if !is_sound || !is_in_order {
+            waiting.push_back((block, taken_at, wait));
+            return self.take_fetched(out);
+        }
+        (*loader, *position) = (Loader::new(self.settings, self.save_config, block).ok(), taken_at);
+        if loader.as_ref().is_none_or(|loader| loader.applied() != taken_at) {
             self.discard(out);
         }
     }
 
-    /// Ends the copy. The log must reach `end`, where the scan ended.
+    /// How many blocks of the arriving copy wait for cold rows.
+    pub fn blocks_waiting(&self) -> u64 {
+        if let Rows::Arriving { waiting, .. } = &self.rows { waiting.len() as u64 } else { 0 }
+    }
+
+    /// Ends the copy. The log must reach `end`, where the scan ended, and no block may be waiting.
     pub fn finish_copy(&mut self, end: LogIndex, log: &mut Log) {
-        if let Rows::Arriving { loader: Some(loader), position, is_whole: is_whole @ false } = &mut self.rows
+        if let Rows::Arriving { loader: Some(loader), position, is_whole: is_whole @ false, .. } =
+            &mut self.rows
             && *position <= end
         {
             (*position, *is_whole) = (end, true);
@@ -313,7 +410,8 @@ impl AppliedState {
 
     /// How many blocks of the arriving copy are more than should wait for the disk, or `None` if none is arriving.
     pub fn copy_backlog(&self, config: &ReplicaConfig) -> Option<u64> {
-        matches!(self.rows, Rows::Arriving { .. }).then(|| self.queue.blocks_beyond(config.window_bytes))
+        matches!(self.rows, Rows::Arriving { .. })
+            .then(|| self.queue.blocks_beyond(config.window_bytes) + self.blocks_waiting())
     }
 
     /// Forgets what a former primary was sending: digests, and a copy unless all of it is here.
@@ -345,12 +443,14 @@ impl AppliedState {
         match (completion, &mut self.rows) {
             (Completion::Loaded(blocks), _) if blocks.is_empty() => self.finish_loading(out),
             (Completion::Loaded(blocks), Rows::Loading { loader, .. }) => {
-                match blocks.iter().try_for_each(|(extent, block)| loader.add_saved(*extent, block)) {
+                loader.set_memory_full(self.spiller.is_full);
+                match blocks.iter().try_for_each(|(place, block)| loader.add_saved(*place, block)) {
                     Ok(()) => self.load_more(config, out),
                     Err(_) => self.discard(out),
                 }
             }
-            (Completion::Saved, _) => {
+            (Completion::Saved, rows) => {
+                rows.shard().inspect(|shard| shard.extent_reads().note_written(self.queue.blocks_sent()));
                 if let Some(position) = self.queue.handle_saved(out) {
                     self.saved = position;
                     self.finish_loading(out);
@@ -393,7 +493,7 @@ impl AppliedState {
     fn finish_loading(&mut self, out: &mut Outbox) {
         match std::mem::replace(&mut self.rows, Rows::Missing) {
             Rows::Loading { loader, consistent_at }
-            | Rows::Arriving { loader: Some(loader), position: consistent_at, is_whole: true } => {
+            | Rows::Arriving { loader: Some(loader), position: consistent_at, is_whole: true, .. } => {
                 match loader.finish(consistent_at) {
                     Ok((shard, saver)) => self.present(saver, shard),
                     Err(_) => self.discard(out),

@@ -14,7 +14,7 @@ mod writers;
 use std::collections::VecDeque;
 
 use embank_planted::planted;
-use embank_shard::{Admission, Growth, LogEntry, Shard, WriterState, is_repeated_push};
+use embank_shard::{Admission, FetchWait, Growth, LogEntry, Shard, WriterState, is_repeated_push};
 use embank_wire::{
     Claim, Full, LogIndex, PerTable, Progress, Push, Refusal, Sequence, Subject, Time, WriterId,
 };
@@ -39,6 +39,8 @@ use crate::{Core, MIN_QUEUE_BYTES};
 #[derive(Default)]
 pub(crate) struct Writes {
     pub held: WriteQueue,
+    /// For the rows of its first write.
+    rows_wait: FetchWait,
     /// Since when writes have been held and none has got through.
     stuck_since: Option<Time>,
     /// Parts of rounds that have not been looked at. They stay only while the shard is not open.
@@ -82,6 +84,8 @@ impl Writes {
 
     pub fn hold(&mut self, write: Write, core: &mut Core) {
         let caller = write.caller;
+        let mut early = FetchWait::yielding_beyond(core.share.fetching_bytes());
+        core.state.shard().inspect(|shard| _ = shard.fetch_entry(&write.entry, &mut early));
         if let Err(refusal) = self.held.push(write, core.queue_limit(core.config.held_bytes)) {
             caller.refuse(refusal, &mut core.out);
         }
@@ -254,7 +258,9 @@ impl Writes {
             if !self.rounds.is_due(job, core) || !self.may_log(Offer::Round(job), primary, core) {
                 continue;
             }
-            let Some(shard) = core.state.shard() else { continue };
+            let Some(shard) = core.state.shard().filter(|shard| self.rounds.fetch(job, shard)) else {
+                continue;
+            };
             let budget = Budget { shard, admission: &self.admission, tip: core.log.tip(), spare_bytes };
             let growth = self.rounds.growth_bytes(job, budget);
             if let Some(refusals) = self.rounds.refusals(job, shard) {
@@ -302,6 +308,10 @@ impl Writes {
             let growth = core.state.shard().map_or(0, |shard| shard.max_growth_bytes(&next.entry));
             if !self.may_log(Offer::Queued(&next.entry), primary, core)
                 || self.scheduler.growth.delays(growth, spare_bytes)
+                || core
+                    .state
+                    .shard()
+                    .is_some_and(|shard| !shard.fetch_entry(&next.entry, &mut self.rows_wait))
             {
                 break;
             }

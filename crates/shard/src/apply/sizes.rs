@@ -12,7 +12,7 @@ use crate::apply::entry::LogEntry;
 use crate::apply::sums::hash_of_row;
 use crate::retention::admission::{Admission, CANDIDATE_BYTES, counts_as, sighting_bytes};
 use crate::shard::Shard;
-use crate::table::fetch_headers;
+use crate::table::RowBatch;
 
 /// A row's share of the index, or of a round's.
 const ROW_OVERHEAD_BYTES: usize = 32;
@@ -66,10 +66,11 @@ impl Growth {
         let bytes_of = |floats| RowStore::row_bytes(floats) + ROW_OVERHEAD_BYTES;
         for block in push.rows.blocks() {
             let rows = block.iter().filter_map(|(row, at)| Some((shard.tables.get(&at.table())?, row)));
-            for ((table, row), stored) in
-                rows.clone().zip(fetch_headers(rows.map(|(table, row)| (table, row.id))))
-            {
-                let (table_id, is_new) = (table.id, stored.is_none());
+            let mut batch = RowBatch::default();
+            batch.for_reading(rows.clone().map(|(table, row)| (table, row.id)));
+            for (i, (table, row)) in rows.enumerate() {
+                // A cold row needs as much memory as a new one.
+                let (table_id, is_new) = (table.id, !table.has_in_memory(batch.at(i, row.id)));
                 let (row_bytes, sighting_bytes) =
                     (bytes_of(table.spec.row_floats()), sighting_bytes(&table.spec));
                 let sum_bytes = if push.tag.is_some() { bytes_of(table.spec.dim) } else { 0 };

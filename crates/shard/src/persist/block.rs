@@ -49,11 +49,16 @@ impl RowBlock {
         self.rows.len()
     }
 
+    /// Whether its rows are a view of the last bytes of `whole`.
+    pub(crate) fn is_end_of(&self, whole: &Bytes) -> bool {
+        self.rows.is_empty() || self.rows.as_ptr_range().end == whole.as_ptr_range().end
+    }
+
     /// Its rows, if each has so many `floats`.
     pub fn rows(
         &self,
         floats: usize,
-    ) -> Result<impl ExactSizeIterator<Item = BlockRow<'_>> + Clone, Malformed> {
+    ) -> Result<impl ExactSizeIterator<Item = BlockRow<'_>> + DoubleEndedIterator + Clone, Malformed> {
         let rows = self.rows.chunks_exact(Self::row_bytes(floats));
         if !rows.remainder().is_empty() {
             return Err(Malformed::Content("rows of the wrong width"));

@@ -89,21 +89,18 @@ impl SnapshotState {
 
     /// Saves a row now, so that neither the scan nor a change has to. It does not, and says so, if it is past its bound.
     pub fn save_early(&mut self, table: TableId, slot: Slot, row: Row<'_>) -> bool {
-        if self.tables.get(&table).is_some_and(|part| part.cursor.will_visit(slot) && part.wants(slot, row)) {
+        if self.tables.get(&table).is_some_and(|part| part.wants(row) && part.cursor.will_visit(slot)) {
             if self.backlog() > 1.0 {
                 return false;
             }
             self.save(table, slot, row);
-            let saved_early = &mut self.tables.get_mut(&table).expect("it was just found").saved_early;
-            saved_early.resize(saved_early.len().max(slot.number() / 64 + 1), 0);
-            saved_early[slot.number() / 64] |= 1 << (slot.number() % 64);
         }
         true
     }
 
     fn save(&mut self, table: TableId, slot: Slot, row: Row<'_>) {
         let Some(part) = self.tables.get_mut(&table) else { return };
-        if !part.cursor.will_visit(slot) || !part.wants(slot, row) {
+        if !part.wants(row) || !part.cursor.skip(slot) {
             return;
         }
         planted!(Bug::CheckpointMissesRows if embank_rows::mix(row.header.id.0) % 16 == 15, return);
@@ -128,8 +125,6 @@ pub(crate) struct TableSnapshot {
     pub cursor: RowCursor,
     /// Rows as they were before a push changed them. All blocks but the last are full.
     pub saved: VecDeque<RowBlockBuilder>,
-    /// A bit for each slot whose row was saved before its change, which may never come. Most snapshots need none.
-    pub saved_early: Vec<u64>,
 }
 
 impl TableSnapshot {
@@ -139,14 +134,9 @@ impl TableSnapshot {
 
     /// A row that changed after `until` is not wanted as it is: it was saved before that change.
     #[inline]
-    pub fn wants(&self, slot: Slot, row: Row<'_>) -> bool {
+    pub fn wants(&self, row: Row<'_>) -> bool {
         let changed_at = changed_at(row.header);
-        self.since < changed_at
-            && changed_at <= self.until
-            && self
-                .saved_early
-                .get(slot.number() / 64)
-                .is_none_or(|bits| bits >> (slot.number() % 64) & 1 == 0)
+        self.since < changed_at && changed_at <= self.until
     }
 }
 

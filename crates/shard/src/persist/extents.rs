@@ -5,7 +5,8 @@
 
 use std::collections::BTreeSet;
 
-use embank_store::ExtentId;
+use bytes::Bytes;
+use embank_store::{ExtentId, ExtentPlace, ExtentReads, SavedRows};
 use embank_wire::Malformed;
 
 use crate::persist::scan::Block;
@@ -26,11 +27,37 @@ struct Extent {
     /// The bytes of its rows, live or not.
     rows_bytes: u64,
     has_tombstones: bool,
+    /// Where its next block goes, unless it has ended.
+    next_block: Option<ExtentPlace>,
     /// Written since the latest flush began. Until the next, only overwritten rows count as its garbage: it may
     /// be small because a compaction has just ended with it, and compacting it again would get nowhere.
     is_recent: bool,
     /// It has to go, however little garbage it has, because it or a later one is damaged.
     is_condemned: bool,
+}
+
+impl Extent {
+    fn new(id: ExtentId) -> Self {
+        let (has_tombstones, is_recent, is_condemned) = (false, true, false);
+        Self { id, bytes: 0, rows_bytes: 0, has_tombstones, next_block: None, is_recent, is_condemned }
+    }
+
+    fn count(&mut self, block: &Block, bytes: usize) {
+        self.bytes += bytes as u64;
+        self.rows_bytes += block.rows_bytes() as u64;
+        self.has_tombstones |= matches!(block, Block::Tombstones(..));
+    }
+}
+
+/// Tells `reads` of a `block` that lies at `place` as these `encoded` bytes. Returns its rows, with which those end.
+pub(crate) fn place_block<'a>(
+    reads: &'a ExtentReads,
+    place: ExtentPlace,
+    block: &Block,
+    encoded: &'a Bytes,
+) -> SavedRows<'a> {
+    let (number, start) = (reads.add_block(place, encoded.clone()), encoded.len() - block.rows_bytes());
+    SavedRows { reads, block: number, place: place.plus(start), bytes: &encoded[start..] }
 }
 
 impl Extents {
@@ -43,34 +70,45 @@ impl Extents {
         self.0.iter().map(|extent| extent.rows_bytes).sum()
     }
 
-    pub fn unused_id(&self) -> ExtentId {
+    /// The start of a new extent.
+    pub fn new_extent(&self) -> ExtentPlace {
         let used = BTreeSet::from_iter(self.ids());
         ExtentId::all()
             .find(|id| !used.contains(id))
+            .map(ExtentPlace::first_block)
             .expect("compaction leaves a few thousand extents at most")
     }
 
-    /// The newest extent, if it is smaller than `bytes`.
-    pub fn newest_below(&self, bytes: u64) -> Option<ExtentId> {
-        self.0.last().filter(|newest| newest.bytes < bytes).map(|newest| newest.id)
+    /// The end of the newest extent, if that is open and smaller than `bytes`.
+    pub fn open_below(&self, bytes: u64) -> Option<ExtentPlace> {
+        self.0.last().filter(|newest| newest.bytes < bytes)?.next_block
     }
 
-    /// Counts a block, of so many `bytes` when encoded, towards the newest extent or a new one.
-    pub fn record(&mut self, id: ExtentId, block: &Block, bytes: usize) -> Result<(), Malformed> {
-        if self.0.last().is_none_or(|newest| newest.id != id) {
+    /// Ends the newest extent.
+    pub fn close(&mut self) {
+        self.0.last_mut().into_iter().for_each(|newest| newest.next_block = None);
+    }
+
+    /// Counts a block, of so many `bytes` when encoded, that goes to a `place` from one of the calls above.
+    pub fn record(&mut self, place: ExtentPlace, block: &Block, bytes: usize) {
+        if self.0.last().is_none_or(|newest| newest.id != place.extent()) {
+            self.close();
+            self.0.push(Extent::new(place.extent()));
+        }
+        let newest = self.0.last_mut().expect("just made sure");
+        newest.next_block = Some(place.next_block(bytes));
+        newest.count(block, bytes);
+    }
+
+    /// The same for a block that lies before all others.
+    pub fn record_older(&mut self, id: ExtentId, block: &Block, bytes: usize) -> Result<(), Malformed> {
+        if self.0.first().is_none_or(|oldest| oldest.id != id) {
             if self.0.iter().any(|extent| extent.id == id) {
                 return Err(Malformed::Content("two extents have one id"));
             }
-            let (has_tombstones, is_recent, is_condemned) = (false, true, false);
-            self.0.push(Extent { id, bytes: 0, rows_bytes: 0, has_tombstones, is_recent, is_condemned });
+            self.0.insert(0, Extent::new(id));
         }
-        let extent = self.0.last_mut().expect("just made sure");
-        extent.bytes += bytes as u64;
-        match block {
-            Block::Rows(_, rows) => extent.rows_bytes += rows.bytes() as u64,
-            Block::Tombstones(..) => extent.has_tombstones = true,
-            Block::Header(_) => {}
-        }
+        self.0[0].count(block, bytes);
         Ok(())
     }
 

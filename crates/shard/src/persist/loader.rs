@@ -1,36 +1,46 @@
 //! Builds a shard from blocks: those of its own extents after a restart, or those of a peer's scan.
 //!
+//! Its own come newest first. A row's first copy is then its latest, so none has to be replaced after it has left memory.
+//!
 //! A copy need not wait for its last block to replay the log. A push to a row that has not arrived yet makes a
 //! wrong row, but that row's block is still to come, already contains the push, and replaces it.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
-use embank_store::{ExtentId, Manifest};
+use embank_rows::TableId;
+use embank_store::{ExtentId, ExtentPlace, Manifest};
 use embank_wire::{Catalog, LogIndex, Malformed, frame};
 
 use crate::apply::entry::LogEntry;
 use crate::config::{SaveConfig, ShardConfig};
-use crate::persist::extents::Extents;
+use crate::persist::extents::{Extents, place_block};
 use crate::persist::saver::Saver;
 use crate::persist::scan::{Block, ScanHeader};
 use crate::retention::removed::RemovedIds;
 use crate::shard::Shard;
+use crate::table::LoadedTombstones;
+use crate::tier::fetching::FetchWait;
 
 /// A shard whose rows are arriving. After an error it is of no further use.
 pub struct Loader {
     shard: Shard,
-    /// Where replay starts, and the header of that position.
-    position: LogIndex,
-    header: Bytes,
-    config: SaveConfig,
-    extents: Extents,
+    saver: Saver,
+    tombstones: BTreeMap<TableId, LoadedTombstones>,
+    is_memory_full: bool,
 }
 
 impl Loader {
     /// Starts from a manifest's header, or from the first block of a scan.
     pub fn new(shard: ShardConfig, config: SaveConfig, header: Bytes) -> Result<Self, Malformed> {
         let head = decode_header(&header)?;
-        let position = head.position;
-        Ok(Self { shard: without_rows(shard, *head)?, position, header, config, extents: Extents::default() })
+        let saver = Saver::resume(config, Extents::default(), head.position, header);
+        Ok(Self {
+            shard: without_rows(shard, *head)?,
+            saver,
+            tombstones: BTreeMap::new(),
+            is_memory_full: false,
+        })
     }
 
     /// The catalog in such a `header`.
@@ -38,28 +48,55 @@ impl Loader {
         Ok(decode_header(header)?.catalog)
     }
 
-    /// Takes the next block of the manifest's extents.
-    pub fn add_saved(&mut self, extent: ExtentId, block: &Bytes) -> Result<(), Malformed> {
-        let decoded = frame::deserialize_shared(block)?;
-        // A table that the header lacks was dropped before it, or else the replay makes it anew.
-        match &decoded {
-            Block::Header(_) => return Err(Malformed::Content("a scan has one header")),
-            Block::Rows(id, rows) => {
-                self.shard.tables.get_mut(id).map_or(Ok(()), |table| table.load_saved(rows, extent))?
-            }
-            Block::Tombstones(id, tombstones) => {
-                self.shard.tables.note_removal(*id);
-                self.shard.tables.get_mut(id).into_iter().for_each(|table| table.load_tombstones(tombstones))
-            }
-        }
-        self.extents.record(extent, &decoded, block.len())
+    /// The shard so far, for its size and its fetches.
+    pub fn shard(&self) -> &Shard {
+        &self.shard
     }
 
-    /// Takes the next block of a peer's scan, and says in which extent the caller must save it.
-    pub fn add_copied(&mut self, block: &Bytes) -> Result<ExtentId, Malformed> {
-        let full_bytes = self.config.extent_bytes(self.shard.rows_bytes());
-        let extent = self.extents.newest_below(full_bytes).unwrap_or_else(|| self.extents.unused_id());
-        self.add_saved(extent, block).map(|()| extent)
+    /// The same with its saver, only to fetch and to spill rows.
+    pub fn shard_and_saver(&mut self) -> (&mut Shard, &mut Saver) {
+        (&mut self.shard, &mut self.saver)
+    }
+
+    /// Says whether the rows of further saved blocks should stay on disk.
+    pub fn set_memory_full(&mut self, is_full: bool) {
+        self.is_memory_full = is_full;
+    }
+
+    /// Takes the next block of the manifest's extents, newest first.
+    pub fn add_saved(&mut self, place: ExtentPlace, encoded: &Bytes) -> Result<(), Malformed> {
+        let (block, Shard { tables, tier, .. }) = (Block::decode(encoded)?, &mut self.shard);
+        tier.is_loading = true;
+        let saved = place_block(&tier.reads, place, &block, encoded);
+        tier.reads.note_written(1);
+        if let Block::Tombstones(id, tombstones) = &block {
+            self.tombstones.entry(*id).or_default().add(tombstones);
+        }
+        // A table that the header lacks was dropped before it, or else the replay makes it anew.
+        if let Block::Rows(id, rows) = &block
+            && let Some(table) = tables.get_mut(id)
+        {
+            table.load_saved((rows, saved), self.tombstones.entry(*id).or_default(), self.is_memory_full)?;
+        }
+        self.saver.extents.record_older(place.extent(), &block, encoded.len())
+    }
+
+    /// As [`Shard::fetch`], for the rows that a block of a peer's scan may replace.
+    pub fn fetch_copied(&self, encoded: &Bytes, wait: &mut FetchWait) -> bool {
+        let Ok(Block::Rows(id, rows)) = Block::decode(encoded) else { return true };
+        let Some(table) = self.shard.tables.get(&id) else { return true };
+        let rows = rows.rows(table.spec.row_floats()).ok();
+        self.shard.fetch(rows.map(|rows| (table.id, rows.map(|row| row.header.id))), wait)
+    }
+
+    /// Takes the next block of a peer's scan, once it is fetched for. Says in which extent the caller must save it.
+    pub fn add_copied(&mut self, encoded: &Bytes) -> Result<ExtentId, Malformed> {
+        let (block, place) = (Block::decode(encoded)?, self.saver.next_place(&self.shard));
+        let Block::Rows(id, rows) = &block else { return Err(Malformed::Content("a scan has only rows")) };
+        let saved = place_block(&self.shard.tier.reads, place, &block, encoded);
+        self.shard.tables.get_mut(id).map_or(Ok(()), |table| table.load_copied(rows, saved))?;
+        self.saver.extents.record(place, &block, encoded.len());
+        Ok(place.extent())
     }
 
     /// Replays the next entry. No block that is still to come may have been taken before it.
@@ -79,25 +116,22 @@ impl Loader {
         self.shard.applied
     }
 
-    /// The memory that the rows so far take.
-    pub fn memory_bytes(&self) -> u64 {
-        self.shard.memory_bytes()
-    }
-
     /// The manifest of all blocks so far, none of which has a row that is newer than `consistent_at`.
-    pub fn manifest(&self, consistent_at: LogIndex) -> Manifest {
-        let (position, header) = (self.position, self.header.clone());
-        Manifest { position, consistent_at, header, extents: self.extents.ids() }
+    pub fn manifest(&mut self, consistent_at: LogIndex) -> Manifest {
+        self.saver.list_extents(consistent_at)
     }
 
     /// The shard, and the saver of its changes. The shard is exact once it has applied
     /// `consistent_at`.
-    pub fn finish(self, consistent_at: LogIndex) -> Result<(Shard, Saver), Malformed> {
+    pub fn finish(mut self, consistent_at: LogIndex) -> Result<(Shard, Saver), Malformed> {
         if consistent_at < self.shard.applied {
             return Err(Malformed::Content("the scan ended before it began"));
         }
-        let saver = Saver::resume(self.config, self.extents, self.position, self.header);
-        Ok((Shard { consistent_at, ..self.shard }, saver))
+        self.shard.tier.is_loading = false;
+        for id in self.tombstones.keys() {
+            self.shard.tables.get_mut(id).into_iter().for_each(|table| table.end_loading());
+        }
+        Ok((Shard { consistent_at, ..self.shard }, self.saver))
     }
 }
 

@@ -4,19 +4,22 @@
 //! that has changed since it was last saved. Once it ends, replay can start at P, so the log before P can go.
 //!
 //! A **compaction** writes anew the live rows of the extents with the most garbage, so that those can go. It
-//! takes the rows from memory and reads nothing from the disk.
+//! reads only the cold ones from the disk.
 //!
-//! Both take rows as they find them, which is safe at any moment, because a replay skips the entries that a row
+//! A **spill** writes the changed rows that have to leave memory, into whichever extent is open. It needs no manifest, since the
+//! log still has their changes.
+//!
+//! All take rows as they find them, which is safe at any moment, because a replay skips the entries that a row
 //! already contains. So every extent ends with a manifest, and gives back the space of those that it replaces.
 //! Saving therefore needs room for about one extent, however large the shard is.
 
 use bytes::Bytes;
 use embank_planted::planted;
-use embank_store::{Damaged, ExtentId, Manifest, Selection};
+use embank_store::{Damaged, ExtentId, ExtentPlace, Manifest, Place, Selection};
 use embank_wire::LogIndex;
 
 use crate::config::SaveConfig;
-use crate::persist::extents::Extents;
+use crate::persist::extents::{Extents, place_block};
 use crate::persist::scan::{Block, Walk};
 use crate::shard::Shard;
 use crate::table::{ShardTable, Tombstone};
@@ -24,6 +27,9 @@ use crate::tables::Footprint;
 
 /// On a disk that is short of room, garbage may take only this share of what it otherwise may.
 const LOW_DISK_GARBAGE_SHARE: f64 = 0.0625;
+
+/// So many times as much garbage is allowed for a cold row as for another.
+const COLD_GARBAGE_WEIGHT: u64 = 4;
 
 /// A compaction looks at the whole table, so it takes one part in this many of the rows at once. Its victims
 /// go only when it ends, so on a disk that is short of room it takes just one extent's worth.
@@ -38,12 +44,14 @@ pub enum SaveStep {
     Manifest(Manifest),
     /// Nothing: this step found no rows to save.
     Nothing,
+    /// Nothing, and no step will until the disk has answered a fetch.
+    Waiting,
 }
 
 /// Decides what one shard writes to its disk. The caller decides when, and must carry out every step in order.
 pub struct Saver {
     config: SaveConfig,
-    extents: Extents,
+    pub(super) extents: Extents,
     /// Where replay starts, and the header of that position.
     position: LogIndex,
     header: Bytes,
@@ -119,7 +127,7 @@ impl Saver {
     /// Begins a flush at [`Shard::applied`]. None may be under way.
     pub fn begin_flush(&mut self, shard: &Shard) {
         assert!(self.flush.is_none(), "flushes do not overlap");
-        let walk = Walk::new(shard, Selection::UNSAVED, |_| true);
+        let walk = Walk::new(shard, Selection::Unsaved, |_| true);
         self.flush =
             Some(Flush { position: shard.applied, header: shard.header(), rows: walk.rows_left(), walk });
         self.extents.age();
@@ -134,7 +142,7 @@ impl Saver {
         }
     }
 
-    /// Has a file written anew from memory, unless it is the log: that goes with the next flush.
+    /// Has a file written anew, unless it is the log: that goes with the next flush.
     pub fn repair(&mut self, file: Damaged) {
         match file {
             Damaged::Manifest => self.is_manifest_due = true,
@@ -154,7 +162,8 @@ impl Saver {
     pub fn growth_bytes(&self, shard: &Shard) -> u64 {
         let Footprint { rows_bytes, saved_bytes, unsaved_bytes, .. } = shard.tables.footprint();
         let garbage_bytes = self.extents.rows_bytes().saturating_sub(saved_bytes);
-        let more_garbage_bytes = self.max_garbage_bytes(rows_bytes, true).saturating_sub(garbage_bytes);
+        let more_garbage_bytes =
+            self.max_garbage_bytes(shard, rows_bytes, true).saturating_sub(garbage_bytes);
         unsaved_bytes.min(rows_bytes.saturating_sub(saved_bytes) + more_garbage_bytes)
     }
 
@@ -201,23 +210,23 @@ impl Saver {
         }
     }
 
-    /// As [`Shard::shrink_fully`], but it does not wait for the end of a flush or a compaction. Those begin that table again,
-    /// and pass over the rows that they have saved.
-    pub fn shrink_at_once(&mut self, shard: &mut Shard) -> bool {
-        let Some((id, table)) = shard.tables.next_to_shrink_fully() else { return shard.shrink_fully() };
-        let walks = self
-            .flush
-            .iter_mut()
-            .map(|it| &mut it.walk)
-            .chain(self.compaction.iter_mut().map(|it| &mut it.walk));
-        let mut own = Vec::from_iter(walks.filter(|walk| walk.will_visit(id)));
-        if table.walks() > own.len() {
-            return false;
+    /// Has up to so many `bytes` of unused rows leave memory. Unless it `may_write`, it takes only saved ones. The shard need not
+    /// be consistent: a replay treats a row alike whether it finds it in memory or on disk.
+    pub fn spill(&mut self, shard: &mut Shard, bytes: u64, may_write: bool) -> SaveStep {
+        if may_write && (self.is_manifest_due || self.filling == Some(Contents::Tombstones)) {
+            return self.step(shard, false).expect("it has work");
         }
-        own.iter_mut().for_each(|walk| walk.leave(id));
-        let has_more = shard.shrink_fully();
-        own.iter_mut().for_each(|walk| walk.return_to(id, shard));
-        has_more
+        let bytes = bytes.min(self.config.block_bytes as u64);
+        let Some((id, slots)) = shard.turn_hand(bytes, may_write) else { return SaveStep::Nothing };
+        let block = Block::Rows(id, shard.tables[&id].copy_slots(&slots));
+        let place = self.next_place(shard);
+        // Garbage has grown since the last extent.
+        self.found_compact.take_if(|_| place == ExtentPlace::first_block(place.extent()));
+        let step =
+            self.write(shard, place, &block, &Vec::from_iter(slots.iter().copied().map(Place::Memory)));
+        let table = shard.tables.get_mut(&id).expect("its rows were just taken");
+        slots.into_iter().for_each(|slot| _ = table.forget(slot));
+        step
     }
 
     /// Does a block's worth of work, unless there is none to do.
@@ -236,28 +245,72 @@ impl Saver {
             (None, None, Some(_)) => Contents::ChangedRows,
             (None, None, None) => return None,
         };
-        let extent = match self.filling {
-            None => self.extents.unused_id(),
-            Some(_) => match self.extents.newest_below(self.config.extent_bytes(shard.rows_bytes())) {
-                Some(extent) => extent,
+        let place = match self.filling {
+            None => self.extents.new_extent(),
+            Some(_) => match self.extents.open_below(self.config.extent_bytes(shard.rows_bytes())) {
+                Some(place) => place,
                 None => return Some(self.manifest(shard)),
             },
         };
-        Some(match self.next_block(shard, contents, extent) {
-            Some(block) if block.is_empty() => SaveStep::Nothing,
+        let mut places = Vec::new();
+        Some(match self.next_block(shard, contents, &mut places) {
+            Some(Block::Rows(..)) if places.is_empty() => {
+                let is_waiting = self.compaction.as_ref().is_some_and(|it| it.walk.is_waiting());
+                if is_waiting && contents == Contents::CompactedRows {
+                    SaveStep::Waiting
+                } else {
+                    SaveStep::Nothing
+                }
+            }
             Some(block) => {
-                let bytes = block.encode();
-                self.extents.record(extent, &block, bytes.len()).expect("the id is the newest, or unused");
                 self.filling = Some(contents);
-                SaveStep::Block(extent, bytes)
+                self.write(shard, place, &block, &places)
             }
             None => self.manifest(shard),
         })
     }
 
-    /// More of `contents`, perhaps an empty block. If there is no more, ends the job that they belong to.
-    fn next_block(&mut self, shard: &mut Shard, contents: Contents, extent: ExtentId) -> Option<Block> {
+    /// Where a block goes that needs no manifest.
+    pub(super) fn next_place(&self, shard: &Shard) -> ExtentPlace {
+        let open = self.extents.open_below(self.config.extent_bytes(shard.rows_bytes()));
+        open.unwrap_or_else(|| self.extents.new_extent())
+    }
+
+    /// The manifest of all blocks so far, which ends the open extent.
+    pub(super) fn list_extents(&mut self, consistent_at: LogIndex) -> Manifest {
+        self.extents.close();
+        Manifest {
+            position: self.position,
+            consistent_at,
+            header: self.header.clone(),
+            extents: self.extents.ids(),
+        }
+    }
+
+    /// Has `block` go to `place`. Its rows, which were at these `places`, count as saved there from now on.
+    fn write(&mut self, shard: &mut Shard, place: ExtentPlace, block: &Block, places: &[Place]) -> SaveStep {
+        let encoded = block.encode();
+        self.extents.record(place, block, encoded.len());
+        let saved = place_block(&shard.tier.reads, place, block, &encoded);
+        if let Block::Rows(id, _) = block {
+            shard.tables.get_mut(id).expect("its rows were just taken").mark_saved(places, saved);
+        }
+        SaveStep::Block(place.extent(), encoded)
+    }
+
+    /// More of `contents`, perhaps an empty block, and the `places` of its rows. If there is no more, ends the job that they
+    /// belong to.
+    fn next_block(
+        &mut self,
+        shard: &mut Shard,
+        contents: Contents,
+        places: &mut Vec<Place>,
+    ) -> Option<Block> {
         let max_bytes = self.config.block_bytes;
+        let mut next_rows = |walk: &mut Walk, shard: &Shard| {
+            walk.next_rows(shard, max_bytes, |place| places.push(place))
+                .map(|(id, rows)| Block::Rows(id, rows))
+        };
         match contents {
             Contents::Tombstones => {
                 let block = shard.take_tombstones(self.flush.as_ref()?.position, max_bytes);
@@ -265,14 +318,14 @@ impl Saver {
                 block
             }
             Contents::ChangedRows => {
-                let block = self.flush.as_mut()?.walk.save_rows(shard, extent, max_bytes);
+                let block = next_rows(&mut self.flush.as_mut()?.walk, shard);
                 if let Some(flush) = self.flush.take_if(|_| block.is_none()) {
                     (self.position, self.header, self.will_free) = (flush.position, flush.header, true);
                 }
                 block
             }
             Contents::CompactedRows => {
-                let block = self.compaction.as_mut()?.walk.save_rows(shard, extent, max_bytes);
+                let block = next_rows(&mut self.compaction.as_mut()?.walk, shard);
                 self.compaction.take_if(|_| block.is_none());
                 block
             }
@@ -294,12 +347,14 @@ impl Saver {
             let has_rows = |rows: &ShardTable| victims.iter().any(|&it| rows.count_saved_in(it) > 0);
             let walk = Walk::new(shard, Selection::saved_in(&victims), has_rows);
             self.compaction = Some(Compaction { victims, walk });
+            // Spills may have been going to one of the victims.
+            self.extents.close();
         }
     }
 
     fn choose_victims(&self, shard: &Shard, is_disk_low: bool) -> Vec<ExtentId> {
         let live_bytes = shard.saved_bytes();
-        let max_garbage_bytes = self.max_garbage_bytes(live_bytes, is_disk_low);
+        let max_garbage_bytes = self.max_garbage_bytes(shard, live_bytes, is_disk_low);
         let batch_bytes = self.batch_bytes(shard, is_disk_low);
         let victims = self.extents.choose_victims(shard, max_garbage_bytes, batch_bytes, is_disk_low);
         let bytes = victims.iter().map(|&it| shard.bytes_saved_in(it)).sum();
@@ -311,7 +366,8 @@ impl Saver {
         self.is_log_in_the_way && self.flush.as_ref().is_none_or(|flush| flush.bytes_left(shard) < bytes)
     }
 
-    fn max_garbage_bytes(&self, live_bytes: u64, is_disk_low: bool) -> u64 {
+    fn max_garbage_bytes(&self, shard: &Shard, live_bytes: u64, is_disk_low: bool) -> u64 {
+        let live_bytes = live_bytes + (COLD_GARBAGE_WEIGHT - 1) * shard.tables.footprint().cold_bytes;
         let share = self.config.garbage_share * if is_disk_low { LOW_DISK_GARBAGE_SHARE } else { 1.0 };
         (live_bytes as f64 * share) as u64 + self.config.block_bytes as u64
     }
@@ -329,12 +385,7 @@ impl Saver {
         (self.filling, self.is_manifest_due, self.found_compact) = (None, false, None);
         let consistent_at = shard.applied;
         planted!(Bug::ReplaysOverNewerRows, let consistent_at = self.position);
-        SaveStep::Manifest(Manifest {
-            position: self.position,
-            consistent_at,
-            header: self.header.clone(),
-            extents: self.extents.ids(),
-        })
+        SaveStep::Manifest(self.list_extents(consistent_at))
     }
 }
 

@@ -9,8 +9,8 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use embank_rows::TableId;
-use embank_store::{ExtentId, RowCursor, Selection, Slot};
-use embank_wire::{Catalog, Lineage, LogIndex, frame};
+use embank_store::{Place, RowCursor, Selection};
+use embank_wire::{Catalog, Lineage, LogIndex, Malformed, frame};
 use serde::{Deserialize, Serialize};
 
 use crate::apply::overlaps::Overlaps;
@@ -55,12 +55,17 @@ impl Scan {
     pub fn rows_left(&self) -> u64 {
         self.walk.rows_left()
     }
+
+    /// Whether it has no rows to give until the disk has answered.
+    pub fn is_waiting(&self) -> bool {
+        self.walk.is_waiting()
+    }
 }
 
 impl Shard {
     /// Starts a fuzzy scan at [`Self::applied`].
     pub fn scan(&self) -> Scan {
-        Scan { header: Some(self.header()), walk: Walk::new(self, Selection::ALL, |_| true) }
+        Scan { header: Some(self.header()), walk: Walk::new(self, Selection::All, |_| true) }
     }
 
     /// The next block of this shard's `scan`, of about `max_bytes`. When there is none, the scan has ended
@@ -102,7 +107,6 @@ impl Shard {
 
 /// A walk over some of a shard's rows. Those that are made after its start are left to the replay.
 pub(crate) struct Walk {
-    selection: Selection,
     cursors: VecDeque<(TableId, RowCursor)>,
 }
 
@@ -111,21 +115,11 @@ impl Walk {
     pub fn new(shard: &Shard, selection: Selection, is_wanted: impl Fn(&ShardTable) -> bool) -> Self {
         assert!(shard.is_consistent(), "only an exact state is scanned");
         let tables = shard.tables.values().filter(|table| is_wanted(table));
-        Self { selection, cursors: tables.map(|table| (table.id, table.begin_walk())).collect() }
+        Self { cursors: tables.map(|table| (table.id, table.begin_walk(selection.clone()))).collect() }
     }
 
-    pub fn will_visit(&self, table: TableId) -> bool {
-        self.cursors.iter().any(|&(id, _)| id == table)
-    }
-
-    /// Lets the rows of a table move.
-    pub fn leave(&mut self, table: TableId) {
-        self.cursors.retain(|&(id, _)| id != table);
-    }
-
-    /// Has it go over all of a table that it has left.
-    pub fn return_to(&mut self, table: TableId, shard: &Shard) {
-        self.cursors.push_back((table, shard.tables[&table].begin_walk()));
+    pub fn is_waiting(&self) -> bool {
+        self.cursors.front().is_some_and(|(_, cursor)| cursor.is_waiting())
     }
 
     /// At most how many rows it has still to look at.
@@ -139,26 +133,18 @@ impl Walk {
         tables.map(|(it, cursor)| cursor.rows_left().min(at_most(it).into()) * it.row_bytes()).sum()
     }
 
-    /// The next rows, perhaps none yet, which count as saved in `extent` from now on.
-    pub fn save_rows(&mut self, shard: &mut Shard, extent: ExtentId, max_bytes: usize) -> Option<Block> {
-        let mut slots = Vec::new();
-        let (id, rows) = self.next_rows(shard, max_bytes, |slot| slots.push(slot))?;
-        let table = shard.tables.get_mut(&id).expect("its rows were just taken");
-        table.mark_saved(&slots, extent);
-        Some(Block::Rows(id, rows))
-    }
-
-    fn next_rows(
+    /// The next rows, perhaps none yet.
+    pub fn next_rows(
         &mut self,
         shard: &Shard,
         max_bytes: usize,
-        on_row: impl FnMut(Slot),
+        on_row: impl FnMut(Place),
     ) -> Option<(TableId, RowBlock)> {
         loop {
             let (id, cursor) = self.cursors.front_mut()?;
             // The replay drops a table that has gone, so its rows will not be missed.
             if let Some(table) = shard.tables.get(id).filter(|_| !cursor.is_done()) {
-                return Some((*id, table.copy(cursor, &self.selection, max_bytes, on_row)));
+                return Some((*id, table.copy(cursor, max_bytes, on_row)));
             }
             self.cursors.pop_front();
         }
@@ -166,13 +152,23 @@ impl Walk {
 }
 
 impl Block {
-    pub fn is_empty(&self) -> bool {
-        matches!(self, Self::Rows(_, rows) if rows.bytes() == 0)
+    /// Decodes a block that follows the header. Its rows must be its last bytes, since their addresses go by that.
+    pub fn decode(encoded: &Bytes) -> Result<Self, Malformed> {
+        match frame::deserialize_shared(encoded)? {
+            Self::Header(_) => Err(Malformed::Content("a scan has one header")),
+            Self::Rows(_, rows) if !rows.is_end_of(encoded) => {
+                Err(Malformed::Content("a block ends with its rows"))
+            }
+            block => Ok(block),
+        }
+    }
+
+    pub fn rows_bytes(&self) -> usize {
+        if let Self::Rows(_, rows) = self { rows.bytes() } else { 0 }
     }
 
     pub fn encode(&self) -> Bytes {
-        let rows_bytes = if let Self::Rows(_, rows) = self { rows.bytes() } else { 0 };
-        let mut bytes = Vec::with_capacity(rows_bytes + 32);
+        let mut bytes = Vec::with_capacity(self.rows_bytes() + 32);
         frame::serialize(self, &mut bytes);
         bytes.into()
     }

@@ -14,6 +14,7 @@ use std::sync::{Arc, Weak};
 
 use embank_planted::planted;
 use embank_rows::{RowId, TableId};
+use embank_store::Selection;
 use embank_wire::LogIndex;
 use parking_lot::Mutex;
 use zerocopy::IntoBytes;
@@ -21,6 +22,7 @@ use zerocopy::IntoBytes;
 use crate::apply::entry::LogEntry;
 use crate::persist::block::{RowBlock, RowBlockBuilder};
 use crate::persist::copy_on_write::{BLOCK_BYTES, JOINT_BOUNDS, SnapshotState, TableSnapshot, new_block};
+use crate::retention::ages::changed_at;
 use crate::shard::Shard;
 use crate::table::current_floats;
 
@@ -76,6 +78,16 @@ impl Snapshot {
         self.state.lock().tables.values().map(|part| part.cursor.rows_left()).sum()
     }
 
+    /// Whether the scan can get no further until the disk has answered.
+    pub fn is_waiting(&self) -> bool {
+        self.state
+            .lock()
+            .tables
+            .values()
+            .find(|part| !part.is_finished())
+            .is_some_and(|part| part.cursor.is_waiting())
+    }
+
     /// The saved rows that wait to be taken, as a share of their bound. Above 1, the shard refuses pushes.
     pub fn backlog(&self) -> f32 {
         self.state.lock().backlog()
@@ -100,18 +112,23 @@ impl Shard {
             let table = table.ok_or(SnapshotError::Dropped)?;
             let lost = table.removed.after(since).filter(|_| since > LogIndex(0));
             removed.extend(lost.into_iter().flatten().map(|ids| (id, ids)));
-            let (cursor, state_reset_at) = (table.begin_walk(), table.push_stats.state_reset_at);
+            let state_reset_at = table.push_stats.state_reset_at;
+            // A reset has changed every row.
+            let since = if since < state_reset_at { LogIndex(0) } else { since };
+            let cursor = table.begin_walk(if since > LogIndex(0) {
+                Selection::ChangedAfter(since)
+            } else {
+                Selection::All
+            });
             tables.insert(
                 id,
                 TableSnapshot {
-                    // A reset has changed every row.
-                    since: if since < state_reset_at { LogIndex(0) } else { since },
+                    since,
                     state_reset_at,
                     spec: table.spec,
                     until: self.applied,
                     cursor,
                     saved: VecDeque::new(),
-                    saved_early: Vec::new(),
                 },
             );
         }
@@ -207,16 +224,15 @@ impl Shard {
         let mut block =
             part.saved.pop_front().unwrap_or_else(|| new_block(RowBlock::row_bytes(table.spec.row_floats())));
         state.saved_bytes -= block.bytes() as u64;
-        for _ in 0..MAX_ROWS_SCANNED {
-            let Some((slot, row)) = table.next_changed(&mut part.cursor, part.since) else { break };
-            planted!(Bug::CheckpointMissesRows if embank_rows::mix(row.header.id.0) % 16 == 15, continue);
-            if part.wants(slot, row) {
+        let mut rows_left = MAX_ROWS_SCANNED;
+        table.walk(&mut part.cursor, |row| {
+            planted!(Bug::CheckpointMissesRows if embank_rows::mix(row.header.id.0) % 16 == 15, return true);
+            if changed_at(row.header) <= part.until {
                 block.add(row.header, current_floats(&part.spec, part.state_reset_at, row).as_bytes());
-                if block.bytes() >= BLOCK_BYTES {
-                    break;
-                }
             }
-        }
+            rows_left -= 1;
+            block.bytes() < BLOCK_BYTES && rows_left > 0
+        });
         Ok(Some((id, self.stamped(id, block))))
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use embank_planted::planted;
 use embank_rows::{RowId, TableId, mix};
-use embank_store::{RowCursor, RowHeader};
+use embank_store::{Row, RowCursor, RowHeader};
 use embank_wire::{LogIndex, RemovalCause, Retention, Staleness};
 
 use crate::apply::entry::LogEntry;
@@ -15,6 +15,7 @@ use crate::apply::lease::RowUsage;
 use crate::retention::ages::{Ages, Timeline, changed_at};
 use crate::shard::Shard;
 use crate::table::{ShardTable, fetch_headers};
+use crate::tier::fetching::FetchWait;
 
 /// A table that is over its limit loses the excess and one part in this many of the limit. Every removal makes the
 /// hosts check their copies, so it pays to remove many rows at once and then none for a while.
@@ -31,12 +32,14 @@ const MIN_CANDIDATES: u64 = 1 << 16;
 /// A first `max_rows` comes into force after this long. A worker that holds updates hears from a shard within a second.
 const LIMIT_NOTICE: Duration = Duration::from_secs(2);
 
-/// One walk over one table. No row of that table moves in memory until it is dropped.
+/// One walk over one table.
 pub struct Sweep {
     table: TableId,
     /// It ends if the table's change.
     settings: (Retention, Staleness),
     cursor: RowCursor,
+    /// While `cursor` goes over the sample that the threshold is drawn from.
+    sample: Option<Vec<RowHeader>>,
     /// A row that has changed after this entry stays.
     began: LogIndex,
     /// Rows from this [`uselessness`] on are evicted, until there are no more `to_evict`.
@@ -48,6 +51,7 @@ pub struct Sweep {
     cut: LogIndex,
     expired: Vec<RowId>,
     evicted: Vec<RowId>,
+    victims_wait: FetchWait,
 }
 
 impl Sweep {
@@ -66,7 +70,7 @@ type Uselessness = (f64, u64, u64);
 pub enum SweepState {
     /// Another [`Shard::advance_sweep`].
     Walking,
-    /// [`Shard::take_victims`].
+    /// [`Shard::fetch_victims`], and then [`Shard::take_victims`].
     HasVictims,
     /// Nothing.
     Done,
@@ -121,50 +125,95 @@ impl Shard {
     /// Starts a sweep of one of [`Self::swept_tables`]. An eviction goes by the ages as of the latest [`LogEntry::Tick`].
     /// An expiry goes by those at the position `cut`.
     pub fn begin_sweep(&self, id: TableId, cut: LogIndex) -> Sweep {
-        let (table, ages, began) = (&self.tables[&id], self.ages(id), self.applied);
-        let rows = u64::from(table.row_count());
-        let exceeded = self.limit(id).filter(|&limit| rows > limit);
-        let to_evict = exceeded.map_or(0, |_| self.excess(id, rows));
-        let sample = table.sample(SAMPLED_ROWS, began.0).take_while(|_| to_evict > 0);
-        // All are read before any is dated, so that the waits for memory overlap.
-        let headers = Vec::from_iter(sample.copied());
-        let mut sample = Vec::from_iter(headers.iter().map(|row| uselessness(table, ages, began, row)));
+        let (table, began) = (&self.tables[&id], self.applied);
+        let to_evict = if self.is_over_limit(id) { self.excess(id, table.row_count().into()) } else { 0 };
+        let mut sweep = Sweep {
+            table: id,
+            settings: (table.retention, table.staleness),
+            cursor: table.begin_sample(if to_evict > 0 { SAMPLED_ROWS } else { 0 }, began.0),
+            sample: Some(Vec::new()),
+            began,
+            threshold: None,
+            timeline: self.timeline.clone(),
+            to_evict,
+            cut,
+            expired: Vec::new(),
+            evicted: Vec::new(),
+            victims_wait: FetchWait::default(),
+        };
+        self.sample(table, &mut sweep);
+        sweep
+    }
+
+    /// Goes on with a sweep's sample, if it is at that. Once it has all, it sets the threshold and starts over the rows.
+    fn sample(&self, table: &ShardTable, sweep: &mut Sweep) {
+        let Some(headers) = &mut sweep.sample else { return };
+        while !sweep.cursor.is_done() {
+            if sweep.cursor.is_waiting() {
+                return;
+            }
+            table.walk(&mut sweep.cursor, |row| {
+                headers.push(*row.header);
+                true
+            });
+        }
+        let ages = Ages { timeline: &sweep.timeline, ..self.ages(sweep.table) };
+        let mut sample = Vec::from_iter(headers.iter().map(|row| uselessness(table, ages, sweep.began, row)));
         sample.sort_unstable_by(|a, b| b.0.total_cmp(&a.0).then((b.1, b.2).cmp(&(a.1, a.2))));
+        let (rows, to_evict) = (u64::from(table.row_count()), sweep.to_evict);
         let last = (to_evict * sample.len() as u64).div_ceil(rows.max(1)).saturating_sub(1);
-        let threshold = exceeded
-            .map(|_| sample.get(last as usize).copied().filter(|_| to_evict < rows).unwrap_or_default());
-        let (cursor, expired, evicted) = (table.begin_walk(), Vec::new(), Vec::new());
-        let (settings, timeline) = ((table.retention, table.staleness), self.timeline.clone());
-        Sweep { table: id, settings, cursor, began, threshold, timeline, to_evict, cut, expired, evicted }
+        let threshold = sample.get(last as usize).copied().filter(|_| to_evict < rows).unwrap_or_default();
+        (sweep.threshold, sweep.sample) = ((to_evict > 0).then_some(threshold), None);
+        sweep.cursor = table.begin_walk_of_old_rows({
+            let may_go = self.may_go(table, sweep);
+            move |oldest| {
+                planted!(Bug::SweepSkipsColdRows, return false);
+                may_go(oldest.changed_at)
+            }
+        });
+    }
+
+    /// Tells whether even the rarest row could be a victim, if its header said this of its last change.
+    fn may_go<'a>(&'a self, table: &'a ShardTable, sweep: &'a Sweep) -> impl Fn(LogIndex) -> bool {
+        let has_expired = self.expiry_test(sweep.table, sweep.cut);
+        let first_ages = Ages { timeline: &sweep.timeline, ..self.ages(sweep.table) };
+        move |changed_at| {
+            let rarest = RowHeader { changed_at, ..RowHeader::default() };
+            let (idle, entries, _) = uselessness(table, first_ages, sweep.began, &rarest);
+            has_expired(&rarest) || sweep.threshold.is_some_and(|it| (idle, entries, u64::MAX) >= it)
+        }
     }
 
     /// Looks at the next slice of the rows.
     pub fn advance_sweep(&self, sweep: &mut Sweep) -> SweepState {
         let Some(table) = self.swept_table(sweep) else { return SweepState::Done };
+        self.sample(table, sweep);
+        if sweep.sample.is_some() {
+            return SweepState::Walking;
+        }
         let Sweep { began, threshold, .. } = *sweep;
-        let (ages, has_expired) = (self.ages(sweep.table), self.expiry_test(sweep.table, sweep.cut));
-        let first_ages = Ages { timeline: &sweep.timeline, ..ages };
+        // Dating a row takes several times as long as reading it. Most are so recent that even a rare one would stay.
+        let latest = latest_entry(began, self.may_go(table, sweep));
+        let has_expired = self.expiry_test(sweep.table, sweep.cut);
+        let first_ages = Ages { timeline: &sweep.timeline, ..self.ages(sweep.table) };
         let is_useless =
             |row: &RowHeader| threshold.is_some_and(|it| uselessness(table, first_ages, began, row) >= it);
-        // Dating a row takes several times as long as reading it. Most are so recent that even a rare one would stay.
-        let latest = latest_entry(began, |changed_at| {
-            let rarest = RowHeader { changed_at, ..RowHeader::default() };
-            let (idle, entries, _) = uselessness(table, first_ages, began, &rarest);
-            has_expired(&rarest) || threshold.is_some_and(|it| (idle, entries, u64::MAX) >= it)
-        });
-        let batch_rows = BATCH_BYTES.div_ceil(table.row_bytes()) as usize;
-        for row in table.next_headers(&mut sweep.cursor).take(SLICE_ROWS) {
-            if changed_at(row) > latest {
-                continue;
-            } else if has_expired(row) {
-                sweep.expired.push(row.id);
-            } else if sweep.to_evict > 0 && is_useless(row) {
-                sweep.evicted.push(row.id);
-            } else {
-                continue;
-            }
-            sweep.to_evict = sweep.to_evict.saturating_sub(1);
-            if sweep.expired.len() + sweep.evicted.len() >= batch_rows {
+        let (batch_rows, mut rows_left) = (BATCH_BYTES.div_ceil(table.row_bytes()) as usize, SLICE_ROWS);
+        let Sweep { cursor, expired, evicted, to_evict, .. } = sweep;
+        while rows_left > 0 && !cursor.is_done() && !cursor.is_waiting() {
+            table.walk(cursor, |Row { header: row, .. }| {
+                let is_old = changed_at(row) <= latest;
+                if is_old && has_expired(row) {
+                    expired.push(row.id);
+                    *to_evict = to_evict.saturating_sub(1);
+                } else if is_old && *to_evict > 0 && is_useless(row) {
+                    evicted.push(row.id);
+                    *to_evict -= 1;
+                }
+                rows_left -= 1;
+                rows_left > 0 && expired.len() + evicted.len() < batch_rows
+            });
+            if expired.len() + evicted.len() >= batch_rows {
                 return SweepState::HasVictims;
             }
         }
@@ -173,6 +222,11 @@ impl Shard {
             (true, 0) => SweepState::Done,
             (true, _) => SweepState::HasVictims,
         }
+    }
+
+    /// As [`Self::fetch`], for the rows that a sweep has chosen.
+    pub fn fetch_victims(&self, Sweep { table, expired, evicted, victims_wait, .. }: &mut Sweep) -> bool {
+        self.fetch([(*table, expired.iter().chain(&*evicted).copied())], victims_wait)
     }
 
     /// The entries that remove the rows that a sweep has chosen, but for those that were updated meanwhile.

@@ -3,6 +3,7 @@
 //! Where a row lies is this module's own business. Others have three operations: make some ids resident and look at them
 //! (`resident.rs`), change resident rows (here, and `stored.rs`), and scan blocks (`scanning.rs`).
 
+mod cold;
 mod resident;
 mod scanning;
 mod stats;
@@ -12,13 +13,14 @@ use std::borrow::Cow;
 use std::collections::VecDeque;
 
 use embank_rows::{KeptGradient, RowId, ShardSalt, TableId, TableSpec, Version, mix};
-use embank_store::{Row, RowHeader, RowMut, RowStore};
+use embank_store::{Place, Row, RowHeader, RowMut, RowStore};
 use embank_wire::{LogIndex, Retention, Staleness};
 use zerocopy::IntoBytes;
 
+pub(crate) use self::cold::find_cold;
 pub(crate) use self::resident::{ResidentId, RowBatch, fetch_headers};
 pub(crate) use self::stats::PushStats;
-pub(crate) use self::stored::Tombstone;
+pub(crate) use self::stored::{LoadedTombstones, Tombstone};
 use crate::apply::lease::RowUsage;
 use crate::config::ShardConfig;
 use crate::persist::copy_on_write::CopyOnWrite;
@@ -63,7 +65,7 @@ impl ShardTable {
             staleness: Staleness::default(),
             retention: Retention::default(),
             push_stats: PushStats::default(),
-            rows: RowStore::new(spec.row_floats(), config.hash_seed),
+            rows: RowStore::new(spec.row_floats(), config.hash_seed).with_hash_bits(config.hash_bits),
             versions: 0,
             removed: RemovedIds::default(),
             tombstones: VecDeque::new(),
@@ -99,22 +101,20 @@ impl ShardTable {
     pub fn digest(&self, ids: impl Iterator<Item = RowId> + Clone) -> u64 {
         let probe = self.rows.probe(ids.clone());
         let slots = ids.enumerate().filter_map(|(i, id)| self.rows.find(&probe, i, id));
-        slots.fold(0, |sum, slot| {
-            let Row { header, floats } = self.rows.row(slot);
-            let words = header.as_bytes().as_chunks().0.iter().map(|&word| u32::from_le_bytes(word).into());
-            sum.wrapping_add(words.fold(weighted_sum(floats), |hash, word: u64| mix(hash ^ word)))
-        })
+        slots.fold(0, |sum, slot| sum.wrapping_add(digest_of(self.rows.row(slot))))
     }
 
     /// A checksum of all rows.
     pub fn whole_digest(&self) -> u64 {
-        self.digest(self.rows.iter().map(|row| row.header.id))
+        let mut sum = 0u64;
+        self.inspect_all(|_, row| sum = sum.wrapping_add(digest_of(row)));
+        sum
     }
 
     /// Panics if the table contradicts itself, or holds a change from after entry `newest`.
     pub fn check_invariants(&self, applied: LogIndex, newest: LogIndex) {
         let mut versions = 0u64;
-        for row in self.rows.iter() {
+        self.inspect_all(|place, row| {
             let (RowHeader { id, version, .. }, changed_at) = (*row.header, changed_at(row.header));
             assert!(version > Version(0), "row {id} is stored, so it has had an update");
             assert!(changed_at <= newest, "an applied entry last changed row {id}");
@@ -123,8 +123,13 @@ impl ShardTable {
                 changed_at > applied || version <= self.push_stats.version_bound,
                 "row {id} is in bounds"
             );
-        }
-        assert!(self.rows.knows_all_changes(changed_at), "a snapshot would find every changed row");
+            let slot = self.rows.search_memory(id);
+            assert_eq!(slot.map(Place::Memory), Some(place).filter(|it| matches!(it, Place::Memory(_))));
+            assert!(
+                slot.is_none_or(|it| self.rows.knows_of_change(it)),
+                "a snapshot would find every changed row"
+            );
+        });
         assert_eq!(versions, self.versions, "the table knows the sum of its rows' versions");
     }
 
@@ -183,6 +188,11 @@ pub(crate) fn current_floats<'a>(spec: &TableSpec, state_reset_at: LogIndex, row
         spec.optimizer.reset(&mut floats.to_mut()[spec.dim..]);
     }
     floats
+}
+
+fn digest_of(Row { header, floats }: Row<'_>) -> u64 {
+    let words = header.as_bytes().as_chunks().0.iter().map(|&word| u32::from_le_bytes(word).into());
+    words.fold(weighted_sum(floats), |hash, word: u64| mix(hash ^ word))
 }
 
 /// Changes if any one of the floats does, or if two change places.

@@ -1,6 +1,6 @@
 //! The first of a table's three operations: make some ids resident, of one table or of many, and look at their rows.
 //!
-//! All rows are in memory, so that only starts the processor on its waits for them. Nobody outside this module can tell.
+//! That only starts the processor on its waits for them. Cold rows must have been [fetched](crate::Shard::fetch) before.
 
 use embank_rows::RowId;
 use embank_store::{Row, RowHeader, Slot, SlotGuesses};
@@ -54,6 +54,15 @@ impl ShardTable {
     #[inline(always)]
     pub fn find(&self, ResidentId { probe, number, id }: ResidentId<'_>) -> Option<(Slot, Row<'_>)> {
         self.rows.find(probe, number, id).map(|slot| (slot, self.rows.row(slot)))
+    }
+
+    /// Whether `id` has a row in memory. It need not have been fetched.
+    pub fn has_in_memory(&self, id: ResidentId<'_>) -> bool {
+        if self.count_cold() == 0 {
+            self.find(id).is_some()
+        } else {
+            self.rows.search_memory(id.id).is_some()
+        }
     }
 
     /// One row. For many, a [`RowBatch`] is faster.

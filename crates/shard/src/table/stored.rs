@@ -1,8 +1,10 @@
 //! How whole rows enter and leave a table: as blocks for an extent, a peer or a restore, and by removal.
 
+use std::collections::BTreeMap;
+
 use embank_planted::planted;
 use embank_rows::{RowId, Version};
-use embank_store::{ExtentId, RowHeader, Slot, SpareSlots};
+use embank_store::{Place, RowHeader, RowStore, SavedRows, Slot, SpareSlots};
 use embank_wire::{LogIndex, Malformed};
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
@@ -25,22 +27,72 @@ pub(crate) struct Tombstone {
     removed_at: LogIndex,
 }
 
+/// The latest tombstone of each id, in the part of a table's extents that has been loaded.
+#[derive(Default)]
+pub(crate) struct LoadedTombstones(BTreeMap<RowId, LogIndex>);
+
+impl LoadedTombstones {
+    pub fn add(&mut self, tombstones: &[Tombstone]) {
+        for &Tombstone { id, removed_at } in tombstones {
+            let latest = self.0.entry(id).or_default();
+            *latest = removed_at.max(*latest);
+        }
+    }
+
+    /// Whether the latest copy of a row is void. A scan may have seen a removed row come back.
+    fn void(&self, header: &RowHeader) -> bool {
+        self.0.get(&{ header.id }).is_some_and(|&removed_at| changed_at(header) < removed_at)
+    }
+}
+
 impl ShardTable {
     /// What one of its rows takes in a block.
     pub fn row_bytes(&self) -> u64 {
         RowBlock::row_bytes(self.spec.row_floats()) as u64
     }
 
-    /// Sets the rows of `block` exactly as [`Self::copy`] found them, in place of any earlier copies.
-    pub fn load_saved(&mut self, block: &RowBlock, extent: ExtentId) -> Result<(), Malformed> {
-        let rows = self.rows_of(block)?;
-        let probe = self.rows.probe(rows.clone().map(|row| row.header.id));
-        for (i, given) in rows.enumerate() {
-            let (slot, _) = self.rows.find_or_insert(&probe, i, given.header.id);
-            self.overwrite(slot, *given.header, given.floats);
-            self.rows.mark_saved(slot, extent);
-        }
+    /// Sets the rows of a peer's `block` exactly as [`Self::copy`] found them, in place of any others. Their ids must be resident.
+    pub fn load_copied(&mut self, block: &RowBlock, saved: SavedRows<'_>) -> Result<(), Malformed> {
+        let probe = self.rows.probe(self.rows_of(block)?.rev().map(|row| row.header.id));
+        let (versions, mut numbers) = (&mut self.versions, 0..);
+        self.rows.add_block(saved, |store, _, row, home| {
+            let (slot, _) = store.find_or_insert(&probe, numbers.next().unwrap_or(0), RowHeader::of(row).id);
+            overwrite(store, versions, slot, *RowHeader::of(row), &row[size_of::<RowHeader>()..]);
+            store.mark_saved(row, Place::Memory(slot), home);
+        });
         Ok(())
+    }
+
+    /// Adds the rows of a `block` of its own extents, but for those of which a later block had a copy or a tombstone.
+    pub fn load_saved(
+        &mut self,
+        (block, saved): (&RowBlock, SavedRows<'_>),
+        tombstones: &LoadedTombstones,
+        is_memory_full: bool,
+    ) -> Result<(), Malformed> {
+        let probe = self.rows.probe(self.rows_of(block)?.rev().map(|row| row.header.id));
+        let stay_cold = is_memory_full && self.is_movable();
+        let (last, versions) =
+            ((block.bytes() / self.row_bytes() as usize).saturating_sub(1), &mut self.versions);
+        self.rows.keep_cold_ids(true);
+        self.rows.add_block(saved, |store, i, row, home| {
+            let header = RowHeader::of(row);
+            if store.has_loaded(&probe, last - i, header.id) || tombstones.void(header) {
+                return;
+            }
+            let slot = store.insert(header.id);
+            overwrite(store, versions, slot, *header, &row[size_of::<RowHeader>()..]);
+            store.mark_saved(row, Place::Memory(slot), home);
+            if stay_cold {
+                store.forget(slot);
+            }
+        });
+        Ok(())
+    }
+
+    /// Notes that [`Self::load_saved`] has had all blocks.
+    pub fn end_loading(&mut self) {
+        self.rows.keep_cold_ids(false);
     }
 
     /// Sets the rows of a restore or an import, as changed by the entry `at`. The higher version of a row stays.
@@ -57,7 +109,13 @@ impl ShardTable {
             if is_new || { given.header.version } > { self.rows.row(slot).header.version } {
                 let usage = RowUsage::of(given.header).checked().into();
                 let changed_at = stamp_of(given.header).map_or(at.index, |_| given.header.changed_at);
-                self.overwrite(slot, RowHeader { changed_at, usage, ..*given.header }, given.floats);
+                overwrite(
+                    &mut self.rows,
+                    &mut self.versions,
+                    slot,
+                    RowHeader { changed_at, usage, ..*given.header },
+                    given.floats,
+                );
             }
         }
         Ok(())
@@ -96,10 +154,10 @@ impl ShardTable {
         self.removed.add(at.index, ids, self.rows.count());
     }
 
-    /// Gives back some of the memory of removed rows. Returns false if it has to wait for a scan to end.
-    pub fn shrink(&mut self, spare: SpareSlots) -> bool {
+    /// Gives back some of the memory of removed rows.
+    pub fn shrink(&mut self, spare: SpareSlots) {
         let slots = SHRINK_STEP_BYTES.div_ceil(self.row_bytes());
-        self.rows.shrink(slots as u32, spare)
+        self.rows.shrink(slots as u32, spare);
     }
 
     /// Whether any row that was removed by entry `until` has no tombstone in an extent yet.
@@ -122,15 +180,6 @@ impl ShardTable {
         taken
     }
 
-    /// Removes the rows that earlier extents brought and `tombstones` make void.
-    pub fn load_tombstones(&mut self, tombstones: &[Tombstone]) {
-        for &Tombstone { id, removed_at } in tombstones {
-            if let Some(slot) = self.rows.search(id).filter(|&slot| self.is_older(slot, removed_at)) {
-                self.remove_row(slot);
-            }
-        }
-    }
-
     /// Whether a row is from before the entry `index`. A scan may have seen a removed row come back.
     fn is_older(&self, slot: Slot, index: LogIndex) -> bool {
         changed_at(self.rows.row(slot).header) < index
@@ -142,24 +191,24 @@ impl ShardTable {
         self.rows.remove(slot);
     }
 
-    #[inline]
-    fn overwrite(&mut self, slot: Slot, header: RowHeader, floats: &[u8]) {
-        self.rows.note_change(slot, changed_at(&header));
-        let row = self.rows.row_mut(slot);
-        self.versions =
-            self.versions.wrapping_sub(row.header.version.age()).wrapping_add(header.version.age());
-        *row.header = header;
-        row.floats.as_mut_bytes().copy_from_slice(floats);
-    }
-
     fn rows_of<'a>(
         &self,
         block: &'a RowBlock,
-    ) -> Result<impl Iterator<Item = BlockRow<'a>> + Clone + use<'a>, Malformed> {
+    ) -> Result<impl DoubleEndedIterator<Item = BlockRow<'a>> + Clone + use<'a>, Malformed> {
         let rows = block.rows(self.spec.row_floats())?;
         if rows.clone().any(|row| Version(0) == { row.header.version }) {
             return Err(Malformed::Content("a stored row has had no update"));
         }
         Ok(rows)
     }
+}
+
+/// Sets a row of a `store` whose rows' `versions` add up to so much.
+#[inline]
+fn overwrite(store: &mut RowStore, versions: &mut u64, slot: Slot, header: RowHeader, floats: &[u8]) {
+    store.note_change(slot, changed_at(&header));
+    let row = store.row_mut(slot);
+    *versions = versions.wrapping_sub(row.header.version.age()).wrapping_add(header.version.age());
+    *row.header = header;
+    row.floats.as_mut_bytes().copy_from_slice(floats);
 }

@@ -36,7 +36,7 @@ impl Saved {
     fn step(&mut self, is_disk_low: bool) -> std::io::Result<bool> {
         let save = match self.saver.step(&mut self.logged.shard, is_disk_low) {
             None => return Ok(false),
-            Some(SaveStep::Nothing) => return Ok(true),
+            Some(SaveStep::Nothing | SaveStep::Waiting) => return Ok(true),
             Some(SaveStep::Block(extent, block)) => {
                 self.bytes_written += block.len() as u64;
                 Save { blocks: vec![(extent, block)], manifest: None }

@@ -23,6 +23,66 @@ const SYNC_EVERY_BYTES: u64 = 32 << 20;
 /// Small blocks gather until they make a write of this size.
 const WRITE_BEHIND_BYTES: u64 = 1 << 20;
 
+/// Names one of a replica's extents. An id is used again once its extent has gone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ExtentId(u16);
+
+impl ExtentId {
+    const NUMBERS: std::ops::Range<u16> = 1..1 << 15;
+
+    /// The id with this number, unless it is 0 or needs over 15 bits.
+    pub fn new(number: u16) -> Option<Self> {
+        Self::NUMBERS.contains(&number).then_some(Self(number))
+    }
+
+    /// All ids, lowest first.
+    pub fn all() -> impl Iterator<Item = Self> {
+        Self::NUMBERS.map(Self)
+    }
+
+    /// Its number.
+    pub fn number(self) -> u16 {
+        self.0
+    }
+}
+
+/// An extent, and an offset in its file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ExtentPlace(u64);
+
+impl ExtentPlace {
+    const OFFSET_BITS: u32 = 48;
+
+    /// Where the first block of an extent goes.
+    pub fn first_block(extent: ExtentId) -> Self {
+        Self::start(extent).plus(BLOCK_OVERHEAD_BYTES)
+    }
+
+    /// Where the block goes that follows one of so many `bytes` here.
+    pub fn next_block(self, bytes: usize) -> Self {
+        self.plus(bytes + size_of::<BlockHeader>())
+    }
+
+    /// So many `bytes` further on.
+    pub fn plus(self, bytes: usize) -> Self {
+        Self(self.0 + bytes as u64)
+    }
+
+    /// Its extent.
+    #[inline(always)]
+    pub fn extent(self) -> ExtentId {
+        ExtentId((self.0 >> Self::OFFSET_BITS) as u16)
+    }
+
+    pub(crate) fn start(extent: ExtentId) -> Self {
+        Self(u64::from(extent.0) << Self::OFFSET_BITS)
+    }
+
+    pub(crate) fn offset(self) -> u64 {
+        self.0 % (1 << Self::OFFSET_BITS)
+    }
+}
+
 #[derive(FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 struct BlockHeader {
@@ -80,7 +140,8 @@ impl ExtentWriter {
         Ok(Self { file, synced_bytes: 0 })
     }
 
-    pub fn write(&mut self, fs: &mut impl Fs, block: &[u8]) -> io::Result<()> {
+    /// Returns the file so far.
+    pub fn write(&mut self, fs: &mut impl Fs, block: &[u8]) -> io::Result<ExtentFile> {
         assert!(block.len() <= MAX_PAYLOAD_BYTES);
         let (name, offset) = (self.file.name(), self.file.bytes);
         self.file.extend(block);
@@ -93,7 +154,7 @@ impl ExtentWriter {
         if offset / WRITE_BEHIND_BYTES < self.file.bytes / WRITE_BEHIND_BYTES {
             fs.write_behind(&name)?;
         }
-        Ok(())
+        Ok(self.file)
     }
 
     /// Makes the contents durable, though not yet the name.
@@ -104,9 +165,10 @@ impl ExtentWriter {
     }
 }
 
+/// Reads an extent from its last block to its first, so that the first copy of a row to be met is its latest.
 pub(super) struct ExtentReader {
-    whole: ExtentFile,
-    read: ExtentFile,
+    /// The file before its first block, and as each unread block has left it, going by their headers.
+    stages: Vec<ExtentFile>,
 }
 
 impl ExtentReader {
@@ -115,25 +177,38 @@ impl ExtentReader {
         if fs.read(&name, 0, HEADER_BYTES)? != checked::wrap(&whole.serial.to_le_bytes()) {
             return Err(damage(format_args!("{name} does not have its header")));
         }
-        Ok(Self { whole, read: ExtentFile::empty(whole.serial) })
+        let mut file = ExtentFile::empty(whole.serial);
+        let mut stages = vec![file];
+        while file != whole {
+            let header =
+                BlockHeader::read_from_bytes(&fs.read(&name, file.bytes, size_of::<BlockHeader>())?).ok();
+            let header =
+                header.filter(|it| it.length.get() as usize <= MAX_PAYLOAD_BYTES && file.bytes < whole.bytes);
+            let BlockHeader { length, checksum } = header.ok_or_else(|| corrupt(file))?;
+            file.bytes += size_of::<BlockHeader>() as u64 + u64::from(length.get());
+            file.checksum = checksum.get();
+            stages.push(file);
+        }
+        Ok(Self { stages })
     }
 
-    pub fn next_block(&mut self, fs: &mut impl Fs) -> io::Result<Option<Bytes>> {
-        let (name, offset) = (self.whole.name(), self.read.bytes);
-        if self.read == self.whole {
-            // The rows are in memory now, so the kernel need not keep them too.
-            return fs.write_behind(&name).map(|()| None);
+    /// The next block, and the file up to its end.
+    pub fn next_block(&mut self, fs: &mut impl Fs) -> io::Result<Option<(ExtentFile, Bytes)>> {
+        let [.., before, after] = self.stages[..] else {
+            // The rows are in memory now, or are not wanted there, so the kernel need not keep them.
+            return fs.write_behind(&self.stages[0].name()).map(|()| None);
+        };
+        let (start, mut extended) = (before.bytes + size_of::<BlockHeader>() as u64, before);
+        let block = fs.read(&after.name(), start, (after.bytes - start) as usize)?;
+        extended.extend(&block);
+        if extended != after {
+            return Err(corrupt(before));
         }
-        let corrupt = || damage(format_args!("{name} is corrupt at byte {offset}"));
-        let header = BlockHeader::read_from_bytes(&fs.read(&name, offset, size_of::<BlockHeader>())?).ok();
-        let header =
-            header.filter(|header| header.length.get() as usize <= MAX_PAYLOAD_BYTES).ok_or_else(corrupt)?;
-        let length = header.length.get() as usize;
-        let block = fs.read(&name, offset + size_of::<BlockHeader>() as u64, length)?;
-        self.read.extend(&block);
-        if block.len() != length || self.read.checksum != header.checksum.get() {
-            return Err(corrupt());
-        }
-        Ok(Some(block.into()))
+        self.stages.pop();
+        Ok(Some((after, block.into())))
     }
+}
+
+fn corrupt(sound: ExtentFile) -> io::Error {
+    damage(format_args!("{} is corrupt at byte {}", sound.name(), sound.bytes))
 }

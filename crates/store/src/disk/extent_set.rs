@@ -10,10 +10,11 @@ use bytes::Bytes;
 use super::checked::{damage, is_damage};
 use super::extent::{self, ExtentFile, ExtentReader, ExtentWriter};
 use super::manifest::Manifest;
-use crate::{ExtentId, Fs};
+use crate::{ExtentDirectory, ExtentId, ExtentPlace, Fs};
 
 #[derive(Default)]
 pub(super) struct ExtentSet {
+    pub directory: ExtentDirectory,
     has_manifest: bool,
     /// As in the manifest.
     listed: Vec<(ExtentId, ExtentFile)>,
@@ -53,7 +54,9 @@ impl ExtentSet {
             self.writer = Some((id, ExtentWriter::create(fs, self.next_serial)?));
             self.next_serial += 1;
         }
-        self.writer.as_mut().expect("just made sure").1.write(fs, block)
+        let file = self.writer.as_mut().expect("just made sure").1.write(fs, block)?;
+        self.list_last_block(id, file, block);
+        Ok(())
     }
 
     /// Puts `manifest` in the old one's place, durably, and removes the extents that it does not list.
@@ -74,25 +77,27 @@ impl ExtentSet {
     pub fn abandon(&mut self, fs: &mut impl Fs) -> io::Result<()> {
         (self.writer, self.unlisted) = Default::default();
         let first = std::mem::replace(&mut self.first_unlisted, self.next_serial);
-        (first..self.next_serial).try_for_each(|serial| fs.remove(&extent::name_of(serial)))
+        self.remove(fs, first..self.next_serial)
     }
 
     /// Removes the manifest, durably, and all extents.
     pub fn clear(&mut self, fs: &mut impl Fs) -> io::Result<()> {
         Manifest::remove(fs)?;
-        *self = Self { first_unlisted: self.next_serial, next_serial: self.next_serial, ..Self::default() };
+        let (directory, next_serial) = (self.directory.clone(), self.next_serial);
+        *self = Self { directory, first_unlisted: next_serial, next_serial, ..Self::default() };
         self.remove_all_but_listed(fs)
     }
 
-    /// The next blocks of the listed extents, until they reach so many `bytes`.
-    pub fn next_blocks(&mut self, fs: &mut impl Fs, bytes: usize) -> io::Result<Vec<(ExtentId, Bytes)>> {
+    /// The next blocks of the listed extents, newest first, until they reach so many `bytes`.
+    pub fn next_blocks(&mut self, fs: &mut impl Fs, bytes: usize) -> io::Result<Vec<(ExtentPlace, Bytes)>> {
         let (mut blocks, mut read_bytes) = (Vec::new(), 0);
-        while let Some(&(id, file)) = self.listed.get(self.loaded).filter(|_| read_bytes < bytes) {
+        while let Some(&(id, file)) = self.listed.iter().nth_back(self.loaded).filter(|_| read_bytes < bytes)
+        {
             let mut reader = self.reader.take().map_or_else(|| ExtentReader::open(fs, file), Ok)?;
             match reader.next_block(fs)? {
-                Some(block) => {
+                Some((file, block)) => {
                     read_bytes += block.len();
-                    blocks.push((id, block));
+                    blocks.push((self.list_last_block(id, file, &block), block));
                     self.reader = Some(reader);
                 }
                 None => self.loaded += 1,
@@ -134,8 +139,21 @@ impl ExtentSet {
 
     fn remove_all_but_listed(&self, fs: &mut impl Fs) -> io::Result<()> {
         let listed: BTreeSet<_> = self.listed.iter().map(|(_, file)| file.serial).collect();
-        let mut others = extent::serials(fs)?.into_iter().filter(|serial| !listed.contains(serial));
-        others.try_for_each(|serial| fs.remove(&extent::name_of(serial)))
+        let others = extent::serials(fs)?.into_iter().filter(|serial| !listed.contains(serial));
+        self.remove(fs, others)
+    }
+
+    fn remove(&self, fs: &mut impl Fs, serials: impl Iterator<Item = u64>) -> io::Result<()> {
+        let names = BTreeSet::from_iter(serials.map(extent::name_of));
+        self.directory.retain(|name| !names.contains(name));
+        names.iter().try_for_each(|name| fs.remove(name))
+    }
+
+    /// Makes the `block` with which `file` ends known to the directory, and returns its place.
+    fn list_last_block(&self, id: ExtentId, file: ExtentFile, block: &[u8]) -> ExtentPlace {
+        let place = ExtentPlace::start(id).plus(file.bytes as usize - block.len());
+        self.directory.add(file.name(), place, block);
+        place
     }
 }
 

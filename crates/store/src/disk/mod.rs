@@ -21,6 +21,7 @@ use embank_wire::{Epoch, LogIndex};
 
 pub use self::checked::MAX_PAYLOAD_BYTES;
 use self::checked::is_damage;
+pub use self::extent::{ExtentId, ExtentPlace};
 use self::extent_set::ExtentSet;
 use self::log::DiskLog;
 pub use self::manifest::Manifest;
@@ -28,7 +29,7 @@ pub use self::reserve::SharedReserve;
 use self::reserve::Turn;
 pub use self::scrub::Damaged;
 use self::scrub::Scrub;
-use crate::{ExtentId, Fs};
+use crate::{ExtentDirectory, Fs};
 
 /// One part in this many of the reserve is kept for the log even from rows that will make room.
 const LOG_ONLY_PART: u64 = 8;
@@ -134,8 +135,8 @@ pub enum Completion {
     Saved,
     /// The disk is too full, and nothing was written. The same command may be tried again.
     NoRoom,
-    /// The next blocks of the extents, or none once all have been read.
-    Loaded(Vec<(ExtentId, Bytes)>),
+    /// The next blocks of the extents, newest first, or none once all have been read.
+    Loaded(Vec<(ExtentPlace, Bytes)>),
     /// An extent is corrupt, so the rows must come from a peer. The log is intact.
     ExtentDamaged,
     /// So many bytes were found sound, or a file was not.
@@ -216,6 +217,18 @@ impl<F: Fs> Disk<F> {
     /// Has it take turns with the other replicas whose files are on the same disk.
     pub fn sharing(self, reserve: &SharedReserve) -> Self {
         Self { reserve: reserve.clone(), ..self }
+    }
+
+    /// Has it keep this `directory` up to date, in place of any disk that did so before. Call it before the first command.
+    pub fn listing_in(mut self, directory: &ExtentDirectory) -> Self {
+        directory.retain(|_| false);
+        self.extents.directory = directory.clone();
+        self
+    }
+
+    /// Reads cold rows from the blocks that it has loaded or written.
+    pub fn directory(&self) -> ExtentDirectory {
+        self.extents.directory.clone()
     }
 
     /// Carries out one command.

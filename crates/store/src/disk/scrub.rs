@@ -1,6 +1,6 @@
 //! Reads a replica's files back while it runs, a block at a time, to find damage while it can still be repaired.
 //!
-//! Nothing else reads them before a restart, and by then the rows in memory are gone, and perhaps the other copy
+//! Nothing else reads all of them before a restart, and by then the rows in memory are gone, and perhaps the other copy
 //! too. A pass checks the manifest, the extents from the oldest on, and then the log. Any error in reading counts
 //! as damage, since that is how a bad sector shows itself.
 
@@ -14,7 +14,7 @@ use crate::{ExtentId, Fs};
 /// About how much of the log one step reads.
 const LOG_STEP_BYTES: usize = 1 << 20;
 
-/// A file that a restart could not use. Writing it anew from memory repairs it.
+/// A file that a restart could not use. Writing it anew repairs it, unless the damage has hit a cold row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Damaged {
     /// The next manifest replaces it.
@@ -61,7 +61,7 @@ impl Scrub {
                 *serial = file.serial + 1;
                 let read = resumed
                     .map_or_else(|| ExtentReader::open(fs, file), Ok)
-                    .and_then(|mut open| Ok(open.next_block(fs)?.map(|block| (open, block.len()))));
+                    .and_then(|mut open| Ok(open.next_block(fs)?.map(|(_, block)| (open, block.len()))));
                 let Some((open, bytes)) = read.map_err(|_| Damaged::Extent(id))? else { return Ok(0) };
                 (*serial, *reader) = (file.serial, Some(open));
                 Ok(bytes)

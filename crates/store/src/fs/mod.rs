@@ -8,6 +8,7 @@ mod simulated;
 use std::io::{self, IoSlice};
 
 pub use folders::{close_to_others, create_folder, sync_folder_and_parents};
+pub(crate) use real::with_handle;
 pub use real::{Lender, RealFs, wait_for_room};
 pub use simulated::SimFs;
 

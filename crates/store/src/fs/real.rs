@@ -249,7 +249,7 @@ fn with_room<T>(
 }
 
 /// Repeats `open` for a while if the process has no open file to spare. That says nothing about the disk.
-fn with_handle<T>(open: impl Fn() -> io::Result<T>) -> io::Result<T> {
+pub(crate) fn with_handle<T>(open: impl Fn() -> io::Result<T>) -> io::Result<T> {
     let mut began = None;
     loop {
         match open() {

@@ -1,88 +1,43 @@
-//! For each slot, whether it holds a row, which extent has that row's latest copy, and whether it has changed since.
+//! For each slot, whether it holds a row, where that row's latest copy is, and whether it has changed since.
 //!
-//! This takes two bytes a row and lies apart from the rows, so that finding the rows to save reads no others.
+//! This takes four bytes a row and lies apart from the rows, so that finding the rows to save reads no others.
+
+use super::groups::{Address, Groups};
+use crate::ExtentId;
 
 const CHUNK_SLOTS: usize = 1 << 16;
 
-const UNSAVED: u16 = 1 << 15;
+const UNSAVED: u32 = 1 << 31;
+/// Lower numbers are those of extents.
+const FIRST_ADDRESS: u32 = 1 << 15;
 
-/// Names one of a replica's extents. An id is used again once its extent has gone.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct ExtentId(u16);
-
-impl ExtentId {
-    /// The id with this number, unless it is 0 or needs over 15 bits.
-    pub fn new(number: u16) -> Option<Self> {
-        (1..UNSAVED).contains(&number).then_some(Self(number))
-    }
-
-    /// All ids, lowest first.
-    pub fn all() -> impl Iterator<Item = Self> {
-        (1..UNSAVED).map(Self)
-    }
-
-    /// Its number.
-    pub fn number(self) -> u16 {
-        self.0
-    }
-}
-
-/// Which rows a walk takes.
-#[derive(Clone, Debug)]
-pub struct Selection(Wanted);
-
-#[derive(Clone, Debug)]
-enum Wanted {
-    All,
-    Unsaved,
-    /// By the extent's number.
-    SavedIn(Vec<bool>),
-}
-
-impl Selection {
-    /// Every row.
-    pub const ALL: Self = Self(Wanted::All);
-    /// The rows that have been made or changed since they were last saved.
-    pub const UNSAVED: Self = Self(Wanted::Unsaved);
-
-    /// The rows whose latest copy is in one of `extents`, changed since or not.
-    pub fn saved_in(extents: &[ExtentId]) -> Self {
-        let mut wanted = vec![false; extents.iter().max().map_or(0, |last| usize::from(last.0) + 1)];
-        extents.iter().for_each(|extent| wanted[usize::from(extent.0)] = true);
-        Self(Wanted::SavedIn(wanted))
-    }
-
-    #[inline(always)]
-    pub(super) fn takes(&self, home: Home) -> bool {
-        match &self.0 {
-            Wanted::All => home != Home::FREE,
-            Wanted::Unsaved => home.is_unsaved(),
-            Wanted::SavedIn(wanted) => wanted.get(home.extent()) == Some(&true),
-        }
-    }
-}
-
-/// An extent's number, or 0 for none, and the bit [`UNSAVED`].
+/// Where a row's latest copy is, or 0 for nowhere, and the bit [`UNSAVED`].
+///
+/// That is an address. A table that has run out of those knows only the extent, and keeps such a row in memory.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct Home(u16);
+pub struct Home(u32);
 
 impl Home {
     /// A row is either saved somewhere or unsaved, so this is no row.
-    pub const FREE: Self = Self(0);
-    pub const NEW: Self = Self(UNSAVED);
+    pub(super) const FREE: Self = Self(0);
+    pub(super) const NEW: Self = Self(UNSAVED);
 
-    pub fn saved_in(extent: ExtentId) -> Self {
-        Self(extent.0)
+    pub(super) fn at(address: Address) -> Self {
+        Self(address.0 + FIRST_ADDRESS)
+    }
+
+    pub(super) fn somewhere_in(extent: ExtentId) -> Self {
+        Self(extent.number().into())
     }
 
     #[inline(always)]
-    fn is_unsaved(self) -> bool {
+    pub(super) fn is_unsaved(self) -> bool {
         self.0 & UNSAVED != 0
     }
 
     #[inline(always)]
-    fn extent(self) -> usize {
-        usize::from(self.0 & !UNSAVED)
+    pub(super) fn address(self) -> Option<Address> {
+        (self.0 & !UNSAVED).checked_sub(FIRST_ADDRESS).map(Address)
     }
 }
 
@@ -90,7 +45,8 @@ impl Home {
 pub(super) struct Homes {
     /// In chunks, so that growing never copies much.
     chunks: Vec<Vec<Home>>,
-    /// How many rows have their latest copy in each extent, by its number, and in any.
+    pub groups: Groups,
+    /// How many rows have their latest copy in each extent, by its number, and in any. Cold rows count too.
     rows_in: Vec<u32>,
     saved_rows: u32,
     unsaved_rows: u32,
@@ -106,12 +62,9 @@ impl Homes {
         }
     }
 
-    /// Takes the last slot away.
+    /// Takes the last slot away, which must be free.
     pub fn pop(&mut self) {
-        let last =
-            self.chunks.last().map_or(0, |last| (self.chunks.len() - 1) * CHUNK_SLOTS + last.len() - 1);
-        self.set(last as u32, Home::FREE);
-        self.chunks[last / CHUNK_SLOTS].pop();
+        assert!(self.chunks.last_mut().and_then(Vec::pop) == Some(Home::FREE), "the last slot is free");
         self.chunks.pop_if(|chunk| chunk.is_empty());
     }
 
@@ -137,22 +90,44 @@ impl Homes {
 
     #[inline]
     pub fn set(&mut self, slot: u32, home: Home) {
-        let before = std::mem::replace(self.get_mut(slot), home);
+        let before = self.swap(slot, home);
+        self.count_move(before, home);
+    }
+
+    /// For a row that enters or leaves a slot and keeps its home, so that no count changes.
+    #[inline(always)]
+    pub fn swap(&mut self, slot: u32, home: Home) -> Home {
+        std::mem::replace(self.get_mut(slot), home)
+    }
+
+    #[inline]
+    pub fn count_move(&mut self, before: Home, home: Home) {
         self.unsaved_rows = self.unsaved_rows - u32::from(before.is_unsaved()) + u32::from(home.is_unsaved());
-        let (from, to) = (before.extent(), home.extent());
+        let (from, to) = (self.extent_number(before), self.extent_number(home));
         if from != 0 {
             self.rows_in[from] -= 1;
             self.saved_rows -= 1;
+            before.address().inspect(|&address| self.groups.release(address));
         }
         if to != 0 {
             self.rows_in.resize(self.rows_in.len().max(to + 1), 0);
             self.rows_in[to] += 1;
             self.saved_rows += 1;
+            home.address().inspect(|&address| self.groups.hold(address));
+        }
+    }
+
+    /// 0 if it is in none.
+    #[inline(always)]
+    pub fn extent_number(&self, home: Home) -> usize {
+        match home.address() {
+            Some(address) => self.groups.of(address).place.extent().number().into(),
+            None => (home.0 & !UNSAVED) as usize,
         }
     }
 
     pub fn rows_in(&self, extent: ExtentId) -> u32 {
-        self.rows_in.get(usize::from(extent.0)).copied().unwrap_or(0)
+        self.rows_in.get(usize::from(extent.number())).copied().unwrap_or(0)
     }
 
     pub fn saved_rows(&self) -> u32 {
@@ -165,7 +140,7 @@ impl Homes {
 
     pub fn bytes(&self) -> u64 {
         let slots = self.chunks.last().map_or(0, |last| (self.chunks.len() - 1) * CHUNK_SLOTS + last.len());
-        (slots * size_of::<Home>()) as u64
+        (slots * size_of::<Home>()) as u64 + self.groups.bytes()
     }
 
     #[inline(always)]

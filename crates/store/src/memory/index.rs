@@ -15,6 +15,8 @@ use super::slab::Slab;
 
 /// Stands for a tag that is not in the index.
 pub(super) const NO_SLOT: u32 = u32::MAX;
+/// Set in an entry that has the address of a cold row in place of a slot.
+pub(super) const COLD: u32 = 1 << 31;
 
 const LANES: usize = 8;
 const BUCKETS: usize = 256;
@@ -22,6 +24,8 @@ const BUCKETS: usize = 256;
 /// A partition grows or splits at three quarters full. That halves its load, so an id costs 15 bytes on average. In a
 /// fuller one, the search for a new id often goes beyond the two buckets that were prefetched.
 const MAX_LANES_USED: usize = LANES - 2;
+/// The index is nearly all that a cold row costs. This brings it to 13 bytes.
+const DENSE_LANES_USED: usize = LANES - 1;
 
 /// Part of an id's hash. Never zero, which marks a free lane.
 #[derive(Clone, Copy)]
@@ -74,6 +78,7 @@ pub(crate) struct Index {
     /// The partition for each value of a tag's top `depth` bits. It is empty until the first split.
     directory: Vec<u32>,
     depth: u8,
+    max_lanes_used: u8,
     /// The one partition until then.
     only: (Box<Partition>, Occupancy),
     partitions: Slab,
@@ -85,6 +90,7 @@ impl Index {
         Self {
             directory: Vec::new(),
             depth: 0,
+            max_lanes_used: MAX_LANES_USED as u8,
             only: (Box::new([EMPTY]), Occupancy::default()),
             partitions: Slab::new(BUCKETS * size_of::<Bucket>()),
             occupancy: Vec::new(),
@@ -102,32 +108,36 @@ impl Index {
 
     /// The first slot filed under `tag` that `is_match` accepts.
     #[inline(always)]
-    pub fn find(&self, tag: Tag, mut is_match: impl FnMut(u32) -> bool) -> Option<u32> {
-        let partition = self.place(tag).partition;
-        let mut at = tag.home(partition.len());
-        loop {
-            let bucket = &partition[at];
-            let mut lanes = bucket.lanes_holding(tag.0);
-            while lanes != 0 {
-                let slot = bucket.slots[lanes.trailing_zeros() as usize % LANES];
-                if is_match(slot) {
-                    return Some(slot);
-                }
-                lanes &= lanes - 1;
-            }
-            if !bucket.is_full() {
-                return None;
-            }
-            at = after(at, partition);
-        }
+    pub fn find(&self, tag: Tag, is_match: impl FnMut(u32) -> bool) -> Option<u32> {
+        self.place(tag).find(is_match)
+    }
+
+    /// From now on, partitions get fuller before they split.
+    pub fn pack_densely(&mut self) {
+        self.max_lanes_used = DENSE_LANES_USED as u8;
+    }
+
+    /// Puts `to` in the place of `from`, which is filed under `tag`.
+    #[inline]
+    pub fn replace(&mut self, tag: Tag, from: u32, to: u32) {
+        let (partition, _) = self.partition_mut(tag);
+        let (bucket, lane) = lane_of(partition, tag, from);
+        partition[bucket].slots[lane] = to;
+    }
+
+    /// For a planted bug: takes an entry out of a small index, whatever its tag is.
+    pub fn lose(&mut self, slot: u32) {
+        let found = self.only.0.iter().flat_map(Bucket::entries).find(|entry| entry.1 == slot);
+        found.inspect(|&(tag, _)| self.remove(Tag(tag), slot));
     }
 
     /// Files `slot` under `tag`, beside any others that have this tag.
     #[inline(always)]
     pub fn insert(&mut self, tag: Tag, slot: u32) {
+        let max_lanes_used = usize::from(self.max_lanes_used);
         loop {
             let (partition, occupancy) = self.partition_mut(tag);
-            if usize::from(occupancy.entries) < partition.len() * MAX_LANES_USED {
+            if usize::from(occupancy.entries) < partition.len() * max_lanes_used {
                 occupancy.entries += 1;
                 return file_under(partition, tag, slot);
             }
@@ -140,12 +150,7 @@ impl Index {
         let (partition, occupancy) = self.partition_mut(tag);
         occupancy.entries -= 1;
         let buckets = partition.len();
-        let (mut gap, lane) = (tag.home(buckets)..tag.home(buckets) + buckets)
-            .map(|at| at & (buckets - 1))
-            .find_map(|at| {
-                Some((at, partition[at].first_lane(|entry| (entry.0 == tag.0) & (entry.1 == slot))?))
-            })
-            .expect("the slot is filed under its tag");
+        let (mut gap, lane) = lane_of(partition, tag, slot);
         let (mut at, mut may_have_spilled) = (gap, partition[gap].is_full());
         partition[gap].take(lane);
         while may_have_spilled {
@@ -237,6 +242,28 @@ impl Index {
 }
 
 impl Place<'_> {
+    /// See [`Index::find`].
+    #[inline(always)]
+    pub fn find(self, mut is_match: impl FnMut(u32) -> bool) -> Option<u32> {
+        let Self { partition, tag } = self;
+        let mut at = tag.home(partition.len());
+        loop {
+            let bucket = &partition[at];
+            let mut lanes = bucket.lanes_holding(tag.0);
+            while lanes != 0 {
+                let slot = bucket.slots[lanes.trailing_zeros() as usize % LANES];
+                if is_match(slot) {
+                    return Some(slot);
+                }
+                lanes &= lanes - 1;
+            }
+            if !bucket.is_full() {
+                return None;
+            }
+            at = after(at, partition);
+        }
+    }
+
     /// For prefetching: the tag's own bucket, or one that is so many further on.
     #[inline(always)]
     pub fn address(self, further: usize) -> *const u8 {
@@ -260,6 +287,16 @@ impl Place<'_> {
             at = after(at, self.partition);
         }
     }
+}
+
+/// The bucket and the lane of an entry.
+#[inline(always)]
+fn lane_of(partition: &Partition, tag: Tag, slot: u32) -> (usize, usize) {
+    let buckets = partition.len();
+    (tag.home(buckets)..tag.home(buckets) + buckets)
+        .map(|at| at & (buckets - 1))
+        .find_map(|at| Some((at, partition[at].first_lane(|entry| (entry.0 == tag.0) & (entry.1 == slot))?)))
+        .expect("the slot is filed under its tag")
 }
 
 #[inline(always)]

@@ -1,4 +1,4 @@
-//! One table's rows in memory.
+//! One table's rows in memory, and what it knows of those that are only on disk (`cold.rs`).
 //!
 //! A table is far larger than any cache and is touched at random, so the cost of a row is the cost of
 //! waiting for memory. All access therefore goes a batch at a time: [`SlotGuesses`] guess every slot
@@ -8,35 +8,40 @@
 //! that follows it, so with one for each row the misses come one by one. Hence pages are asked for in *bursts*:
 //! tight loops that prefetch one line of many rows, and whose misses overlap (`journal/design/shard-hot-path.md`).
 
+mod bits;
 mod changes;
-mod cursor;
+mod cold;
 mod freeing;
+mod groups;
 mod homes;
 mod index;
 mod pages;
 mod probe;
 mod shrinking;
 mod slab;
+mod walk;
 
-use std::sync::Arc;
-
+use embank_planted::planted;
 use embank_rows::{RowId, Version, mix, prefetch_at};
 use embank_wire::LogIndex;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use self::changes::Changes;
-pub use self::cursor::RowCursor;
+use self::cold::Cold;
+pub use self::cold::{SavedRows, find_cold};
 pub use self::freeing::drop_in_background;
-pub use self::homes::{ExtentId, Selection};
-use self::homes::{Home, Homes};
-use self::index::{Index, Tag};
+pub use self::groups::Address;
+pub use self::homes::Home;
+use self::homes::Homes;
+use self::index::{COLD, Index, Tag};
 pub use self::probe::SlotGuesses;
 use self::shrinking::FreeSlots;
 pub use self::shrinking::SpareSlots;
 use self::slab::Slab;
+use self::walk::Walks;
+pub use self::walk::{RowCursor, Selection};
+use crate::ExtentId;
 
-/// The most slots that one call of [`RowStore::select`] looks at, so that it keeps nobody waiting.
-const MAX_SLOTS_SELECTED_FROM: usize = 1 << 18;
 /// How many pages are asked for at once.
 const BURST: usize = 64;
 /// How many ids ahead whole rows are prefetched.
@@ -47,14 +52,31 @@ const NEW_ROWS_AHEAD: usize = 4;
 const MAX_PREFETCH_BYTES: usize = 640;
 
 /// Where a row lies in its table. It says nothing else about the row, and is valid only until the
-/// row is removed or the table shrinks.
+/// row is removed or forgotten, or the table shrinks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Slot(u32);
 
-impl Slot {
-    /// Its place among the table's slots, which are numbered from 0 without gaps.
-    pub fn number(self) -> usize {
-        self.0 as usize
+/// Where a row lies, until it next moves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Place {
+    /// It is in memory.
+    Memory(Slot),
+    /// It is cold.
+    Disk(Address),
+}
+
+impl Place {
+    #[inline(always)]
+    fn of_entry(entry: u32) -> Self {
+        if entry < COLD { Self::Memory(Slot(entry)) } else { Self::Disk(Address(entry - COLD)) }
+    }
+
+    /// As the index has it.
+    fn entry(self) -> u32 {
+        match self {
+            Self::Memory(slot) => slot.0,
+            Self::Disk(address) => COLD | address.0,
+        }
     }
 }
 
@@ -73,6 +95,20 @@ pub struct RowHeader {
     pub changed_at: LogIndex,
 }
 
+impl RowHeader {
+    /// The header of a `row`, which need not be aligned.
+    #[inline(always)]
+    pub fn of(row: &[u8]) -> &Self {
+        Self::ref_from_prefix(row).expect("rows have headers").0
+    }
+
+    /// The entry that last changed the row. One that has a time instead counts as having been there from the start of the log.
+    #[inline(always)]
+    pub fn last_entry(&self) -> LogIndex {
+        if self.changed_at.0.cast_signed() < 0 { LogIndex(1) } else { self.changed_at }
+    }
+}
+
 /// A row where it lies.
 #[derive(Clone, Copy)]
 pub struct Row<'a> {
@@ -80,6 +116,15 @@ pub struct Row<'a> {
     pub header: &'a RowHeader,
     /// Its values, then its optimizer's state.
     pub floats: &'a [f32],
+}
+
+impl<'a> Row<'a> {
+    /// The row that these aligned `bytes` hold.
+    #[inline(always)]
+    pub fn from_bytes(bytes: &'a [u8]) -> Self {
+        let (header, floats) = RowHeader::ref_from_prefix(bytes).expect("rows have headers");
+        Row { header, floats: FromBytes::ref_from_bytes(floats).expect("rows are aligned") }
+    }
 }
 
 /// A row that can be changed where it lies.
@@ -91,21 +136,24 @@ pub struct RowMut<'a> {
 }
 
 /// Rows of one width, by id. Every id is allowed. A new row takes the slot of one that was removed, if
-/// there is any, and rows change their slots only in [`Self::shrink`].
+/// there is any.
 pub struct RowStore {
     rows: Slab,
     index: Index,
     homes: Homes,
     changes: Changes,
     free: FreeSlots,
-    /// Every cursor has a clone.
-    walks: Arc<()>,
+    cold: Cold,
+    walks: Walks,
     hash_key: u64,
+    hash_mask: u64,
 }
 
 impl RowStore {
-    /// The most rows that one table can have on one shard.
-    pub const MAX_ROWS: u32 = 1 << 31;
+    /// The most rows that one table can have on one shard. The entries that are logged by then still find slots.
+    pub const MAX_ROWS: u32 = 2_000_000_000;
+    /// No row of a larger table becomes cold. Up to here its copies, outdated ones included, all find addresses.
+    pub const MAX_TIERED_ROWS: u32 = 500_000_000;
 
     /// No rows yet, of `floats` each. The `seed` affects only speed: if it is secret, nobody can choose
     /// ids that collide.
@@ -116,9 +164,16 @@ impl RowStore {
             homes: Homes::default(),
             changes: Changes::default(),
             free: FreeSlots::default(),
-            walks: Arc::default(),
+            cold: Cold::default(),
+            walks: Walks::default(),
             hash_key: mix(seed),
+            hash_mask: u64::MAX,
         }
+    }
+
+    /// The same, but only so many `bits` of an id's hash count. With few, a test has many ids that share a tag.
+    pub fn with_hash_bits(self, bits: u32) -> Self {
+        Self { hash_mask: u64::MAX << (u64::BITS - bits), ..self }
     }
 
     /// The size of a header and `floats` floats.
@@ -128,80 +183,13 @@ impl RowStore {
 
     /// How many rows there are.
     pub fn count(&self) -> u32 {
-        self.rows.len() - self.free.count()
+        self.rows.len() - self.free.count() + self.count_cold()
     }
 
     /// The memory that rows and index take, with the slots that wait to be reused.
     pub fn bytes(&self) -> u64 {
-        self.rows.bytes() + self.index.bytes() + self.homes.bytes() + self.changes.bytes() + self.free.bytes()
-    }
-
-    /// Starts a walk over the rows, which may be taken a little at a time.
-    pub fn scan(&self) -> RowCursor {
-        RowCursor { slots: 0..self.rows.len(), walk: self.walks.clone() }
-    }
-
-    /// Whether `cursor` was made by this store.
-    pub fn has_made(&self, cursor: &RowCursor) -> bool {
-        Arc::ptr_eq(&self.walks, &cursor.walk)
-    }
-
-    /// About so many rows, or all if there are fewer, from slots that are spread evenly at random.
-    pub fn sample(&self, rows: u32, seed: u64) -> impl Iterator<Item = Row<'_>> {
-        let stride = (self.count() / rows).max(1);
-        let slots = (0..self.rows.len() / stride)
-            .map(move |i| i * stride + (mix(seed ^ mix(i.into())) % u64::from(stride)) as u32);
-        slots.filter(|&slot| self.homes.get(slot) != Home::FREE).map(|slot| self.row(Slot(slot)))
-    }
-
-    /// The rows that `cursor` has still to visit. It moves past each one that is taken.
-    pub fn resume(&self, cursor: &mut RowCursor) -> impl Iterator<Item = (Slot, Row<'_>)> {
-        let slots = cursor.slots.by_ref().filter(|&slot| self.homes.get(slot) != Home::FREE);
-        slots.map(|slot| (Slot(slot), self.row(Slot(slot))))
-    }
-
-    /// As [`Self::resume`], for a caller that reads only the headers, and many of them.
-    pub fn resume_headers(&self, cursor: &mut RowCursor) -> impl Iterator<Item = &RowHeader> {
-        let end = cursor.slots.end;
-        let slots = cursor.slots.by_ref().inspect(move |&slot| {
-            prefetch_at(self.rows.address(end.min(slot + BURST as u32) - 1), size_of::<RowHeader>());
-        });
-        slots.filter(|&slot| self.homes.get(slot) != Home::FREE).map(|slot| self.row(Slot(slot)).header)
-    }
-
-    /// Shows `visit` the next rows of `selection`, until it returns false. The work is bounded, so the
-    /// walk may have to go on although no row was found.
-    pub fn select(
-        &self,
-        cursor: &mut RowCursor,
-        selection: &Selection,
-        mut visit: impl FnMut(Slot, Row<'_>) -> bool,
-    ) {
-        let window = cursor.slots.clone().take(MAX_SLOTS_SELECTED_FROM);
-        let end = cursor.slots.start + window.len() as u32;
-        let mut selected = window.filter(|&slot| selection.takes(self.homes.get(slot))).map(Slot).peekable();
-        let (mut burst, mut addresses) = (Vec::with_capacity(BURST), Vec::with_capacity(BURST));
-        while selected.peek().is_some() {
-            burst.clear();
-            burst.extend(selected.by_ref().take(BURST));
-            addresses.clear();
-            addresses.extend(burst.iter().map(|slot| self.rows.address(slot.0)));
-            addresses.iter().for_each(|&row| prefetch_at(row, 1));
-            for (i, &slot) in burst.iter().enumerate() {
-                self.prefetch_row(&addresses, i + ROWS_AHEAD);
-                if !visit(slot, self.row(slot)) {
-                    cursor.slots.start = slot.0 + 1;
-                    return;
-                }
-            }
-        }
-        cursor.slots.start = end;
-    }
-
-    /// All rows, in no particular order.
-    pub fn iter(&self) -> impl Iterator<Item = Row<'_>> + Clone {
-        let slots = (0..self.rows.len()).filter(|&slot| self.homes.get(slot) != Home::FREE);
-        slots.map(|slot| self.row(Slot(slot)))
+        let lists_bytes = self.homes.bytes() + self.changes.bytes() + self.free.bytes() + self.cold.bytes();
+        self.rows.bytes() + self.index.bytes() + lists_bytes
     }
 
     /// Starts looking up `ids`.
@@ -215,7 +203,7 @@ impl RowStore {
     #[inline(always)]
     pub fn find(&self, probe: &SlotGuesses, i: usize, id: RowId) -> Option<Slot> {
         let guess = probe.take(i)?;
-        if self.holds(guess, id) { Some(guess) } else { self.search(id) }
+        if guess.0 < COLD && self.holds(guess, id) { Some(guess) } else { self.search(id) }
     }
 
     /// As [`Self::find`], but a missing row is made, of zeroes. Also says whether the row is new.
@@ -225,44 +213,49 @@ impl RowStore {
     pub fn find_or_insert(&mut self, probe: &SlotGuesses, i: usize, id: RowId) -> (Slot, bool) {
         // The search finds a row that an earlier id in this batch made.
         let found = match probe.take(i) {
-            Some(guess) if self.holds(guess, id) => Some(guess),
+            Some(guess) if guess.0 < COLD && self.holds(guess, id) => Some(guess),
             _ => self.search(id),
         };
         if let Some(slot) = found {
             self.homes.mark_unsaved(slot.0);
             return (slot, false);
         }
-        let slot = self.free.take(self.rows.len()).unwrap_or_else(|| {
-            self.homes.push();
-            let slot = self.rows.push();
-            let (row, bytes) = (self.rows.address(slot), self.rows.slot_bytes());
-            prefetch_at(row.wrapping_add(NEW_ROWS_AHEAD * bytes), bytes.min(MAX_PREFETCH_BYTES));
-            Slot(slot)
-        });
+        (self.insert(id), true)
+    }
+
+    /// Makes a row of zeroes for an `id` that has none.
+    #[inline(always)]
+    pub fn insert(&mut self, id: RowId) -> Slot {
+        let slot = self.take_slot();
         self.homes.set(slot.0, Home::NEW);
         self.row_mut(slot).header.id = id;
         self.index.insert(self.tag(id), slot.0);
-        (slot, true)
+        slot
     }
 
-    /// The slot of one row. For many, [`Self::probe`] is faster.
+    /// The slot of one row, whose id must be resident. For many, [`Self::probe`] is faster.
     #[inline(always)]
     pub fn search(&self, id: RowId) -> Option<Slot> {
-        self.index.find(self.tag(id), |slot| self.holds(Slot(slot), id)).map(Slot)
+        let mut may_be_cold = false;
+        let found = self.index.find(self.tag(id), |entry| {
+            may_be_cold |= entry >= COLD;
+            entry < COLD && self.holds(Slot(entry), id)
+        });
+        planted!(Bug::TagPassesForId, let may_be_cold = false);
+        assert!(found.is_some() || !may_be_cold, "row {id} is fetched before it is looked up");
+        found.map(Slot)
+    }
+
+    /// The same for any id, but it does not find a cold row.
+    pub fn search_memory(&self, id: RowId) -> Option<Slot> {
+        self.index.find(self.tag(id), |entry| entry < COLD && self.holds(Slot(entry), id)).map(Slot)
     }
 
     /// Removes the row in `slot`.
     pub fn remove(&mut self, slot: Slot) {
         self.index.remove(self.tag(self.row(slot).header.id), slot.0);
-        self.rows.get_mut(slot.0).fill(0);
         self.homes.set(slot.0, Home::FREE);
-        self.free.add(slot);
-    }
-
-    /// Notes that `extent` has the row in `slot` as it is now.
-    #[inline]
-    pub fn mark_saved(&mut self, slot: Slot, extent: ExtentId) {
-        self.homes.set(slot.0, Home::saved_in(extent));
+        self.free_slot(slot);
     }
 
     /// How many rows have their latest copy in `extent`.
@@ -270,7 +263,7 @@ impl RowStore {
         self.homes.rows_in(extent)
     }
 
-    /// How many rows [`Selection::UNSAVED`] takes.
+    /// How many rows [`Selection::Unsaved`] takes.
     pub fn count_unsaved(&self) -> u32 {
         self.homes.unsaved_rows()
     }
@@ -283,8 +276,7 @@ impl RowStore {
     /// The row in `slot`.
     #[inline(always)]
     pub fn row(&self, slot: Slot) -> Row<'_> {
-        let (header, floats) = RowHeader::ref_from_prefix(self.raw(slot)).expect("slots have headers");
-        Row { header, floats: FromBytes::ref_from_bytes(floats).expect("slots are aligned") }
+        Row::from_bytes(self.raw(slot))
     }
 
     /// The row in `slot`.
@@ -301,9 +293,31 @@ impl RowStore {
     }
 
     #[inline(always)]
-    fn prefetch_row(&self, rows: &[*const u8], i: usize) {
-        if let Some(&row) = rows.get(i) {
-            prefetch_at(row, self.rows.slot_bytes().min(MAX_PREFETCH_BYTES));
+    fn take_slot(&mut self) -> Slot {
+        let slot = self.free.take(self.rows.len()).unwrap_or_else(|| {
+            self.homes.push();
+            let slot = self.rows.push();
+            let (row, bytes) = (self.rows.address(slot), self.rows.slot_bytes());
+            prefetch_at(row.wrapping_add(NEW_ROWS_AHEAD * bytes), bytes.min(MAX_PREFETCH_BYTES));
+            Slot(slot)
+        });
+        self.cold.note_use(slot.0);
+        slot
+    }
+
+    fn free_slot(&mut self, slot: Slot) {
+        self.rows.get_mut(slot.0).fill(0);
+        self.free.add(slot);
+    }
+
+    /// Tells the index and the walks that the row `id` moves.
+    fn note_move(&mut self, id: RowId, from: Place, to: Place) {
+        self.index.replace(self.tag(id), from.entry(), to.entry());
+        self.walks.note_move(from, to);
+        for (place, is_cold) in [(from, false), (to, true)] {
+            if let Place::Disk(address) = place {
+                self.cold.addresses.set(address.0, is_cold);
+            }
         }
     }
 
@@ -314,7 +328,7 @@ impl RowStore {
 
     #[inline(always)]
     fn tag(&self, id: RowId) -> Tag {
-        Tag::from_hash(mix(id.0 ^ self.hash_key))
+        Tag::from_hash(mix(id.0 ^ self.hash_key) & self.hash_mask)
     }
 }
 
@@ -359,7 +373,14 @@ mod tests {
             }
             early_bytes = if number == 50 { store.bytes() } else { early_bytes };
         }
-        assert_eq!((store.count(), store.iter().count()), (20_000, 20_000));
+        let (mut cursor, mut visited) = (store.begin_walk(Selection::All), 0);
+        while !cursor.is_done() {
+            store.walk(&mut cursor, |_, _| {
+                visited += 1;
+                true
+            });
+        }
+        assert_eq!((store.count(), visited), (20_000, 20_000));
         assert!(store.bytes() <= early_bytes * 11 / 10);
     }
 

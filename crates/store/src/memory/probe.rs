@@ -3,7 +3,7 @@
 use embank_rows::{RowId, prefetch_at};
 use smallvec::SmallVec;
 
-use super::index::{NO_SLOT, Place};
+use super::index::{COLD, NO_SLOT, Place};
 use super::{BURST, MAX_PREFETCH_BYTES, ROWS_AHEAD, RowStore, Slot};
 
 /// Buffers that a huge batch has stretched beyond so many ids are given back.
@@ -49,7 +49,7 @@ impl SlotGuesses {
         self.guess_all::<true>(rows);
     }
 
-    /// The likely slot of the batch's id at `i`. It starts loading the rows that follow.
+    /// The likely slot of the batch's id at `i`, or the entry of a cold row. It starts loading the rows that follow.
     #[inline(always)]
     pub(super) fn take(&self, i: usize) -> Option<Slot> {
         if i.is_multiple_of(BURST) {
@@ -78,7 +78,7 @@ impl SlotGuesses {
             }
             for &(store, place) in asked.iter() {
                 let slot = place.guess();
-                let stand_in = std::hint::select_unpredictable(slot == NO_SLOT, 0, slot);
+                let stand_in = std::hint::select_unpredictable(slot >= COLD, 0, slot);
                 let bytes = store.rows.slot_bytes().min(MAX_PREFETCH_BYTES) as u32;
                 self.guesses.push(Guess {
                     row: store.rows.address(stand_in).expose_provenance(),

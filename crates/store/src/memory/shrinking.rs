@@ -1,11 +1,9 @@
 //! Gives back the memory of removed rows that no new rows have come for, by moving the last rows into their slots.
 //!
-//! A row's slot affects no result, so each replica does this by itself, whenever nothing walks over the table.
-
-use std::sync::Arc;
+//! A row's slot affects no result, so each replica does this by itself.
 
 use super::homes::Home;
-use super::{RowStore, Slot};
+use super::{Place, RowStore, Slot};
 
 /// One slot in this many may stay free. That is more than an eviction frees, so a table at its limit moves no rows.
 const FREE_PART: u32 = 8;
@@ -56,16 +54,13 @@ impl RowStore {
         self.free.count > if spare == SpareSlots::Usual { self.rows.len() / FREE_PART } else { 0 }
     }
 
-    /// How many walks over it are under way.
-    pub fn walks(&self) -> usize {
-        Arc::strong_count(&self.walks) - 1
+    /// How many slots hold no row.
+    pub fn count_free(&self) -> u32 {
+        self.free.count
     }
 
-    /// Gives back up to so many `slots` while it is sparse. Returns false if it cannot, since a walk is under way.
-    pub fn shrink(&mut self, slots: u32, spare: SpareSlots) -> bool {
-        if self.walks() > 0 {
-            return false;
-        }
+    /// Gives back up to so many `slots` while it is sparse.
+    pub fn shrink(&mut self, slots: u32, spare: SpareSlots) {
         let mut moved = Vec::new();
         for _ in 0..slots {
             if !self.is_sparse(spare) {
@@ -76,10 +71,10 @@ impl RowStore {
                 self.free.count -= 1;
             } else {
                 let to = self.free.take(last.0).expect("a sparse table has a free slot");
-                let header = *self.row(last).header;
-                self.index.remove(self.tag(header.id), last.0);
-                self.index.insert(self.tag(header.id), to.0);
-                self.homes.set(to.0, self.homes.get(last.0));
+                self.note_move(self.row(last).header.id, Place::Memory(last), Place::Memory(to));
+                let home = self.homes.swap(last.0, Home::FREE);
+                self.homes.swap(to.0, home);
+                self.cold.note_use(to.0);
                 self.note_change(to, self.changes.latest(last.0));
                 self.raw(last).clone_into(&mut moved);
                 self.rows.get_mut(to.0).copy_from_slice(&moved);
@@ -93,6 +88,5 @@ impl RowStore {
             }
             self.free.listed.shrink_to_fit();
         }
-        true
     }
 }

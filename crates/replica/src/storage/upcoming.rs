@@ -1,0 +1,60 @@
+//! The committed entries that are to be applied next.
+//!
+//! A backup, or a replica that replays its log, learns ids only from these. If it asked for one entry's cold rows at a time, it would
+//! apply one entry for each wait for the disk. So it looks ahead.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use embank_planted::planted;
+use embank_shard::{FetchWait, LogEntry, Shard};
+use embank_store::Record;
+use embank_wire::LogIndex;
+
+/// It looks no further ahead than this.
+const MAX_ENTRIES: usize = 256;
+const MAX_BYTES: usize = 1 << 20;
+
+#[derive(Default)]
+pub(crate) struct Upcoming {
+    /// From the shard's next on, each with its payload.
+    entries: VecDeque<(LogEntry, Bytes)>,
+    bytes: usize,
+    wait: FetchWait,
+    /// The first entry has had to wait for its rows.
+    pub is_waiting: bool,
+}
+
+impl Upcoming {
+    /// The shard's next entry, once it can be applied. `read` gives the log up to the entry `last`, in order.
+    pub fn take_next(
+        &mut self,
+        shard: &Shard,
+        last: LogIndex,
+        max_fetching_bytes: u64,
+        mut read: impl FnMut(LogIndex) -> Option<Record>,
+    ) -> Option<(LogEntry, Bytes)> {
+        let looks_ahead = shard.cold_rows() > 0;
+        planted!(Bug::FetchesEntryByEntry, let looks_ahead = false);
+        while self.entries.is_empty()
+            || (looks_ahead
+                && self.entries.len() < MAX_ENTRIES
+                && self.bytes < MAX_BYTES
+                && shard.fetching_bytes() <= max_fetching_bytes)
+        {
+            let index = LogIndex(shard.applied().0 + 1 + self.entries.len() as u64);
+            let Some(Record { payload, .. }) = (index <= last).then(|| read(index)).flatten() else { break };
+            let entry = LogEntry::decode(&payload)
+                .unwrap_or_else(|error| panic!("committed entry {index} cannot be applied: {error}"));
+            if !self.entries.is_empty() {
+                shard.fetch_entry(&entry, &mut FetchWait::default());
+            }
+            self.bytes += payload.len();
+            self.entries.push_back((entry, payload));
+        }
+        let (entry, _) = self.entries.front()?;
+        self.is_waiting = !shard.fetch_entry(entry, &mut self.wait);
+        let is_ready = !self.is_waiting && shard.make_room_for(entry);
+        self.entries.pop_front_if(|_| is_ready).inspect(|(_, payload)| self.bytes -= payload.len())
+    }
+}

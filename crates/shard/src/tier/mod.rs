@@ -1,0 +1,71 @@
+//! Leaves rows in their extents when memory is full. Such rows are *cold*.
+//!
+//! Which rows are cold changes no result, so each replica decides that for itself (`hand.rs`). The one rule for everyone else is:
+//! **fetch, then run.** Whoever is about to look rows up by id first has them made resident (`fetching.rs`), and tries again later
+//! if they are not. The work itself never waits for the disk.
+
+pub(crate) mod fetching;
+pub(crate) mod hand;
+
+use std::cell::RefCell;
+
+use embank_rows::{RowId, TableId, Version};
+use embank_store::ExtentReads;
+
+use self::fetching::Fetches;
+use self::hand::Hand;
+use crate::config::ShardConfig;
+use crate::shard::Shard;
+use crate::tables::Footprint;
+
+pub(crate) struct Tier {
+    pub reads: ExtentReads,
+    fetches: RefCell<Fetches>,
+    hand: Hand,
+    /// Extents are being loaded, for which tables keep the ids of their cold rows.
+    pub is_loading: bool,
+}
+
+impl Tier {
+    pub fn new(config: &ShardConfig) -> Self {
+        let reads = ExtentReads::new(config.is_inspected);
+        Self { reads, fetches: RefCell::default(), hand: Hand::default(), is_loading: false }
+    }
+}
+
+impl Shard {
+    /// How many rows are only on disk.
+    #[inline]
+    pub fn cold_rows(&self) -> u64 {
+        self.tables.footprint().cold_rows
+    }
+
+    /// The part of [`Self::rows_bytes`] that is in memory.
+    pub fn resident_rows_bytes(&self) -> u64 {
+        let Footprint { rows_bytes, cold_bytes, .. } = self.tables.footprint();
+        rows_bytes - cold_bytes
+    }
+
+    /// The part of [`Self::memory_bytes`] that waits for new rows.
+    pub fn free_slots_bytes(&self) -> u64 {
+        self.tables.footprint().free_bytes
+    }
+
+    /// The size of the rows that may still become cold, if at least this `share` of all has to stay in memory.
+    pub fn spillable_bytes(&self, share: f64) -> u64 {
+        let Footprint { cold_rows, cold_bytes, movable_bytes, .. } = self.tables.footprint();
+        // A restart takes that much of the rows' memory for ids.
+        let ids_bytes = if self.tier.is_loading { 0 } else { cold_rows * size_of::<RowId>() as u64 };
+        movable_bytes.saturating_sub(ids_bytes.max(((movable_bytes + cold_bytes) as f64 * share) as u64))
+    }
+
+    /// What it wants read from its extents, and what it must be told of them.
+    pub fn extent_reads(&self) -> &ExtentReads {
+        &self.tier.reads
+    }
+
+    /// The version and the floats of `id`, whether it has a row or not. It moves no row, and is for tests and simulations.
+    pub fn inspect_row(&self, table: TableId, id: RowId) -> Option<(Version, Vec<f32>)> {
+        Some(self.table(table).ok()?.inspect(id, &self.tier.reads))
+    }
+}
