@@ -119,6 +119,7 @@ impl Run {
                 SaveStep::Block(extent, block) => {
                     *self.extents.entry(extent).or_default() += block.len() as u64;
                     self.totals.saved_bytes += block.len() as u64;
+                    self.shard.extent_reads().note_written(1);
                 }
                 SaveStep::Manifest(manifest) => {
                     self.totals.peak_bytes = self.totals.peak_bytes.max(self.extents.values().sum());

@@ -49,9 +49,9 @@ impl RowBlock {
         self.rows.len()
     }
 
-    /// Whether its rows are a view of the last bytes of `whole`.
-    pub(crate) fn is_end_of(&self, whole: &Bytes) -> bool {
-        self.rows.is_empty() || self.rows.as_ptr_range().end == whole.as_ptr_range().end
+    /// Where its rows begin in the `whole`, of which they must be a view.
+    pub(crate) fn start_in(&self, whole: &Bytes) -> usize {
+        if self.rows.is_empty() { 0 } else { self.rows.as_ptr().addr() - whole.as_ptr().addr() }
     }
 
     /// Its rows, if each has so many `floats`.

@@ -49,15 +49,16 @@ impl Extent {
     }
 }
 
-/// Tells `reads` of a `block` that lies at `place` as these `encoded` bytes. Returns its rows, with which those end.
+/// Tells `reads` of a `block` that lies at `place`, and was decoded from these `encoded` bytes. Returns its rows.
 pub(crate) fn place_block<'a>(
     reads: &'a ExtentReads,
     place: ExtentPlace,
     block: &Block,
     encoded: &'a Bytes,
 ) -> SavedRows<'a> {
-    let (number, start) = (reads.add_block(place, encoded.clone()), encoded.len() - block.rows_bytes());
-    SavedRows { reads, block: number, place: place.plus(start), bytes: &encoded[start..] }
+    let start = if let Block::Rows(_, rows) = block { rows.start_in(encoded) } else { 0 };
+    let (number, bytes) = (reads.add_block(place, encoded.clone()), &encoded[start..][..block.rows_bytes()]);
+    SavedRows { reads, block: number, place: place.plus(start), bytes }
 }
 
 impl Extents {

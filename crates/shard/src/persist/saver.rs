@@ -291,7 +291,12 @@ impl Saver {
     fn write(&mut self, shard: &mut Shard, place: ExtentPlace, block: &Block, places: &[Place]) -> SaveStep {
         let encoded = block.encode();
         self.extents.record(place, block, encoded.len());
-        let saved = place_block(&shard.tier.reads, place, block, &encoded);
+        let saved = place_block(
+            &shard.tier.reads,
+            place,
+            &Block::decode(&encoded).expect("it was just encoded"),
+            &encoded,
+        );
         if let Block::Rows(id, _) = block {
             shard.tables.get_mut(id).expect("its rows were just taken").mark_saved(places, saved);
         }

@@ -152,13 +152,10 @@ impl Walk {
 }
 
 impl Block {
-    /// Decodes a block that follows the header. Its rows must be its last bytes, since their addresses go by that.
+    /// Decodes a block that follows the header. Its rows are a view of the `encoded` bytes.
     pub fn decode(encoded: &Bytes) -> Result<Self, Malformed> {
         match frame::deserialize_shared(encoded)? {
             Self::Header(_) => Err(Malformed::Content("a scan has one header")),
-            Self::Rows(_, rows) if !rows.is_end_of(encoded) => {
-                Err(Malformed::Content("a block ends with its rows"))
-            }
             block => Ok(block),
         }
     }
