@@ -58,6 +58,7 @@ impl Pair {
         let config = ReplicaConfig {
             min_log_bytes,
             batch_bytes: 256,
+            min_in_memory: 1.0,
             writer_expiry: EXPIRY,
             ..ReplicaConfig::default()
         };
@@ -644,6 +645,9 @@ fn digest_after_a_restart(fs: SimFs) -> u64 {
 fn a_replica_that_is_out_of_memory_gives_back_that_of_however_few_rows_go() {
     let mut pair = pair_with_rows(20_000, 0, |_| {});
     pair.replicas.iter_mut().for_each(|it| it.0.set_headroom(Headroom { memory: false, disk: true }));
+    // A removal makes it save all rows, whose addresses take some memory in blocks as small as these.
+    delete(&mut pair, 1..2);
+    pair.wait(Duration::from_secs(1));
     let before = pair.replicas.each_ref().map(|it| it.0.memory_bytes());
     delete(&mut pair, (0..20_000).step_by(10));
     pair.wait(Duration::from_secs(1));

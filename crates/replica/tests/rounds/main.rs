@@ -100,7 +100,7 @@ impl Cluster {
             let disk_config = DiskConfig { log_file_bytes: 1 << 20, reserve_bytes: 0 };
             let (disk, found) = Disk::open(SimFs::default(), disk_config).unwrap();
             let (shard, config) = (ShardConfig::new(ShardId(0), 1, server as u64), config.clone());
-            let config = ReplicaConfig { writer_expiry: EXPIRY, ..config };
+            let config = ReplicaConfig { writer_expiry: EXPIRY, min_in_memory: 1.0, ..config };
             (Replica::new(shard, member(server), config, found, Time(0)), disk)
         };
         let mut map = ClusterMap::new(ClusterId(1), ClusterSettings::new(1, 2));

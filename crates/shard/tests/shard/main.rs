@@ -11,6 +11,7 @@ mod pushes;
 mod retention;
 mod rounds;
 mod scans;
+mod tier;
 
 use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec};
 use embank_shard::{Admission, Listener, LogEntry, Preview, Round, Shard, ShardConfig, WriterState};

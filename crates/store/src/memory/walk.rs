@@ -18,9 +18,10 @@ use super::homes::Home;
 use super::{BURST, MAX_PREFETCH_BYTES, Place, ROWS_AHEAD, Row, RowHeader, RowStore, Slot};
 use crate::{BlockNumber, ExtentId, ExtentReads, Fetch, Purpose};
 
-/// One step looks at so many words of marks at most, and passes over so many rows, so that it keeps nobody waiting.
-const MAX_WORDS: usize = 1 << 12;
-const MAX_ROWS_PASSED: usize = 1 << 14;
+/// One step passes over about so many slots or words of marks at most, so that it keeps nobody waiting.
+const MAX_PASSED: usize = 1 << 18;
+/// Passing over a row after a look at its header counts so many times.
+const HEADER_COST: usize = 16;
 /// A walk asks the disk for about so much at once, and has so many such reads ahead of it.
 const READ_BYTES: usize = 1 << 20;
 const READS_AHEAD: usize = 4;
@@ -239,11 +240,12 @@ impl RowStore {
             Selection::ChangedAfter(_) => (size_of::<RowHeader>(), self.rows.slot_bytes()),
             _ => (1, self.rows.slot_bytes()),
         };
-        let (end, mut passed) = (slots.words().min(next_word.saturating_add(MAX_WORDS)), 0);
+        let (end, mut passed) = (slots.words(), 0);
         let mut burst = Vec::with_capacity(2 * BURST);
-        while *next_word < end && passed < MAX_ROWS_PASSED {
+        while *next_word < end && passed < MAX_PASSED {
             burst.clear();
-            while burst.len() < BURST && *next_word < end {
+            while burst.len() < BURST && *next_word < end && passed < MAX_PASSED {
+                passed += 1 + slots.word(*next_word).count_ones() as usize;
                 let (mut taken, marked) = (0, members_of(*next_word, slots.word(*next_word)));
                 for slot in marked.take_while(|&slot| slot < self.rows.len()) {
                     if self.takes_home(selection, self.homes.get(slot)) {
@@ -258,7 +260,7 @@ impl RowStore {
             if let Selection::ChangedAfter(_) = selection {
                 for (slot, _) in burst.extract_if(.., |it| !selection.takes_change(self.row(it.0).header)) {
                     slots.set(slot.0, false);
-                    passed += 1;
+                    passed += HEADER_COST;
                 }
             }
             let mut ahead = burst.iter().map(|&(_, row)| prefetch_at(row, row_bytes.min(MAX_PREFETCH_BYTES)));
@@ -316,7 +318,7 @@ impl RowStore {
     }
 
     fn read_ahead(&self, cursor: &mut RowCursor, addresses: &mut Bits, reads: &ExtentReads) {
-        let end = self.homes.groups.all().len().min(cursor.next_group + 16 * MAX_WORDS);
+        let end = self.homes.groups.all().len().min(cursor.next_group + MAX_PASSED / words_of(0).len());
         while cursor.reads.len() < READS_AHEAD && cursor.next_group < end {
             let (mut stretches, mut spans, mut bytes) = (Vec::new(), Vec::new(), 0);
             while bytes < READ_BYTES && cursor.next_group < end {

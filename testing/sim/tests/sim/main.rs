@@ -15,3 +15,4 @@ mod seeds;
 mod slow_servers;
 mod staging;
 mod storage;
+mod tier;
