@@ -26,3 +26,9 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
 def name() -> str:
     """A name that no table or job has."""
     return f"t{uuid.uuid4().hex}"
+
+
+@pytest.fixture
+def no_rows_on_disk(monkeypatch: pytest.MonkeyPatch) -> None:
+    """The test's servers refuse writes as soon as their rows fill their memory."""
+    monkeypatch.setenv("EMBANK_MIN_IN_MEMORY", "1")

@@ -16,6 +16,8 @@ import embank
 from harness import NO_CACHE, Cluster, Load, Node, wait_until
 from known_issues import expect, known_issue, within
 
+pytestmark = pytest.mark.usefixtures("no_rows_on_disk")
+
 ROWS, DIM = 1024, 64
 ONES = np.ones((ROWS, DIM), np.float32)
 STEADY = ("--failure-timeout", 10)

@@ -14,6 +14,8 @@ import embank
 from harness import NO_CACHE, Cluster, Load, wait_until
 from known_issues import counting_table, expect, known_issue, ones, within
 
+pytestmark = pytest.mark.usefixtures("no_rows_on_disk")
+
 
 def fill_to(cluster: Cluster, percent: int) -> None:
     """Load a table, and restart the servers with budgets of which the fullest uses `percent`."""

@@ -13,6 +13,8 @@ from harness.process import PATIENCE_S
 from harness.wire import RawWorker, Variant, columns, varints
 from known_issues import IDS, begin, counting_table, ends_within, in_own_process, memory_mib, ones, within
 
+pytestmark = pytest.mark.usefixtures("no_rows_on_disk")
+
 
 @in_own_process()
 def test_a_job_steps_beside_one_whose_large_round_stays_open(tmp_path: Path) -> None:

@@ -10,6 +10,8 @@ import embank
 from harness import Cluster, wait_until
 from harness.process import PATIENCE_S
 
+pytestmark = pytest.mark.usefixtures("no_rows_on_disk")
+
 ROWS, DIM, STEPS = 70_000, 64, 4
 
 

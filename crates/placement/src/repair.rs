@@ -88,7 +88,9 @@ fn needs_repair(map: &ClusterMap, monitor: &Monitor, shard: ShardId, pair: Pair)
         || !map.is_spread(pair)
         || pair.backup.is_none_or(|backup| monitor.is_link_broken(pair.primary, backup))
         || pair.backup.is_some_and(|backup| is_unreachable_newcomer(map, monitor, shard, backup))
-        || monitor.replica(pair.primary, shard).is_some_and(|report| report.rows == RowsHeld::Missing)
+        || monitor
+            .replica(pair.primary, shard)
+            .is_some_and(|it| it.rows == RowsHeld::Missing || it.has_unreadable_rows)
 }
 
 /// Whether `backup` cannot be dialled, and is no holder. A holder has shown that its partner can reach it.
@@ -103,6 +105,8 @@ struct Cost {
     cannot_talk: bool,
     /// Such a primary serves nothing. It only passes its log to a backup that has the rows.
     primary_lacks_rows: bool,
+    /// The primary cannot read all its rows, and the backup has none to take over with.
+    stays_damaged: bool,
     primary_failing: bool,
     backup_failing: bool,
     backup_unreachable: bool,
@@ -182,6 +186,7 @@ fn cheapest_pair(
         is_possible.then(|| Cost {
             cannot_talk: backup.is_some_and(|backup| monitor.is_link_broken(primary, backup)),
             primary_lacks_rows: rows == RowsHeld::Missing,
+            stays_damaged: log.is_some_and(|it| it.has_unreadable_rows) && backup_needs != Needs::Log,
             primary_failing: monitor.is_failing(primary),
             backup_failing: backup.is_some_and(|backup| monitor.is_failing(backup)),
             backup_unreachable: backup

@@ -109,6 +109,8 @@ pub struct ReplicaReport {
     pub learner_waits: Waits,
     /// What its rows take in extents.
     pub rows_bytes: u64,
+    /// It has lately failed to read a row from its disk, so it cannot give anyone a copy.
+    pub has_unreadable_rows: bool,
 }
 
 /// A log's waits for one disk or follower to save entries, or to answer at all.

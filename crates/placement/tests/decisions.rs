@@ -119,6 +119,7 @@ impl Cluster {
             let has_rows = placement.log_only_backup() != Some(member(server));
             ReplicaReport {
                 rows_bytes: 0,
+                has_unreadable_rows: false,
                 shard,
                 epoch,
                 base: Position::default(),

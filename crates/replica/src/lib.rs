@@ -450,6 +450,7 @@ impl Replica {
             backup_waits,
             learner_waits,
             rows_bytes: state.partial_shard().map_or(0, Shard::rows_bytes),
+            has_unreadable_rows: state.has_unreadable_rows(*now),
             learner: follower_statuses.and_then(|follower_statuses| follower_statuses.1),
         }
     }

@@ -42,8 +42,10 @@ impl Cluster {
         // A slow machine must not turn these tests into tests of failover.
         cluster.address = cluster.spawn("coordinator --servers 2 --shards 1 --failure-timeout 10");
         for budget in budgets {
-            let args =
-                format!("server --coordinator {} --threads {threads} --memory {budget}MiB", cluster.address);
+            let args = format!(
+                "server --coordinator {} --threads {threads} --memory {budget}MiB --min-in-memory 1",
+                cluster.address
+            );
             let address = cluster.spawn(&args);
             cluster.server_addresses.push(address);
         }

@@ -44,6 +44,7 @@ pub(crate) struct AppliedState {
     spiller: Spiller,
     upcoming: Upcoming,
     reread_at: Option<Time>,
+    unreadable_until: Time,
     /// Commands on extents that the disk has not answered, and how many of those we have given up on.
     outstanding: u64,
     stale: u64,
@@ -112,6 +113,7 @@ impl AppliedState {
             spiller: Spiller::default(),
             upcoming: Upcoming::default(),
             reread_at: None,
+            unreadable_until: Time::default(),
             outstanding: 0,
             stale: 0,
             cursor: LogCursor::default(),
@@ -184,7 +186,8 @@ impl AppliedState {
     pub fn discard(&mut self, out: &mut Outbox) {
         out.disk(Command::AbandonExtents);
         (self.rows, self.saved, self.stale) = (Rows::Missing, LogIndex(0), self.outstanding);
-        (self.queue, self.digest, self.spiller, self.upcoming, self.reread_at) = Default::default();
+        (self.queue, self.digest, self.spiller, self.upcoming, self.reread_at, self.unreadable_until) =
+            Default::default();
         self.expected.clear();
     }
 
@@ -231,6 +234,7 @@ impl AppliedState {
         if !shard.extent_reads().has_unreadable() {
             return;
         }
+        self.unreadable_until = now + REREAD_INTERVAL * 5;
         out.stats.unreadable_rows += u64::from(self.reread_at.is_none());
         if now >= *self.reread_at.get_or_insert(now + REREAD_INTERVAL) {
             self.reread_at = None;
@@ -238,6 +242,11 @@ impl AppliedState {
         } else if !is_whole || has_copy {
             self.discard(out);
         }
+    }
+
+    /// Whether the latest tries to read some row have failed.
+    pub fn has_unreadable_rows(&self, now: Time) -> bool {
+        now < self.unreadable_until
     }
 
     /// Applies committed entries. Returns whether it stopped only to let other work have a turn.

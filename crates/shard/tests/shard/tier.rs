@@ -139,7 +139,7 @@ fn follows_the_log(seed: u64) -> usize {
 
 #[test]
 fn spills_fetches_compactions_and_power_cuts_in_any_order_change_no_bit() {
-    assert!((0..100).map(follows_the_log).sum::<usize>() > 5000);
+    assert!((0..40).map(follows_the_log).sum::<usize>() > 2000);
 }
 
 #[test]

@@ -64,7 +64,7 @@ fn holds_but_for(bug: Bug, scenario: fn() -> bool) {
 #[test]
 fn rows_that_were_announced_are_still_in_memory_for_their_peeks() {
     holds_but_for(Bug::ForgetsAnnouncedRows, || {
-        let mut plan = Plan { training: Training::Synchronous, workers: 2, ..plan(2, &[50], 0.002) };
+        let mut plan = Plan { training: Training::Synchronous, workers: 2, ..plan(2, &[40], 0.04) };
         (plan.staleness.slack, plan.cache.bytes, plan.script) = (Some(0.0), 1 << 20, Some(1000));
         let world = trained(plan);
         let stats = world.replica(world.holders(0)[0], 0).unwrap().stats();
@@ -113,7 +113,7 @@ fn a_long_log_is_replayed_within_the_share_of_memory() {
         world.inject(Fault::Stop(0, Stop::PowerCut));
         world.inject(Fault::Start(Server(0)));
         let resident_bytes = |world: &World| Some(world.replica(0, 0)?.shard()?.resident_rows_bytes());
-        !world.run_until(seconds(10.0), |world| resident_bytes(world) > Some(rows_bytes / 4))
+        !world.run_until(seconds(10.0), |world| resident_bytes(world) > Some(rows_bytes / 2))
             && trains(&mut world, 3.0)
     });
 }

@@ -1,0 +1,158 @@
+"""Servers whose memory holds a small part of their rows."""
+
+import hashlib
+import re
+from collections.abc import Callable
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import embank
+from harness import NO_CACHE, Cluster, Load, Node, wait_until
+from harness.power import PowerDisk
+from harness.process import PATIENCE_S
+
+ROWS, DIM, BATCH = 100_000, 256, 5000
+ROW_BYTES = 36 + 4 * (DIM + 1)
+IDS = np.random.default_rng(0).permutation(np.arange(ROWS, dtype=np.uint64) * 0x9E3779B97F4A7C15)
+
+
+def memory_for(share: float) -> list[str]:
+    """With the index, and the eighth of it that a server keeps free."""
+    return ["--memory", str(int(ROWS * (20 + share * ROW_BYTES) * 8 / 7))]
+
+
+def connect(cluster: Cluster) -> embank.Client:
+    return embank.connect(cluster.address, cache=NO_CACHE, timeout=PATIENCE_S)
+
+
+def open_table(client: embank.Client, retention: embank.Retention | None = None) -> embank.Table:
+    optimizer = embank.RowwiseAdagrad(lr=0.1)
+    return client.table("t", dim=DIM, optimizer=optimizer, init=embank.Zeros(), retention=retention)
+
+
+def fill(table: embank.Table) -> None:
+    rng = np.random.default_rng(1)
+    for ids in IDS.reshape(-1, BATCH):
+        table.update(ids, rng.random((BATCH, DIM), np.float32))
+    table.flush()
+
+
+def train(table: embank.Table, seed: int) -> None:
+    """Each gradient depends on what was read, so one wrong answer changes the table."""
+    rng = np.random.default_rng(seed)
+    for _ in range(20):
+        ids = rng.choice(IDS, 500, replace=False)
+        table.update(ids, table.read(ids)[0] + 1)
+        table.flush()
+
+
+def digest(table: embank.Table) -> str:
+    reads = (table.read(ids) for ids in IDS.reshape(-1, BATCH))
+    return hashlib.sha256(b"".join(part.tobytes() for read in reads for part in read)).hexdigest()
+
+
+def metric(cluster: Cluster, server: Node, name: str) -> float:
+    page = cluster.get(server, "/metrics")[1]
+    return sum(map(float, re.findall(rf"^embank_{name}(?:_total)?(?:{{.*}})? (\S+)$", page, re.MULTILINE)))
+
+
+def test_one_digest_with_any_share_in_memory_through_kills_and_power_cuts(tmp_path: Path) -> None:
+    def run(cluster: Cluster, faults: list[Callable[[], object]]) -> str:
+        with connect(cluster) as client:
+            fill(table := open_table(client))
+            for seed, fault in enumerate(faults):
+                train(table, seed)
+                fault()
+                cluster.wait_until_redundant()
+            return digest(table)
+
+    with Cluster(tmp_path / "ample", servers=1, shards=1) as cluster:
+        expected = run(cluster, [lambda: None] * 4)
+        assert metric(cluster, cluster.servers[0], "disk_reads") == 0
+
+    disk = PowerDisk(tmp_path / "disk")
+    cluster = Cluster(disk.path, servers=2, shards=1)
+    small, larger = cluster.servers
+    for server, share in (small, 0.05), (larger, 0.25):
+        server.args += memory_for(share)
+    small.env |= disk.env
+
+    def restart(server: Node) -> None:
+        server.kill()
+        server.start()
+
+    def cut_power() -> None:
+        small.kill()
+        small.args[small.args.index("--data") + 1] = str(disk.after_a_power_cut() / small.data.name)
+        small.start()
+
+    def lose_rows() -> None:
+        larger.kill()
+        (larger.data / "shard-0" / "manifest").unlink()
+        larger.start()
+
+    with cluster:
+        assert run(cluster, [lambda: restart(small), lambda: restart(larger), cut_power, lose_rows]) == expected
+        for server, share in (small, 0.05), (larger, 0.25):
+            usage = lambda: (cluster.describe(server) or {})["usage"]  # noqa: B023, E731
+            wait_until(lambda: usage()["rows_on_disk"] > ROWS * (0.95 - share), "most rows are on disk")  # noqa: B023
+        assert "rows on disk" in cluster.run("status")
+
+
+def test_a_checkpoint_under_load_restores_rows_that_were_on_disk(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path, servers=2, shards=2, server_flags=memory_for(0.15))
+    with cluster, connect(cluster) as client:
+        fill(table := open_table(client))
+        with Load(cluster.address, workers=2, dim=64):
+            client.checkpoint(tmp_path / "checkpoints", tables=["t"])
+            train(table, 0)
+            client.checkpoint(tmp_path / "checkpoints", tables=["t"])
+        values, _ = table.read(IDS)
+        train(table, 1)
+        client.restore(tmp_path / "checkpoints", tables=["t"])
+        assert (open_table(client).read(IDS)[0] == values).all()
+        assert all(metric(cluster, server, "shard_rows_on_disk") > ROWS / 2 for server in cluster.servers)
+
+
+def test_an_eviction_takes_the_oldest_rows_though_they_are_on_disk(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=2, shards=1, server_flags=memory_for(0.1)) as cluster, connect(cluster) as client:
+        fill(open_table(client))
+        table = open_table(client, embank.Retention(max_rows=ROWS // 2))
+        wait_until(lambda: client.table_stats("t")[0] <= ROWS // 2, "the table is within its limit")
+        assert not table.read(IDS[: ROWS * 2 // 5])[0].any()
+        assert table.read(IDS[ROWS * 3 // 5 :])[0].any(axis=1).all()
+
+
+def test_a_row_that_cannot_be_read_comes_from_the_other_copy(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=2, shards=1, server_flags=memory_for(0.1)) as cluster, connect(cluster) as client:
+        fill(table := open_table(client))
+        expected, (primary, backup) = digest(table), cluster.holders()
+        for extent in primary.data.glob("shard-0/extent-*"):
+            with extent.open("r+b") as file:
+                file.seek(extent.stat().st_size // 2)
+                file.write(bytes(100))
+        assert digest(table) == expected
+        assert metric(cluster, primary, "unreadable_rows") == 1
+        assert "a row cannot be read" in primary.log.read_text()
+        cluster.wait_until_redundant()
+        backup.kill()
+        backup.start()
+        assert digest(table) == expected
+
+
+def test_writes_are_refused_once_too_few_rows_would_be_in_memory(tmp_path: Path) -> None:
+    flags = [*memory_for(0.1), "--min-in-memory", "0.25"]
+    with (
+        Cluster(tmp_path, servers=1, shards=1, server_flags=flags) as cluster,
+        embank.connect(cluster.address, cache=NO_CACHE, timeout=4) as client,
+    ):
+        table, written = open_table(client), 0
+        with pytest.raises(embank.UpdatesLost, match="memory budget"):
+            for ids in IDS.reshape(-1, 500):
+                table.update(ids, np.ones((500, DIM), np.float32))
+                table.flush()
+                written += len(ids)
+        assert ROWS * 0.3 < written < ROWS * 0.6
+        assert (table.read(IDS)[1] == (np.arange(ROWS) < written)).all()
