@@ -130,7 +130,7 @@ class Faults:
                     server.more_flags = list(flags)
 
         with self._recorded("limit memory", servers):
-            restart("--memory", f"{budget >> 20}MiB")
+            restart("--memory", f"{budget >> 20}MiB", "--min-in-memory", "1")
             yield
             restart()
 
