@@ -80,6 +80,9 @@ impl Transfers {
         options: SaveOptions,
         needed: Option<&Needed>,
     ) -> Result<Checkpoint> {
+        if needed.is_none() {
+            self.control.call(embank_wire::control::Call::ProveOperator)?;
+        }
         // Before any wait: that for a lost shard ends when its loss is accepted.
         let last_loss = self.catalog()?.last_loss;
         let is_direct = !options.relay && self.is_direct(location)?;
@@ -235,7 +238,7 @@ impl Transfers {
     }
 
     fn live_catalog(&self) -> Result<Catalog> {
-        let mut catalog = self.catalog()?;
+        let mut catalog = self.open_catalog(|_| true)?;
         catalog.tables.retain(|table| !table.loading);
         Ok(catalog)
     }
@@ -427,7 +430,7 @@ impl Save<'_> {
         let tables = whole.iter().map(|&(i, table)| {
             let stats = total(snapshots.iter().map(|snapshot_info| &snapshot_info.tables[i]));
             let TableStats { rows, versions, updates, retention: retention_counts, .. } = stats;
-            let TableInfo { id, name, spec, staleness, retention, .. } = table.clone();
+            let TableInfo { id, name, spec, staleness, retention, salt, .. } = table.clone();
             let histories = snapshots.iter().map(|snapshot_info| &snapshot_info.histories[i]);
             let round_history = histories.max_by_key(|it| it.rounds).cloned().unwrap_or_default();
             let time_ms = snapshots.iter().filter_map(|it| it.times_ms.get(i).copied()).max().unwrap_or(0);
@@ -444,6 +447,7 @@ impl Save<'_> {
                 retention_counts,
                 time_ms,
                 moment: Some(TableMoment::new(self.transfers.id, self.catalog.history, id, &stats)),
+                salt,
             }
         });
         let tables = Vec::from_iter(tables);
@@ -503,7 +507,7 @@ impl Save<'_> {
             shard,
             history,
             (&tables, mark),
-            Pace::Gentle,
+            (Pace::Gentle, None),
             |job, mut snapshot_info| {
                 let mut found = tables.iter().zip(&snapshot_info.tables);
                 if found.any(|((_, since), stats)| (LogIndex(1)..stats.state_reset_at).contains(since)) {

@@ -74,7 +74,7 @@ impl Loader {
         }
         // A table that the header lacks was dropped before it, or else the replay makes it anew.
         if let Block::Rows(id, rows) = &block
-            && let Some(table) = tables.get_mut(id)
+            && let Some(table) = tables.of_rows_mut(*id)
         {
             table.load_saved((rows, saved), self.tombstones.entry(*id).or_default(), self.is_memory_full)?;
         }
@@ -84,7 +84,7 @@ impl Loader {
     /// As [`Shard::fetch`], for the rows that a block of a peer's scan may replace.
     pub fn fetch_copied(&self, encoded: &Bytes, wait: &mut FetchWait) -> bool {
         let Ok(Block::Rows(id, rows)) = Block::decode(encoded) else { return true };
-        let Some(table) = self.shard.tables.get(&id) else { return true };
+        let Some(table) = self.shard.tables.of_rows(id) else { return true };
         let rows = rows.rows(table.spec.row_floats()).ok();
         self.shard.fetch(rows.map(|rows| (table.id, rows.map(|row| row.header.id))), wait)
     }
@@ -94,7 +94,7 @@ impl Loader {
         let (block, place) = (Block::decode(encoded)?, self.saver.next_place(&self.shard));
         let Block::Rows(id, rows) = &block else { return Err(Malformed::Content("a scan has only rows")) };
         let saved = place_block(&self.shard.tier.reads, place, &block, encoded);
-        self.shard.tables.get_mut(id).map_or(Ok(()), |table| table.load_copied(rows, saved))?;
+        self.shard.tables.of_rows_mut(*id).map_or(Ok(()), |table| table.load_copied(rows, saved))?;
         self.saver.extents.record(place, &block, encoded.len());
         Ok(place.extent())
     }
@@ -129,7 +129,7 @@ impl Loader {
         }
         self.shard.tier.is_loading = false;
         for id in self.tombstones.keys() {
-            self.shard.tables.get_mut(id).into_iter().for_each(|table| table.end_loading());
+            self.shard.tables.of_rows_mut(*id).into_iter().for_each(|table| table.end_loading());
         }
         Ok((Shard { consistent_at, ..self.shard }, self.saver))
     }

@@ -218,7 +218,7 @@ impl Saver {
         }
         let bytes = bytes.min(self.config.block_bytes as u64);
         let Some((id, slots)) = shard.turn_hand(bytes, may_write) else { return SaveStep::Nothing };
-        let block = Block::Rows(id, shard.tables[&id].copy_slots(&slots));
+        let block = Block::Rows(shard.tables[&id].rows_id, shard.tables[&id].copy_slots(&slots));
         let place = self.next_place(shard);
         // Garbage has grown since the last extent.
         self.found_compact.take_if(|_| place == ExtentPlace::first_block(place.extent()));
@@ -298,7 +298,7 @@ impl Saver {
             &encoded,
         );
         if let Block::Rows(id, _) = block {
-            shard.tables.get_mut(id).expect("its rows were just taken").mark_saved(places, saved);
+            shard.tables.of_rows_mut(*id).expect("its rows were just taken").mark_saved(places, saved);
         }
         SaveStep::Block(place.extent(), encoded)
     }
@@ -416,8 +416,8 @@ impl Shard {
     }
 
     fn take_tombstones(&mut self, until: LogIndex, max_bytes: usize) -> Option<Block> {
-        let id = self.tables.values().find(|table| table.has_tombstones(until))?.id;
-        let table = self.tables.get_mut(&id)?;
+        let id = self.tables.values().find(|table| table.has_tombstones(until))?.rows_id;
+        let table = self.tables.of_rows_mut(id)?;
         Some(Block::Tombstones(id, table.take_tombstones(until, max_bytes.div_ceil(size_of::<Tombstone>()))))
     }
 }

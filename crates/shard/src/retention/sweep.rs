@@ -12,7 +12,7 @@ use embank_wire::{LogIndex, RemovalCause, Retention, Staleness};
 
 use crate::apply::entry::LogEntry;
 use crate::apply::lease::RowUsage;
-use crate::retention::ages::{Ages, Timeline, changed_at};
+use crate::retention::ages::{Ages, Timeline, age_when_loaded, changed_at};
 use crate::shard::Shard;
 use crate::table::{ShardTable, fetch_headers};
 use crate::tier::fetching::FetchWait;
@@ -202,7 +202,7 @@ impl Shard {
         let Sweep { cursor, expired, evicted, to_evict, .. } = sweep;
         while rows_left > 0 && !cursor.is_done() && !cursor.is_waiting() {
             table.walk(cursor, |Row { header: row, .. }| {
-                let is_old = changed_at(row) <= latest;
+                let is_old = changed_at(row) <= latest || age_when_loaded(row).is_some();
                 if is_old && has_expired(row) {
                     expired.push(row.id);
                     *to_evict = to_evict.saturating_sub(1);

@@ -11,7 +11,7 @@ pub(crate) fn find_cold<'a>(
     rows: impl Iterator<Item = (&'a ShardTable, RowId)>,
     on_cold: impl FnMut(TableId, Address, Span),
 ) {
-    embank_store::find_cold(rows.map(|(table, id)| (table.id, &table.rows, id)), on_cold);
+    embank_store::find_cold(rows.map(|(table, id)| (table.rows_id, &table.rows, id)), on_cold);
 }
 
 impl ShardTable {

@@ -98,10 +98,7 @@ impl Shard {
             LogEntry::Push(_) | LogEntry::Round(_) => self.fetch_pushes(entry.pushes(), wait),
             LogEntry::EarlierPush(push) => self.fetch_pushes([&self.upgrade_push(push)], wait),
             LogEntry::EarlierRound(round) => self.fetch_pushes(&self.upgrade_round(round).pushes, wait),
-            LogEntry::Load { table, rows } => {
-                let rows = self.tables.get(table).and_then(|it| rows.rows(it.spec.row_floats()).ok());
-                self.fetch(rows.map(|rows| (*table, rows.map(|row| row.header.id))), wait)
-            }
+            LogEntry::Load { table, rows } => self.fetch_block(*table, rows, wait),
             _ => self.fetch(entry.removals().map(|(table, ids, _)| (table, ids.iter().copied())), wait),
         }
     }
@@ -139,7 +136,8 @@ impl Shard {
             fetches.ended += 1;
             for (i, ((table, address), span)) in rows.into_iter().zip(fetch.spans()).enumerate() {
                 // A compaction may have moved the row meanwhile, and deleted its extent.
-                if let Some(table) = self.tables.get_mut(&table).filter(|it| it.is_cold(address, span.block))
+                if let Some(table) =
+                    self.tables.of_rows_mut(table).filter(|it| it.is_cold(address, span.block))
                 {
                     let Some(row) = fetch.row(i, 0, span.bytes) else {
                         planted!(Bug::UnreadableRowPassesForNew, {

@@ -55,7 +55,7 @@ impl Groups {
     ) -> Option<Address> {
         let (oldest, newest) =
             rows.map(RowHeader::of).fold((i64::MAX, LogIndex(0)), |(oldest, newest), it| {
-                (oldest.min(it.changed_at.0.cast_signed()), newest.max(it.last_entry()))
+                (oldest.min(it.earliest_change()), newest.max(it.last_entry()))
             });
         let oldest = LogIndex(oldest.cast_unsigned());
         let group = Group { block, place, live_rows: 1, oldest, newest };

@@ -96,6 +96,15 @@ pub struct RowHeader {
 }
 
 impl RowHeader {
+    /// The two highest bits of [`Self::changed_at`] say what the others hold. Both are clear in a log position.
+    pub const KIND: u64 = 0b11 << 62;
+    /// They hold a time.
+    pub const STAMP: u64 = 0b10 << 62;
+    /// They hold a position, and below it the age that the row had there.
+    pub const POSITION_AND_AGE: u64 = 0b11 << 62;
+    /// The width of that age.
+    pub const AGE_BITS: u32 = 22;
+
     /// The header of a `row`, which need not be aligned.
     #[inline(always)]
     pub fn of(row: &[u8]) -> &Self {
@@ -105,7 +114,18 @@ impl RowHeader {
     /// The entry that last changed the row. One that has a time instead counts as having been there from the start of the log.
     #[inline(always)]
     pub fn last_entry(&self) -> LogIndex {
-        if self.changed_at.0.cast_signed() < 0 { LogIndex(1) } else { self.changed_at }
+        match self.changed_at.0 & Self::KIND {
+            Self::STAMP => LogIndex(1),
+            Self::POSITION_AND_AGE => LogIndex((self.changed_at.0 & !Self::KIND) >> Self::AGE_BITS),
+            _ => self.changed_at,
+        }
+    }
+
+    /// A value for [`Self::changed_at`] under which the row would be no younger. The lower, the older.
+    #[inline(always)]
+    fn earliest_change(&self) -> i64 {
+        let is_undated = self.changed_at.0 & Self::KIND == Self::POSITION_AND_AGE;
+        if is_undated { Self::STAMP } else { self.changed_at.0 }.cast_signed()
     }
 }
 
