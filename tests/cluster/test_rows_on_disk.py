@@ -106,12 +106,12 @@ def test_a_checkpoint_under_load_restores_rows_that_were_on_disk(tmp_path: Path)
     with cluster, connect(cluster) as client:
         fill(table := open_table(client))
         with Load(cluster.address, workers=2, dim=64):
-            client.checkpoint(tmp_path / "checkpoints", tables=["t"])
+            client.checkpoint(tmp_path / "checkpoints")
             train(table, 0)
-            client.checkpoint(tmp_path / "checkpoints", tables=["t"])
+            client.checkpoint(tmp_path / "checkpoints")
         values, _ = table.read(IDS)
         train(table, 1)
-        client.restore(tmp_path / "checkpoints", tables=["t"])
+        client.restore(tmp_path / "checkpoints")
         assert (open_table(client).read(IDS)[0] == values).all()
         assert all(metric(cluster, server, "shard_rows_on_disk") > ROWS / 2 for server in cluster.servers)
 
