@@ -18,6 +18,8 @@ from pathlib import Path
 
 import runner
 
+import embank
+
 SHARDS = 4
 PARTS = "paced", "unpaced", "walks"
 
@@ -73,7 +75,9 @@ class Pair(contextlib.ExitStack):
 
     def spawn(self, command, stdout=subprocess.DEVNULL):
         log = self.enter_context((self.folder / "log").open("a"))
-        process = subprocess.Popen([*runner.EMBANK, *command.split()], stdout=stdout, stderr=log, start_new_session=True)
+        process = subprocess.Popen(
+            [*runner.EMBANK, *command.split()], stdout=stdout, stderr=log, start_new_session=True
+        )
         self.callback(kill, process)
         return process
 
@@ -153,7 +157,7 @@ def train(pair, flags, options):
 
 def walks(pair, flags, rows):
     job, figures = pair.start_job(f"{flags} --seconds 3600"), {}
-    [name] = (table["name"] for table in json.loads(pair.run("tables list --json")))
+    client = pair.enter_context(embank.connect(pair.address))
 
     @contextlib.contextmanager
     def timed(what):
@@ -164,7 +168,7 @@ def walks(pair, flags, rows):
     with timed("reading one server's extents"):
         figures["GB"] = round(sum(map(read_in_order, (pair.folder / "0").rglob("extent-*"))) / 1e9, 1)
     with timed("checkpoint"):
-        pair.run("checkpoint", pair.folder / "checkpoints", "--fast")
+        pair.run("checkpoint", pair.folder / "checkpoints")
     shutil.rmtree(pair.folder / "checkpoints")
     kill(pair.servers[1])
     for shard in (pair.folder / "1").glob("shard-*"):
@@ -173,7 +177,7 @@ def walks(pair, flags, rows):
         pair.servers[1] = pair.start_server(1)
         pair.wait_until_healthy()
     with timed("evicting a 16th"):
-        pair.run("tables set", name, "--max-rows", rows * 999 // 1000)
+        client.table(client.tables()[0].name, retention=embank.Retention(max_rows=rows * 999 // 1000))
         while pair.metrics()["embank_rows_evicted_total"] < rows / 18:
             time.sleep(0.1)
     assert job.poll() is None, "the job has gone on throughout"
@@ -188,7 +192,10 @@ def walks(pair, flags, rows):
 
 def read_in_order(path):
     buffer, total = mmap.mmap(-1, 4 << 20), 0
-    with contextlib.suppress(FileNotFoundError), open(os.open(path, os.O_RDONLY | os.O_DIRECT), "rb", 0) as file:
+    with (
+        contextlib.suppress(FileNotFoundError),
+        open(os.open(path, os.O_RDONLY | os.O_DIRECT), "rb", 0) as file,
+    ):
         while (count := file.readinto(buffer)) == len(buffer):
             total += count
         total += count
@@ -198,11 +205,15 @@ def read_in_order(path):
 def random_reads_per_s(paths, readers=128, seconds=3):
     with multiprocessing.get_context("fork").Pool(readers) as pool:
         began = time.monotonic() + 1
-        return sum(pool.starmap(count_random_reads, [(paths, began, began + seconds)] * readers, 1)) // seconds
+        return (
+            sum(pool.starmap(count_random_reads, [(paths, began, began + seconds)] * readers, 1)) // seconds
+        )
 
 
 def count_random_reads(paths, begin, end):
-    files = [os.open(path, os.O_RDONLY | os.O_DIRECT) for path in random.choices(paths, k=16) if path.exists()]
+    files = [
+        os.open(path, os.O_RDONLY | os.O_DIRECT) for path in random.choices(paths, k=16) if path.exists()
+    ]
     pages, page, count = [os.fstat(file).st_size // 4096 for file in files], mmap.mmap(-1, 4096), 0
     while (now := time.monotonic()) < end:
         number = random.randrange(len(files))

@@ -94,7 +94,9 @@ def test_one_digest_with_any_share_in_memory_through_kills_and_power_cuts(tmp_pa
         larger.start()
 
     with cluster:
-        assert run(cluster, [lambda: restart(small), lambda: restart(larger), cut_power, lose_rows]) == expected
+        assert (
+            run(cluster, [lambda: restart(small), lambda: restart(larger), cut_power, lose_rows]) == expected
+        )
         for server, share in (small, 0.05), (larger, 0.25):
             usage = lambda: (cluster.describe(server) or {})["usage"]  # noqa: B023, E731
             wait_until(lambda: usage()["rows_on_disk"] > ROWS * (0.95 - share), "most rows are on disk")  # noqa: B023
@@ -117,7 +119,10 @@ def test_a_checkpoint_under_load_restores_rows_that_were_on_disk(tmp_path: Path)
 
 
 def test_an_eviction_takes_the_oldest_rows_though_they_are_on_disk(tmp_path: Path) -> None:
-    with Cluster(tmp_path, servers=2, shards=1, server_flags=memory_for(0.1)) as cluster, connect(cluster) as client:
+    with (
+        Cluster(tmp_path, servers=2, shards=1, server_flags=memory_for(0.1)) as cluster,
+        connect(cluster) as client,
+    ):
         fill(open_table(client))
         table = open_table(client, embank.Retention(max_rows=ROWS // 2))
         wait_until(lambda: client.table_stats("t")[0] <= ROWS // 2, "the table is within its limit")
@@ -126,7 +131,10 @@ def test_an_eviction_takes_the_oldest_rows_though_they_are_on_disk(tmp_path: Pat
 
 
 def test_a_row_that_cannot_be_read_comes_from_the_other_copy(tmp_path: Path) -> None:
-    with Cluster(tmp_path, servers=2, shards=1, server_flags=memory_for(0.1)) as cluster, connect(cluster) as client:
+    with (
+        Cluster(tmp_path, servers=2, shards=1, server_flags=memory_for(0.1)) as cluster,
+        connect(cluster) as client,
+    ):
         fill(table := open_table(client))
         expected, (primary, backup) = digest(table), cluster.holders()
         for extent in primary.data.glob("shard-0/extent-*"):

@@ -28,6 +28,7 @@ const PER_SHARD: &[PerShard] = &[
     (Gauge, "embank_shard_unapplied_entries", "Entries logged and not yet applied.", |it| it.stats.unapplied_entries),
     (Gauge, "embank_shard_held_bytes", "Requests that have to wait.", |it| it.stats.held_bytes),
     (Gauge, "embank_shard_memory_bytes", "What the rows take.", |it| it.memory_bytes),
+    (Gauge, "embank_shard_rows_bytes", "What they take on disk, without garbage.", |it| it.report.rows_bytes),
     (Gauge, "embank_shard_rows_on_disk", "Rows that memory has no room for.", |it| it.stats.cold_rows),
     (Counter, "embank_rows_fetched", "Such rows that were read back for use.", |it| it.stats.rows_fetched),
     (Counter, "embank_delayed_peeks", "Times that a step had to wait for them.", |it| it.stats.peeks_delayed),

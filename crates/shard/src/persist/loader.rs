@@ -85,7 +85,7 @@ impl Loader {
     pub fn fetch_copied(&self, encoded: &Bytes, wait: &mut FetchWait) -> bool {
         let Ok(Block::Rows(id, rows)) = Block::decode(encoded) else { return true };
         let Some(table) = self.shard.tables.of_rows(id) else { return true };
-        let rows = rows.rows(table.spec.row_floats()).ok();
+        let rows = rows.rows(table.spec.stored_words()).ok();
         self.shard.fetch(rows.map(|rows| (table.id, rows.map(|row| row.header.id))), wait)
     }
 

@@ -155,9 +155,9 @@ impl Shard {
         };
         let counts =
             runs().map(|it| (it.table, it.count())).chain(removed().map(|(id, ids)| (id, ids.len())));
-        let most_bytes = Vec::from_iter(
-            counts.flat_map(|(id, rows)| stores(id).map(move |(id, it)| (id, it.row_bytes() * rows as u64))),
-        );
+        let most_bytes = Vec::from_iter(counts.flat_map(|(id, rows)| {
+            stores(id).map(move |(id, it)| (id, it.decoded_row_bytes() * rows as u64))
+        }));
         let most_after = |state: &SnapshotState| {
             let ours = most_bytes.iter().filter(|(id, _)| state.tables.contains_key(id));
             state.saved_bytes + ours.map(|(_, bytes)| bytes).sum::<u64>()
@@ -228,7 +228,10 @@ impl Shard {
         table.walk(&mut part.cursor, |row| {
             planted!(Bug::CheckpointMissesRows if embank_rows::mix(row.header.id.0) % 16 == 15, return true);
             if changed_at(row.header) <= part.until {
-                block.add(row.header, current_floats(&part.spec, part.state_reset_at, row).as_bytes());
+                block.add(
+                    row.header,
+                    current_floats(&part.spec, part.state_reset_at, row, &mut state.decoded).as_bytes(),
+                );
             }
             rows_left -= 1;
             block.bytes() < BLOCK_BYTES && rows_left > 0

@@ -64,7 +64,7 @@ impl ShardTable {
         {
             return (
                 row.header.version,
-                current_floats(&self.spec, self.push_stats.state_reset_at, row).into(),
+                current_floats(&self.spec, self.push_stats.state_reset_at, row, &mut Vec::new()).into(),
             );
         }
         let mut floats = vec![0.0; self.spec.row_floats()];

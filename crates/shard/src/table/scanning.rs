@@ -66,8 +66,8 @@ impl ShardTable {
         let most_bytes = (cursor.rows_left() * self.row_bytes()) as usize;
         let mut block =
             RowBlockBuilder::new(most_bytes.min(max_bytes.saturating_add(self.row_bytes() as usize)));
-        self.rows.walk(cursor, |place, Row { header, floats }| {
-            block.add(header, floats.as_bytes());
+        self.rows.walk(cursor, |place, Row { header, words }| {
+            block.add(header, words.as_bytes());
             on_row(place);
             block.bytes() < max_bytes
         });
@@ -77,8 +77,8 @@ impl ShardTable {
     /// The rows in these `slots`.
     pub fn copy_slots(&self, slots: &[Slot]) -> RowBlock {
         let mut block = RowBlockBuilder::new(slots.len() * self.row_bytes() as usize);
-        for Row { header, floats } in slots.iter().map(|&slot| self.rows.row(slot)) {
-            block.add(header, floats.as_bytes());
+        for Row { header, words } in slots.iter().map(|&slot| self.rows.row(slot)) {
+            block.add(header, words.as_bytes());
         }
         block.finish()
     }

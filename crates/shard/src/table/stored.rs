@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use embank_planted::planted;
-use embank_rows::{RowId, Version};
+use embank_rows::{Rounding, RowId, Storage, Version};
 use embank_store::{Place, RowHeader, RowStore, SavedRows, Slot, SpareSlots};
 use embank_wire::{LogIndex, Malformed};
 use serde::{Deserialize, Serialize};
@@ -46,14 +46,19 @@ impl LoadedTombstones {
 }
 
 impl ShardTable {
-    /// What one of its rows takes in a block.
+    /// What one of its rows takes as it is stored: in memory, in an extent, and in a copy to a peer.
     pub fn row_bytes(&self) -> u64 {
+        RowBlock::row_bytes(self.spec.stored_words()) as u64
+    }
+
+    /// What one takes as floats: in a snapshot, and in a load.
+    pub fn decoded_row_bytes(&self) -> u64 {
         RowBlock::row_bytes(self.spec.row_floats()) as u64
     }
 
     /// Sets the rows of a peer's `block` exactly as [`Self::copy`] found them, in place of any others. Their ids must be resident.
     pub fn load_copied(&mut self, block: &RowBlock, saved: SavedRows<'_>) -> Result<(), Malformed> {
-        let probe = self.rows.probe(self.rows_of(block)?.rev().map(|row| row.header.id));
+        let probe = self.rows.probe(rows_of(block, self.spec.stored_words())?.rev().map(|row| row.header.id));
         let (versions, mut numbers) = (&mut self.versions, 0..);
         self.rows.add_block(saved, |store, _, row, home| {
             let (slot, _) = store.find_or_insert(&probe, numbers.next().unwrap_or(0), RowHeader::of(row).id);
@@ -70,7 +75,7 @@ impl ShardTable {
         tombstones: &LoadedTombstones,
         is_memory_full: bool,
     ) -> Result<(), Malformed> {
-        let probe = self.rows.probe(self.rows_of(block)?.rev().map(|row| row.header.id));
+        let probe = self.rows.probe(rows_of(block, self.spec.stored_words())?.rev().map(|row| row.header.id));
         let stay_cold = is_memory_full && self.is_movable();
         let (last, versions) =
             ((block.bytes() / self.row_bytes() as usize).saturating_sub(1), &mut self.versions);
@@ -97,7 +102,8 @@ impl ShardTable {
 
     /// Sets the rows of a restore or an import, as changed by the entry `at`. The higher version of a row stays.
     pub fn load(&mut self, at: ApplyContext, block: &RowBlock, now_ms: u64) -> Result<(), Malformed> {
-        let rows = self.rows_of(block)?;
+        let rows = rows_of(block, self.spec.row_floats())?;
+        let (mut floats, mut words) = (vec![0.0; self.spec.row_floats()], vec![0; self.spec.stored_words()]);
         let ids = rows.clone().map(|row| row.header.id);
         let versions = rows.clone().map(|row| row.header.version);
         self.push_stats.version_bound = versions.fold(self.push_stats.version_bound, Version::max);
@@ -113,8 +119,16 @@ impl ShardTable {
                     Some(stamp) => position_and_age(at.index, now_ms.saturating_sub(stamp)),
                     None => at.index,
                 };
+                let stored = match self.spec.storage {
+                    Storage::F32 => given.floats,
+                    Storage::Int16 => {
+                        floats.as_mut_bytes().copy_from_slice(given.floats);
+                        self.spec.encode(&floats, Rounding::Nearest, &mut words);
+                        words.as_bytes()
+                    }
+                };
                 let header = RowHeader { changed_at, usage, ..*given.header };
-                overwrite(&mut self.rows, &mut self.versions, slot, header, given.floats);
+                overwrite(&mut self.rows, &mut self.versions, slot, header, stored);
             }
         }
         Ok(())
@@ -191,25 +205,25 @@ impl ShardTable {
         self.versions = self.versions.wrapping_sub(version.age());
         self.rows.remove(slot);
     }
-
-    fn rows_of<'a>(
-        &self,
-        block: &'a RowBlock,
-    ) -> Result<impl DoubleEndedIterator<Item = BlockRow<'a>> + Clone + use<'a>, Malformed> {
-        let rows = block.rows(self.spec.row_floats())?;
-        if rows.clone().any(|row| Version(0) == { row.header.version }) {
-            return Err(Malformed::Content("a stored row has had no update"));
-        }
-        Ok(rows)
-    }
 }
 
 /// Sets a row of a `store` whose rows' `versions` add up to so much.
 #[inline]
-fn overwrite(store: &mut RowStore, versions: &mut u64, slot: Slot, header: RowHeader, floats: &[u8]) {
+fn overwrite(store: &mut RowStore, versions: &mut u64, slot: Slot, header: RowHeader, words: &[u8]) {
     store.note_change(slot, changed_at(&header));
     let row = store.row_mut(slot);
     *versions = versions.wrapping_sub(row.header.version.age()).wrapping_add(header.version.age());
     *row.header = header;
-    row.floats.as_mut_bytes().copy_from_slice(floats);
+    row.words.as_mut_bytes().copy_from_slice(words);
+}
+
+fn rows_of(
+    block: &RowBlock,
+    words: usize,
+) -> Result<impl DoubleEndedIterator<Item = BlockRow<'_>> + Clone, Malformed> {
+    let rows = block.rows(words)?;
+    if rows.clone().any(|row| Version(0) == { row.header.version }) {
+        return Err(Malformed::Content("a stored row has had no update"));
+    }
+    Ok(rows)
 }
