@@ -167,8 +167,8 @@ def test_no_sound_copy_gives_way_to_one_that_is_still_being_read(
         primary.destroy()
         extents = sorted((newer.data / "shard-0").glob("extent-*"))
         disk.hold_reads_of(extents[0])
-        for extent in extents if is_damaged else []:
-            spoil(extent)
+        if is_damaged:
+            spoil(extents[0])
         oldest.args += nearly_full(tmp_path)
         for server in oldest, newer:
             cluster.id_of(server.start())

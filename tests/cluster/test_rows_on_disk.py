@@ -113,7 +113,7 @@ def test_a_checkpoint_under_load_restores_rows_that_were_on_disk(tmp_path: Path)
             client.checkpoint(tmp_path / "checkpoints")
         values, _ = table.read(IDS)
         train(table, 1)
-        client.restore(tmp_path / "checkpoints")
+        client.restore(tmp_path / "checkpoints", overwrite=True)
         assert (open_table(client).read(IDS)[0] == values).all()
         assert all(metric(cluster, server, "shard_rows_on_disk") > ROWS / 2 for server in cluster.servers)
 
