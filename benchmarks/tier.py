@@ -29,7 +29,7 @@ def tier():
 
     paced    A job whose model takes 85 ms: its speed, and what a miss and a row on disk cost.
     unpaced  A job with no model, beside the most random reads that the disk gives.
-    walks    A checkpoint, a sweep and a rebuild under the paced job, and a restart, beside reading the extents.
+    walks    A checkpoint, a rebuild and a sweep under the paced job, and then a restart.
     """
     options = runner.Options(tier)
     options.add("--rows", 40_000_000)

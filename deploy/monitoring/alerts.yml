@@ -67,11 +67,11 @@ groups:
           runbook: docs/operate/runbook.md#a-disk-or-the-memory-filled
 
       - alert: EmbankMemoryRunningOut
-        expr: embank_memory_bytes / embank_memory_budget_bytes > 0.85
+        expr: embank_least_memory_bytes / embank_memory_budget_bytes > 0.85
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} has used {{ $value | humanizePercentage }} of its memory budget."
+          summary: "{{ $labels.instance }} needs {{ $value | humanizePercentage }} of its memory budget, even with rows on disk."
           runbook: docs/operate/runbook.md#grow-or-shrink
 
       - alert: EmbankDiskRunningOut
@@ -100,7 +100,7 @@ groups:
           runbook: docs/operate/runbook.md#a-server-is-slow
 
       - alert: EmbankDamagedFile
-        expr: increase(embank_damaged_files_total[1h]) > 0
+        expr: increase(embank_damaged_files_total[1h]) + increase(embank_unreadable_rows_total[1h]) > 0
         labels: {severity: ticket}
         annotations:
           summary: "The disk of {{ $labels.instance }} did not give back what was written to it."
