@@ -24,7 +24,7 @@ use std::time::Duration;
 use embank_placement::{ClusterMap, ClusterSettings, GivenUp, Member, Position, ReplicaReport, RowsHeld};
 use embank_planted::planted;
 use embank_rows::TableId;
-use embank_shard::{LogEntry, Shard};
+use embank_shard::{FetchWait, LogEntry, Shard};
 use embank_store::{Completion, Purpose, Recovered};
 use embank_wire::status::ExpiryLag;
 use embank_wire::{Epoch, JobId, Refusal, ReplyBody, Request, RoundTimes, ServerId, Time};
@@ -598,6 +598,14 @@ impl Core {
         let left = |bytes: u64| self.share.rows_bytes.saturating_sub(bytes + self.owed_bytes());
         let after_spilling = left(self.least_memory_bytes()).min(self.config.held_bytes as u64);
         left(self.state.memory_bytes()).max(after_spilling).saturating_add(GROWTH_MARGIN_BYTES)
+    }
+
+    /// Has `fetch` ask for cold rows that will soon be needed, unless many are on their way.
+    fn fetch_early(&self, fetch: impl FnOnce(&Shard, &mut FetchWait) -> bool) {
+        planted!(Bug::FetchesOnlyWhenDue, return);
+        if let Some(shard) = self.state.shard() {
+            fetch(shard, &mut FetchWait::yielding_beyond(self.share.fetching_bytes()));
+        }
     }
 
     fn least_memory_bytes(&self) -> u64 {

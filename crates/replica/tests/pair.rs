@@ -818,7 +818,8 @@ fn a_backup_that_is_catching_up_is_sent_no_more_rows_than_will_fit() {
     let budget = pair.replicas[1].0.memory_bytes() + 400_000;
     let (disk, found) = Disk::open(pair.replicas[1].1.fs_mut().clone(), DiskConfig::default()).unwrap();
     let settings = embank_shard::ShardConfig::new(ShardId(0), 1, 0);
-    pair.replicas[1] = (Replica::new(settings, member(1), ReplicaConfig::default(), found, pair.now), disk);
+    let config = ReplicaConfig { min_in_memory: 1.0, ..ReplicaConfig::default() };
+    pair.replicas[1] = (Replica::new(settings, member(1), config, found, pair.now), disk);
     pair.replicas[1].0.set_memory_share(MemoryShare { rows_bytes: budget, queue_bytes: usize::MAX });
     pair.slow_to_save = Some((1, Vec::new()));
     pair.obey(&pair.map.clone());

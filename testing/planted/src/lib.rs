@@ -74,6 +74,10 @@ bugs! {
     CopyOutlivesRow = "copy-outlives-row",
     /// A host keeps its copies when its job's next term begins.
     CopyOutlivesTerm = "copy-outlives-term",
+    /// A drain leaves the rows of every other step held.
+    DrainLeavesRows = "drain-leaves-rows",
+    /// A shard logs a drain's later steps before every host has come to them.
+    DrainOutrunsHost = "drain-outruns-host",
     /// A coordinator places a blank map's shards without an operator's call.
     CreatesClusterUnasked = "creates-cluster-unasked",
     /// An expiry does not log its cut, so no acknowledgement shows it.
@@ -92,10 +96,10 @@ bugs! {
     FailoverForgetsCopies = "failover-forgets-copies",
     /// A replica asks for an entry's cold rows only once it has applied the entry before.
     FetchesEntryByEntry = "fetches-entry-by-entry",
+    /// A primary asks for the cold rows of a peek or a part only when its round is ready for them.
+    FetchesOnlyWhenDue = "fetches-only-when-due",
     /// A cache sends all its old gradients at one moment, instead of spreading them out.
     FlushesInLockstep = "flushes-in-lockstep",
-    /// Rows leave memory however lately they were asked for, so that peeks have to wait for the disk.
-    ForgetsAnnouncedRows = "forgets-announced-rows",
     /// A row that has changed since it was saved leaves memory without being written.
     ForgetsChangedRow = "forgets-changed-row",
     /// A table forgets that someone else wrote it before its last author.
@@ -162,6 +166,8 @@ bugs! {
     ReaderKeepsRemovedRows = "reader-keeps-removed-rows",
     /// A cold row is read from the disk though its block is still waiting for room there.
     ReadsUnwrittenBlock = "reads-unwritten-block",
+    /// A reader of versions answers with its newest rows, whichever version is asked for.
+    ReaderMixesVersions = "reader-mixes-versions",
     /// A coordinator relieves every server that it finds slow, however many there are.
     RelievesAnyNumber = "relieves-any-number",
     /// A row that was removed reads as being at version 0 again.

@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embank_planted::planted;
-use embank_shard::{FetchWait, Shard};
+use embank_shard::Shard;
 use embank_wire::{
     Claim, JobId, LogIndex, Part, PerTable, Push, Refusal, ReplyBody, RoundTag, Sequence, Step, Time,
     WriterId,
@@ -139,7 +139,7 @@ impl Rounds {
         }
         let step_time =
             if part == Part::Free { self.time_step(&push, logged, core.now) } else { Duration::ZERO };
-        shard.fetch_pushes([&push], &mut FetchWait::yielding_beyond(core.share.fetching_bytes()));
+        core.fetch_early(|shard, wait| shard.fetch_pushes([&push], wait));
         let round = self.open.entry(job).or_insert_with(|| OpenRound::new(tag, history, core.now));
         round.add(StagedPart {
             growth_bytes: shard.max_push_growth_bytes(&push),
@@ -153,7 +153,8 @@ impl Rounds {
         self.staged.insert(writer, (job, host));
         let ends_first_parts = part == Part::First && round.has_all_first_parts();
         self.progress += u64::from(part == Part::Free || ends_first_parts);
-        if ends_first_parts || (part == Part::Last && round.is_complete()) {
+        let may_complete = part == Part::Last || (part.is_drain() && member.is_none());
+        if ends_first_parts || (may_complete && round.is_complete()) {
             round.stopwatch.count_wait_for(host, ends_first_parts, core);
         }
         Ok(())
@@ -291,6 +292,12 @@ impl Rounds {
         let round = self.take(job, now);
         round.members().values().for_each(|it| _ = self.times_recalled.remove(&it.writer));
         round
+    }
+
+    /// Stages the `rest` of a job's drain again, whose earlier steps have just been logged.
+    pub fn put_back(&mut self, job: JobId, rest: OpenRound) {
+        self.staged.extend(rest.members().iter().map(|(&host, member)| (member.writer, (job, host))));
+        self.open.insert(job, rest);
     }
 
     /// Drops a writer's staged parts.

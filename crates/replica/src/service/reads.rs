@@ -132,8 +132,8 @@ impl Reads {
         let until = core.now + core.settings.failure_timeout * HOLD_TIMEOUTS;
         let (number, last_free_round) = (core.reads, rounds.last_free_round);
         // Most reads wait for a round, in which time their cold rows can come.
+        core.fetch_early(|shard, wait| shard.fetch_read(&read, wait));
         let rows_wait = FetchWait::yielding_beyond(core.share.fetching_bytes());
-        core.state.shard().inspect(|shard| _ = shard.fetch_read(&read, &mut { rows_wait }));
         self.held.push_back(HeldRead {
             number,
             caller,

@@ -172,9 +172,9 @@ impl AppliedState {
 
     /// What that would be if as many rows as may were left on disk.
     pub fn least_memory_bytes(&self, config: &ReplicaConfig) -> u64 {
-        self.rows
-            .shard()
-            .map_or(0, |shard| shard.memory_bytes() - shard.spillable_bytes(config.min_in_memory))
+        let Some(shard) = self.rows.shard() else { return 0 };
+        let vacated_bytes = if shard.cold_rows() > 0 { shard.free_slots_bytes() } else { 0 };
+        shard.memory_bytes() - vacated_bytes - shard.spillable_bytes(config.min_in_memory)
     }
 
     /// The log up to here is not needed for a restart.

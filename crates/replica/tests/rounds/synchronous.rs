@@ -71,6 +71,28 @@ fn a_peek_sees_no_last_part() {
 }
 
 #[test]
+fn a_cold_row_is_fetched_when_its_first_part_comes_so_that_no_peek_waits_for_the_disk() {
+    let delayed_peeks = || {
+        let config = ReplicaConfig { min_in_memory: 0.0, ..ReplicaConfig::default() };
+        let mut cluster = Cluster::with(SPEC, Staleness::default(), config);
+        let [earlier] = cluster.job(2);
+        cluster.push(earlier, plain(first(earlier)));
+        for rows_bytes in [0, u64::MAX] {
+            cluster.replica().set_memory_share(MemoryShare { rows_bytes, queue_bytes: usize::MAX });
+            cluster.settle();
+        }
+        assert_eq!(cluster.replica().stats().cold_rows, 1);
+        let [a, b] = cluster.job(1);
+        cluster.push(a, first(a));
+        cluster.push(b, first(b));
+        assert_eq!(row_in(&cluster.read(b, PEEK, 1)), (1, -3.0));
+        cluster.replica().stats().peeks_delayed
+    };
+    assert_eq!(delayed_peeks(), 0);
+    assert_eq!(embank_planted::with(Bug::FetchesOnlyWhenDue, delayed_peeks), 1);
+}
+
+#[test]
 fn gradients_are_added_in_the_order_of_their_hosts_however_they_arrive() {
     let sums = |order: [usize; 3]| {
         let mut cluster = Cluster::new();

@@ -156,7 +156,6 @@ impl RowStore {
             idle.resize(word + 1, Cell::new(0));
         }
         let was_idle = idle[word].replace(idle[word].get() | bit) & bit != 0;
-        planted!(Bug::ForgetsAnnouncedRows, let was_idle = true);
         (was_idle && self.homes.get(number) != Home::FREE).then_some(Slot(number))
     }
 

@@ -87,6 +87,9 @@ impl RowStore {
                 self.free.listed.clear();
             }
             self.free.listed.shrink_to_fit();
+            if self.count_cold() > 0 {
+                self.rows.give_back_spare();
+            }
         }
     }
 }

@@ -67,6 +67,12 @@ impl Slab {
         }
     }
 
+    /// Gives back the memory that waits for more slots, and keeps none from now on.
+    pub fn give_back_spare(&mut self) {
+        let in_last_chunk = self.len.saturating_sub(1) % self.slots_a_chunk + 1;
+        self.allocator.give_back_spare(self.chunks.last_mut(), in_last_chunk as usize * self.slot_bytes);
+    }
+
     #[inline(always)]
     pub fn get(&self, slot: u32) -> &[u8] {
         let (chunk, offset) = self.locate(slot);

@@ -63,15 +63,11 @@ fn holds_but_for(bug: Bug, scenario: fn() -> bool) {
 
 #[test]
 fn rows_that_were_announced_are_still_in_memory_for_their_peeks() {
-    holds_but_for(Bug::ForgetsAnnouncedRows, || {
-        let mut plan = Plan { training: Training::Synchronous, workers: 2, ..plan(2, &[40], 0.04) };
-        (plan.staleness.slack, plan.cache.bytes, plan.script) = (Some(0.0), 1 << 20, Some(1000));
-        let world = trained(plan);
-        let stats = world.replica(world.holders(0)[0], 0).unwrap().stats();
-        println!("{stats:?}");
-        assert!(stats.rows_fetched > 100 && stats.rounds > 50);
-        stats.peeks_delayed * 10 < stats.rounds
-    });
+    let mut plan = Plan { training: Training::Synchronous, workers: 2, ..plan(2, &[40], 0.04) };
+    (plan.staleness.slack, plan.cache.bytes, plan.script) = (Some(0.0), 1 << 20, Some(1000));
+    let world = trained(plan);
+    let stats = world.replica(world.holders(0)[0], 0).unwrap().stats();
+    assert!(stats.rows_fetched > 100 && stats.rounds > 50 && stats.peeks_delayed == 0, "{stats:?}");
 }
 
 #[test]
