@@ -227,7 +227,7 @@ impl Shard {
         let mut rows_left = MAX_ROWS_SCANNED;
         table.walk(&mut part.cursor, |row| {
             planted!(Bug::CheckpointMissesRows if embank_rows::mix(row.header.id.0) % 16 == 15, return true);
-            if changed_at(row.header) <= part.until {
+            if (part.since.next()..=part.until).contains(&changed_at(row.header)) {
                 block.add(
                     row.header,
                     current_floats(&part.spec, part.state_reset_at, row, &mut state.decoded).as_bytes(),
