@@ -64,6 +64,7 @@ impl Pair {
             log_share,
             min_log_bytes,
             batch_bytes: 256,
+            min_in_memory: 1.0,
             writer_expiry: EXPIRY,
             ..ReplicaConfig::default()
         };
@@ -658,6 +659,9 @@ fn digest_after_a_restart(fs: SimFs) -> u64 {
 fn a_replica_that_is_out_of_memory_gives_back_that_of_however_few_rows_go() {
     let mut pair = pair_with_rows(20_000, 0, |_| {});
     pair.replicas.iter_mut().for_each(|it| it.0.set_headroom(Headroom { memory: false, disk: true }));
+    // A removal makes it save all rows, whose addresses take some memory in blocks as small as these.
+    delete(&mut pair, 1..2);
+    pair.wait(Duration::from_secs(1));
     let before = pair.replicas.each_ref().map(|it| it.0.memory_bytes());
     delete(&mut pair, (0..20_000).step_by(10));
     pair.wait(Duration::from_secs(1));
@@ -828,7 +832,8 @@ fn a_backup_that_is_catching_up_is_sent_no_more_rows_than_will_fit() {
     let budget = pair.replicas[1].0.memory_bytes() + 400_000;
     let (disk, found) = Disk::open(pair.replicas[1].1.fs_mut().clone(), DiskConfig::default()).unwrap();
     let settings = embank_shard::ShardConfig::new(ShardId(0), 1, 0);
-    pair.replicas[1] = (Replica::new(settings, member(1), ReplicaConfig::default(), found, pair.now), disk);
+    let config = ReplicaConfig { min_in_memory: 1.0, ..ReplicaConfig::default() };
+    pair.replicas[1] = (Replica::new(settings, member(1), config, found, pair.now), disk);
     pair.replicas[1].0.set_memory_share(MemoryShare { rows_bytes: budget, queue_bytes: usize::MAX });
     pair.slow_to_save = Some((1, Vec::new()));
     pair.obey(&pair.map.clone());

@@ -108,6 +108,8 @@ pub struct Plan {
     pub cache: CacheConfig,
     /// The replicas' bounds and paces.
     pub replica: ReplicaConfig,
+    /// With this, replicas have memory for only some of their rows.
+    pub tier: Option<crate::TierPlan>,
     /// How many closed writers a shard remembers.
     pub tombstones: usize,
     /// For how many entries a shard keeps the log's checksum.
@@ -172,12 +174,14 @@ impl Plan {
                 batch_bytes: 256,
                 min_log_bytes: 8192,
                 log_share: 0.2,
+                min_in_memory: 1.0,
                 max_replay: Duration::from_secs(300),
                 save_bytes_per_s: 8192,
                 copy_bytes_per_s: 8192,
                 scrub_period: Duration::from_secs(10),
                 writer_expiry: Duration::from_secs(60),
             },
+            tier: None,
             tombstones: 1024,
             checksums: 1 << 16,
             latency: Duration::from_millis(1),
@@ -362,6 +366,7 @@ impl Plan {
             mishaps: 0.0,
             disk_latency: calm.disk_latency,
             drift: 0.0,
+            tier: None,
             // On the compact wire a push is rounded by the state that was last read, which single steps go on reading.
             drains_step_by_step: self.lossy_wire != Format::Compact || self.is_lossless(),
             ..self.clone()

@@ -202,6 +202,7 @@ impl Opened {
             config: ReplicaConfig {
                 copy_bytes_per_s,
                 scrub_period,
+                min_in_memory: settings.min_in_memory,
                 log_share,
                 max_replay,
                 ..ReplicaConfig::default()
@@ -220,6 +221,7 @@ impl Opened {
             report_due: Notify::new(),
             open_files: listeners.open_files,
             replica_files,
+            spare_files: embank_store::SpareFiles::new(listeners.open_files.for_extents()),
             seats: Seats::new(0),
             workers: ReplyQueues::new(buffers.clone()),
             buffers,
