@@ -52,7 +52,8 @@ fn write_seeds() {
         ids.into_iter().for_each(|id| list.add(TableId(0), RowId(id)));
         list.finish()
     };
-    let forecasts = [[1, 2], [2, 3]].map(|ids| Forecast { pushes: list(ids), reads: list(ids) });
+    let forecasts =
+        [[1, 2], [2, 3]].map(|ids| Forecast { pushes: list(ids), reads: list(ids), ..Forecast::default() });
     seed("entries", "forecasts", &[], [Step::Forecasts(forecasts.into(), (0, 0), row(0))]);
     for table in 0..4 {
         let mut rows = WantedRowsBuilder::default();
