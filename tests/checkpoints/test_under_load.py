@@ -221,7 +221,9 @@ def test_ctrl_c_leaves_no_part_of_a_checkpoint(tmp_path: Path) -> None:
 
 def test_a_restore_that_does_not_fit_leaves_the_live_table(tmp_path: Path) -> None:
     url = tmp_path / "saved"
-    with Cluster(tmp_path, servers=2, shards=SHARDS, server_flags=["--memory", "180MB"]) as cluster:
+    with Cluster(
+        tmp_path, servers=2, shards=SHARDS, server_flags=["--memory", "180MB", "--min-in-memory", 1]
+    ) as cluster:
         fill(cluster.address)
         with embank.connect(cluster.address) as client:
             client.checkpoint(url)

@@ -6,12 +6,15 @@ import time
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 import embank
 from harness import NO_CACHE, Cluster
 from harness.process import PATIENCE_S
 from harness.wire import RawWorker, Variant, columns, varints
 from known_issues import IDS, begin, counting_table, ends_within, in_own_process, memory_mib, ones, within
+
+pytestmark = pytest.mark.usefixtures("no_rows_on_disk")
 
 
 @in_own_process()

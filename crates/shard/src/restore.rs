@@ -7,7 +7,7 @@
 //! checkpoint's rows that the table lacks. Both are ordinary changes, which the next delta carries.
 
 use embank_rows::{RowId, TableId};
-use embank_store::RowCursor;
+use embank_store::{RowCursor, Selection};
 use embank_wire::{LogIndex, Mark, Refusal, RemovalCause, TableInfo};
 
 use crate::apply::checks::invalid;
@@ -16,6 +16,7 @@ use crate::persist::block::{RowBlock, RowBlockBuilder};
 use crate::retention::ages::changed_at;
 use crate::shard::Shard;
 use crate::table::{ApplyContext, PushStats, fetch_headers};
+use crate::tier::fetching::FetchWait;
 
 /// The rows that one step looks at. That takes under a millisecond.
 const SLICE_ROWS: usize = 1 << 13;
@@ -34,6 +35,11 @@ impl Undo {
         self.cursor.rows_left()
     }
 
+    /// Whether it can get no further until the disk has answered.
+    pub fn is_waiting(&self) -> bool {
+        self.cursor.is_waiting()
+    }
+
     /// Whether it has given all its entries.
     pub fn is_done(&self) -> bool {
         self.cursor.is_done()
@@ -50,7 +56,12 @@ impl Shard {
         let is_known = (loaded_at.max(state_reset_at)..closed_at).contains(&position)
             && self.lineage.mark_at(position) == Some(mark);
         let since = if is_known { position } else { LogIndex(0) };
-        Ok(Some(Undo { table: id, since, cursor: table.begin_walk(), found: Vec::new() }))
+        Ok(Some(Undo {
+            table: id,
+            since,
+            cursor: table.begin_walk(Selection::ChangedAfter(since)),
+            found: Vec::new(),
+        }))
     }
 
     /// Looks at the next slice of the rows, and returns an entry once it has found enough for one.
@@ -59,12 +70,14 @@ impl Shard {
         let table = self.tables.get(&undo.table).filter(|it| it.has_begun(&undo.cursor));
         let table = table.ok_or(Refusal::NotPrimary)?;
         let undone = undo.since.next()..self.tables[&undo.table.owner()].push_stats.closed_at;
-        for _ in 0..SLICE_ROWS {
-            let Some((_, row)) = table.next_changed(&mut undo.cursor, undo.since) else { break };
+        let mut rows_left = SLICE_ROWS;
+        table.walk(&mut undo.cursor, |row| {
             if undone.contains(&changed_at(row.header)) {
                 undo.found.push(row.header.id);
             }
-        }
+            rows_left -= 1;
+            rows_left > 0
+        });
         let is_enough = undo.found.len() >= if undo.is_done() { 1 } else { SLICE_ROWS };
         Ok(is_enough.then(|| LogEntry::Remove {
             table: undo.table,
@@ -74,7 +87,13 @@ impl Shard {
         }))
     }
 
-    /// The entry that loads a `block`. An heir takes only the rows that it lacks, so it has to be given the newest copy
+    /// As [`Self::fetch`], for the rows that a `block` has of a table.
+    pub fn fetch_block(&self, id: TableId, block: &RowBlock, wait: &mut FetchWait) -> bool {
+        let rows = self.tables.get(&id).and_then(|table| block.rows(table.spec.row_floats()).ok());
+        self.fetch(rows.map(|rows| (id, rows.map(|row| row.header.id))), wait)
+    }
+
+    /// The entry that loads a `block`, once that is fetched for. An heir takes only the rows that it lacks, so it has to be given the newest copy
     /// of each first, and only once its undo is done.
     pub fn load_entry(&self, id: TableId, block: &RowBlock) -> Result<Option<LogEntry>, Refusal> {
         let is_heir = self.listed(id.owner(), true)?.inherits.is_some();
