@@ -64,6 +64,7 @@ from embank._job import Job
 from embank._local import local
 from embank._moment import Moment
 from embank._native import __version__
+from embank._saves import Save, saves
 from embank._stats import AgentStats, Histogram, ShardStats, Stats
 from embank._table import Table
 
@@ -101,6 +102,7 @@ __all__ = [
     "Refused",
     "Retention",
     "RowwiseAdagrad",
+    "Save",
     "Sgd",
     "ShardStats",
     "Staleness",
@@ -122,6 +124,7 @@ __all__ = [
     "list_checkpoints",
     "local",
     "prune_checkpoints",
+    "saves",
     "verify_checkpoint",
 ]
 

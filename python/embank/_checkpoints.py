@@ -50,7 +50,7 @@ def verify_checkpoint(url: Url, checkpoint: int | None = None, *, progress: bool
 
 def prune_checkpoints(url: Url, *, keep: int) -> list[int]:
     """Remove all but the latest `keep` checkpoints, which stay whole, and return the ids of the others."""
-    return _native.prune_checkpoints(os.fspath(url), max(keep, 0), None)
+    return _native.prune_checkpoints(os.fspath(url), max(keep, 0))
 
 
 def parse(summary: str) -> Checkpoint:

@@ -368,21 +368,8 @@ class Client:
         Raises:
             Refused: A file could not be written. Earlier checkpoints are as they were.
         """
-        return self._checkpoint(url, None, full=full, progress=progress)
-
-    def _checkpoint(
-        self,
-        url: Url,
-        needed: Sequence[tuple[str, int, int]] | None,
-        replaces_earlier: bool = False,
-        *,
-        full: bool = False,
-        progress: bool = True,
-    ) -> Checkpoint:
-        """Take a checkpoint. Given the tables that are `needed`, it does not fail for the sake of others."""
         self.flush()
-        transfers = self._transfers(progress)
-        return _checkpoints.parse(transfers.checkpoint(os.fspath(url), full, needed, replaces_earlier))
+        return _checkpoints.parse(self._transfers(progress).checkpoint(os.fspath(url), full, None, False))
 
     def restore(
         self,

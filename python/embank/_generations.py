@@ -93,14 +93,13 @@ def reset_state(table: "Table") -> None:
         table._rejoin()
 
 
-def check(table: "Table") -> None:
-    """Raise if this client has been shut out. A push finds that out by itself, but a save makes none."""
-    if _is_shut_out(table):
-        raise Conflict(
-            f"another process has loaded a state dict into the table {table.name!r}, or reset or restored "
-            "it, since this one began to train it. So its rows no longer belong with this model. Load a "
-            "state dict here too, or make a new embank.torch.Optimizer to train on from those rows."
-        )
+def shut_out(name: str) -> Conflict:
+    """Return the error for a client that has been shut out. A push finds that out, but a save makes none."""
+    return Conflict(
+        f"another process has loaded a state dict into the table {name!r}, or reset or restored "
+        "it, since this one began to train it. So its rows no longer belong with this model. Load a "
+        "state dict here too, or make a new embank.torch.Optimizer to train on from those rows."
+    )
 
 
 def discard_refused_updates(table: "Table") -> bool:

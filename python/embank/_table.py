@@ -286,7 +286,6 @@ class Table:
 
     _load = _generations.load
     _enforce_load = _generations.enforce_load
-    _check_generation = _generations.check
 
     def _open(self) -> _native.Table:
         if self._opened is None:

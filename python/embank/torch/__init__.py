@@ -26,6 +26,7 @@ from embank.torch._optimizer import Optimizer
 from embank.torch._prefetch import prefetch
 from embank.torch._resume import resume
 from embank.torch._saved import Saved
+from embank.torch._saving import Saving
 from embank.torch._table_checkpoint import restore_tables, save_tables
 
 __all__ = [
@@ -36,6 +37,7 @@ __all__ = [
     "Optimizer",
     "RowsMismatch",
     "Saved",
+    "Saving",
     "WeightError",
     "accept_current_rows",
     "clip_grad_norm_",

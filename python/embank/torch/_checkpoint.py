@@ -1,82 +1,143 @@
-"""Saving the dense model and its tables as one, across ranks.
-
-A folder holds ``dense.pt``, which names the checkpoint of the tables that belongs with it. That
-file is replaced last and atomically, so a save that fails leaves the one before it in force. A later
-save of the dense state alone is ``dense-alone.pt``, which names only the moment that the tables were at.
-"""
+"""Saving the dense model and its tables as one, across ranks."""
 
 from __future__ import annotations
 
-import io
+import copy
+import operator
 import os
-import pickle
-import uuid
 from collections.abc import Iterable, Mapping
 from contextlib import ExitStack
-from functools import partial
-from pathlib import Path
-from typing import Any
+from typing import Any, Literal, overload
 
 import torch
 import torch.distributed as dist
 from torch import nn
+from torch.utils._pytree import tree_leaves
 
-from embank import CheckpointNotFound, Table, _native
-from embank.torch import _per_rank, _save_folder, _sharded
+from embank import Client, Moment, Save, Table, _native
+from embank.torch import _per_rank, _save_lock, _sharded
 from embank.torch._bank import Bank
-from embank.torch._gaps import watch_gaps
-from embank.torch._job import drain_declared_jobs, is_in_step_with_others
+from embank.torch._cut import Cut, tables_of
+from embank.torch._job import is_in_step_with_others
 from embank.torch._moments import moments_of
+from embank.torch._ownership import Notes
 from embank.torch._ranks import Ranks
+from embank.torch._save_writer import SaveWriter, await_background_save
+from embank.torch._saving import Saving
 from embank.torch._state_dict import Visit, snapshot, visiting
-from embank.torch._table_checkpoint import (
-    find_checkpoint,
-    note_rows,
-    refuse_changing_members,
-    save_rows,
-    tables_of,
-)
 from embank.torch._table_module import TableModule
 from embank.torch._weight import Weight
 
-DENSE_FILE, DENSE_ALONE_FILE = "dense.pt", "dense-alone.pt"
 
-
+@overload
 def save(
     folder: str | os.PathLike[str],
     state: Mapping[str, Any],
     *,
+    wait: Literal[True] = True,
+    keep: int = ...,
+    drain: bool = ...,
+    tables: bool = ...,
+    tables_url: str | None = ...,
+    group: dist.ProcessGroup | None = ...,
+) -> Save: ...
+@overload
+def save(
+    folder: str | os.PathLike[str],
+    state: Mapping[str, Any],
+    *,
+    wait: Literal[False],
+    keep: int = ...,
+    drain: bool = ...,
+    tables: bool = ...,
+    tables_url: str | None = ...,
+    group: dist.ProcessGroup | None = ...,
+) -> Saving[Save]: ...
+def save(
+    folder: str | os.PathLike[str],
+    state: Mapping[str, Any],
+    *,
+    wait: bool = True,
+    keep: int = 1,
+    drain: bool = True,
     tables: bool = True,
     tables_url: str | None = None,
     group: dist.ProcessGroup | None = None,
-) -> None:
+) -> Save | Saving[Save]:
     """Saves ``state`` and its models' tables as of the same step. Every rank must call it.
 
-    It drains the job first. A second save to the folder waits for the first. All ranks wait until the tables
-    are written, and time out only if that gets no further. The save replaces the folder's earlier
-    one, and writes only the rows that changed since, but reads all the others to check them.
+    It writes only the rows that changed since the folder's last save, but reads all the others to check them.
+    Until it is complete, that one stays in force. A second save of tables to the folder waits for the first.
 
     Args:
-        folder: Where rank 0 writes the dense state.
+        folder: A folder, or ``s3://bucket/prefix``. Rank 0 writes the dense state there. The servers write
+            the rows if it is under their ``--checkpoint-root``. If they have none, the rows pass through
+            rank 0, which needs the operator's token.
         state: Models, optimizers, schedulers and anything else with a ``state_dict``, and plain
             values such as the step. What differs between ranks, such as a loader's place, is kept for
             each. What FSDP2 or ZeRO has sharded is gathered whole.
+        wait: Turn it off to hold the ranks only until the dense state is copied and every shard has begun
+            a snapshot. The files are then written while training goes on. Such a save fails if a primary
+            is lost meanwhile. One that waits survives that, and times out only if it gets no further.
+        keep: How many saves with tables stay in the folder, this one included.
+        drain: Turn it off to leave out the gradients that hosts hold back, which a roll-back then loses.
+            The save is quicker, and the job gives the bits of one that never saved.
         tables: Turn it off to save only the dense state, which neither drains the job nor waits for any
-            rows. The rows outlive the trainers, so that is enough to resume with ``"skip ahead"``. The
-            folder's last full save stays, for a roll-back.
-        tables_url: Where the *servers* write the rows: ``s3://...``, or a folder that they all
-            see. By default ``folder/tables``. Other folders' saves may need what is at a URL that
-            you give, so old checkpoints stay there until you call :func:`embank.prune_checkpoints`.
+            rows. The rows outlive the trainers, so that is enough to resume with ``"skip ahead"``. It
+            replaces only earlier saves of its own kind.
+        tables_url: Another place for the rows than ``folder/tables``. Other folders' saves may need what is
+            there, so old checkpoints stay until you call :func:`embank.prune_checkpoints`.
         group: The ranks that train together. By default, all of ``torch.distributed``.
+
+    Returns:
+        The save, or with ``wait=False`` a :class:`Saving` whose result it is.
 
     Example::
 
-        embank.torch.save("runs/ads", {"model": model, "dense": dense, "step": step})
+        state = {"model": model, "optimizer": optimizer, "loader": loader, "step": step}
+        saving = embank.torch.save("s3://models/ads", state, wait=False, keep=24)
     """
-    if not isinstance(tables, bool):
-        raise TypeError(f"tables must be True or False, not {tables!r}")
-    ranks, folder = Ranks(group), _save_folder.local_path(folder)
-    path = folder / (DENSE_FILE if tables else DENSE_ALONE_FILE)
+    for name, flag in {"wait": wait, "drain": drain, "tables": tables}.items():
+        if not isinstance(flag, bool):
+            raise TypeError(f"{name} must be True or False, not {flag!r}")
+    if operator.index(keep) < 1:
+        raise ValueError(f"keep must be at least 1, not {keep}")
+    ranks, url = Ranks(group), _native.absolute_url(os.fspath(folder))
+    tables_url = _native.absolute_url(os.fspath(tables_url)) if tables_url and tables else None
+
+    def write_rows() -> dict[str, Moment]:
+        stack.enter_context(writer.begun())
+        return cut.moments
+
+    with ranks.in_step(), ExitStack() as stack:
+        banks = without_guests(find_banks(state, ranks)[0], state)
+        client = tables_of(banks)[0].client
+        ranks.on_first(lambda: await_background_save(url, to_end=tables or not wait))
+        cut = Cut(banks, ranks, drain=drain if tables else None, holds=tables and not wait)
+        writer = SaveWriter(url, client, cut, has_rows=tables, tables_url=tables_url, keep=keep)
+        if wait:
+            if tables and ranks.size == 1 and is_in_step_with_others(tables_of(banks)):
+                stack.enter_context(_save_lock.leaving_together(url, client._options["timeout"]))
+            cut.moments = ranks.on_first(write_rows) or {}
+        elif ranks.is_first:
+            stack.callback(cut.transfers.end_cut)
+        notes = Notes.take(banks, cut.moments, cut.cluster, ranks)
+        saved = _gather_dense_state(state, client, notes, ranks)
+        if wait:
+            done = ranks.on_first(lambda: writer.finish(saved, notes))
+            assert done is not None
+            return done
+        ranks.on_all(lambda: saved.update(_copy(saved) if ranks.is_first else {}))
+        if ranks.is_first:
+            writer.go_to_background(notes)
+        stack.pop_all()
+        return Saving(lambda: writer.run_in_background(saved, notes), f"the save to {url}", client, ranks)
+
+
+def _gather_dense_state(
+    state: Mapping[str, Any], client: Client, notes: Notes, ranks: Ranks
+) -> dict[str, Any]:
+    """Only the first rank's result is whole."""
     stateful = {key: it for key, it in state.items() if hasattr(it, "state_dict")}
     states: dict[str, Any] = {}
 
@@ -92,60 +153,21 @@ def save(
                 given[key] = _sharded.map_values(_copy_if_weight, given[key])
         states.update(given)
 
-    def write() -> None:
-        saved = {
-            "stateful": {key: whole[key] for key in stateful},
-            "plain": {key: value for key, value in whole.items() if key not in stateful},
-            "by_rank": differences,
-            "tables": reference if tables_url else reference | {"url": None},
-            "token": (token := uuid.uuid4().hex),
-        }
-        _save_folder.replace_file(path, partial(_save_folder.write_with_checksums, saved), check)
-        watch_gaps(client, notes.moments, folder, token)
-        if tables:
-            _save_folder.remove_file(folder / DENSE_ALONE_FILE)  # It would pass for the later one.
-        if tables and not tables_url:
-            _prune_before(reference)
+    on_first = [key for key, it in stateful.items() if _sharded.consolidate(it, ranks)]
+    ranks.on_all(collect)
+    whole = _sharded.gather(states, keep=ranks.is_first)
+    everywhere = {key: it for key, it in states.items() if key not in on_first}
+    return {
+        "stateful": {key: it for key, it in whole.items() if key in stateful},
+        "plain": {key: it for key, it in whole.items() if key not in stateful},
+        "by_rank": _per_rank.gather_differences(everywhere, ranks),
+    }
 
-    def check(unfinished: Path) -> None:
-        # A value that resume() would refuse to unpickle must fail now, not after the crash.
-        try:
-            torch.load(unfinished, map_location="cpu", weights_only=True, mmap=True)
-        except pickle.UnpicklingError as error:
-            keys = [key for key, it in whole.items() if not _is_loadable((it, differences.get(key)))]
-            raise pickle.UnpicklingError(
-                f"resume() could not read {keys} back, since it takes only tensors and Python's own values. "
-                "Convert them, as with float(), tolist() or vars(), or allow their classes with "
-                "torch.serialization.add_safe_globals. The earlier save is still in force."
-            ) from error
-        if not tables:
-            return
-        find_checkpoint(reference)  # Another save may have pruned it, if locks do not reach its machine.
-        if not tables_url:  # The earlier rows are of no use once their dense state has been replaced.
-            _native.verify_added(reference["url"], reference["checkpoint"])
 
-    with ranks.in_step(), ExitStack() as lock:
-        banks = without_guests(find_banks(state, ranks)[0], state)
-        its = tables_of(banks)
-        client, timeout = its[0].client, its[0].client._options["timeout"]
-        if tables:
-            refuse_changing_members(its)
-            # Before the lock, which each of their trainers takes in turn.
-            ranks.on_all(lambda: drain_declared_jobs(its), is_long=True)
-            if ranks.size == 1 and is_in_step_with_others(its):
-                lock.enter_context(_save_folder.leaving_together(folder, timeout))
-        ranks.on_first(lambda: lock.enter_context(_save_folder.locked(folder, timeout)))
-        if tables:
-            url = tables_url or own_tables(folder)
-            reference, notes = save_rows(banks, url, ranks, replaces_earlier=not tables_url)
-        else:
-            reference, notes = note_rows(banks, ranks)
-        on_first = [key for key, it in stateful.items() if _sharded.consolidate(it, ranks)]
-        ranks.on_all(collect)
-        whole = _sharded.gather(states, keep=ranks.is_first)
-        everywhere = {key: it for key, it in states.items() if key not in on_first}
-        differences = _per_rank.gather_differences(everywhere, ranks)
-        ranks.on_first(write)
+def _copy(saved: dict[str, Any]) -> dict[str, Any]:
+    """One that training does not change, and that takes no memory on a GPU."""
+    tensors = (it for it in tree_leaves(saved) if type(it) is torch.Tensor)
+    return copy.deepcopy(saved, {id(it): it.detach().to("cpu", copy=True) for it in tensors})
 
 
 def find_banks(state: Mapping[str, Any], ranks: Ranks) -> tuple[list[Bank], dict[str, Any]]:
@@ -176,11 +198,6 @@ def without_guests(banks: Iterable[Bank], state: Mapping[str, Any]) -> list[Bank
     ]
 
 
-def own_tables(folder: Path) -> str:
-    """Never stored, since a folder may be moved and another run may take its place."""
-    return str(folder.absolute() / "tables")
-
-
 def models_in(state: Mapping[str, Any]) -> nn.Module:
     return nn.ModuleList(it for it in state.values() if isinstance(it, nn.Module))
 
@@ -189,23 +206,5 @@ def banks_in(model: nn.Module) -> list[Bank]:
     return [bank for it in model.modules() if isinstance(it, TableModule) for bank in it._banks]
 
 
-def _is_loadable(value: Any) -> bool:
-    torch.save(value, file := io.BytesIO())
-    try:
-        torch.load(io.BytesIO(file.getvalue()), map_location="cpu", weights_only=True)
-    except pickle.UnpicklingError:
-        return False
-    return True
-
-
 def _copy_if_weight(value: Any) -> Any:
     return snapshot(value) if isinstance(value, Weight) else value
-
-
-def _prune_before(reference: Mapping[str, Any]) -> None:
-    """Where locks do not reach, a later checkpoint is another save's, and either may end up in force."""
-    try:
-        _native.checkpoint_tables(reference["url"], reference["checkpoint"] + 1)
-    except CheckpointNotFound:
-        _native.prune_checkpoints(reference["url"], 1, reference["checkpoint"])
-    find_checkpoint(reference)

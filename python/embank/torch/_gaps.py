@@ -6,45 +6,51 @@ bound on them beside the save, and raises it before it hands over a step that wo
 
 from __future__ import annotations
 
-import json
 from collections.abc import Collection, Iterable, Sequence
-from contextlib import suppress
-from pathlib import Path
 from typing import Any
 from weakref import WeakKeyDictionary
 
 import numpy as np
 
 from embank import Client, Table
-from embank.torch import _save_folder
+from embank.torch._save_folder import SaveFolder
 
-_FILE = "gaps.json"
-_WATCHED: WeakKeyDictionary[Client, dict[Path, _Gaps]] = WeakKeyDictionary()
-
-
-def gaps_since(folder: Path, save: str | None) -> int:
-    """At least as many steps as the most often trained table has missed since the ``save`` of this token."""
-    with suppress(FileNotFoundError):
-        return int(json.loads((folder / _FILE).read_text()).get(save, 0))
-    return 0
+# By URL and token, oldest first.
+_WATCHED: WeakKeyDictionary[Client, dict[tuple[str, str], _Gaps]] = WeakKeyDictionary()
 
 
-def watch_gaps(client: Client, names: Collection[str], folder: Path, save: str) -> None:
-    _WATCHED.setdefault(client, {})[folder.resolve()] = _Gaps(names, folder.resolve(), save)
+def watch_gaps(client: Client, names: Collection[str], url: str, token: str, earlier: int = 0) -> None:
+    (watched := _WATCHED.setdefault(client, {})).pop((url, token), None)
+    watched[url, token] = _Gaps(names, url, token, earlier)
+
+
+def forget_earlier_saves(client: Client, url: str, token: str) -> None:
+    """For the save of this token, once it is in force."""
+    keys = list(watched := _WATCHED[client])
+    for key in keys[: keys.index((url, token))] if (url, token) in keys else ():
+        if key[0] == url:
+            watched.pop(key, None)
+
+
+def take_over_gaps(client: Client, names: Collection[str], url: str, token: str) -> int:
+    """Returns at least as many steps as the most often trained table has missed since a save."""
+    watch_gaps(client, names, url, token, gaps := SaveFolder(url).read_gaps(token))
+    forget_earlier_saves(client, url, token)
+    return gaps
 
 
 def note_step(optimizer: object, client: Client, tables: Sequence[Table], stepped: Iterable[Any]) -> None:
     """``stepped`` has the places in ``tables`` of those that have gradients, as arrays."""
     if watched := _WATCHED.get(client):
         places = list(stepped)
-        for gaps in watched.values():
+        for gaps in list(watched.values()):
             gaps.note_step(optimizer, tables, places)
 
 
 class _Gaps:
-    def __init__(self, names: Collection[str], folder: Path, save: str) -> None:
-        self._names, self._folder, self._save = set(names), folder, save
-        self._earlier = self._bound = gaps_since(folder, save)
+    def __init__(self, names: Collection[str], url: str, token: str, earlier: int) -> None:
+        self._names, self._url, self._token = set(names), url, token
+        self._earlier = self._bound = earlier
         self._missed: WeakKeyDictionary[object, Any] = WeakKeyDictionary()
 
     def note_step(self, optimizer: object, tables: Sequence[Table], stepped: list[Any]) -> None:
@@ -56,6 +62,4 @@ class _Gaps:
             missed[places] -= 1
         if self._bound < (least := missed.min()) < np.inf:
             self._bound = int(least * 1.25)  # Or a model whose tables take turns would write at every step.
-            text = json.dumps({self._save: self._bound}).encode()
-            with suppress(FileNotFoundError):  # The save has been deleted.
-                _save_folder.replace_file(self._folder / _FILE, lambda file: file.write(text), lambda _: None)
+            SaveFolder(self._url).write_gaps(self._token, self._bound)

@@ -24,14 +24,14 @@ from embank.torch._ranks import Ranks, RollCall, SomeRanks
 # identities of its tables.
 _OF_OPTIMIZERS: WeakKeyDictionary[Job, set[object]] = WeakKeyDictionary()
 _MEMBERSHIPS: WeakKeyDictionary[Job, ref[Membership]] = WeakKeyDictionary()
-# Those that a save or a restore has ended. The next one of their model declares another, if that one did not.
+# Those that a restore has ended. The next one of their model declares another, if that one did not.
 _SUSPENDED: WeakSet[Job] = WeakSet()
 
 
 class Membership:
     """One rank's place in its optimizer's job. Every rank of the group must make it at the same point.
 
-    A save or a restore ends the job and declares the next, so look ``job`` up each time that it is needed.
+    A resume or a restore ends the job and declares the next, so look ``job`` up each time that it is needed.
     """
 
     job: Job
@@ -110,7 +110,7 @@ class Membership:
     def open_job(self) -> Job:
         if self.awaits_job() and not self.tables[0].client.closed:
             raise RuntimeError(
-                "a save or a restore has ended this optimizer's job and declared no other, since it failed "
+                "a resume or a restore has ended this optimizer's job and declared no other, since it failed "
                 "or was of another model. Repeat that call with this model on all ranks, and then train on."
             )
         if self.job.closed and not self.tables[0].client.closed:
@@ -200,7 +200,7 @@ def _jobs_of_optimizers(tables: Sequence[Table]) -> list[Job]:
 
 
 def suspend(jobs: Sequence[Job]) -> None:
-    """For jobs that a save or a restore has just ended."""
+    """For jobs that a resume or a restore has just ended."""
     _SUSPENDED.update(jobs)
 
 
@@ -224,15 +224,6 @@ def end_earlier_jobs(tables: Sequence[Table], ranks: Ranks) -> int:
     kept: list[bool] = []
     ranks.on_all(lambda: kept.extend(it._open().identity() in earlier for it in tables if earlier))
     return reached if any(ranks.gather(any(kept))) else 0
-
-
-def drain_declared_jobs(tables: Sequence[Table]) -> None:
-    """A checkpoint would lack the gradients that the other hosts of a synchronous job hold."""
-    for job in dict.fromkeys(table.job for table in tables):
-        if job is None or job in _OF_OPTIMIZERS:
-            continue
-        if job.synchronous and job.hosts > 1 and job._drained_at != job.next_step:
-            job.drain()
 
 
 def is_in_step_with_others(tables: Sequence[Table]) -> bool:

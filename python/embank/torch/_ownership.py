@@ -5,7 +5,7 @@ from __future__ import annotations
 import json
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import asdict, dataclass, replace
-from typing import Any
+from typing import Any, TypeVar
 
 from embank import Client, Moment
 from embank.torch import _migration
@@ -15,6 +15,8 @@ from embank.torch._moments import UNKNOWN, is_untrained, record_of
 from embank.torch._ranks import Ranks
 
 _NOTES = "; notes "
+
+Name = TypeVar("Name", bound=str | tuple[Any, ...])
 
 
 @dataclass(frozen=True)
@@ -41,15 +43,18 @@ class Notes:
             for table in bank.tables
             if record_of(table).is_own is None and (bank.trainer or not moments[table.name].updates)
         )
-        names, client = on_any_rank(to_be_trained, ranks), tables[0].client
-        untrained = ranks.on_first(lambda: [it for it in names if is_untrained(client, it, str(moments[it]))])
-        return Notes(
-            {name: str(moments[name]) for name in on_any_rank((it.name for it in tables), ranks)},
-            on_any_rank((it for table in tables for it in record_of(table).named - {UNKNOWN}), ranks),
-            on_any_rank(trained_here(banks), ranks),
-            untrained or [],
-            cluster,
+        aliases = (it for table in tables for it in record_of(table).named - {UNKNOWN})
+        own = (it.name for it in tables), aliases, trained_here(banks), to_be_trained
+        found = on_any_rank(((kind, it) for kind, its in enumerate(own) for it in its), ranks)
+        names, named, trained, untrained = (
+            [it for at, it in found if at == kind] for kind in range(len(own))
         )
+
+        def ask_shards() -> list[str]:
+            return [it for it in untrained if is_untrained(tables[0].client, it, str(moments[it]))]
+
+        untrained = (untrained and ranks.on_first(ask_shards)) or []
+        return Notes({name: str(moments[name]) for name in names}, named, trained, untrained, cluster)
 
     @staticmethod
     def read(saved: Mapping[str, Any], banks: Sequence[Bank], ranks: Ranks) -> Notes:
@@ -113,7 +118,7 @@ def trained_here(banks: Sequence[Bank]) -> list[str]:
     ]
 
 
-def on_any_rank(names: Iterable[str], ranks: Ranks) -> list[str]:
+def on_any_rank(names: Iterable[Name], ranks: Ranks) -> list[Name]:
     """Ranks mostly have the same, so each sends only what the first one lacks."""
     own = set(names)
     first = ranks.from_first(own)

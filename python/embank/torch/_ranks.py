@@ -100,14 +100,14 @@ class Ranks:
             action()
         except kind as error:
             own = error
-        failures: list[Any] = self.gather(sent := None if own is None else self._portable(own))
+        failures: list[Any] = self.gather(sent := None if own is None else self.portable(own))
         while failures[0] == _STILL_AT_WORK:
             failures = self.gather(sent)
         for failure in (own, *failures):
             if failure is not None:
                 raise failure
 
-    def _portable(self, error: BaseException) -> BaseException:
+    def portable(self, error: BaseException) -> BaseException:
         """Pickle cannot take a local class, nor bring back one whose constructor wants other arguments."""
         try:
             pickle.loads(pickle.dumps(error))
@@ -127,7 +127,7 @@ class SomeRanks(Ranks):
         self.is_first, self._name, self._gathered = self.rank == 0, name, 0
 
     def gather(self, value: T) -> list[T]:
-        store, number = _store(), self._gathered
+        store, number = default_store(), self._gathered
         self._gathered += 1
         store.set(self._key(number, self.rank), pickle.dumps(value))
         values = [pickle.loads(store.get(self._key(number, rank))) for rank in range(self.size)]
@@ -169,8 +169,8 @@ class RollCall:
         store.compare_set(key, "", "no")
 
     def _place(self) -> tuple[Any, str]:
-        return _store(), f"embank/{self._name}/{self._held}"
+        return default_store(), f"embank/{self._name}/{self._held}"
 
 
-def _store() -> Any:
+def default_store() -> Any:
     return dist.distributed_c10d._get_default_store()

@@ -16,22 +16,18 @@ import torch.distributed as dist
 from torch import nn
 
 import embank
-from embank.torch import _migration, _per_rank, _save_folder, _sharded
+from embank import Save, _native
+from embank._saves import own_tables
+from embank.torch import _migration, _per_rank, _sharded
 from embank.torch._bank import Bank
-from embank.torch._checkpoint import (
-    DENSE_ALONE_FILE,
-    DENSE_FILE,
-    banks_in,
-    find_banks,
-    models_in,
-    own_tables,
-    without_guests,
-)
+from embank.torch._checkpoint import banks_in, find_banks, models_in, without_guests
 from embank.torch._errors import RowsMismatch, is_accepting
-from embank.torch._gaps import gaps_since, watch_gaps
+from embank.torch._gaps import take_over_gaps
 from embank.torch._moments import describe, is_at, is_trained_on, moments_of
 from embank.torch._ownership import Notes, on_any_rank
 from embank.torch._ranks import Ranks
+from embank.torch._save_folder import SaveFolder
+from embank.torch._save_writer import await_background_save
 from embank.torch._saved import Saved
 from embank.torch._state_dict import Visit, visiting
 from embank.torch._table_checkpoint import RollBack, between_jobs, find_checkpoint, go_on_from
@@ -43,7 +39,7 @@ _UNCOUNTED_STEPS = 2
 
 
 def resume(
-    folder: str | os.PathLike[str],
+    folder: str | os.PathLike[str] | Save,
     state: Mapping[str, Any],
     *,
     tables: Literal["roll back", "skip ahead", "keep going"],
@@ -56,7 +52,8 @@ def resume(
     saved and went on, provided that its dense part does.
 
     Args:
-        folder: As given to :func:`save`. Only rank 0 reads it.
+        folder: As given to :func:`save`, for its latest save, or one of :func:`embank.saves`. Only rank 0
+            reads it.
         state: The objects to load into, under the keys that they were saved with.
         tables: After a crash the cluster is ahead of the dense model, and you must choose.
             ``"roll back"`` restores the tables that the job trains, so that no step counts twice. Any other
@@ -86,18 +83,19 @@ def resume(
     """
     if tables not in ("roll back", "skip ahead", "keep going"):
         raise ValueError(f"tables must be 'roll back' or 'keep going' or 'skip ahead', not {tables!r}")
-    ranks, folder = Ranks(group), _save_folder.local_path(folder)
+    place, number = (folder.url, folder.id) if isinstance(folder, Save) else (os.fspath(folder), None)
+    ranks, url = Ranks(group), _native.absolute_url(place)
     targets = {key: it for key, it in state.items() if hasattr(it, "load_state_dict")}
     _sharded.refuse_unsupported(models_in(targets))
     with ranks.in_step():
-        if (contents := ranks.on_first(lambda: _read_save(folder, tables == "roll back"))) is None:
+        if (contents := ranks.on_first(lambda: _read_save(url, number, tables == "roll back"))) is None:
             return None
         saved = torch.load(io.BytesIO(contents), map_location="cpu", weights_only=True)
         for key in targets:
             if key not in saved["stateful"]:
-                raise ValueError(f"the save in {folder} holds no {key!r}, only {list(saved['stateful'])}")
+                raise ValueError(f"the save in {url} holds no {key!r}, only {list(saved['stateful'])}")
         plain = _take_own_part(saved, targets, ranks)
-        resuming = _Resuming(folder, saved, targets, trains, ranks)
+        resuming = _Resuming(url, saved, targets, trains, ranks)
         if tables == "roll back":
             resuming.roll_back()
         else:
@@ -105,12 +103,12 @@ def resume(
         return plain
 
 
-def _read_save(folder: Path, needs_rows: bool) -> bytes | None:
-    alone = None if needs_rows else _save_folder.read_checked(folder / DENSE_ALONE_FILE)
-    contents = alone or _save_folder.read_checked(folder / DENSE_FILE)
-    if contents is None and needs_rows and (folder / DENSE_ALONE_FILE).exists():
+def _read_save(url: str, number: int | None, needs_rows: bool) -> bytes | None:
+    await_background_save(url, to_end=True)
+    contents = (folder := SaveFolder(url)).read(number, needs_rows)
+    if contents is None and needs_rows and folder.read(number, needs_rows=False):
         raise RowsMismatch(
-            f"the saves in {folder} were made with tables=False, so there are no rows to roll back to. "
+            f"the save in {url} was made with tables=False, so there are no rows to roll back to. "
             'Resume with tables="skip ahead".'
         )
     return contents
@@ -121,17 +119,17 @@ class _Resuming:
 
     def __init__(
         self,
-        folder: Path,
+        url: str,
         saved: dict[str, Any],
         targets: Mapping[str, Any],
         trains: Collection[str] | None,
         ranks: Ranks,
     ) -> None:
-        self._folder, self._saved, self._targets = folder, saved, targets
+        self._url, self._saved, self._targets = url, saved, targets
         self._trains, self._ranks = trains, ranks
         banks, present = find_banks(targets, ranks)
         self._visit = Visit(is_resuming=True, banks=dict.fromkeys(banks))
-        self._reference = saved["tables"] | {"url": saved["tables"]["url"] or own_tables(folder)}
+        self._reference = saved["tables"] | {"url": saved["tables"]["url"] or own_tables(url)}
         self._notes = Notes.read(self._reference, self._banks(), ranks)
         if "id" in saved:  # An earlier release's optimizers name their save by that.
             self._notes = replace(self._notes, aliases=[*self._notes.aliases, saved["id"]])
@@ -160,7 +158,7 @@ class _Resuming:
         roll_back.run()
         self._finish()
         # The rows that it went with have been undone.
-        self._ranks.on_first(lambda: _save_folder.remove_file(self._folder / DENSE_ALONE_FILE))
+        self._ranks.on_first(lambda: SaveFolder(self._url).remove_saves_without_rows())
 
     def keep_going(self, *, skips: bool) -> int:
         """Returns how many steps the rows are ahead."""
@@ -181,9 +179,8 @@ class _Resuming:
         return ahead
 
     def _take_over_gaps(self) -> int:
-        if token := self._saved.get("token"):
-            watch_gaps(self._banks()[0].client, self._notes.moments, self._folder, token)
-        return gaps_since(self._folder, token)
+        token = self._saved.get("token")
+        return take_over_gaps(self._banks()[0].client, self._notes.moments, self._url, token) if token else 0
 
     def _banks(self) -> list[Bank]:
         return without_guests(self._visit.banks, self._targets)
@@ -292,7 +289,7 @@ class _Resuming:
         return ahead
 
     def _continues_old_save(self, client: embank.Client, name: str, now: embank.Moment) -> bool:
-        if _migration.continues_save(client, name, self._saved, self._folder):
+        if _migration.continues_save(client, name, self._saved, Path(self._url)):
             return True
         with suppress(embank.CheckpointNotFound, KeyError):  # It may have been rolled back to that save.
             return now.follows(find_checkpoint(self._reference)[1][name])

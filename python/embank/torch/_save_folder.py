@@ -1,167 +1,167 @@
-"""The files of ``embank.torch.save``: one writer at a time, and each file whole and durable or absent."""
+"""The files of ``embank.torch.save``, in a folder or on S3.
+
+A save takes its number by creating ``save-N.begun``. It then writes its rows and ``save-N.pt``, and last the
+manifest ``save-N.json``, which makes it exist. Only then are earlier saves removed, so a kill at any moment
+leaves the last one in force.
+
+None of that needs a lock. A save spares all rows while one with a higher number is under way. It removes the
+``.begun`` of a lower one before anything else of it, and a writer looks for its own after its manifest.
+"""
 
 from __future__ import annotations
 
-import errno
-import fcntl
 import io
-import os
+import json
+import logging
 import re
-import time
-import uuid
 import zipfile
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
-from pathlib import Path
-from typing import IO, Any
+from contextlib import suppress
+from typing import Any
 
 import torch
 
 import embank
-from embank.torch import _progress
+from embank import _native
+from embank._saves import complete, encode_manifest, file_name, numbers, own_tables, read_manifest
 
-_LOCK_FILE = "save.lock"
-_QUEUE_FILE = "queue.lock"
+# Before format 8 a folder had one save of each kind, under these names.
+_OLD_FILE, _OLD_FILE_WITHOUT_ROWS = "dense.pt", "dense-alone.pt"
 _FOLDER_FLAG = 0x10
-_UNSUPPORTED = errno.ENOSYS, errno.ENOLCK, errno.EOPNOTSUPP, errno.EINVAL
 
 
-def local_path(place: str | os.PathLike[str]) -> Path:
-    """Refuses a URL, which would pass for a folder called ``s3:``. ``Path`` leaves one of its two slashes."""
-    if re.match(r"[A-Za-z][A-Za-z0-9+.-]*:/", text := os.fspath(place)):
-        raise ValueError(
-            f"{text!r} looks like a URL, where a folder is needed. A save's dense state goes to a folder "
-            "that outlives the job, such as a mounted volume. For its rows, give `tables_url` a string."
-        )
-    return Path(text)
+class SaveFolder:
+    def __init__(self, url: str) -> None:
+        self.url, self._files = url, _native.Files(url)
 
+    def begin(self, token: str, has_rows: bool) -> int:
+        """Returns the number of a new save."""
+        number = max(numbers(self._files.names(), "begun|pt|json"), default=0) + 1
+        note = json.dumps({"token": token, "has_rows": has_rows}).encode()
+        while not self._files.publish(file_name(number, "begun"), note):
+            number += 1
+        return number
 
-@contextmanager
-def locked(folder: Path, timeout: float) -> Iterator[None]:
-    """Makes the folder, and keeps other saves out of it if its file system has locks.
+    def finish(self, number: int, dense: bytes, manifest: dict[str, Any]) -> None:
+        self._files.write(file_name(number, "pt"), dense)
+        is_published = self._files.publish(file_name(number, "json"), encode_manifest(manifest))
+        if not is_published or self.is_overtaken(number):
+            self.remove(number)
+            raise embank.Conflict(f"a later save to {self.url} has overtaken this one, and is in force")
 
-    A save touches the lock's file as it gets further, which starts the others' ``timeout`` anew.
-    """
-    folder.mkdir(parents=True, exist_ok=True)
-    for parent in folder.resolve().parents:  # Whoever made these folders, a power cut must not take them.
-        with suppress(PermissionError):
-            _sync_folder(parent)
-    with (folder / _LOCK_FILE).open("ab") as file:
-        if not _wait_for_lock(file, fcntl.LOCK_EX, file, timeout):
-            raise embank.CheckpointLocked(
-                f"another process is saving to {folder}. Try again once it has finished, or give each "
-                "job a folder of its own.",
-                url=str(folder),
-                holder="unknown",
-            )
+    def is_overtaken(self, number: int) -> bool:
+        return file_name(number, "begun") not in self._files.names()
+
+    def prune(self, number: int, manifest: dict[str, Any], keep: int) -> None:
+        """Removes what the save of this ``number`` replaces. It is in force even if that fails."""
         try:
-            with _progress.reporting(lambda: os.utime(file.fileno())):
-                yield
-        finally:
-            _try_to_lock(file, fcntl.LOCK_UN)  # Closing is not enough if a child was forked meanwhile.
+            if manifest["has_rows"]:
+                self._prune_all(number, manifest, keep)
+            else:
+                self.remove_saves_without_rows(before=number)
+        except embank.Error as error:
+            logging.getLogger("embank").warning("old saves stay in %s for now: %s", self.url, error)
 
+    def remove_saves_without_rows(self, before: float = float("inf")) -> None:
+        """Those that have followed the last save with rows, which has removed any before it."""
+        names = self._files.names()
+        for number in sorted((it for it in numbers(names, "begun|json") if it < before), reverse=True):
+            if not self._about(number).get("has_rows", True):
+                self.remove(number)
+            elif file_name(number, "json") in names:
+                break
+        if _OLD_FILE_WITHOUT_ROWS in names:  # A folder that has none may be read-only.
+            self._files.remove(_OLD_FILE_WITHOUT_ROWS)
 
-@contextmanager
-def leaving_together(folder: Path, timeout: float) -> Iterator[None]:
-    """After the block, waits for the other saves that are in theirs, for as long as those get further.
+    def remove(self, number: int) -> None:
+        gaps = self._gaps(self._about(number).get("token", "")).values()
+        for name in file_name(number, "json"), file_name(number, "pt"), *gaps, file_name(number, "begun"):
+            self._files.remove(name)
 
-    A job's trainers that have no process group save in turn, and the first one's next step would time out.
-    """
-    folder.mkdir(parents=True, exist_ok=True)
-    with (folder / _QUEUE_FILE).open("a+b") as queue, (folder / _LOCK_FILE).open("ab") as lock:
-        _wait_for_lock(queue, fcntl.LOCK_SH, lock, timeout)
+    def read(self, number: int | None, needs_rows: bool) -> bytes | None:
+        """The dense state of a save, by default of the latest one that will do."""
+        names = self._files.names()
+        if number is not None and number not in complete(names):
+            path = f"{self.url}/{file_name(number, 'json')}"
+            raise embank.FileMissing(f"{path} is missing. A later save may have replaced it.", path=path)
+        for it in reversed(complete(names)) if number is None else [number]:
+            if read_manifest(self._files, self.url, it)["has_rows"] or not needs_rows:
+                return self._read_checked(file_name(it, "pt"))
+        old = [_OLD_FILE] if needs_rows else [_OLD_FILE_WITHOUT_ROWS, _OLD_FILE]
+        return next((self._read_checked(it) for it in old if it in names and number is None), None)
+
+    def read_gaps(self, token: str) -> int:
+        """See ``_gaps``."""
+        bounds = list(self._gaps(token))
+        with suppress(embank.FileMissing):
+            bounds.append(json.loads(self._files.read("gaps.json")).get(token, 0))  # Of format 7.
+        return max(bounds, default=0)
+
+    def write_gaps(self, token: str, bound: int) -> None:
+        if self._files.names():  # Or the saves have been deleted.
+            earlier = self._gaps(token)
+            self._files.publish(f"gaps-{token}-{bound}", b"")
+            for name in (name for it, name in earlier.items() if it < bound):
+                self._files.remove(name)
+
+    def _gaps(self, token: str) -> dict[int, str]:
+        names = self._files.names()
+        return {int(found[1]): it for it in names if (found := re.fullmatch(rf"gaps-{token}-(\d+)", it))}
+
+    def _about(self, number: int) -> dict[str, Any]:
+        """A save's manifest, or else what little its first file says."""
+        with suppress(embank.FileMissing, embank.FileDamaged):
+            return read_manifest(self._files, self.url, number)
+        with suppress(embank.FileMissing, ValueError):
+            return dict(json.loads(self._files.read(file_name(number, "begun"))))
+        return {}
+
+    def _prune_all(self, number: int, manifest: dict[str, Any], keep: int) -> None:
+        names = self._files.names()
+        for it in numbers(names, "begun").difference(complete(names)):
+            if it < number:
+                self._files.remove(file_name(it, "begun"))
+        names = self._files.names()
+        others = {it: self._about(it) for it in sorted(numbers(names, "begun|pt|json") - {number})}
+        earlier = [it for it in complete(names) if it < number and others[it].get("has_rows", True)]
+        kept = earlier[::-1][: keep - 1]
+        for it in others.keys() - kept:
+            if it < number:
+                self.remove(it)
+        keeps_old = _OLD_FILE in names and len(kept) < keep - 1
+        for name in {_OLD_FILE_WITHOUT_ROWS, *([] if keeps_old else [_OLD_FILE, "gaps.json"])} & set(names):
+            self._files.remove(name)
+        later = [it for it in others if it > number and others[it].get("has_rows", True)]
+        needed = [others[it] for it in kept + later]
+        if not (manifest["tables_url"] or keeps_old) and all("checkpoint" in it for it in needed):
+            checkpoints = [it["checkpoint"] for it in needed if not it["tables_url"]]
+            _native.remove_checkpoints(own_tables(self.url), manifest["checkpoint"], checkpoints)
+
+    def _read_checked(self, name: str) -> bytes:
+        """The bytes of a file of ``torch.save``, whose checksums ``torch.load`` ignores."""
+        contents, path = self._files.read(name), f"{self.url}/{name}"
         try:
-            yield
-            _try_to_lock(queue, fcntl.LOCK_UN)
-            _wait_for_lock(queue, fcntl.LOCK_EX, lock, timeout)
-        finally:
-            _try_to_lock(queue, fcntl.LOCK_UN)
+            with zipfile.ZipFile(io.BytesIO(contents)) as archive:
+                # Earlier versions wrote none after `set_crc32_options(False)`.
+                has_checksums = any(it.CRC for it in archive.infolist())
+                problem = has_checksums and (part := archive.testzip()) and f"{part} fails its checksum"
+                # PyTorch would leave such a tensor's memory as it found it.
+                if any(it.external_attr & _FOLDER_FLAG for it in archive.infolist()):
+                    problem = "a part is marked as a folder"
+        except MemoryError:
+            raise
+        except Exception as error:  # A damaged header can raise nearly anything.
+            problem = str(error)
+        if problem:
+            raise embank.FileDamaged(f"{path} is damaged: {problem}. Resume from another save.", path=path)
+        return contents
 
 
-def replace_file(path: Path, write: Callable[[IO[bytes]], object], check: Callable[[Path], object]) -> None:
-    """Puts what ``write`` writes in the place of ``path``, unless ``check`` raises for it."""
-    for abandoned in path.parent.glob(f"{path.stem}*.partial"):
-        abandoned.unlink(missing_ok=True)
-    unfinished = path.with_suffix(f".{uuid.uuid4().hex}.partial")
-    try:
-        with unfinished.open("wb") as file:
-            write(file)
-            file.flush()
-            os.fsync(file.fileno())
-        check(unfinished)
-        unfinished.replace(path)
-    finally:
-        unfinished.unlink(missing_ok=True)
-    _sync_folder(path.parent)
-
-
-def remove_file(path: Path) -> None:
-    if path.exists():  # A folder that has none may be read-only.
-        path.unlink(missing_ok=True)
-        _sync_folder(path.parent)
-
-
-def write_with_checksums(contents: dict[str, Any], file: IO[bytes]) -> None:
-    before = torch.serialization.get_crc32_options()
+def with_checksums(contents: Any) -> bytes:
+    """What ``torch.save`` writes."""
+    before, file = torch.serialization.get_crc32_options(), io.BytesIO()
     torch.serialization.set_crc32_options(True)
     try:
         torch.save(contents, file)
     finally:
         torch.serialization.set_crc32_options(before)
-
-
-def read_checked(path: Path) -> bytes | None:
-    """The bytes of a file of ``torch.save``, whose checksums ``torch.load`` ignores, or ``None``."""
-    try:
-        contents = path.read_bytes()
-    except FileNotFoundError:
-        return None
-    try:
-        with zipfile.ZipFile(io.BytesIO(contents)) as archive:
-            # Earlier versions wrote none after `set_crc32_options(False)`.
-            has_checksums = any(it.CRC for it in archive.infolist())
-            problem = has_checksums and (part := archive.testzip()) and f"{part} fails its checksum"
-            # PyTorch would leave such a tensor's memory as it found it.
-            if any(it.external_attr & _FOLDER_FLAG for it in archive.infolist()):
-                problem = "a part is marked as a folder"
-    except MemoryError:
-        raise
-    except Exception as error:  # A damaged header can raise nearly anything.
-        problem = str(error)
-    if problem:
-        raise embank.FileDamaged(f"{path} is damaged: {problem}. Resume from another save.", path=str(path))
-    return contents
-
-
-def _wait_for_lock(file: IO[bytes], kind: int, touched_file: IO[bytes], timeout: float) -> bool:
-    touched, deadline = os.fstat(touched_file.fileno()).st_mtime_ns, time.monotonic() + timeout
-    while not _try_to_lock(file, kind | fcntl.LOCK_NB):
-        if (now := os.fstat(touched_file.fileno()).st_mtime_ns) != touched:
-            touched, deadline = now, time.monotonic() + timeout
-            _progress.note_another_save_advanced()
-        elif time.monotonic() > deadline:
-            return False
-        time.sleep(0.02)
-    return True
-
-
-def _try_to_lock(file: IO[bytes], operation: int) -> bool:
-    try:
-        fcntl.flock(file, operation)
-    except BlockingIOError:
-        return False
-    except OSError as error:
-        if error.errno not in _UNSUPPORTED:
-            raise
-    return True
-
-
-def _sync_folder(folder: Path) -> None:
-    descriptor = os.open(folder, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    except OSError as error:
-        if error.errno not in (*_UNSUPPORTED, errno.EROFS):
-            raise
-    finally:
-        os.close(descriptor)
+    return file.getvalue()

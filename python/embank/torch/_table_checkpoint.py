@@ -3,7 +3,8 @@
 from __future__ import annotations
 
 import os
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+import time
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import replace
 from typing import Any
@@ -11,28 +12,36 @@ from typing import Any
 import torch.distributed as dist
 from torch import nn
 
-from embank import Checkpoint, Moment, Table, TableInfo, UpdatesLost, _checkpoints, _native
+from embank import (
+    Checkpoint,
+    CheckpointLocked,
+    Client,
+    Moment,
+    Table,
+    TableInfo,
+    UpdatesLost,
+    _checkpoints,
+    _native,
+)
 from embank.torch._bank import Bank
+from embank.torch._cut import Cut, tables_of
 from embank.torch._errors import RowsMismatch
 from embank.torch._job import (
-    drain_declared_jobs,
     end_jobs,
     end_jobs_of_other_models,
     refuse_declared_jobs,
     suspend,
 )
-from embank.torch._members import members_of
 from embank.torch._moments import REPLACED, record_of
 from embank.torch._ownership import Notes, on_any_rank, to_roll_back
 from embank.torch._ranks import Ranks
-from embank.torch._save_folder import local_path
 from embank.torch._table_module import table_modules
 
 
 def save_tables(
     model: nn.Module, url: str | os.PathLike[str], *, group: dist.ProcessGroup | None = None
 ) -> dict[str, Any]:
-    """Drains the job, and checkpoints the cluster at that exact step. Every rank must call it.
+    """Drains the job, and checkpoints the model's tables at that exact step. Every rank must call it.
 
     Use it with ``torch.distributed.checkpoint`` or Lightning; :func:`save` does all of it for you. Take the
     model's state dict *after* this call, so that it describes the rows that were saved.
@@ -47,76 +56,38 @@ def save_tables(
         A few strings and numbers that name the checkpoint and its step. Keep them with the dense state,
         for :func:`restore_tables`.
     """
-    return save_rows(banks_of(model), url, Ranks(group), replaces_earlier=False)[0]
-
-
-def save_rows(
-    banks: Sequence[Bank], url: str | os.PathLike[str], ranks: Ranks, *, replaces_earlier: bool
-) -> tuple[dict[str, Any], Notes]:
-    """:func:`save_tables`, also for a place whose earlier checkpoint is about to be pruned."""
-    tables = tables_of(banks)
-    refuse_changing_members(tables)
-    client, location = tables[0].client, os.fspath(url)
-    if "://" not in location:
-        location = os.path.abspath(local_path(location))
-    # By id, or the dense state would be saved with whatever rows have taken their tables' names since.
-    own: set[tuple[str, int, int]] = set()
-
-    def require_awaited_rows() -> None:
-        for bank in (it for it in banks if it.saved.awaited is not None):
-            bank.saved.before_lookup(bank)
-
-    def refuse_if_shut_out() -> None:
-        for table in tables:  # Most ranks have the first one's generations, and need not ask.
-            if ranks.is_first or first.get(table.name) != generations[table.name]:
-                table._check_generation()
-
+    banks, ranks, location = banks_of(model), Ranks(group), _native.absolute_url(os.fspath(url))
     with ranks.in_step():
-        ranks.on_all(require_awaited_rows)
-        # While no coordinator answers, this leaves the job to train on.
-        cluster = ranks.on_first(lambda: client.status()["cluster"])
-        ranks.on_all(lambda: drain_declared_jobs(tables), is_long=True)
-        ranks.on_all(lambda: own.update((table.name, *table._open().identity()) for table in tables))
-        needed = sorted(set().union(*ranks.gather(own)))
-        with between_jobs(banks):
-            ranks.on_all(lambda: client.flush(tables), is_long=True)
-            checkpoint = ranks.on_first(lambda: client._checkpoint(location, needed, replaces_earlier))
-            generations = {it.name: it._open().generation() for it in tables}
-            first = ranks.from_first(generations)
-            ranks.on_all(refuse_if_shut_out)
+        cut = Cut(banks, ranks, drain=True, holds=False)
+        checkpoint = ranks.on_first(lambda: write_rows(cut, banks[0].client, location, False))
         assert checkpoint is not None
-        notes = Notes.take(banks, checkpoint.moments, cluster, ranks)
-    # `torch.distributed.checkpoint` loads only the keys that it is given, so the notes get none of their own.
-    details, step = f"{_details(checkpoint)}{notes}", max(it.first_step for it in banks)
-    return {"url": location, "checkpoint": checkpoint.id, "details": details, "step": step}, notes
-
-
-def note_rows(banks: Sequence[Bank], ranks: Ranks) -> tuple[dict[str, Any], Notes]:
-    """What :func:`save_rows` returns, for rows that stay on the cluster alone. The job goes on meanwhile."""
-    tables = tables_of(banks)
-    client, names = tables[0].client, on_any_rank((it.name for it in tables), ranks)
-
-    def check() -> None:
-        """A job that has been shut out must not put its dense state beside its successor's rows."""
-        for bank in (it for it in banks if it.saved.awaited is not None):
-            bank.saved.before_lookup(bank)
-        for table in tables if ranks.is_first else ():
-            table._check_generation()
-
-    found = ranks.on_first(lambda: (client.status()["cluster"], client.moments(names)))
-    assert found is not None
-    ranks.on_all(check)
-    notes = Notes.take(banks, dict(zip(names, found[1], strict=True)), found[0], ranks)
-    step = max([it.first_step for it in banks] + [it.job.next_step for it in tables if it.job])
-    return {"url": None, "checkpoint": None, "details": f"no checkpoint{notes}", "step": step}, notes
-
-
-def refuse_changing_members(tables: Sequence[Table]) -> None:
-    if any(members_of(table.job) for table in tables):
-        raise ValueError(
-            "with `members` the replica groups do not stop for each other, so no save has the rows of "
-            "exactly one step. Save with tables=False, and keep the rows with `embank checkpoint`."
+        return reference_to(
+            checkpoint, location, Notes.take(banks, checkpoint.moments, cut.cluster, ranks), cut
         )
+
+
+def write_rows(cut: Cut, client: Client, url: str, replaces_earlier: bool) -> Checkpoint:
+    """For the first rank. It waits up to the client's timeout for another writer at ``url``."""
+    deadline = time.monotonic() + client._options["timeout"]
+    while True:
+        try:
+            checkpoint = _checkpoints.parse(
+                cut.transfers.checkpoint(url, False, cut.needed, replaces_earlier)
+            )
+            break
+        except CheckpointLocked:
+            if time.monotonic() > deadline:
+                raise
+    if checkpoint.moments != cut.moments:  # Others have written meanwhile, and one may have loaded the table.
+        cut.ask_shards()
+    cut.moments = checkpoint.moments
+    return checkpoint
+
+
+def reference_to(checkpoint: Checkpoint | None, url: str | None, notes: Notes, cut: Cut) -> dict[str, Any]:
+    # `torch.distributed.checkpoint` loads only the keys that it is given, so the notes get none of their own.
+    details = f"{_details(checkpoint) if checkpoint else 'no checkpoint'}{notes}"
+    return {"url": url, "checkpoint": checkpoint and checkpoint.id, "details": details, "step": cut.step}
 
 
 def restore_tables(
@@ -295,17 +266,6 @@ def _named_changes(table: Table, now: TableInfo, saved: TableInfo) -> dict[str, 
     return {key: getattr(now, key) for key in keys if getattr(now, key) != getattr(saved, key)}
 
 
-def tables_of(banks: Iterable[Bank]) -> list[Table]:
-    tables = [table for bank in banks for table in bank.tables]
-    if len({table.client.address for table in tables}) > 1:
-        raise ValueError(
-            "the tables of one save must be on one cluster. Save the others by a call of their own. An "
-            "object in `state` may hold a model of another cluster if that has no Optimizer, and the model "
-            "to be saved is itself in `state`."
-        )
-    return tables
-
-
 def _details(checkpoint: Checkpoint) -> str:
     """Tells a checkpoint from a later one that got its number, after its URL was emptied."""
     return (
@@ -315,10 +275,9 @@ def _details(checkpoint: Checkpoint) -> str:
 
 @contextmanager
 def between_jobs(banks: Sequence[Bank], *, rolls_back: bool = False) -> Iterator[None]:
-    """Ends the banks' jobs for the length of a save or a restore. Every rank must do this.
+    """Ends the banks' jobs for the length of a restore. Every rank must do this.
 
-    The next jobs begin at the banks' ``first_step``, which the block may set. A job that has saved thus
-    goes on from the same state as one that resumes: the same step, and an empty cache.
+    The next jobs begin at the banks' ``first_step``, which the block may set.
     """
     everyone = dict.fromkeys(it.membership for it in banks)
     members = [it for it in everyone if it and (not it.job.closed or it.awaits_job())]

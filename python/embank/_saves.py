@@ -1,0 +1,104 @@
+"""The saves in a folder or on S3. `embank.torch.save` makes one; nothing here needs a cluster or PyTorch."""
+
+import json
+import os
+import re
+import zlib
+from collections.abc import Iterable
+from contextlib import suppress
+from dataclasses import dataclass, field
+from datetime import datetime, timezone
+from typing import Any
+
+from embank import _native
+from embank._checkpoints import Url
+from embank._errors import FileDamaged, FileMissing
+
+_FORMAT = 1
+
+
+@dataclass(frozen=True)
+class Save:
+    """One call of `embank.torch.save`. Give it to `embank.torch.resume`, `Client.restore` or a reader.
+
+    Attributes:
+        url: The folder or S3 prefix that it is in.
+        id: Its number there. Later saves have higher ones.
+        created: When it began.
+        values: The numbers and strings in rank 0's `state`, such as the step.
+        tables_url: Where its rows are, or `None` if it was made with `tables=False`.
+        checkpoint: The number of their checkpoint there.
+    """
+
+    url: str
+    id: int
+    created: datetime
+    values: dict[str, Any] = field(compare=False)
+    tables_url: str | None
+    checkpoint: int | None
+
+    def _rows(self) -> tuple[str, int]:
+        if self.tables_url is None or self.checkpoint is None:
+            raise ValueError(f"save {self.id} in {self.url} was made with tables=False, and has no rows")
+        return self.tables_url, self.checkpoint
+
+
+def saves(url: Url) -> list[Save]:
+    """Return the saves under `url` that are complete, oldest first. There are none if it does not exist."""
+    files = _native.Files(url := _native.absolute_url(os.fspath(url)))
+    found = []
+    for number in complete(files.names()):
+        with suppress(FileMissing):  # A later save has just removed it.
+            found.append(describe(url, number, read_manifest(files, url, number)))
+    return found
+
+
+def file_name(number: int, ending: str) -> str:
+    """Return the name of one of a save's files."""
+    return f"save-{number:06}.{ending}"
+
+
+def numbers(names: Iterable[str], ending: str) -> set[int]:
+    """Return the numbers of the saves that have a file whose ending matches this pattern."""
+    return {int(found[1]) for it in names if (found := re.fullmatch(rf"save-(\d{{6,}})\.(?:{ending})", it))}
+
+
+def complete(names: list[str]) -> list[int]:
+    """Return, in order, the numbers of the saves that have a manifest."""
+    return sorted(numbers(names, "json"))
+
+
+def own_tables(url: str) -> str:
+    """Never stored, since a folder may be moved and another run may take its place."""
+    return f"{url.rstrip('/')}/tables"
+
+
+def describe(url: str, number: int, manifest: dict[str, Any]) -> Save:
+    """Return what users see of a manifest."""
+    created, checkpoint = datetime.fromtimestamp(manifest["created"], timezone.utc), manifest["checkpoint"]
+    tables_url = None if checkpoint is None else manifest["tables_url"] or own_tables(url)
+    return Save(url, number, created, manifest["values"], tables_url, checkpoint)
+
+
+def encode_manifest(manifest: dict[str, Any]) -> bytes:
+    """Return the contents of a manifest's file."""
+    return json.dumps({"format": _FORMAT, "checksum": _checksum(manifest), "save": manifest}).encode()
+
+
+def read_manifest(files: _native.Files, url: str, number: int) -> dict[str, Any]:
+    """Return what `encode_manifest` was given."""
+    text = files.read(name := file_name(number, "json"))
+    problem = "it is truncated or corrupt"
+    with suppress(ValueError, KeyError, TypeError):
+        envelope = json.loads(text)
+        if envelope["format"] != _FORMAT:
+            problem = f"it has format {envelope['format']}, and this release reads {_FORMAT}"
+        elif envelope["checksum"] == _checksum(envelope["save"]):
+            return dict(envelope["save"])
+    raise FileDamaged(
+        f"{url}/{name} is damaged: {problem}. To use the other saves, move it away.", path=f"{url}/{name}"
+    )
+
+
+def _checksum(manifest: dict[str, Any]) -> int:
+    return zlib.crc32(json.dumps(manifest, sort_keys=True).encode())

@@ -1,0 +1,105 @@
+"""Brings all ranks to one step, and names the rows of that step.
+
+No round closes while the ranks are here. So all shards answer for that step.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Iterable, Sequence
+from typing import Any
+
+import embank
+from embank import Moment, Table, _generations, _native
+from embank.torch._bank import Bank
+from embank.torch._members import members_of
+from embank.torch._ownership import on_any_rank
+from embank.torch._ranks import Ranks
+
+
+class Cut:
+    """Every rank makes one, inside ``ranks.in_step()``.
+
+    Args:
+        banks: This rank's part of the model.
+        ranks: Those that train together.
+        drain: Whether the gradients that hosts hold back are delivered first. With ``None`` not even the last
+            round is waited for.
+        holds: Whether the shards keep these rows for ``transfers`` while training goes on. If so, call its
+            ``end_cut`` afterwards.
+    """
+
+    transfers: _native.Transfers
+    """Only the first rank has it."""
+
+    def __init__(self, banks: Sequence[Bank], ranks: Ranks, *, drain: bool | None, holds: bool) -> None:
+        tables, own = tables_of(banks), set[tuple[Any, ...]]()
+
+        def come_to_rest() -> None:
+            if drain is not None:
+                _await_updates(tables, drain)
+            for bank in (it for it in banks if it.saved.awaited is not None):
+                bank.saved.before_lookup(bank)
+            step = max([it.first_step for it in banks] + [job.next_step for job in _jobs_of(tables)])
+            for name, opened in ((it.name, it._open()) for it in tables):
+                generation = opened.generation()
+                own.add(((name, *opened.identity()), () if generation is None else (generation,), step))
+
+        def ask_shards() -> tuple[int, dict[str, Moment]]:
+            self.transfers = tables[0].client._transfers(not holds)
+            return self.transfers.cluster(), self.ask_shards(holds)
+
+        ranks.on_all(come_to_rest, is_long=True)
+        self._opened = on_any_rank(own, ranks)
+        self.step: int = max(it[2] for it in self._opened)
+        # By id, or the dense state would be saved with whatever rows have taken their tables' names since.
+        self.needed: list[tuple[str, int, int]] = sorted({it[0] for it in self._opened})
+        found = ranks.on_first(ask_shards)
+        assert found is not None
+        self.cluster, self.moments = found
+
+    def ask_shards(self, holds: bool = False) -> dict[str, Moment]:
+        """Raises if the job has been shut out: its dense state must not go with its successor's rows."""
+        found = self.transfers.cut(self.needed, holds)
+        enforced = {name: generation for name, _, generation in found}
+        for (name, *_), generations, _ in self._opened:
+            if any(it < enforced[name] for it in generations):
+                self.transfers.end_cut()
+                raise _generations.shut_out(name)
+        return {name: Moment.parse(moment) for name, moment, _ in found}
+
+
+def tables_of(banks: Iterable[Bank]) -> list[Table]:
+    tables = [table for bank in banks for table in bank.tables]
+    if len({table.client.address for table in tables}) > 1:
+        raise ValueError(
+            "the tables of one save must be on one cluster. Save the others by a call of their own. An "
+            "object in `state` may hold a model of another cluster if that has no Optimizer, and the model "
+            "to be saved is itself in `state`."
+        )
+    return tables
+
+
+def _jobs_of(tables: Sequence[Table]) -> list[embank.Job]:
+    return list(dict.fromkeys(job for table in tables if (job := table.job)))
+
+
+def _await_updates(tables: Sequence[Table], drain: bool) -> None:
+    if any(members_of(job) for job in _jobs_of(tables)):
+        raise ValueError(
+            "with `members` the replica groups do not stop for each other, so no save has the rows of "
+            "exactly one step. Save with tables=False, and keep the rows with `embank checkpoint`."
+        )
+    at_rest = set()
+    for job in _jobs_of(tables):
+        try:
+            if not drain:
+                job._native.settle()
+            elif not job.synchronous or job.hosts == 1:
+                continue
+            elif job._drained_at != job.next_step:
+                job.drain()
+            at_rest.add(job)
+        except embank.JobEnded:  # A flush delivers whatever still can be.
+            pass
+    for client in dict.fromkeys(it.client for it in tables if it.job not in at_rest):
+        client.flush([it for it in tables if it.client is client and it.job not in at_rest])

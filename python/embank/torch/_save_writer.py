@@ -1,0 +1,135 @@
+"""The first rank's part in a save: all that touches a file."""
+
+from __future__ import annotations
+
+import io
+import os
+import pickle
+import threading
+import time
+import uuid
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from typing import Any
+
+import torch
+
+import embank
+from embank import Checkpoint, Client, Save, _saves
+from embank.torch import _gaps, _progress, _save_lock
+from embank.torch._cut import Cut
+from embank.torch._ownership import Notes
+from embank.torch._save_folder import SaveFolder, with_checksums
+from embank.torch._table_checkpoint import reference_to, write_rows
+
+_LONGEST_LISTED_TEXT = 200
+_IN_BACKGROUND: dict[str, SaveWriter] = {}
+os.register_at_fork(after_in_child=_IN_BACKGROUND.clear)
+
+
+class SaveWriter:
+    def __init__(
+        self, url: str, client: Client, cut: Cut, *, has_rows: bool, tables_url: str | None, keep: int
+    ) -> None:
+        self._url, self._client, self._cut, self._keep = url, client, cut, keep
+        self._has_rows, self._tables_url = has_rows, tables_url
+        self._rows_url = tables_url or _saves.own_tables(url)
+        self._token, self._created = uuid.uuid4().hex, time.time()
+        self._checkpoint: Checkpoint | None = None
+        self._has_number, self._is_over, self._advances = threading.Event(), threading.Event(), 0
+
+    @contextmanager
+    def begun(self) -> Iterator[None]:
+        """Takes the save's number, and writes its rows."""
+        with ExitStack() as stack:
+            if self._has_rows:
+                stack.enter_context(_save_lock.locked(self._url, self._client._options["timeout"]))
+            self._folder = SaveFolder(self._url)
+            self._number = self._folder.begin(self._token, self._has_rows)
+            self._has_number.set()
+            if self._has_rows:
+                self._checkpoint = write_rows(self._cut, self._client, self._rows_url, not self._tables_url)
+            yield
+
+    def finish(self, saved: dict[str, Any], notes: Notes) -> Save:
+        """Writes the dense state, puts the save in force, and removes what it replaces."""
+        reference = reference_to(self._checkpoint, self._tables_url, notes, self._cut)
+        dense = _serialize(saved | {"tables": reference, "token": self._token})
+        manifest = {
+            "created": self._created,
+            "token": self._token,
+            "values": {key: it for key, it in saved["plain"].items() if _is_listed(key, it)},
+            "has_rows": self._has_rows,
+            "tables_url": self._tables_url,
+            "checkpoint": reference["checkpoint"],
+        }
+        try:
+            if self._checkpoint and not self._tables_url:  # The earlier rows are about to go.
+                self._cut.transfers.verify_added(self._rows_url, self._checkpoint.id)
+            self._folder.finish(self._number, dense, manifest)
+        except (embank.Conflict, embank.CheckpointNotFound, embank.FileMissing):
+            would_be_replaced = self._keep == 1 or not self._has_rows
+            if not (would_be_replaced and self._folder.is_overtaken(self._number) and self._has_successor()):
+                raise
+        else:
+            self._folder.prune(self._number, manifest, self._keep)
+        if _IN_BACKGROUND.get(self._url) is not self:
+            _gaps.watch_gaps(self._client, notes.moments, self._url, self._token)
+        _gaps.forget_earlier_saves(self._client, self._url, self._token)
+        return _saves.describe(self._url, self._number, manifest)
+
+    def go_to_background(self, notes: Notes) -> None:
+        _IN_BACKGROUND[self._url] = self
+        _gaps.watch_gaps(self._client, notes.moments, self._url, self._token)
+
+    def run_in_background(self, saved: dict[str, Any], notes: Notes) -> Save:
+        def count() -> None:
+            self._advances += 1
+
+        try:
+            with _progress.reporting(count), self.begun():
+                return self.finish(saved, notes)
+        finally:
+            self._cut.transfers.end_cut()
+            del self._cut  # It has a connection for each shard.
+            self._has_number.set()
+            self._is_over.set()
+
+    def _has_successor(self) -> bool:
+        later = (it for it in embank.saves(self._url) if it.id > self._number)
+        return any(it.checkpoint or not self._has_rows for it in later)
+
+
+def await_background_save(url: str, *, to_end: bool) -> None:
+    """Waits until this process's last one there has its number, or has come ``to_end``."""
+    if writer := _IN_BACKGROUND.get(url):
+        advances = writer._advances
+        while not (writer._is_over if to_end else writer._has_number).wait(0.1):
+            if advances != (advances := writer._advances):
+                _progress.note_another_save_advanced()
+
+
+def _is_listed(key: Any, value: Any) -> bool:
+    is_short_text = type(value) is str and len(value) <= _LONGEST_LISTED_TEXT
+    return type(key) is str and (is_short_text or type(value) in (bool, int, float))
+
+
+def _serialize(saved: dict[str, Any]) -> bytes:
+    """A value that resume() would refuse to unpickle must fail now, not after the crash."""
+    if _is_loadable(dense := with_checksums(saved)):
+        return dense
+    whole = saved["stateful"] | saved["plain"]
+    keys = [it for it in whole if not _is_loadable(with_checksums((whole[it], saved["by_rank"].get(it))))]
+    raise pickle.UnpicklingError(
+        f"resume() could not read {keys} back, since it takes only tensors and Python's own values. "
+        "Convert them, as with float(), tolist() or vars(), or allow their classes with "
+        "torch.serialization.add_safe_globals. The earlier save is still in force."
+    )
+
+
+def _is_loadable(contents: bytes) -> bool:
+    try:
+        torch.load(io.BytesIO(contents), map_location="cpu", weights_only=True)
+    except pickle.UnpicklingError:
+        return False
+    return True

@@ -1,0 +1,93 @@
+"""Work that the first rank finishes on a thread of its own, and whose outcome every rank can ask for."""
+
+from __future__ import annotations
+
+import logging
+import os
+import pickle
+import threading
+import time
+import uuid
+from collections.abc import Callable
+from concurrent.futures import Future
+from contextlib import suppress
+from typing import Any, Generic, TypeVar
+
+import torch.distributed as dist
+
+from embank import Client
+from embank.torch._ranks import Ranks, default_store
+
+T = TypeVar("T")
+
+_UNDER_WAY: dict[Future[Any], Client] = {}
+
+
+class Saving(Generic[T]):
+    """What is being written in the background. Any rank may ask about it, at any time and by itself.
+
+    Closing the client waits for it, and so does the end of the program. A failure is also logged.
+    """
+
+    __module__ = "embank.torch"
+
+    def __init__(self, work: Callable[[], T], what: str, client: Client, ranks: Ranks) -> None:
+        self._future: Future[T] = Future()
+        self._key = f"embank/saving/{uuid.uuid4().hex}"
+        store = default_store() if dist.is_initialized() and ranks.size > 1 else None
+        self._store = None if ranks.is_first else store
+
+        def tell(result: T | None, error: BaseException | None) -> None:
+            with suppress(RuntimeError):  # The other ranks may have gone, and the store with them.
+                if store is not None:
+                    store.set(self._key, pickle.dumps((result, error and ranks.portable(error))))
+            self._settle(result, error)
+            del _UNDER_WAY[self._future]
+
+        def run() -> None:
+            try:
+                result = work()
+            except BaseException as error:
+                logging.getLogger("embank").error("%s has failed: %s", what, error)
+                tell(None, error)
+            else:
+                tell(result, None)
+
+        if ranks.is_first:
+            _UNDER_WAY[self._future] = client
+            client._before_close.add(_await_all)
+            threading.Thread(target=run, name="embank-save", daemon=False).start()
+        self._key = ranks.from_first(self._key)
+
+    def done(self) -> bool:
+        """Whether it has succeeded or failed."""
+        if not self._future.done() and self._store is not None and self._store.check([self._key]):
+            self._settle(*pickle.loads(self._store.get(self._key)))
+        return self._future.done()
+
+    def result(self, timeout: float | None = None) -> T:
+        """Waits for it, and returns or raises what the call would have with ``wait=True``.
+
+        Raises:
+            TimeoutError: It goes on after ``timeout`` seconds.
+        """
+        began = time.monotonic()
+        while not self.done():
+            if timeout is not None and time.monotonic() - began >= timeout:
+                raise TimeoutError(f"it is still being written after {timeout} s")
+            time.sleep(min(0.005 + (time.monotonic() - began) / 20, 0.5))
+        return self._future.result()
+
+    def _settle(self, result: Any, error: BaseException | None) -> None:
+        if error is None:
+            self._future.set_result(result)
+        else:
+            self._future.set_exception(error)
+
+
+def _await_all(client: Client) -> None:
+    for future in [future for future, its in list(_UNDER_WAY.items()) if its is client]:
+        future.exception()
+
+
+os.register_at_fork(after_in_child=_UNDER_WAY.clear)
