@@ -11,9 +11,10 @@ use embank_wire::{MAX_ROWS_BYTES, ReadKind, Shape, Step, WantedRow, WantedRows};
 use super::answers::{Answer, Destination, Purpose};
 use super::blocks::{sort_by_table, sort_into_blocks};
 use super::common::Common;
-use super::directory::{Flags, Slot};
+use super::directory::{Entry, Flags, Slot};
 use super::lookups::Fetch;
 use super::shard::{Clocks, Shard};
+use super::values::Buffers;
 use super::writing::push_held;
 use crate::command::Ticket;
 use crate::config::{Handle, Mode};
@@ -27,6 +28,8 @@ pub(crate) struct Wanted {
     rows: Vec<Answer>,
     /// Whether it is asked even if it has no rows.
     is_needed: bool,
+    /// Whether a row that is kept lacks its copy if that has no optimizer's state.
+    wants_state: bool,
 }
 
 /// Why rows are read, which decides how.
@@ -50,7 +53,13 @@ impl Wanted {
     /// For a `step` that is the shard's current one or the next. A solo host's copies are good for all steps.
     pub fn new(step: u64, shard: &Shard) -> Self {
         let step = if shard.mode == Mode::Solo { shard.step } else { step.max(shard.step) };
-        Self { step, is_for_later: step > shard.step, rows: Vec::new(), is_needed: false }
+        Self { step, is_for_later: step > shard.step, rows: Vec::new(), is_needed: false, wants_state: false }
+    }
+
+    /// The same for rows that are announced. A solo host reads a row without its state until it keeps it, and cannot step
+    /// such a copy. Unless it is read again now, the lookup after its first gradient waits for a commit and a read.
+    pub fn announced(step: u64, shard: &Shard) -> Self {
+        Self { wants_state: shard.mode == Mode::Solo, ..Self::new(step, shard) }
     }
 
     /// Asks for the tables' clocks, even if for no rows, unless such a read is still unanswered. Otherwise every call during
@@ -73,7 +82,7 @@ impl Wanted {
         slot_of: impl Fn(&T) -> Slot,
         clocks: Option<&Clocks>,
     ) -> bool {
-        let (Common { tables, directory, reports, .. }, mut has_left_out) = (lane, false);
+        let (Common { tables, directory, copies, reports, .. }, mut has_left_out) = (lane, false);
         self.rows.reserve(rows.len());
         for (i, slot) in rows.iter().map(&slot_of).enumerate() {
             directory.prefetch_ahead(rows, i, &slot_of);
@@ -84,12 +93,14 @@ impl Wanted {
                 true => self.rows.get(entry.place as usize).is_some_and(|it| it.slot == slot),
                 false => entry.is(Flags::ASKED),
             };
-            if entry.is_good(self.step, oldest_clock) || is_listed || !known.is_readable() {
+            let is_good = entry.is_good(self.step, oldest_clock);
+            let lacks_state = self.wants_state && entry.is_kept() && !has_state(copies, entry, known.shape);
+            if (is_good && !lacks_state) || is_listed || !known.is_readable() {
                 continue;
             } else if self.is_for_later && !known.is_read_ahead {
                 has_left_out = true;
                 continue;
-            } else if entry.expires > self.step {
+            } else if entry.expires > self.step && !is_good {
                 reports.recall(entry.table);
             }
             (entry.place, entry.pins) = (self.rows.len() as u32, entry.pins + 1);
@@ -240,7 +251,7 @@ fn ask_for_copies(
 
 /// Adds the `rows` of one block to the read that is being built.
 fn describe(lane: &mut Common, shard: &Shard, rows: &mut [Answer]) {
-    let Common { tables, directory, held, wanted, reports, .. } = lane;
+    let Common { tables, directory, copies, held, wanted, reports, .. } = lane;
     let (is_solo, shape) = (shard.mode == Mode::Solo, tables[rows[0].table].shape);
     // One float of state lets a solo host step any copy, and tells the compact format how a row's gradients usually are.
     let is_state_cheap = shape.state_floats == 1 && (is_solo || shape.format == Format::Compact);
@@ -248,7 +259,10 @@ fn describe(lane: &mut Common, shard: &Shard, rows: &mut [Answer]) {
         directory.look_ahead(rows, i, |row| row.slot).for_each(|it| held.prefetch_note(it.held));
         let (entry, row) = (&directory[rows[i].slot], &mut rows[i]);
         // A solo host's expired copy is known to be out of date.
-        let is_reusable = if is_solo { entry.expires == u64::MAX } else { entry.copy.exists() };
+        let is_reusable = match is_solo {
+            true => entry.expires == u64::MAX && (!entry.is_kept() || has_state(copies, entry, shape)),
+            false => entry.copy.exists(),
+        };
         let (table, is_kept) = (tables[row.table].id, entry.is_kept());
         let (version, with_state) = (is_reusable.then_some(entry.version), is_state_cheap || is_kept);
         wanted.add(WantedRow { table, id: entry.id, held: version, with_state, is_kept });
@@ -259,6 +273,11 @@ fn describe(lane: &mut Common, shard: &Shard, rows: &mut [Answer]) {
     for of_table in rows.chunk_by(|a, b| a.table == b.table) {
         reports.counts(of_table[0].table).rows_requested.add(of_table.len() as u64);
     }
+}
+
+#[inline]
+fn has_state(copies: &Buffers<f32>, entry: &Entry, shape: Shape) -> bool {
+    copies.width(entry.copy) == shape.dim + shape.state_floats
 }
 
 /// Deals `blocks` of so many rows out to reads, each as large as its answer may be. There is at least one.

@@ -253,7 +253,7 @@ impl Shard {
         for cohort in cohorts.clone().filter(|it| self.joints.get(it.id).is_none()).collect::<Vec<_>>() {
             self.join(lane, cohort);
         }
-        let (mut wanted, mut has_rows) = (Wanted::new(step, self), false);
+        let (mut wanted, mut has_rows) = (Wanted::announced(step, self), false);
         for cohort in cohorts.clone() {
             let joint = self.joints.get_mut(cohort.id).expect("it was just joined");
             joint.has_unread_rows =
