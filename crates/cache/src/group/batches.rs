@@ -33,6 +33,8 @@ pub(super) struct Known {
     /// How many of those are expected, and how many are not over.
     expected: usize,
     live: usize,
+    /// The first of the packs that one call outside a job has made, as for a model that looks one table up twice.
+    first_of_call: BatchId,
     /// The step that uses it.
     step: u64,
     /// The step with which the lanes are told of it, until they have been.
@@ -223,10 +225,10 @@ impl Batches {
         self.known[first..].iter().map(|it| (it.step, it.pack.clone())).collect()
     }
 
-    /// The packs that are expected first, so that no two have the same table: in a job those of `step`, and otherwise those
-    /// whose tables are mostly among the `stepped`.
+    /// The packs that are expected first, so that no two calls have the same table: in a job those of `step`, and otherwise
+    /// those whose tables are mostly among the `stepped`.
     pub fn first_expected(&mut self, step: u64, stepped: &[Handle]) -> Vec<&mut Known> {
-        let (mut is_taken, has_job) = (ByTable::<bool>::default(), self.has_job);
+        let (mut taken_by, has_job) = (ByTable::<Option<BatchId>>::default(), self.has_job);
         let is_concerned = |it: &Known| match has_job {
             true => it.step == step && it.announce_in.is_none(),
             false => {
@@ -235,9 +237,12 @@ impl Batches {
             }
         };
         let mut is_first = |it: &Known| {
-            let is_free = it.pack.sections.iter().all(|section| !is_taken[section.table]);
-            it.pack.sections.iter().for_each(|section| is_taken[section.table] = true);
-            is_free
+            let takers = it
+                .pack
+                .sections
+                .iter()
+                .map(|section| *taken_by[section.table].get_or_insert(it.first_of_call));
+            takers.filter(|&taker| taker != it.first_of_call).count() == 0
         };
         self.known
             .iter_mut()
@@ -291,9 +296,11 @@ impl Batches {
         packer: &mut Packer,
     ) -> Vec<(usize, usize)> {
         let ((packs, layers), first) = (packer.pack(batches), self.known.len());
+        let first_of_call = packs.first().map(|it| it.id).filter(|_| !self.has_job);
         for pack in packs {
             let uses = vec![(Stage::Expected, Share::None); pack.sections.len()];
-            self.known.push(Known::new(pack, uses, step, announce_in));
+            let first_of_call = first_of_call.unwrap_or(pack.id);
+            self.known.push(Known { first_of_call, ..Known::new(pack, uses, step, announce_in) });
         }
         let mut places = Vec::with_capacity(batches.len());
         for (((table, _), layer), &share) in batches.iter().zip(layers).zip(shares) {
@@ -333,6 +340,7 @@ impl Known {
     fn new(pack: Arc<Pack>, uses: Vec<(Stage, Share)>, step: u64, announce_in: Option<u64>) -> Self {
         let count = uses.len();
         Self {
+            first_of_call: pack.id,
             pack,
             uses,
             expected: count,
