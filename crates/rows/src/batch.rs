@@ -1,7 +1,12 @@
 //! One step's ids with duplicates removed, worked out once for prefetch, lookup and update.
 
 use crate::ids::{RowId, mix};
-use crate::simd::accumulate;
+use crate::simd::{accumulate, prefetch};
+
+/// The hash table for so many ids stays in the processor's nearest caches.
+const IDS_IN_CACHE: usize = 1 << 14;
+/// In a larger one, an id's slot is asked for so many ids ahead.
+const IDS_AHEAD: usize = 24;
 
 /// The distinct rows of a list of ids, in order of first occurrence.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -28,7 +33,11 @@ impl Batch {
         let mut distinct = vec![RowId(0); ids.len()];
         let mut counts = vec![0; ids.len()];
         let mut found = 0;
+        let mut later = if ids.len() > IDS_IN_CACHE { ids[IDS_AHEAD..].iter() } else { [].iter() };
         let inverse = ids.iter().map(|&id| {
+            if let Some(later) = later.next() {
+                prefetch(std::slice::from_ref(&slots[mix(later.0) as usize & mask]));
+            }
             // Writing the id ahead makes "new" and "seen" the same case, with no branch between.
             distinct[found as usize] = id;
             let mut slot = mix(id.0) as usize & mask;
