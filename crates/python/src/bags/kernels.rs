@@ -44,6 +44,22 @@ pub(super) fn copy<'a>(rows: &[f32], dim: usize, outputs: impl Iterator<Item = (
     )
 }
 
+/// The same where the outputs follow each other.
+pub(super) fn copy_in_order(rows: &[f32], dim: usize, indices: &[u32], outputs: &mut [f32]) {
+    vectorised(
+        #[inline(always)]
+        move || {
+            by_width!(
+                dim,
+                |N| for (out, &row) in outputs.as_chunks_mut::<N>().0.iter_mut().zip(indices) {
+                    *out = rows.as_chunks().0.get(row as usize).copied().unwrap_or([0.0; N]);
+                },
+                copy(rows, dim, outputs.chunks_exact_mut(dim).zip(indices.iter().copied()))
+            )
+        },
+    )
+}
+
 /// The backward pass. It reads the gradient in order, and the sums of one table mostly stay in the cache.
 pub(super) struct Scatter<'a> {
     gradient: &'a [f32],
@@ -82,6 +98,8 @@ impl<'a> Scatter<'a> {
                     let (at, bytes) = (column + sample * stride, $dim * size_of::<f32>());
                     if $dim >= 4 && stride > $dim {
                         prefetch_at(gradient.as_ptr().wrapping_add(at + TERMS_AHEAD * stride).cast(), bytes);
+                        // The next feature's, whether it is in this pack or in the next.
+                        prefetch_at(gradient.as_ptr().wrapping_add(at + $dim.max(16)).cast(), bytes);
                     }
                     let term = $copy(&gradient[at..at + $dim]);
                     for id in ids {

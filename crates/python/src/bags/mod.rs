@@ -12,7 +12,7 @@ use numpy::{PyArray1, PyArrayDyn};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
-use self::kernels::{Scatter, add_up, copy};
+use self::kernels::{Scatter, add_up, copy, copy_in_order};
 use crate::arrays::{Array, show};
 use crate::errors::detached;
 use crate::pack::Pack;
@@ -138,6 +138,11 @@ impl<'a> Bags<'a> {
         // SAFETY: each bag has a place of its own, and is in one piece.
         let out = |at: usize| unsafe { self.matrix.part_mut(span, at, dim) };
         if self.starts.is_none() && self.weights.is_none() {
+            if self.matrix.stride == dim && self.columns == [0] {
+                // SAFETY: as above, and these places follow each other.
+                let all = unsafe { self.matrix.part_mut(span, bags.start * dim, bags.len() * dim) };
+                return copy_in_order(rows, dim, &indices[bags], all);
+            }
             return copy(rows, dim, self.placed(bags).map(|(bag, at)| (out(at), indices[bag])));
         }
         let runs = self
