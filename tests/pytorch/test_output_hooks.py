@@ -5,7 +5,6 @@ from torch import nn
 
 import embank
 from embank.torch import Optimizer, convert
-from known_issues import expect, known_issue
 
 
 class Pair(nn.Module):
@@ -17,7 +16,6 @@ class Pair(nn.Module):
         return self.first(ids[0]), self.second(ids[1])
 
 
-@known_issue("A hook on one table's output is called with `None` in another's backward pass")
 def test_a_hook_is_called_only_in_its_own_backward_pass(client):
     model = convert(Pair(), client, optimizer=embank.Sgd(0.1))
     optimizer, gradients = Optimizer(model), []
@@ -28,5 +26,19 @@ def test_a_hook_is_called_only_in_its_own_backward_pass(client):
         first.sum().backward()
         second.sum().backward()
         optimizer.step()
-    assert sum(it is not None for it in gradients) == 4
-    expect(len(gradients) == 4, gradients)
+    assert sum(it is not None for it in gradients) == len(gradients) == 4
+
+
+def test_so_is_one_on_a_weight_and_either_can_be_removed(client):
+    model = convert(Pair(), client, optimizer=embank.Sgd(0.1))
+    optimizer, gradients = Optimizer(model), []
+    model.second.weight.register_hook(gradients.append)
+    for _ in range(4):
+        first, second = model(ids := torch.randint(9, (2, 5)))
+        second.register_hook(lambda it: 3 * it)
+        second.register_hook(lambda it: 5 * it).remove()
+        first.sum().backward()
+        second.sum().backward()
+        assert torch.equal(model.second.weight.grad[:, 0].clone(), 3.0 * ids[1].bincount(minlength=9))
+        optimizer.step()
+    assert sum(it is not None for it in gradients) == len(gradients) == 4

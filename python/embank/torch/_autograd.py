@@ -6,6 +6,7 @@ each of them would cost more than their arithmetic (see `journal/design/pytorch-
 
 from __future__ import annotations
 
+from collections import OrderedDict
 from collections.abc import Sequence
 from typing import Any
 
@@ -16,7 +17,7 @@ from embank.torch._ddp import SIGNAL_SCALE
 from embank.torch._gradient import Rows, Sparse, largest_of, not_differentiable
 from embank.torch._kernels import Wanted as Wanted
 from embank.torch._kernels import kernels_for
-from embank.torch._tracing import profiled, refuse_compiled_autograd
+from embank.torch._tracing import profiled, refuse_compiled_autograd, unless_unused
 from embank.torch._trainer import note_gradient
 
 
@@ -70,6 +71,20 @@ class _Lookup(torch.autograd.Function):
                 for place, signal in zip(given, _signals(sums, largest), strict=True):
                     results[1 + len(wanted) + place] = signal if needs[1 + len(wanted) + place] else None
         return tuple(results)
+
+
+class _Hooks(OrderedDict[int, Any]):
+    def __setitem__(self, key: int, hook: Any) -> None:
+        super().__setitem__(key, unless_unused(hook))
+
+
+def _register_hook_dict(node: Any, output: Tensor) -> None:
+    """PyTorch calls this for an output's first hook. A node for each output would cost every step time."""
+    output._backward_hooks = _Hooks()
+    torch._C._FunctionBase._register_hook_dict(node, output)
+
+
+_Lookup._backward_cls._register_hook_dict = _register_hook_dict  # type: ignore[attr-defined]
 
 
 def _signals(sums: Sequence[Any], largest: Any) -> Sequence[Tensor]:

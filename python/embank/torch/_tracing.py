@@ -4,6 +4,8 @@ from __future__ import annotations
 
 import sys
 from collections.abc import Callable
+from functools import wraps
+from typing import Any
 
 import torch
 from torch._guards import CompileContext
@@ -27,6 +29,16 @@ def backward_pass() -> int | None:
 
 def after_backward(callback: Callable[[], object]) -> None:
     torch.autograd.Variable._execution_engine.queue_callback(callback)  # type: ignore[arg-type]
+
+
+def unless_unused(hook: Callable[[Any], Any]) -> Callable[[Any], Any]:
+    """Tables share an autograd node, so a pass through one would call the others' hooks with ``None``."""
+
+    @wraps(hook)
+    def call(gradient: torch.Tensor | None) -> Any:
+        return None if gradient is None else hook(gradient)
+
+    return call
 
 
 def refuse_capture() -> None:

@@ -15,6 +15,7 @@ from embank.torch._bank import Bank
 from embank.torch._errors import LEAVE_IT_OUT, RowsMismatch, WeightError, is_accepting
 from embank.torch._gradient import Rows, as_rows, too_large
 from embank.torch._hollow import Hollow
+from embank.torch._tracing import unless_unused
 from embank.torch._trainer import note_gradient
 
 _store_gradient = Tensor.grad.__set__  # type: ignore[union-attr]
@@ -87,7 +88,10 @@ class Weight(Hollow):
         if self.requires_grad and not self._converts_gradients:
             self._converts_gradients = True
             hook = torch.utils.hooks.unserializable_hook(partial(_on_gradient, ref(self)))  # type: ignore[no-untyped-call]
-            self.register_hook(hook)  # type: ignore[no-untyped-call]
+            self.register_hook(hook)
+
+    def register_hook(self, hook: Any) -> Any:
+        return super().register_hook(unless_unused(hook))  # type: ignore[no-untyped-call]
 
     def numpy(self, *, force: bool = False) -> Any:
         array = super().numpy(force=force)
@@ -199,8 +203,6 @@ def cannot_write(bank: Bank) -> WeightError:
 
 
 @torch.compiler.disable  # type: ignore[untyped-decorator]
-def _on_gradient(owner: Callable[[], Any], gradient: Tensor | None) -> Tensor | None:
-    if gradient is None:
-        return None
+def _on_gradient(owner: Callable[[], Any], gradient: Tensor) -> Tensor:
     note_gradient(owner().source.bank)
     return as_rows(owner(), gradient)
