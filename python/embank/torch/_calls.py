@@ -3,10 +3,10 @@
 from __future__ import annotations
 
 import threading
-from collections import deque
-from collections.abc import Iterator, Sequence, Set
-from contextlib import suppress
-from typing import TYPE_CHECKING, Any, TypeVar
+from collections import defaultdict, deque
+from collections.abc import Sequence, Set
+from functools import partial
+from typing import TYPE_CHECKING, Any
 from weakref import ref
 
 from embank import _packed
@@ -19,7 +19,6 @@ from embank.torch._pooling import form_of_offsets
 if TYPE_CHECKING:
     from embank.torch._table_module import TableModule
 
-T = TypeVar("T")
 Request = tuple["TableModule", Asked, Any]
 """A module, its ids, and the offsets of its bags if they are known: as an array, or as its bytes."""
 
@@ -27,6 +26,7 @@ MAX_BATCHES_AHEAD = 32
 # Reentrant activation checkpointing runs its first pass without a graph that could keep the rows.
 _CALLS_KEPT_WITHOUT_GRAPH = 8
 _DEAD_CALLS_KEPT = 64
+_new_wanted = partial(tuple.__new__, Wanted)  # Its own constructor runs in Python.
 
 
 class Watch:
@@ -84,7 +84,7 @@ class Group:
 
     def __init__(self, modules: list[TableModule], calls: list[Call], training: bool) -> None:
         self._modules, self._calls, self.is_for_training = modules, calls, training
-        self.keys, self.taken = {it.module for it in calls}, 0
+        self.keys, self.taken = {it._key for it in modules}, 0
         self._table, self._fetched_in = modules[0].tables[0], None
         for module, call in zip(modules, calls, strict=True):
             call.group = self
@@ -111,11 +111,13 @@ class Group:
 
     def end(self) -> bool:
         """Says whether all its calls were made."""
+        if self.taken == len(self._calls):
+            return True
         for module, call in zip(self._modules, self._calls, strict=True):
             if call.group is self:  # Its output refers back to it.
                 call.group, call.prepared, call.rows = None, None, ()
                 module._calls.ready[:] = [it for it in module._calls.ready if it is not call]
-        return self.taken == len(self._calls)
+        return False
 
     def _state(self) -> object:
         client = self._table.client
@@ -125,20 +127,20 @@ class Group:
     def _fetch(self) -> None:
         pairs = [it for it in zip(self._modules, self._calls, strict=True) if it[1].group is self]
         banks = [bank for module, _ in pairs for bank in module._banks]
-        rows = iter(fetch(banks, [it for _, call in pairs for it in call.packs], self.is_for_training))
-        self._fetched_in = self._state()  # type: ignore[assignment]
-        by_device: dict[object, list[tuple[Call, Wanted]]] = {}
+        rows = tuple(fetch(banks, [it for _, call in pairs for it in call.packs], self.is_for_training))
+        self._fetched_in, end = self._state(), 0  # type: ignore[assignment]
+        by_device: dict[object, tuple[list[Call], list[Wanted]]] = defaultdict(lambda: ([], []))
         for module, call in pairs:
-            call.rows = _take(rows, len(call.packs))
-            last = module._calls.form
-            if (form := last and (call.form if last.offsets else last)) and form.ids == call.packs[0].ids:
-                wanted = Wanted(module._banks[0], call.packs[0], call.rows[0], form)
-                by_device.setdefault(module._device, []).append((call, wanted))
-        for device, its in by_device.items():
-            calls, all_wanted = [it for it, _ in its], [it for _, it in its]
+            first, end, packed = end, end + len(call.packs), call.packs[0]
+            call.rows, last = rows[first:end], module._calls.form
+            if (form := last and (call.form if last.offsets else last)) and form.ids == packed.ids:
+                calls, wanted = by_device[module._device]
+                calls.append(call)
+                wanted.append(_new_wanted((banks[first], packed, rows[first], form)))
+        for device, (calls, wanted) in by_device.items():
             place = _device.place_of(device)
-            for call, it, output in zip(calls, all_wanted, attach(all_wanted, calls, device), strict=True):
-                call.prepared = (it.form, place), output
+            for call, it, output in zip(calls, wanted, attach(wanted, calls, device), strict=True):
+                call.prepared = it.form, place, output
 
 
 class Calls(threading.local):
@@ -207,23 +209,21 @@ class Calls(threading.local):
 
 def new_calls(requests: Sequence[Request]) -> list[Call]:
     """It returns at once. Another thread removes the duplicates."""
-    wanted = [
-        (bank.packer, ids, ends, module._padding())
-        for module, asked, _ in requests
-        for bank, (ids, ends) in zip(module._banks, asked, strict=True)
-    ]
-    packs = iter(_packed.pack(wanted))
-    calls = [Call(module, _take(packs, len(asked))) for module, asked, _ in requests]
-    for call, (module, asked, offsets) in zip(calls, requests, strict=True):
+    calls = []
+    for module, asked, offsets in requests:
+        padding, banks = module._padding(), module._banks
+        if len(banks) == 1:
+            wanted = [(banks[0].packer, *asked[0], padding)]
+        else:
+            wanted = [(bank.packer, *its, padding) for bank, its in zip(banks, asked, strict=True)]
+        # The garbage collector soon forgets a tuple of these. Lists would bring a full collection nearer.
+        calls.append(call := Call(tuple(_packed.pack(wanted)), padding))
         if offsets is not None:
-            with suppress(ValueError):  # The guess is wrong, or the module will raise.
+            try:  # noqa: SIM105 (that takes a microsecond)
                 call.form = form_of_offsets(module, len(asked[0][0]), offsets)
+            except ValueError:  # The guess is wrong, or the module will raise.
+                pass
     return calls
-
-
-def _take(items: Iterator[T], count: int) -> tuple[T, ...]:
-    """The garbage collector soon forgets a tuple of these. Lists would bring a full collection nearer."""
-    return (next(items),) if count == 1 else tuple([next(items) for _ in range(count)])
 
 
 def announce(modules: Sequence[TableModule], calls: Sequence[Call], steps_ahead: int) -> None:

@@ -83,7 +83,6 @@ class Converted(TableModule):
                 f"padding_idx, max_norm or scale_grad_by_freq of the table {bank.names[0]!r} was changed. "
                 "Set it before convert."
             )
-        super()._before_lookup(training)
         if self.padding_idx is not None:
             self._follow_padding(only_if_unsure=True)
 

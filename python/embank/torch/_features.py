@@ -36,7 +36,7 @@ class Features:
     def parse(self, features: Any) -> tuple[int, list[Bags]]:
         """Also returns the number of samples."""
         if isinstance(features, Mapping):
-            return self._split(self._names, *self._join(features))
+            return self._parse_dictionary(features)
         if not hasattr(features, "weights_or_none"):
             raise TypeError(
                 f"features must be a KeyedJaggedTensor or a dictionary, not {type(features).__name__}"
@@ -49,19 +49,29 @@ class Features:
             features.keys(), host_ids(features.values()), host_ids(features.lengths()), weights
         )
 
-    def _join(self, features: Mapping[str, Any]) -> tuple[Ids, Ids, Tensor | None]:
-        """A dictionary's ids, lengths and weights, as a ``KeyedJaggedTensor`` has them."""
+    def _parse_dictionary(self, features: Mapping[str, Any]) -> tuple[int, list[Bags]]:
         if not features.keys() >= self._needed:
             raise _lacks(next(it for it in self._names if it not in features))
-        given = [features[it] for it in self._names]
+        given, alike = list(map(features.__getitem__, self._names)), None
         with suppress(TypeError, RuntimeError):  # Unless all are tensors of one shape.
             alike = torch.stack(given)
-            return host_ids(alike), np.full(alike.shape[:2].numel(), alike.shape[2:].numel()), None
+        if alike is not None and not self._is_weighted:
+            return self._split_evenly(host_ids(alike), alike.shape[1:2].numel(), alike.shape[2:].numel())
         ids, lengths, weights = zip(*map(self._read, self._names, given), strict=True)
         if len(set(map(len, lengths))) > 1:
             samples = dict(zip(self._names, map(len, lengths), strict=True))
             raise ValueError(f"the features differ in their number of samples: {samples}")
-        return np.concatenate(ids), np.concatenate(lengths), torch.cat(weights) if self._is_weighted else None
+        joined = torch.cat(weights) if self._is_weighted else None
+        return self._split(self._names, np.concatenate(ids), np.concatenate(lengths), joined)
+
+    def _split_evenly(self, ids: Ids, samples: int, length: int) -> tuple[int, list[Bags]]:
+        """For features in our own order, whose bags all have this ``length``."""
+        bags, start = [], 0
+        for names, last_of_tables in zip(self.by_bank, self._last_of_tables, strict=True):
+            ends = (last_of_tables + 1) * (samples * length)
+            lengths = None if length == 1 else np.full(len(names) * samples, length)
+            bags.append(Bags(ids[start : (start := start + ends[-1])], ends, lengths, None))
+        return samples, bags
 
     def _read(self, name: str, feature: Any) -> tuple[Ids, Ids, Any]:
         if isinstance(feature, Tensor):

@@ -98,7 +98,7 @@ class Sparse:
 
     @property
     def has_rows(self) -> bool:
-        return len(self.terms[0][1]) > 0 or any(len(values) for _, values in self.terms[1:])
+        return len(self.terms[0][1]) > 0 or any(len(values) for _, values in self.terms)
 
     @property
     def is_in_cache(self) -> bool:
@@ -196,14 +196,18 @@ class Sparse:
 
     def inherit(self, terms: Sequence[Sparse]) -> Sparse:
         """Makes this a new gradient, of which all is known that holds for each of its ``terms``."""
-        is_checked = all(it.found_inf is not None for it in terms)
-        sizes = [it.largest.abs() for it in terms if it.largest is not None]
-        self.stage, self.is_placeholder = Stage.FRESH, all(it.is_placeholder for it in terms)
-        self.is_reduced = all(it.is_reduced for it in terms)
-        self.reduction = next((it.reduction for it in terms if it.reduction), None)
-        self.is_unscaled = all(it.is_unscaled for it in terms)
-        self.found_inf = terms[0].found_inf if is_checked else None
-        self.largest = reduce(torch.add, sizes) if sizes else None
+        first = terms[0]
+        is_placeholder, is_reduced, is_unscaled = first.is_placeholder, first.is_reduced, first.is_unscaled
+        reduction, found_inf, largest = None, first.found_inf, None
+        for it in terms:
+            is_placeholder, is_reduced = is_placeholder and it.is_placeholder, is_reduced and it.is_reduced
+            is_unscaled, reduction = is_unscaled and it.is_unscaled, reduction or it.reduction
+            found_inf = None if it.found_inf is None else found_inf
+            if it.largest is not None:
+                largest = it.largest.abs() if largest is None else largest + it.largest.abs()
+        self.stage, self.is_placeholder, self.is_reduced = Stage.FRESH, is_placeholder, is_reduced
+        self.is_unscaled, self.reduction = is_unscaled, reduction
+        self.found_inf, self.largest = found_inf, largest
         return self
 
     def follow_scaler(self) -> None:

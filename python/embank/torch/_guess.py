@@ -22,8 +22,8 @@ import torch
 from torch import Tensor, nn
 
 from embank.torch._calls import Group, Request, Watch, announce, are_expected, new_calls
-from embank.torch._lookup import ID_TYPES, Asked, Ids
-from embank.torch._table_module import TableModule
+from embank.torch._lookup import ID_TYPES, INT64, Asked, Ids
+from embank.torch._table_module import TableModule, job_of
 from embank.torch._tracing import is_in_backward, refuse_capture
 
 Path = tuple[Any, ...]
@@ -32,6 +32,7 @@ Path = tuple[Any, ...]
 # Runs of columns are searched for only in a tensor that is narrow enough to hold one column for each field.
 _MAX_COLUMNS = 1024
 _MAX_DEPTH = 32
+_BUILT_IN = tuple, list, dict
 
 
 @dataclass(frozen=True, eq=False)
@@ -49,7 +50,7 @@ class _Recipe:
         try:
             if not self.module._takes_tensor:
                 return self.module._ask(parts.at(self.path))
-            found = parts.array(self.path)[self.index]
+            found = parts.array(self.path, self.index)
             found = found if self.offset is None else found + self.offset
             return [(found if found.ndim == 1 else found.reshape(-1), None)]
         except Exception:  # This batch is of another form.
@@ -57,7 +58,7 @@ class _Recipe:
 
     def offsets(self, parts: _Parts) -> Ids | None:
         try:
-            return parts.array(self.bags[0])[self.bags[1]].reshape(-1) if self.bags else None
+            return parts.array(*self.bags).reshape(-1) if self.bags else None
         except Exception:
             return None
 
@@ -77,10 +78,11 @@ class Guesser:
         self._recipes: list[_Recipe] = []
         self._misses = 0
 
-    def guess(self, batch: Any) -> list[Request]:
-        parts = _Parts(batch)
+    def guess(self, batch: Any, arrays: Mapping[int, Any] = {}) -> list[Request]:
+        """``arrays`` may have some of the batch's tensors already, by their ``id``."""
+        parts = _Parts(batch, arrays)
         return [
-            (it.module, asked, it.offsets(parts))
+            (it.module, asked, it.bags and it.offsets(parts))
             for it in self._recipes
             if (asked := it.ask(parts)) is not None
         ]
@@ -210,7 +212,7 @@ class FetchTogether:
 
     def _forget_in_a_new_job(self) -> None:
         """A job that resumes has learnt nothing yet, and the one that saved must read its rows alike."""
-        job = next((job for module in self._modules if (job := module.tables[0].job)), None)
+        job = job_of(self._modules)
         if job and job.hosts > 1 and job.name != self._job:
             self._guesser, self._job = Guesser(), job.name
 
@@ -233,9 +235,10 @@ class FetchTogether:
 class _Parts:
     """The tensors and containers in a batch, by their paths."""
 
-    def __init__(self, batch: Any) -> None:
+    def __init__(self, batch: Any, arrays: Mapping[int, Any] = {}) -> None:
+        self._batch, self._arrays = batch, dict(arrays)
         self._found: dict[Path, Any] = {(): batch}
-        self._arrays: dict[Path, Ids] = {}
+        self._tensors: list[Tensor] = []  # So that no other takes the `id` of one.
 
     def at(self, path: Path) -> Any:
         if path not in self._found:
@@ -267,14 +270,20 @@ class _Parts:
     def id_tensors(self) -> list[Path]:
         return [path for path in self.paths if self._holds_ids(path)]
 
-    def array(self, path: Path) -> Ids:
+    def array(self, path: Path, index: tuple[Any, ...] = ()) -> Ids:
         """A tensor on a GPU is copied only once, however many modules take their ids from it."""
-        if path not in self._arrays:
-            tensor = self.at(path)
-            if not isinstance(tensor, Tensor) or tensor.dtype not in ID_TYPES:
-                raise TypeError("not ids")
-            self._arrays[path] = tensor.numpy(force=True).astype(np.int64, copy=False)
-        return self._arrays[path]
+        part = self._batch
+        for key in path:
+            if type(part) not in _BUILT_IN:
+                part = self.at(path)
+                break
+            part = part[key]
+        if not isinstance(part, Tensor) or part.dtype not in ID_TYPES:
+            raise TypeError("not ids")
+        if (ids := self._arrays.get(id(part))) is None or ids.dtype is not INT64:
+            ids = self._arrays[id(part)] = part.numpy(force=True).astype(INT64, copy=False)
+            self._tensors.append(part)
+        return ids[index] if index else ids
 
     def _add(self, part: Any, path: Path, containers: set[int], paths: list[Path]) -> None:
         self._found[path] = part

@@ -28,9 +28,10 @@ from embank.torch._lookup import Ids
 
 # A GPU adds up a bag in one thread for each column. A popular row's terms are added in chunks of this size.
 _CHUNK = 64
+_FLOAT = np.dtype(np.float32)
 
 
-@dataclass(eq=False)
+@dataclass(eq=False, slots=True)
 class Form:
     """What a lookup makes of its rows: an output of ``shape``, with a vector for each bag of its ``ids``."""
 
@@ -91,9 +92,10 @@ class OnHost:
         work = []
         for _, packed, rows, form in self._wanted:
             if form.columns is None or not outputs:
-                outputs.append(np.empty(form.shape, np.float32))
+                outputs.append(output := np.empty(form.shape, _FLOAT))
+                matrix = output if output.ndim == 2 else output.reshape(-1, form.shape[-1])
             weights = None if form.weights is None else form.weights.numpy()
-            work.append((packed, rows, form.lengths, weights, form.mean, form.columns, _matrix(outputs[-1])))
+            work.append((packed, rows, form.lengths, weights, form.mean, form.columns, matrix))
         _packed.gather(work, torch.get_num_threads())
         return list(map(torch.from_numpy, outputs))
 
@@ -103,13 +105,10 @@ class OnHost:
         for place, gradient in gradients.items():
             _, packed, _, form = self._wanted[place]
             weights = None if form.weights is None else form.weights.numpy()
-            matrix = _matrix(gradient.numpy(force=True))
+            array = gradient.numpy(force=True)
+            matrix = array if array.ndim == 2 else array.reshape(-1, form.shape[-1])
             work.append((packed, form.lengths, weights, form.mean, form.columns, matrix))
         return _packed.sum_by_row(work, torch.get_num_threads())
-
-
-def _matrix(array: Any) -> Any:
-    return array if array.ndim == 2 else array.reshape(-1, array.shape[-1])
 
 
 class OnDevice:

@@ -21,7 +21,8 @@ Ids = NDArray[np.int64]
 Asked = Sequence[tuple[Ids, Ids | None]]
 """For each of a module's banks: the ids of one table after the other's, and where each ends if several."""
 
-ID_TYPES = torch.int32, torch.int64, torch.uint64
+ID_TYPES = torch.int64, torch.int32, torch.uint64
+INT64 = np.dtype(np.int64)
 
 
 class Call:
@@ -36,16 +37,15 @@ class Call:
         "form",
         "group",
         "is_announced",
-        "module",
         "packs",
         "padding",
         "prepared",
         "rows",
     )
 
-    def __init__(self, module: Any, packs: Sequence[Packed]) -> None:
-        self.module, self.packs, self.is_announced = module._key, packs, False
-        self.padding: int | None = module._padding()
+    def __init__(self, packs: Sequence[Packed], padding: int | None) -> None:
+        self.packs, self.is_announced = packs, False
+        self.padding = padding
         """A load may change that before the call is made."""
         self.rows: Sequence[Values] = ()
         """For each bank, a row for each distinct id."""
@@ -53,8 +53,8 @@ class Call:
         """The ``Group`` with whose other calls it is to be fetched."""
         self.form: Any = None
         """The ``Form`` of its bags, if their offsets have been guessed too."""
-        self.prepared: tuple[object, Tensor] | None = None
-        """The form in which the module is expected to want its output, and that output."""
+        self.prepared: tuple[object, object, Tensor] | None = None
+        """The form and place in which the module is expected to want its output, and that output."""
 
     def is_for(self, asked: Asked) -> bool:
         if len(asked) == 1:
@@ -84,4 +84,5 @@ def host_ids(input: Tensor) -> Ids:
         given = input.dtype if isinstance(input, Tensor) else type(input).__name__
         raise TypeError(f"ids must be a tensor of int32, int64 or uint64, not {given}")
     ids = input.numpy(force=True)
-    return (ids if ids.ndim == 1 else ids.reshape(-1)).astype(np.int64, copy=False)
+    ids = ids if ids.ndim == 1 else ids.reshape(-1)
+    return ids if ids.dtype is INT64 else ids.astype(INT64, copy=False)

@@ -3,54 +3,38 @@
 from __future__ import annotations
 
 from collections.abc import Sequence
-from functools import lru_cache
 from typing import Any
-from weakref import WeakValueDictionary
 
-import numpy as np
 import torch
 from torch import Tensor
 from torch.nn import functional
 
+from embank._native import bag_lengths
 from embank.torch._kernels import Form, regular_form
 from embank.torch._lookup import Ids, host_ids
 
-_RAGGED: WeakValueDictionary[object, Form] = WeakValueDictionary()
-
 
 def form_of_bags(module: Any, shape: Sequence[int], offsets: Tensor | None) -> Form:
-    """For an ``EmbeddingBag``'s input of this ``shape``. Equal forms are the same object."""
+    """For an ``EmbeddingBag``'s input of this ``shape``. One that was expected is the same object."""
     if len(shape) == 2 and offsets is None:
         return regular_form((shape[0],), module._width, shape[1], module.mode == "mean")
     if len(shape) != 1 or offsets is None or offsets.dim() != 1:
         raise ValueError("the input must be 2-D without offsets, or 1-D with 1-D offsets")
-    return form_of_offsets(module, shape[0], host_ids(offsets))
+    starts = host_ids(offsets)
+    wanted = starts.tobytes(), shape[0], len(starts) - module.include_last_offset, module.mode == "mean"
+    for call in module._calls.ready:
+        if (form := call.form) and (form.offsets, form.ids, form.shape[0], form.mean) == wanted:
+            return form  # type: ignore[no-any-return]
+    return form_of_offsets(module, shape[0], starts)
 
 
 def form_of_offsets(module: Any, size: int, starts: Ids) -> Form:
     """They are checked on the host, as PyTorch's CUDA kernels do not."""
-    has_last, as_bytes = module.include_last_offset, starts.tobytes()
-    if len(starts) == size + has_last and as_bytes == _counting(len(starts)):
+    if (lengths := bag_lengths(starts, size, bool(module.include_last_offset))) is None:
         return regular_form((size,), module._width)  # Most fields of a click model have one id in every bag.
-    if form := _RAGGED.get(key := (as_bytes, size, has_last, module._width, module.mode)):
-        return form
-    lengths = -starts
-    lengths[:-1] += starts[1:]
-    lengths[-1:] += size
-    if (starts[0] or lengths.min() < 0) if len(starts) else size:
-        raise ValueError(f"the offsets must rise from 0 to at most the input's length, {size}")
-    # PyTorch lets this pass, and its kernels then disagree on what the last bag holds.
-    if has_last and lengths[-1:].tolist() != [0]:
-        raise ValueError(f"the last offset must be the input's length, {size}")
-    lengths = lengths[:-1] if has_last else lengths
-    form = _RAGGED[key] = Form((len(lengths), module._width), size, lengths, module.mode == "mean")
-    form.offsets = as_bytes
-    return form
-
-
-@lru_cache(16)
-def _counting(count: int) -> bytes:
-    return np.arange(count).tobytes()
+    return Form(
+        (len(lengths), module._width), size, lengths, module.mode == "mean", None, None, starts.tobytes()
+    )
 
 
 def pool(

@@ -15,7 +15,7 @@ from embank import Job
 from embank.torch._calls import MAX_BATCHES_AHEAD, Group, Watch, announce, new_calls
 from embank.torch._guess import Guesser
 from embank.torch._lookup import Call
-from embank.torch._table_module import TableModule, table_modules
+from embank.torch._table_module import TableModule, job_of, table_modules
 from embank.torch._untouched import Untouched
 
 T = TypeVar("T")
@@ -139,7 +139,7 @@ class _Prefetcher(Generic[T]):
             yield from batches
             return
         ahead: deque[_Ahead[T]] = deque()
-        place = _Place()
+        place = _Place({it._key: it for it in self._modules})
         for batch in batches:
             ahead.append(_Ahead(batch, Untouched(batch)))
             self._find_ids(ahead, place)
@@ -155,18 +155,19 @@ class _Prefetcher(Generic[T]):
         """Batches that were taken before the first step have to wait for what that shows."""
         # An evaluation may leave modules in `eval()` mode until the next step begins. So their present modes
         # count only if the last batch was not trained on. In a job the first batch is not announced anyway.
-        if place.job is None and self._job():
+        if place.job is None and job_of(self._modules):
             return
         wanted = place.training or {it for it in self._modules if it._is_training_call()}
         for ahead in (it for it in batches if not it.calls):
             inputs = ((module, select) for module, select in self._inputs.items() if module in wanted)
             given = [(module, module._ask(select(ahead.batch)), None) for module, select in inputs]
-            if found := [it for it in given or self._guesser.guess(ahead.batch) if it[0] in wanted]:
+            guessed = given or self._guesser.guess(ahead.batch, ahead.is_untouched.arrays)
+            if found := [it for it in guessed if it[0] in wanted]:
                 ahead.modules, ahead.calls = [it[0] for it in found], new_calls(found)
 
     def _announce(self, batches: deque[_Ahead[T]], place: _Place) -> None:
         """Tells the cache which step will use each batch. The first of them is about to be used."""
-        job = self._job()
+        job = job_of(self._modules)
         is_new_job = place.advance(job)
         # In its first step a job that resumes has yet to learn where a batch keeps its ids. The job that
         # saved knows that, but must read its rows at the same moments, or the two would part ways.
@@ -180,9 +181,6 @@ class _Prefetcher(Generic[T]):
                 announce(ahead.modules, ahead.calls, steps_ahead)
                 ahead.announced_for = wanted
 
-    def _job(self) -> Job | None:
-        return next((job for module in self._modules if (job := module.tables[0].job)), None)
-
     def _use(self, ahead: _Ahead[T], later: Iterable[_Ahead[T]], place: _Place) -> Iterator[T]:
         sharing = [it for it in later if it.is_untouched.shares_a_part_with(ahead.is_untouched)]
         if not all(it.is_untouched for it in (ahead, *sharing)):
@@ -191,7 +189,7 @@ class _Prefetcher(Generic[T]):
                 "prefetch needs a loader that yields new tensors, or clones of its buffers and views."
             )
         groups = Group.all_of(ahead.modules, ahead.calls, training=True) if ahead.announced_for else []
-        watch = Watch(place, {it._key: it for it in self._modules}, groups, only_training=True)
+        watch = Watch(place, place.modules, groups, only_training=True)
         try:
             yield ahead.batch
         finally:
@@ -223,6 +221,8 @@ class _Ahead(Generic[T]):
 class _Place:
     """Where the training loop is in its job."""
 
+    modules: dict[int, TableModule]
+    """By their keys."""
     job: Job | None = None
     step: int = 0
     batches: int = 0

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import copy
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from itertools import count
 from typing import Any
 from weakref import WeakValueDictionary
@@ -12,7 +12,7 @@ import torch
 from torch import Tensor, nn
 from torch.nn.parallel import DistributedDataParallel
 
-from embank import Table
+from embank import Job, Table
 from embank.torch import _device, _rules  # noqa: F401 (`_rules` only installs itself)
 from embank.torch._autograd import attach
 from embank.torch._bank import Bank
@@ -26,7 +26,7 @@ from embank.torch._state_dict import entry_for
 from embank.torch._tracing import is_in_backward, may_be_traced, refuse_export
 from embank.torch._weight import Weight, cannot_write, new_weight
 
-_NOT_COPIED = "_calls", "_fsdp", "_port", "_key_tensor"
+_NOT_COPIED = "_calls", "_named_banks", "_fsdp", "_port", "_key_tensor"
 _KEYS = count()
 
 MODULES: WeakValueDictionary[int, TableModule] = WeakValueDictionary()
@@ -101,6 +101,7 @@ class TableModule(nn.Module):
     def _adopt(self, weights: Mapping[str, Weight]) -> None:
         """Makes these the module's parameters."""
         self._names, self._banks = list(weights), [it.source.bank for it in weights.values()]
+        self._named_banks = tuple(zip(self._names, self._banks, strict=True))
         self._parameters.update(weights)  # type: ignore[arg-type]
         self.tables = tuple(table for it in self._banks for table in it.tables)
         self._table_names = [it.name for it in self.tables]
@@ -194,15 +195,17 @@ class TableModule(nn.Module):
         if may_be_traced():
             refuse_export()
         with_grad, has_graph, parameters = torch.is_grad_enabled(), False, self._parameters
-        for name, bank in zip(self._names, self._banks, strict=True):
+        for name, bank in self._named_banks:
             if (weight := bank.weight()) is None or parameters.get(name) is not weight:
                 self._weights()
             has_graph |= with_grad and weight.requires_grad
-        call = self._call_for(asked, self.training and with_grad, with_grad, has_graph, forms[0].offsets)
-        self._calls.form = forms[0] if may_recur else None
+        form = forms[0]
+        call = self._call_for(asked, self.training and with_grad, with_grad, has_graph, form.offsets)
+        self._calls.form = form if may_recur else None
         if prepared := call.prepared:
-            (made_for, output), call.prepared = prepared, None
-            if made_for == (forms[0], _device.place_of(self._device)) and output.requires_grad == has_graph:
+            (made_as, place, output), call.prepared = prepared, None
+            is_in_place = place is self._device or place == _device.place_of(self._device)
+            if made_as is form and is_in_place and output.requires_grad == has_graph:
                 return [output]
         return attach(list(map(Wanted, self._banks, call.packs, call.rows, forms)), call, self._device)
 
@@ -210,6 +213,10 @@ class TableModule(nn.Module):
         self, asked: Asked, training: bool, with_grad: bool, has_graph: bool, offsets: bytes | None = None
     ) -> Call:
         """The call with its rows, which are fetched unless they are at hand."""
+        for bank in self._banks:
+            if bank.is_superseded or bank.saved.check:
+                bank.before_use()
+                bank.saved.before_lookup(bank)
         self._before_lookup(training)
         unit, calls = self._follow_fsdp() if is_fsdp_in_use() else None, self._calls
         if with_grad and (trainer := self._banks[0].trainer) and trainer.membership:
@@ -234,10 +241,7 @@ class TableModule(nn.Module):
         call.rows = fetch(self._banks, call.packs, training)
 
     def _before_lookup(self, training: bool) -> None:
-        for bank in self._banks:
-            if bank.is_superseded or bank.saved.check:
-                bank.before_use()
-                bank.saved.before_lookup(bank)
+        """It may raise."""
 
     def _refuse_other_reductions(self, trainer: Any, unit: Unit | None) -> None:
         """Is asked in ``forward``, since the optimizer may never have seen the model's wrapper."""
@@ -273,6 +277,14 @@ def table_modules(model: nn.Module) -> list[TableModule]:
     if not modules:
         raise ValueError(f"{type(model).__name__} holds no embank.torch module")
     return modules
+
+
+def job_of(modules: Sequence[TableModule]) -> Job | None:
+    """That of the first which is in one."""
+    for module in modules:
+        if (bank := module._banks[0]).client._jobs and (job := bank.tables[0].job):
+            return job
+    return None
 
 
 def check_table(module: nn.Module, table: Table) -> Table:
