@@ -40,6 +40,11 @@ CASES = {
         "rebuild": "How long a rebuild takes, and what it costs training",
         "restart": "Peak disk, disk writes, and a restart of all servers",
     },
+    "sizing": {
+        "wear": "Memory for a row, bytes written for a pushed row, peak disk, and the replay",
+        "int16": "The speed with rows of 16 bits",
+        "rounding": "The gate for rows of 16 bits: held-out loss after a million steps",
+    },
     "half_broken": {
         "ailing": "How soon a job is back at its speed when one server has a bad link, disk or CPU"
     },
@@ -56,6 +61,7 @@ CASES = {
         "bounded": "Memory, disk and speed under `max_rows` while ids drift, with a failover and a restore",
         "admission": "The rows that `min_count` saves, and the loss that it costs",
     },
+    "tier": {"tier": "Training, checkpoints and rebuilds with a sixth of the memory that the rows need"},
     "scale": {"scale": "Hot-row storms, waves of flushes and dead workers, at 500 workers"},
 }
 

@@ -36,13 +36,13 @@ pub(crate) struct Args {
     /// [default: the host's name; on loopback, each server is a machine of its own]
     #[arg(long, env = "EMBANK_MACHINE", value_name = "NAME", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     machine: Option<String>,
-    /// How long SIGTERM waits for other servers to take over
+    /// How long SIGTERM waits for other servers to take over, and for the changed rows to be written
     #[arg(long, env = "EMBANK_HANDOVER_TIMEOUT", default_value = "25", value_name = "SECONDS", value_parser = seconds)]
     handover_timeout: Duration,
     /// For tests: how long the caller of a checkpoint or a restore may be silent
     #[arg(long, hide = true, default_value = "60", value_parser = seconds)]
     transfer_timeout: Duration,
-    /// Read all files back about this often, and write any damaged one anew from memory
+    /// Read all files back about this often, and write any damaged one anew
     #[arg(long, env = "EMBANK_SCRUB_PERIOD", default_value = "86400", value_name = "SECONDS", value_parser = seconds)]
     scrub_period: Duration,
     #[command(flatten)]
@@ -59,15 +59,26 @@ pub(crate) struct Args {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Resources of a server")]
 pub(crate) struct ResourceArgs {
-    /// Refuse writes rather than take more memory than this [default: 85% of the machine's or its container's, shared out]
+    /// Leave rows on disk rather than take more memory than this [default: 85% of the machine's or its container's, shared out]
     #[arg(long, env = "EMBANK_MEMORY", value_name = "SIZE", value_parser = size::parse)]
     memory: Option<u64>,
+    /// Refuse writes rather than keep less than this share of the rows in memory. With 1, no row is left on disk. Give all servers the same
+    #[arg(long, env = "EMBANK_MIN_IN_MEMORY", default_value = "0.02", value_name = "SHARE", value_parser = share)]
+    pub min_in_memory: f64,
     /// Refuse writes while the disk has less than this free
     #[arg(long, env = "EMBANK_DISK_RESERVE", default_value = "256MiB", value_name = "SIZE", value_parser = size::parse)]
     pub disk_reserve: u64,
     /// The most of one shard to copy to another server each second. A copy slows down by itself for training
     #[arg(long, env = "EMBANK_COPY_RATE", default_value = "1GiB", value_name = "SIZE", value_parser = copy_rate)]
     pub copy_rate: u64,
+    /// Write the changed rows each time that the log has grown by this share of the rows' size, or sooner if the disk lacks
+    /// room. A larger share wears the disk less, and takes more of it
+    #[arg(long, env = "EMBANK_LOG_SHARE", default_value = "1", value_name = "SHARE", value_parser = log_share)]
+    pub log_share: f64,
+    /// Write them sooner if a restart would otherwise replay a shard's log for longer than about this, on one core
+    #[arg(long, env = "EMBANK_MAX_REPLAY", default_value = "300", value_name = "SECONDS")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    pub max_replay: u32,
     /// Threads that answer workers and peers [default: the machine's cores, shared out; at most 16]
     #[arg(long, env = "EMBANK_THREADS", value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -95,11 +106,21 @@ impl ResourceArgs {
     }
 }
 
+fn share(text: &str) -> Result<f64, String> {
+    let share = text.parse().ok().filter(|share| (0.0..=1.0).contains(share));
+    share.ok_or_else(|| "expected a number from 0 to 1, such as 0.25".into())
+}
+
 /// Below a kilobyte no shard would ever get its second copy back. Such a figure has lost its unit, or means "no limit".
 fn copy_rate(text: &str) -> Result<u64, String> {
     Some(size::parse(text)?)
         .filter(|&rate| rate >= 1000)
         .ok_or_else(|| "expected at least 1kB, with a unit as in 100MiB; for no limit, give 1TiB".into())
+}
+
+fn log_share(text: &str) -> Result<f64, String> {
+    let share = text.parse().ok().filter(|share| (0.01..=100.0).contains(share));
+    share.ok_or_else(|| "expected a number from 0.01 to 100".into())
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
@@ -108,11 +129,14 @@ pub(crate) fn run(args: Args) -> Result<()> {
         coordinators: args.coordinator,
         machine: args.machine,
         memory_budget_bytes: args.resources.memory(1),
+        min_in_memory: args.resources.min_in_memory,
         disk_reserve_bytes: args.resources.disk_reserve,
         checkpoint_roots: CheckpointRoots::new(&args.resources.checkpoint_root)?,
         transfer_timeout: args.transfer_timeout,
         copy_bytes_per_s: args.resources.copy_rate,
         scrub_period: args.scrub_period,
+        log_share: args.resources.log_share,
+        max_replay: Duration::from_secs(args.resources.max_replay.into()),
         threads: args.resources.threads(1),
         handover_timeout: args.handover_timeout,
         addresses: args.listen.into(),

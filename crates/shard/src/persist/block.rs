@@ -49,11 +49,16 @@ impl RowBlock {
         self.rows.len()
     }
 
+    /// Where its rows begin in the `whole`, of which they must be a view.
+    pub(crate) fn start_in(&self, whole: &Bytes) -> usize {
+        if self.rows.is_empty() { 0 } else { self.rows.as_ptr().addr() - whole.as_ptr().addr() }
+    }
+
     /// Its rows, if each has so many `floats`.
     pub fn rows(
         &self,
         floats: usize,
-    ) -> Result<impl ExactSizeIterator<Item = BlockRow<'_>> + Clone, Malformed> {
+    ) -> Result<impl ExactSizeIterator<Item = BlockRow<'_>> + DoubleEndedIterator + Clone, Malformed> {
         let rows = self.rows.chunks_exact(Self::row_bytes(floats));
         if !rows.remainder().is_empty() {
             return Err(Malformed::Content("rows of the wrong width"));
