@@ -177,8 +177,8 @@ def walks(pair, flags, rows):
         pair.servers[1] = pair.start_server(1)
         pair.wait_until_healthy()
     with timed("evicting a 16th"):
-        client.table(client.tables()[0].name, retention=embank.Retention(max_rows=rows * 999 // 1000))
-        while pair.metrics()["embank_rows_evicted_total"] < rows / 18:
+        client.table(client.tables()[0].name, retention=embank.Retention(max_rows=rows * 99 // 100))
+        while pair.metrics()["embank_rows_evicted_total"] < rows / 16:
             time.sleep(0.1)
     assert job.poll() is None, "the job has gone on throughout"
     figures["peak GiB"] = pair.peak_gib()

@@ -164,3 +164,47 @@ def test_writes_are_refused_once_too_few_rows_would_be_in_memory(tmp_path: Path)
                 written += len(ids)
         assert ROWS * 0.3 < written < ROWS * 0.6
         assert (table.read(IDS)[1] == (np.arange(ROWS) < written)).all()
+
+
+def test_a_full_disk_stops_writes_but_no_read_and_a_drop_makes_room(tmp_path: Path) -> None:
+    cluster = Cluster(
+        tmp_path, servers=1, shards=2, server_flags=[*memory_for(0.1), "--disk-reserve", "32MiB"]
+    )
+    [server] = cluster.servers
+    server.data.mkdir()
+    mount = 'mount -t tmpfs -o size=128m small "$0" && exec "$@"'
+    server.launcher = ["unshare", "--map-root-user", "--mount", "sh", "-c", mount, str(server.data)]
+    with cluster, embank.connect(cluster.address, cache=NO_CACHE, timeout=8) as client:
+        table, written = open_table(client), 0
+        with pytest.raises(embank.UpdatesLost, match="disk"):
+            for ids in IDS.reshape(-1, 200):
+                table.update(ids, np.ones((200, DIM), np.float32))
+                table.flush()
+                written += len(ids)
+        assert metric(cluster, server, "shard_rows_on_disk") > written / 2
+        versions = np.concatenate([table.read(ids)[1] for ids in IDS.reshape(-1, 1000)])
+        assert (versions == (np.arange(ROWS) < written)).all()
+        assert metric(cluster, server, "memory_bytes") < metric(cluster, server, "memory_budget_bytes") * 1.2
+        cluster.run("tables drop", "t")
+        wait_until(lambda: not metric(cluster, server, "full"), "there is room again")
+        train(open_table(client), 0)
+
+
+def test_many_tables_of_many_widths_share_the_memory(tmp_path: Path) -> None:
+    cluster, ids = Cluster(tmp_path, servers=1, shards=2, server_flags=memory_for(0.15)), IDS[:2000]
+    with cluster, connect(cluster) as client:
+        tables = [
+            client.table(f"t{dim}", dim=dim, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros())
+            for dim in range(1, 300, 4)
+        ]
+        for sign in -1, -1, 1:
+            for table in tables:
+                table.update(ids, np.full((len(ids), table.dim), sign * table.dim, np.float32))
+                table.flush()
+            cluster.servers[0].kill()
+            cluster.servers[0].start()
+        assert all((table.read(ids)[0] == table.dim).all() for table in tables)
+        budget = metric(cluster, cluster.servers[0], "memory_budget_bytes")
+        wait_until(
+            lambda: metric(cluster, cluster.servers[0], "memory_bytes") < budget, "it is within its budget"
+        )

@@ -12,7 +12,7 @@ use embank_wire::{LogIndex, RemovalCause, Retention, Staleness};
 
 use crate::apply::entry::LogEntry;
 use crate::apply::lease::RowUsage;
-use crate::retention::ages::{Ages, Timeline, age_when_loaded, changed_at};
+use crate::retention::ages::{Ages, Timeline, age_when_loaded, changed_at, stamp_of};
 use crate::shard::Shard;
 use crate::table::{ShardTable, fetch_headers};
 use crate::tier::fetching::FetchWait;
@@ -164,12 +164,15 @@ impl Shard {
         let last = (to_evict * sample.len() as u64).div_ceil(rows.max(1)).saturating_sub(1);
         let threshold = sample.get(last as usize).copied().filter(|_| to_evict < rows).unwrap_or_default();
         (sweep.threshold, sweep.sample) = ((to_evict > 0).then_some(threshold), None);
-        sweep.cursor = table.begin_walk_of_old_rows({
+        // There may be a million groups of rows on disk, which is too many to date each.
+        let latest = latest_entry(sweep.began, self.may_go(table, sweep));
+        let latest_stamp = {
             let may_go = self.may_go(table, sweep);
-            move |oldest| {
-                planted!(Bug::SweepSkipsColdRows, return false);
-                may_go(oldest.changed_at)
-            }
+            latest_entry(LogIndex(!RowHeader::KIND), move |ms| may_go(LogIndex(RowHeader::STAMP | ms.0)))
+        };
+        sweep.cursor = table.begin_walk_of_old_rows(|oldest| {
+            planted!(Bug::SweepSkipsColdRows, return false);
+            stamp_of(oldest).map_or(changed_at(oldest) <= latest, |stamp| stamp <= latest_stamp.0)
         });
     }
 

@@ -1,31 +1,42 @@
-//! A set of small numbers, as one bit for each.
+//! A set of small numbers, as one bit for each. Long stretches that have never had a member cost neither memory nor time.
 
 use std::ops::Range;
 
+const CHUNK_WORDS: usize = 128;
+
 #[derive(Default)]
 pub(super) struct Bits {
-    words: Vec<u64>,
+    /// Each reaches as far as its highest member so far.
+    chunks: Vec<Vec<u64>>,
+    words: usize,
     count: u64,
 }
 
 impl Bits {
-    pub fn from_words(words: impl Iterator<Item = u64>) -> Self {
-        let words = Vec::from_iter(words);
-        Self { count: words.iter().map(|word| u64::from(word.count_ones())).sum(), words }
-    }
-
     pub fn count(&self) -> u64 {
         self.count
     }
 
     /// No word from this one on has a member.
     pub fn words(&self) -> usize {
-        self.words.len()
+        self.words
+    }
+
+    /// The first word from this one on that has a member.
+    pub fn next_word(&self, from: usize) -> Option<usize> {
+        self.chunks.iter().enumerate().skip(from / CHUNK_WORDS).find_map(|(number, chunk)| {
+            let passed = from.saturating_sub(number * CHUNK_WORDS);
+            Some(number * CHUNK_WORDS + passed + chunk.get(passed..)?.iter().position(|&word| word != 0)?)
+        })
     }
 
     #[inline(always)]
     pub fn word(&self, word: usize) -> u64 {
-        self.words.get(word).copied().unwrap_or(0)
+        self.chunks
+            .get(word / CHUNK_WORDS)
+            .and_then(|chunk| chunk.get(word % CHUNK_WORDS))
+            .copied()
+            .unwrap_or(0)
     }
 
     #[inline(always)]
@@ -45,10 +56,11 @@ impl Bits {
 
     #[inline(always)]
     pub fn set_word(&mut self, word: usize, bits: u64) {
-        if word >= self.words.len() {
-            self.words.resize(word + 1, 0);
+        let (number, place) = (word / CHUNK_WORDS, word % CHUNK_WORDS);
+        if self.chunks.get(number).is_none_or(|chunk| place >= chunk.len()) {
+            self.grow_to(word);
         }
-        let before = std::mem::replace(&mut self.words[word], bits);
+        let before = std::mem::replace(&mut self.chunks[number][place], bits);
         self.count = self.count + u64::from(bits.count_ones()) - u64::from(before.count_ones());
     }
 
@@ -57,8 +69,18 @@ impl Bits {
         words.flat_map(|word| members_of(word, self.word(word)))
     }
 
+    /// At most.
     pub fn bytes(&self) -> u64 {
-        size_of_val(&self.words[..]) as u64
+        (self.words * size_of::<u64>()) as u64
+    }
+
+    #[cold]
+    fn grow_to(&mut self, word: usize) {
+        // Most tables are so small that a whole chunk would be a waste.
+        let (number, words) = (word / CHUNK_WORDS, CHUNK_WORDS.min((word + 1).next_power_of_two()));
+        self.chunks.resize_with(self.chunks.len().max(number + 1), Vec::new);
+        self.chunks[number].resize(words, 0);
+        self.words = self.words.max(number * CHUNK_WORDS + words);
     }
 }
 

@@ -18,7 +18,7 @@ use super::homes::Home;
 use super::{BURST, MAX_PREFETCH_BYTES, Place, ROWS_AHEAD, Row, RowHeader, RowStore, Slot};
 use crate::{BlockNumber, ExtentId, ExtentReads, Fetch, Purpose};
 
-/// One step passes over about so many slots or words of marks at most, so that it keeps nobody waiting.
+/// One step passes over about so many slots at most, so that it keeps nobody waiting.
 const MAX_PASSED: usize = 1 << 18;
 /// Passing over a row after a look at its header counts so many times.
 const HEADER_COST: usize = 16;
@@ -64,9 +64,9 @@ impl Selection {
 pub struct RowCursor {
     selection: Selection,
     marks: Arc<Mutex<Marks>>,
-    /// Where this lap goes on.
-    next_word: usize,
-    next_group: usize,
+    /// Where this lap goes on in memory and on disk, unless it has passed the end.
+    next_word: Option<usize>,
+    next_group: Option<usize>,
     reads: VecDeque<GroupsRead>,
     /// It has met a row that cannot be read, and rests until the count of retries is higher than this.
     setback: Option<(ExtentReads, u64)>,
@@ -161,19 +161,26 @@ impl RowStore {
         is_old: impl Fn(&RowHeader) -> bool,
     ) -> RowCursor {
         let changed = |changed_at| RowHeader { changed_at, ..RowHeader::default() };
-        let slots = (0..self.rows.len()).step_by(64).map(|first| {
-            let is_wanted = selection.takes_change(&changed(self.changes.latest(first)));
-            if is_wanted { u64::MAX >> 64u32.saturating_sub(self.rows.len() - first) } else { 0 }
-        });
-        let groups = if self.count_cold() > 0 { self.homes.groups.all() } else { &[] };
-        let addresses = groups.iter().enumerate().flat_map(|(number, &Group { oldest, newest, .. })| {
+        let mut marks = Marks::default();
+        for first in (0..self.rows.len()).step_by(64) {
+            if selection.takes_change(&changed(self.changes.latest(first))) {
+                let slots = u64::MAX >> 64u32.saturating_sub(self.rows.len() - first);
+                marks.slots.set_word(first as usize / 64, slots);
+            }
+        }
+        let takes_cold = self.count_cold() > 0 && !matches!(selection, Selection::Unsaved);
+        let groups = if takes_cold { self.homes.groups.all() } else { &[] };
+        for (number, &Group { oldest, newest, live_rows, .. }) in groups.iter().enumerate() {
             planted!(Bug::DeltaSkipsColdChanges, let newest = oldest);
-            let is_wanted = self.takes_home(&selection, Home::at(Address(number as u32 * GROUP_ROWS)))
+            if live_rows > 0
+                && self.takes_home(&selection, Home::at(Address(number as u32 * GROUP_ROWS)))
                 && selection.takes_change(&changed(newest))
-                && is_old(&changed(oldest));
-            words_of(number).map(move |word| if is_wanted { self.cold.addresses.word(word) } else { 0 })
-        });
-        let marks = Marks { slots: Bits::from_words(slots), addresses: Bits::from_words(addresses) };
+                && is_old(&changed(oldest))
+            {
+                words_of(number)
+                    .for_each(|word| marks.addresses.set_word(word, self.cold.addresses.word(word)));
+            }
+        }
         self.cursor(selection, marks)
     }
 
@@ -208,7 +215,7 @@ impl RowStore {
         let marks = cursor.marks.clone();
         let marks = &mut *marks.lock();
         if self.walk_memory(cursor, marks, &mut visit) && self.walk_disk(cursor, marks, &mut visit) {
-            (cursor.next_word, cursor.next_group) = (0, 0);
+            (cursor.next_word, cursor.next_group) = (Some(0), Some(0));
         }
     }
 
@@ -216,7 +223,14 @@ impl RowStore {
         let (marks, mut walks) = (Arc::new(Mutex::new(marks)), self.walks.0.lock());
         walks.retain(|marks| marks.strong_count() > 0);
         walks.push(Arc::downgrade(&marks));
-        RowCursor { selection, marks, next_word: 0, next_group: 0, reads: VecDeque::new(), setback: None }
+        RowCursor {
+            selection,
+            marks,
+            next_word: Some(0),
+            next_group: Some(0),
+            reads: VecDeque::new(),
+            setback: None,
+        }
     }
 
     #[inline(always)]
@@ -240,21 +254,21 @@ impl RowStore {
             Selection::ChangedAfter(_) => (size_of::<RowHeader>(), self.rows.slot_bytes()),
             _ => (1, self.rows.slot_bytes()),
         };
-        let (end, mut passed) = (slots.words(), 0);
+        let mut passed = 0;
+        *next_word = next_word.and_then(|word| slots.next_word(word));
         let mut burst = Vec::with_capacity(2 * BURST);
-        while *next_word < end && passed < MAX_PASSED {
+        while next_word.is_some() && passed < MAX_PASSED {
             burst.clear();
-            while burst.len() < BURST && *next_word < end && passed < MAX_PASSED {
-                passed += 1 + slots.word(*next_word).count_ones() as usize;
-                let (mut taken, marked) = (0, members_of(*next_word, slots.word(*next_word)));
+            while let Some(word) = next_word.filter(|_| burst.len() < BURST && passed < MAX_PASSED) {
+                let (mut taken, marked) = (0, members_of(word, slots.word(word)));
                 for slot in marked.take_while(|&slot| slot < self.rows.len()) {
                     if self.takes_home(selection, self.homes.get(slot)) {
                         burst.push((Slot(slot), self.rows.address(slot)));
                         taken |= 1 << (slot % 64);
                     }
                 }
-                slots.set_word(*next_word, taken);
-                *next_word += 1;
+                slots.set_word(word, taken);
+                (*next_word, passed) = (slots.next_word(word + 1), passed + 64);
             }
             burst.iter().for_each(|&(_, row)| prefetch_at(row, first_bytes));
             if let Selection::ChangedAfter(_) = selection {
@@ -269,15 +283,12 @@ impl RowStore {
                 ahead.next();
                 slots.set(slot.0, false);
                 if !visit(Place::Memory(slot), self.row(slot)) {
-                    *next_word = slot.0 as usize / 64;
+                    *next_word = Some(slot.0 as usize / 64);
                     return false;
                 }
             }
         }
-        if *next_word >= slots.words() {
-            *next_word = usize::MAX;
-        }
-        *next_word == usize::MAX
+        next_word.is_none()
     }
 
     /// Returns whether this lap has passed the last address.
@@ -293,7 +304,7 @@ impl RowStore {
         };
         self.read_ahead(cursor, addresses, reads);
         let Some(read) = cursor.reads.front_mut().filter(|read| read.fetch.is_done()) else {
-            return cursor.reads.is_empty() && cursor.next_group >= self.homes.groups.all().len();
+            return cursor.reads.is_empty();
         };
         while let Some(&(block, first, last)) = read.stretches.get(read.visited) {
             let is_current = self.homes.groups.of(Address(first)).block == block;
@@ -318,13 +329,14 @@ impl RowStore {
     }
 
     fn read_ahead(&self, cursor: &mut RowCursor, addresses: &mut Bits, reads: &ExtentReads) {
-        let end = self.homes.groups.all().len().min(cursor.next_group + MAX_PASSED / words_of(0).len());
-        while cursor.reads.len() < READS_AHEAD && cursor.next_group < end {
+        while cursor.reads.len() < READS_AHEAD && cursor.next_group.is_some() {
             let (mut stretches, mut spans, mut bytes) = (Vec::new(), Vec::new(), 0);
-            while bytes < READ_BYTES && cursor.next_group < end {
-                let words = words_of(cursor.next_group);
-                cursor.next_group += 1;
-                let Some(first) = addresses.members(words.clone()).next() else { continue };
+            while let Some(from) = cursor.next_group.take_if(|_| bytes < READ_BYTES)
+                && let Some(word) = addresses.next_word(words_of(from).start)
+            {
+                let first = addresses.members(word..word + 1).next().expect("the word has a member");
+                let words = words_of(Address(first).group());
+                cursor.next_group = Some(Address(first).group() + 1);
                 if !self.takes_home(&cursor.selection, Home::at(Address(first))) {
                     words.for_each(|word| addresses.set_word(word, 0));
                     continue;
