@@ -63,8 +63,7 @@ def assert_is_shut_out(table: embank.Table) -> None:
     with pytest.raises(embank.UpdatesLost) as lost:
         table.flush()
     assert isinstance(lost.value.reason, embank.Conflict)
-    with pytest.raises(embank.Conflict):
-        table._check_generation()
+    assert embank._generations._is_shut_out(table)
 
 
 def test_a_load_shuts_out_who_trained_before_it_until_they_reopen(worker: Worker) -> None:
@@ -86,7 +85,7 @@ def test_an_evaluator_shuts_others_out_only_once_it_trains(worker: Worker) -> No
     assert not evaluator._enforce_load(), "the rows have moved since"
 
     hold_an_update(trainer)
-    trainer._check_generation()
+    assert not embank._generations._is_shut_out(trainer)
     assert load(evaluator, evaluator.read([0])[0][0, 0], trains=False) == 0
     assert evaluator._enforce_load()
     assert_is_shut_out(trainer)

@@ -229,6 +229,8 @@ pub(crate) enum Report {
     Waiting(Option<Wait>),
     /// The shard has a new connection, or none.
     Link(bool),
+    /// The first reply has come on that connection.
+    Reached,
     /// The open round has been refused for lack of room, and so waits too.
     Full(Full),
     /// The job cannot go on, for this reason.

@@ -28,6 +28,8 @@ pub(super) struct Absences {
     unlinked: BTreeSet<ShardId>,
     /// Until a shard was last reached anew, the other hosts may have been waiting for its server.
     relinked_at: Time,
+    /// A connection may be made long before anything gets through on it.
+    pub reached_at: Time,
     next_question: Time,
 }
 
@@ -57,7 +59,7 @@ impl Absences {
         let notices = shards.iter().map(naming).collect::<Option<Vec<_>>>()?;
         // Later rounds may be waiting only because the earliest is.
         let step = notices.iter().map(|it| it.0.step).min()?;
-        let settled = notices.iter().filter(|it| self.relinked_at + TIME_TO_REDIAL <= it.1);
+        let settled = notices.iter().filter(|it| self.relinked_at.max(self.reached_at) + TIME_TO_REDIAL <= it.1);
         let mut hosts = BTreeSet::from_iter(settled.flat_map(|it| others(&it.0.gone)));
         let mut why = "whose connections have ended".to_owned();
         if hosts.is_empty() {

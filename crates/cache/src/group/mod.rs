@@ -253,6 +253,7 @@ impl Group {
                 self.absences.handle_waiting(now, shard, wait);
             }
             Report::Link(is_connected) => self.absences.handle_link(now, shard, is_connected),
+            Report::Reached => self.absences.reached_at = now,
             Report::Full(full) => self.steps.handle_full(shard, full),
             Report::Broken(why) => self.end_job(now, why),
         }

@@ -106,6 +106,7 @@ impl Lane {
         shard.stream.handle_link(is_connected);
         if self.common.config.job.is_some() {
             self.common.reports.add(id, Report::Link(is_connected));
+            shard.has_untried_link = is_connected;
         }
         self.schedule.wake(place);
     }

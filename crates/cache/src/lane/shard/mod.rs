@@ -81,6 +81,8 @@ pub(crate) struct Shard {
     owes_ready: bool,
     /// Whether the group has been told that the open round waits, for other hosts or for room.
     has_reported_wait: bool,
+    /// Whether the group has been told of a connection on which nothing has come yet.
+    pub has_untried_link: bool,
     /// The lowest [`Joint::outdated_at`], or lower.
     outdated_at: u64,
     /// The highest [`news::Standing::shared_until`].
@@ -128,6 +130,7 @@ impl Shard {
             has_peeked: false,
             owes_ready: false,
             has_reported_wait: false,
+            has_untried_link: false,
             outdated_at: u64::MAX,
             shared_until: 0,
             flushes: Flushes::default(),

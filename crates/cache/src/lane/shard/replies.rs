@@ -16,6 +16,9 @@ use crate::stream::{Answered, StreamEvent};
 
 impl Shard {
     pub fn handle_reply(&mut self, lane: &mut Common, Reply { body, at, news, .. }: Reply) {
+        if std::mem::take(&mut self.has_untried_link) {
+            lane.reports.add(self.id, Report::Reached);
+        }
         let is_ours = at.history == self.stream.seen.history;
         let news = if is_ours { news } else { News::default() };
         // An answer that is no longer wanted still acknowledges pushes, which may have followed these writes.
