@@ -461,7 +461,7 @@ class Client:
         tensor: str | None = None,
         optimizer: Optimizer | None = None,
         init: Init | None = None,
-        # Off by default: see `ImportOptions` in crates/admin/src/import.rs.
+        # Off by default: see `ImportOptions` in crates/admin/src/import/files.rs.
         overwrite: bool = False,
         progress: bool = True,
     ) -> int:

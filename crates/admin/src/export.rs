@@ -298,7 +298,7 @@ fn remove_files(location: &Location, folder: &str, is_unwanted: impl Fn(&str) ->
 }
 
 /// Whether an export would give a part this `name`, such as `part-3fa2c1d0-00003-0000.safetensors`.
-fn is_part(name: &str) -> bool {
+pub(crate) fn is_part(name: &str) -> bool {
     let Some(words) = name.strip_prefix("part-").and_then(|it| it.strip_suffix(".safetensors")) else {
         return false;
     };

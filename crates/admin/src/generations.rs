@@ -57,7 +57,7 @@ impl Operator {
 
     fn try_table_states(&self, names: &[impl AsRef<str>]) -> Result<Vec<TableState>> {
         let status = self.status()?;
-        let find = |name: &str| match status.tables.iter().find(|it| it.name == name && !it.loading) {
+        let find = |name: &str| match status.tables.iter().find(|it| it.name == name && !it.is_hidden()) {
             Some(info) => Ok(info.clone()),
             // The status may be of an old map. This call says that there is no such table only once that is sure.
             None => self.table(name),

@@ -4,33 +4,32 @@
 //! It directs all shards in parallel and writes the manifest last. The files themselves, and a server's part
 //! in all this, are in `embank_checkpoint`.
 //!
-//! Rows come in through the log, into hidden tables that one change of the map then makes visible. So a
-//! restore or an import that fails leaves the cluster as it was.
+//! Rows come in through the log. An import fills hidden tables beside the live ones, and a restore fills closed ones in
+//! their place.
 
-mod closed_tables;
+mod catalog;
 mod export;
 mod generations;
 mod import;
 mod maintenance;
 mod operator;
-mod repeated_restore;
+mod parts;
 mod restore;
 mod save;
-mod staging;
+mod state;
 mod task_pool;
 mod transfers;
-mod weights_file;
 
 pub use embank_checkpoint::export::{Dtype, ExportIndex};
 pub use embank_checkpoint::{Checkpoint, Location};
 pub use embank_client::{Error, Options, Result};
 pub use export::ExportOptions;
 pub use generations::TableState;
-pub use import::{ImportOptions, ImportSummary, Matrix};
+pub use import::{IdSource, Ids, Import, ImportOptions, ImportSummary, Matrix, Receipt};
 pub use maintenance::{PruneSummary, list, prune, prune_after, verify, verify_added};
 pub use operator::Operator;
 pub use restore::RestoreOptions;
 pub use save::{Needed, SaveOptions};
 pub use task_pool::{TaskPool, advances};
 pub use transfers::Transfers;
-pub use weights_file::IdSource;
+pub use state::{Rows, StateField};

@@ -1,19 +1,24 @@
-//! Restores a checkpoint into a cluster with any number of shards.
+//! Restores a checkpoint into a cluster with any number of shards, in place.
+//!
+//! It checks the files, closes the tables, fills them, compares their counts, and opens them. A closed table inherits the
+//! rows of the live one that it replaces, so only those that have changed since the checkpoint go through the log.
 //!
 //! Shards own consecutive ranges of one hash, whatever their number. So each new shard reads only the files of
 //! the old shards whose ranges overlap its own, keeps its rows, and sends none to another.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use embank_checkpoint::Location;
-use embank_checkpoint::manifest::Checkpoint;
-use embank_checkpoint::row_file;
+use embank_checkpoint::manifest::{Checkpoint, SavedShard, SavedTable};
+use embank_checkpoint::row_file::{self, OnProgress};
 use embank_planted::planted;
-use embank_rows::{ShardId, ShardSalt, TableId};
+use embank_rows::{ShardId, ShardSalt, mix};
 use embank_wire::transfer::{Origin, RestorePlan, RestoredTable, ResumedTable, TransferRequest};
-use embank_wire::{Cause, frame};
+use embank_wire::{Catalog, Cause, History, LogIndex, TableInfo, frame};
 
-use crate::staging::{NewHistory, NewTable, SwapOptions, check_free};
+use crate::catalog::{add_loading, change_catalog, check_loading, with_outcome};
+use crate::import::name_to_be;
 use crate::transfers::{MAX_DIRECT_SHARDS, MAX_RELAYED_SHARDS, Transfers};
 use crate::{Error, Result};
 
@@ -29,168 +34,361 @@ pub struct RestoreOptions {
     // Why off: a restore is of the whole checkpoint, unless the caller names a part.
     // Turn on: to roll one job back on a shared cluster.
     // Journal: journal/design/convert.md, "Restoring one job".
-    /// The names of the only tables to load. These get new ids, which shuts out their old workers, so
-    /// no new history is needed and other tables' workers carry on.
-    pub tables: Option<Vec<String>>,
-    // Off by default. Gain: live tables need not be dropped first, and stay if the restore fails. Not
-    // measured.
-    // Why off: it discards their rows, and the servers need memory for old and new at once.
+    /// The only tables to load: each one's name in the checkpoint, and the name that it is to have. They get new ids,
+    /// which shuts out their old workers, so no new history is needed and other tables' workers carry on.
+    pub tables: Option<Vec<(String, String)>>,
+    // Off by default, since it discards what the live tables have learnt since the checkpoint.
     // Turn on: to roll a live cluster back.
-    // Journal: journal/design/checkpoints.md, "Restoring at another size".
-    /// Replace live tables that have the names of the checkpoint's.
+    // Journal: journal/design/roll-back-in-place.md.
+    /// Replace live tables that have those names.
     pub overwrite: bool,
     // Off by default: see `SaveOptions::relay` in save.rs.
     /// Pass the rows through the caller even if the servers could read them.
     pub relay: bool,
-    // Off by default, since a restore of named tables promises no new history. The roll-back of
-    // `embank.torch` turns it on, to shut out a job's old workers. Gain not measured. Journal:
-    // journal/bugs/torch/other-jobs-roll-back-fails-a-save.md.
-    /// Start a new history although `tables` are named, if the cluster has no others when they are put in place.
-    pub is_roll_back: bool,
+    // Off by default, at 0, since it leaves rows out. Turn it on to start an experiment from a smaller copy of a table.
+    // Gain not measured. Journal: journal/design/roll-back-in-place.md.
+    /// Load only the rows that have taken at least so many optimizer steps.
+    pub min_updates: u64,
+}
+
+impl RestoreOptions {
+    /// The same for all restores that give a table the same rows from the `restored` checkpoint.
+    pub fn identity(&self, restored: &Checkpoint) -> u64 {
+        let renamed = self.tables.iter().flatten().filter(|(from, to)| from != to);
+        let renamed = renamed.map(|(from, to)| ShardSalt::of_table(&format!("{from} {to}")).0);
+        renamed.chain(self.is_partial().then(|| mix(self.min_updates))).fold(restored.identity(), u64::wrapping_add)
+    }
+
+    fn is_partial(&self) -> bool {
+        self.min_updates > 1
+    }
+
+    /// The tables of a `checkpoint` that are wanted, as they are to be.
+    fn select(&self, checkpoint: &Checkpoint) -> Result<Vec<SavedTable>> {
+        let all = || checkpoint.tables.iter().map(|it| (it.name.clone(), it.name.clone())).collect();
+        let pairs = BTreeSet::from_iter(self.tables.clone().unwrap_or_else(all));
+        let mut names = BTreeMap::from_iter(pairs.iter().map(|(from, to)| (from, to)));
+        if BTreeSet::from_iter(names.values()).len() < pairs.len() {
+            return Err(Error::Invalid("each table of a restore needs one name of its own".into()));
+        }
+        let mut tables = Vec::new();
+        for saved in &checkpoint.tables {
+            let Some(name) = names.remove(&saved.name) else { continue };
+            TableInfo::check_name(name)?;
+            let salt = Some(saved.shard_salt()).filter(|&salt| salt != ShardSalt::of_table(name));
+            let mut moment = checkpoint.moment_of(saved);
+            if self.is_partial() {
+                (moment.moment.0, moment.branch) =
+                    (mix(moment.moment.0 ^ self.min_updates), mix(moment.branch ^ self.min_updates));
+            }
+            tables.push(SavedTable { name: name.clone(), salt, moment: Some(moment), ..saved.clone() });
+        }
+        match names.keys().next() {
+            Some(name) => Err(Error::Invalid(format!("checkpoint {} has no table {name:?}", checkpoint.id))),
+            None => Ok(tables),
+        }
+    }
 }
 
 impl Transfers {
     /// Loads a checkpoint's tables and, if it loads all, starts a new history. Other tables keep their rows.
     ///
-    /// Until the last moment the new rows lie beside the old, so an error leaves the cluster as it was,
-    /// unless it says otherwise. Once this has returned, no shard serves a worker of the old tables.
+    /// An error leaves the cluster as it was, unless it says that the tables are closed. They then stay so until a restore
+    /// of them succeeds. Once this has returned, no shard serves a worker of the old tables.
     pub fn restore(&self, location: &Location, options: RestoreOptions) -> Result<Checkpoint> {
+        self.control.call(embank_wire::control::Call::ProveOperator)?;
         let is_direct = !options.relay && self.is_direct(location)?;
         let mut checkpoint = Checkpoint::load(location, options.checkpoint)?;
-        let mut left_out = Vec::new();
-        if let Some(names) = &options.tables {
-            left_out.extend(checkpoint.tables.extract_if(.., |table| !names.contains(&table.name)));
-            if let Some(name) = names.iter().find(|&name| checkpoint.tables.iter().all(|it| it.name != *name))
-            {
-                return Err(Error::Invalid(format!("checkpoint {} has no table {name:?}", checkpoint.id)));
-            }
-        }
+        let wanted = options.select(&checkpoint)?;
+        let mut left_out = std::mem::replace(&mut checkpoint.tables, wanted);
+        left_out.retain(|table| checkpoint.tables.iter().all(|it| it.id != table.id));
         checkpoint.check_present(location)?;
-        let tables: Vec<_> = (checkpoint.tables.iter())
-            .map(|table| NewTable {
-                name: &table.name,
-                spec: table.spec,
-                staleness: table.staleness,
-                retention: table.retention,
-                is_imported: true,
-            })
-            .collect();
-        let new_history = match options.tables {
-            None => NewHistory::Always,
-            Some(_) if options.is_roll_back => NewHistory::IfAlone,
-            Some(_) => NewHistory::Never,
-        };
-        let swap =
-            SwapOptions { overwrite: options.overwrite, new_history, source: Some(checkpoint.identity()) };
+
+        let restore = Restore { transfers: self, location, checkpoint: &checkpoint, options: &options, is_direct };
         // A restore that is refused has nothing to repeat, and must leave no hold.
-        let catalog = self.catalog()?;
-        tables.iter().try_for_each(|table| check_free(&catalog, table.name, swap))?;
-        let fill = |ids: &[TableId]| {
-            let threads = if is_direct { MAX_DIRECT_SHARDS } else { MAX_RELAYED_SHARDS };
-            self.for_each_shard("restore", threads, |shard, on_progress| {
-                for tables in resumed(&checkpoint, ids, shard, self.shards).chunks(TABLES_PER_RESUME) {
-                    self.request(shard, TransferRequest::Resume(tables.into()))?;
-                }
-                let plan = plan(&checkpoint, ids, shard, self.shards);
-                if is_direct {
-                    // A new primary starts over when it is asked, and rows loaded twice do no harm.
-                    let mut job = self.job(shard);
-                    job.run_on_server(
-                        &TransferRequest::Restore { job: job.id, url: location.to_string(), plan },
-                        on_progress,
-                    )
-                    .map(drop)
-                } else {
-                    row_file::restore(
-                        location,
-                        &plan,
-                        shard,
-                        &|table, rows| self.load(shard, table, rows),
-                        on_progress,
-                    )
-                }
-            })?;
-            self.check_counts(&checkpoint, ids)
-        };
+        let before = self.catalog()?;
+        restore.replaced(&before)?;
         // The others may be next. Whoever may not write is warned below.
-        if left_out.iter().any(|table| catalog.named(&table.name).is_none()) {
+        if left_out.iter().any(|table| before.named(&table.name).is_none()) {
             let _ = location.hold(checkpoint.id);
         }
-        let key = self.hold_key(&options.tables);
-        location.with_hold(checkpoint.id, key, || {
-            // A restore of all tables promises a new history, which another's restore may not have started.
-            if options.tables.is_none() {
-                return self.load_tables(&tables, swap, fill);
-            }
-            match self.load_tables(&tables, swap, fill) {
-                Err(Error::Refused(Cause::TableDropped { .. } | Cause::Conflict(_)))
-                    if self.is_restored_by_another(&checkpoint, &catalog)? =>
-                {
-                    Ok(())
-                }
-                outcome => outcome,
-            }
-        })?;
+        let key = frame::checksum(format!("{:?} {:?}", self.id, options.tables).as_bytes());
+        let counts = location.with_hold(checkpoint.id, key, || restore.run(&before))?;
+        checkpoint.tables.iter_mut().zip(counts).for_each(|(table, rows)| table.rows = rows);
         Ok(checkpoint)
     }
+}
 
-    /// What the holds of this cluster's restore of these `tables`, or of all, are known by.
-    pub(crate) fn hold_key(&self, tables: &Option<Vec<String>>) -> u32 {
-        frame::checksum(format!("{:?} {tables:?}", self.id).as_bytes())
+struct Restore<'a> {
+    transfers: &'a Transfers,
+    location: &'a Location,
+    /// It has only the tables to load, under their new names.
+    checkpoint: &'a Checkpoint,
+    options: &'a RestoreOptions,
+    is_direct: bool,
+}
+
+/// The tables that a restore has closed.
+#[derive(Default)]
+struct Closed {
+    /// In the checkpoint's order.
+    tables: Vec<TableInfo>,
+    history: History,
+    /// Whether they have taken the place of any others.
+    replaces_any: bool,
+    /// Whether the checkpoint's positions may be of the shards' logs. Each shard knows for sure.
+    has_positions: bool,
+}
+
+impl Restore<'_> {
+    /// Returns how many rows each table has.
+    fn run(&self, before: &Catalog) -> Result<Vec<u64>> {
+        if self.replaced(before)?.values().any(|table| !table.loading) {
+            self.verify()?;
+        }
+        let mut closed = Closed::default();
+        let opened = self.close(&mut closed).and_then(|()| Ok((self.fill(&closed)?, self.open(&closed)?)));
+        let error = match opened {
+            Ok((counts, catalog)) => return self.transfers.await_loaded(&catalog).map(|()| counts),
+            Err(error @ Error::Refused(Cause::TableExists { .. })) => return Err(error),
+            Err(error) => error,
+        };
+        // A restore of all tables promises a new history, which another's restore may not have started.
+        if self.options.tables.is_some()
+            && matches!(error, Error::Refused(Cause::TableDropped { .. } | Cause::Conflict(_)))
+            && let Some(counts) = self.await_same_restore(before)?
+        {
+            return Ok(counts);
+        }
+        let ours = BTreeMap::from_iter(closed.tables.iter().map(|table| (table.id, table)));
+        let is_needless = |table: &TableInfo| !closed.replaces_any && ours.get(&table.id) == Some(&table);
+        let found = self.transfers.drop_loading(is_needless);
+        let left = found.as_ref().map(|found| ours.keys().find_map(|&id| found.table(id)));
+        let (id, url) = (self.checkpoint.id, self.location);
+        let advice = format!("To finish, restore checkpoint {id} of {url} again, with --overwrite (overwrite=True in Python)");
+        Err(match left {
+            _ if ours.is_empty() => error,
+            Ok(None) => error,
+            Ok(Some(table)) if table.loading => {
+                with_outcome(error, &format!("the table {:?} is closed, with any others of this restore. {advice}. It has failed", table.name))
+            }
+            _ => with_outcome(error, &format!("the new tables may be in place or not, or closed. {advice}. It has failed")),
+        })
     }
 
-    /// The proof from end to end that no row went missing between the old shards and the new.
-    fn check_counts(&self, checkpoint: &Checkpoint, ids: &[TableId]) -> Result<()> {
-        for (saved, found) in checkpoint.tables.iter().zip(self.table_stats(ids)?) {
+    /// By name, the tables that have to go. One that has no rows but those of an unfinished restore needs no consent.
+    fn replaced(&self, catalog: &Catalog) -> Result<BTreeMap<String, TableInfo>> {
+        let names = BTreeSet::from_iter(self.checkpoint.tables.iter().map(|table| &table.name));
+        let replaced = catalog.tables.iter().filter(|table| names.contains(&table.name));
+        match replaced.clone().find(|it| !self.options.overwrite && has_been_open(it)) {
+            Some(table) => Err(Cause::TableExists { table: table.name.clone() }.into()),
+            None => Ok(replaced.map(|table| (table.name.clone(), table.clone())).collect()),
+        }
+    }
+
+    /// Reads every file, while the live tables can still be left as they are.
+    fn verify(&self) -> Result<()> {
+        let Self { transfers, location, checkpoint: Checkpoint { shards: saved, .. }, .. } = *self;
+        let verified = transfers.pool.run("verify", saved.len(), self.threads(), |i, on_progress| {
+            if !self.is_direct {
+                return row_file::verify(location, &saved[i].files, on_progress);
+            }
+            let mut job = transfers.job(ShardId((i * transfers.shards as usize / saved.len()) as u32));
+            let (url, files) = (location.to_string(), saved[i].files.clone());
+            job.run_on_server(&TransferRequest::Verify { job: job.id, url, files }, on_progress).map(drop)
+        });
+        verified.map(drop)
+    }
+
+    /// After an error, the tables in `closed` may be so or not.
+    fn close(&self, closed: &mut Closed) -> Result<()> {
+        let Checkpoint { cluster, history, shards, tables, .. } = self.checkpoint;
+        let names = BTreeSet::from_iter(tables.iter().map(|table| &*table.name));
+        let edit = |catalog: &mut Catalog| {
+            let replaced = self.replaced(catalog)?;
+            catalog.tables.retain(|table| !names.contains(name_to_be(table).unwrap_or(&table.name)));
+            let first = catalog.tables.len();
+            for saved @ SavedTable { name, spec, staleness, retention, salt, .. } in tables {
+                let is_alike = |old: &&TableInfo| {
+                    (old.spec.fixed_part(), old.shard_salt()) == (spec.fixed_part(), saved.shard_salt())
+                };
+                let table = TableInfo {
+                    staleness: *staleness,
+                    retention: *retention,
+                    is_imported: true,
+                    inherits: replaced.get(name).filter(|it| has_been_open(it)).filter(is_alike).map(TableInfo::rows_id),
+                    salt: *salt,
+                    closed_by: if catalog.tables.len() == first { embank_link::random() } else { 0 },
+                    ..TableInfo::new(saved.id, name.clone(), *spec)
+                };
+                add_loading(catalog, table);
+            }
+            *closed = Closed {
+                tables: catalog.tables[first..].to_vec(),
+                history: catalog.history,
+                replaces_any: !replaced.is_empty(),
+                has_positions: (*cluster, shards.len()) == (self.transfers.id, self.transfers.shards as usize)
+                    && (catalog.last_loss..=catalog.history).contains(history),
+            };
+            Ok(())
+        };
+        change_catalog(&self.transfers.control, edit).map(drop)
+    }
+
+    fn fill(&self, closed: &Closed) -> Result<Vec<u64>> {
+        self.transfers.for_each_shard("restore", self.threads(), |shard, on_progress| {
+            self.undo(closed, shard, on_progress)?;
+            for tables in self.resumed(closed, shard).chunks(TABLES_PER_RESUME) {
+                self.transfers.request(shard, TransferRequest::Resume(tables.into()))?;
+            }
+            self.load(closed, shard, on_progress)
+        })?;
+        self.check_counts(closed)
+    }
+
+    fn open(&self, closed: &Closed) -> Result<Catalog> {
+        let ids = BTreeSet::from_iter(closed.tables.iter().map(|table| table.id));
+        change_catalog(&self.transfers.control, |catalog| {
+            if ids.iter().any(|&id| catalog.table(id).is_some_and(|table| !table.loading)) {
+                return Ok(());
+            }
+            check_loading(catalog, &closed.tables, closed.history)?;
+            for table in catalog.tables.iter_mut().filter(|table| ids.contains(&table.id)) {
+                (table.loading, table.closed_by) = (false, 0);
+            }
+            if self.options.tables.is_none() {
+                catalog.history = catalog.history.next();
+            }
+            Ok(())
+        })
+    }
+
+    /// Has a shard remove the inherited rows that have changed since the checkpoint, or all if that is of other rows.
+    fn undo(&self, closed: &Closed, shard: ShardId, on_progress: OnProgress<'_>) -> Result<()> {
+        let own = self.same_shard(shard).filter(|_| closed.has_positions && !self.options.is_partial());
+        let (position, mark) = own.map(|it| (it.position, it.mark)).unwrap_or_default();
+        let renamed = self.options.tables.iter().flatten().filter(|(from, to)| from != to);
+        let renamed = BTreeSet::from_iter(renamed.map(|(_, to)| to));
+        let mut tables = Vec::new();
+        for (saved, heir) in self.checkpoint.tables.iter().zip(&closed.tables) {
+            let Some(first) = heir.inherits else { continue };
+            let kept = if first <= saved.id && !renamed.contains(&saved.name) { position } else { LogIndex(0) };
+            let of_candidates = if saved.retention.has_admission() { kept } else { LogIndex(0) };
+            tables.extend([(heir.id, kept), (heir.id.candidates(), of_candidates)]);
+        }
+        if tables.is_empty() {
+            return Ok(());
+        }
+        let mut job = self.transfers.job(shard);
+        job.run_on_server(&TransferRequest::Undo { job: job.id, tables, mark }, on_progress).map(drop)
+    }
+
+    fn load(&self, closed: &Closed, shard: ShardId, on_progress: OnProgress<'_>) -> Result<()> {
+        let (Self { transfers, location, .. }, plan) = (*self, self.plan(closed, shard));
+        if !self.is_direct {
+            let load = |table, rows| transfers.load(shard, table, rows);
+            return row_file::restore(location, &plan, shard, &load, on_progress);
+        }
+        // A new primary starts over when it is asked, and rows loaded twice do no harm.
+        let (mut job, url) = (transfers.job(shard), location.to_string());
+        job.run_on_server(&TransferRequest::Restore { job: job.id, url, plan }, on_progress).map(drop)
+    }
+
+    /// The proof from end to end that no row went missing between the old shards and the new, and that none is left over.
+    fn check_counts(&self, closed: &Closed) -> Result<Vec<u64>> {
+        let stats = self.transfers.table_stats(&Vec::from_iter(closed.tables.iter().map(|table| table.id)))?;
+        for (saved, found) in self.checkpoint.tables.iter().zip(&stats) {
             planted!(Bug::CheckpointMissesRows, continue);
             planted!(Bug::CheckpointKeepsRemovedRows, continue);
-            if (saved.rows, saved.versions) != (found.rows, found.versions) {
+            if (saved.rows, saved.versions) != (found.rows, found.versions) && !self.options.is_partial() {
                 return Err(Cause::Internal(format!(
-                    "table {:?} came to {} rows and {} optimizer steps, but checkpoint {} recorded {} and {}",
-                    saved.name, found.rows, found.versions, checkpoint.id, saved.rows, saved.versions
+                    "table {:?} came to {} rows and {} optimizer steps, but checkpoint {} recorded {} and {}. If that \
+                     happens again, drop the table first",
+                    saved.name, found.rows, found.versions, self.checkpoint.id, saved.rows, saved.versions
                 ))
                 .into());
             }
         }
-        Ok(())
+        Ok(stats.iter().map(|it| it.rows).collect())
+    }
+
+    /// Every rank of a job may restore the same tables, and each takes over from the one before. This waits for the last,
+    /// and returns its counts if it has made of the tables `before` it what this one would have.
+    fn await_same_restore(&self, before: &Catalog) -> Result<Option<Vec<u64>>> {
+        let names = Vec::from_iter(self.checkpoint.tables.iter().map(|table| &table.name));
+        loop {
+            let now = self.transfers.open_catalog(|table| names.contains(&&table.name))?;
+            let new_id = |name: &&String| {
+                Some(now.named(name)?.id).filter(|&id| before.table(id).is_none_or(|it| it.loading))
+            };
+            let Some(ids) = names.iter().map(new_id).collect::<Option<Vec<_>>>() else { return Ok(None) };
+            let stats = match self.transfers.table_stats(&ids) {
+                Err(Error::Refused(Cause::TableDropped { .. })) => continue,
+                stats => stats?,
+            };
+            self.transfers.await_loaded(&now)?;
+            let identity = self.options.identity(self.checkpoint);
+            return Ok(stats.iter().map(|it| (it.origin.checkpoint == identity).then_some(it.rows)).collect());
+        }
+    }
+
+    /// A row does not know how many updates it has had, so the first shard takes over each table's whole counts.
+    fn resumed(&self, closed: &Closed, shard: ShardId) -> Vec<ResumedTable> {
+        let (same, identity) = (self.same_shard(shard), self.options.identity(self.checkpoint));
+        let lags = same.and_then(|it| it.lags_ms.as_ref());
+        let tables = self.checkpoint.tables.iter().zip(&closed.tables).map(|(saved, table)| {
+            let then = self.checkpoint.moment_of(saved);
+            ResumedTable {
+                table: table.id,
+                updates: if shard == ShardId(0) { saved.updates } else { 0 },
+                history: same.map_or_else(|| saved.round_history.clone(), |it| it.round_history(saved)),
+                retention: if shard == ShardId(0) { saved.retention_counts } else { Default::default() },
+                time_ms: saved.time_ms.saturating_sub(lags.map_or(0, |lags| lags.of(saved.id))),
+                moment: if shard == ShardId(0) { then.moment } else { Default::default() },
+                steps: then.steps,
+                origin: Origin { checkpoint: identity, branch: then.branch, updates: then.updates },
+            }
+        });
+        tables.collect()
+    }
+
+    fn plan(&self, closed: &Closed, shard: ShardId) -> RestorePlan {
+        let (Checkpoint { shards: saved, tables, .. }, shards) = (self.checkpoint, self.transfers.shards);
+        let sources = &saved[overlapping(shard, shards, saved.len())];
+        let tables = tables.iter().zip(&closed.tables).flat_map(|(table, &TableInfo { id: to, .. })| {
+            let (from, salt) = (table.id, table.shard_salt());
+            let rows = RestoredTable { from, to, salt, floats: table.spec.row_floats() as u32 };
+            let candidates = RestoredTable { from: from.candidates(), to: to.candidates(), salt, floats: 0 };
+            let has_candidates = table.retention.has_admission() && !self.options.is_partial();
+            [rows].into_iter().chain(has_candidates.then_some(candidates))
+        });
+        // A shard that gets only its own rows goes on from its own time.
+        let lags = sources.iter().filter(|_| self.same_shard(shard).is_none()).flat_map(|source| {
+            source.files.iter().filter_map(|file| Some((file.name.clone(), source.lags_ms.clone()?)))
+        });
+        RestorePlan {
+            lags: lags.collect(),
+            files: sources.iter().flat_map(|source| source.files.iter().cloned()).collect(),
+            tables: tables.collect(),
+            shards,
+            min_updates: self.options.min_updates,
+        }
+    }
+
+    /// What the checkpoint has of `shard`, if it has as many as the cluster.
+    fn same_shard(&self, shard: ShardId) -> Option<&SavedShard> {
+        let saved = &self.checkpoint.shards;
+        saved.get(shard.0 as usize).filter(|_| saved.len() == self.transfers.shards as usize)
+    }
+
+    fn threads(&self) -> usize {
+        if self.is_direct { MAX_DIRECT_SHARDS } else { MAX_RELAYED_SHARDS }
     }
 }
 
-/// A row does not know how many updates it has had, so the first shard takes over each table's whole counts.
-fn resumed(checkpoint: &Checkpoint, ids: &[TableId], shard: ShardId, shards: u32) -> Vec<ResumedTable> {
-    let same = checkpoint.shards.get(shard.0 as usize).filter(|_| checkpoint.shards.len() == shards as usize);
-    let (identity, moments) =
-        (checkpoint.identity(), checkpoint.tables.iter().map(|it| checkpoint.moment_of(it)));
-    let tables = checkpoint.tables.iter().zip(ids).zip(moments).map(|((saved, &table), then)| ResumedTable {
-        table,
-        updates: if shard == ShardId(0) { saved.updates } else { 0 },
-        history: same.map_or_else(|| saved.round_history.clone(), |it| it.round_history(saved)),
-        retention: if shard == ShardId(0) { saved.retention_counts } else { Default::default() },
-        time_ms: saved.time_ms,
-        moment: if shard == ShardId(0) { then.moment } else { Default::default() },
-        steps: then.steps,
-        origin: Origin { checkpoint: identity, branch: then.branch, updates: then.updates },
-    });
-    tables.collect()
-}
-
-fn plan(checkpoint: &Checkpoint, ids: &[TableId], shard: ShardId, shards: u32) -> RestorePlan {
-    let sources = &checkpoint.shards[overlapping(shard, shards, checkpoint.shards.len())];
-    let tables = checkpoint.tables.iter().zip(ids).flat_map(|(table, &to)| {
-        let (from, salt) = (table.id, ShardSalt::of_table(&table.name));
-        let rows = RestoredTable { from, to, salt, floats: table.spec.row_floats() as u32 };
-        let candidates = RestoredTable { from: from.candidates(), to: to.candidates(), salt, floats: 0 };
-        [rows].into_iter().chain(table.retention.has_admission().then_some(candidates))
-    });
-    let lags = sources.iter().flat_map(|source| {
-        source.files.iter().filter_map(|file| Some((file.name.clone(), source.lags_ms.clone()?)))
-    });
-    RestorePlan {
-        lags: lags.collect(),
-        files: sources.iter().flat_map(|source| source.files.iter().cloned()).collect(),
-        tables: tables.collect(),
-        shards,
-    }
+/// Whether trainers have ever been let at its rows.
+fn has_been_open(table: &TableInfo) -> bool {
+    !table.loading || table.inherits.is_some()
 }
 
 /// The shards, out of `old`, that may have held rows of `shard` out of `new`.

@@ -14,7 +14,6 @@ use embank_rows::{ShardId, TableId};
 use embank_wire::transfer::{Pace, SnapshotInfo, TableStats, TimeLags, TransferReply, TransferRequest};
 use embank_wire::{Catalog, Cause, FileFault, History, LogIndex, TableInfo, frame};
 
-use crate::staging::name_to_be;
 use crate::transfers::{MAX_DIRECT_SHARDS, MAX_RELAYED_SHARDS, Transfers, total, unexpected};
 use crate::{Error, Result};
 
@@ -200,35 +199,15 @@ impl Transfers {
     ///
     /// A restore takes the latest checkpoint and a prune keeps it, so the lacking rows would soon be gone for good.
     fn check_supersedes(&self, location: &Location, latest: &Checkpoint, names: &[&str]) -> Result<()> {
-        let names = BTreeSet::from_iter(names.iter().copied());
-        let lacking: BTreeSet<_> =
-            latest.tables.iter().map(|table| &*table.name).filter(|name| !names.contains(name)).collect();
-        if lacking.is_empty() {
+        if !names.is_empty() || latest.tables.is_empty() {
             return Ok(());
         }
-        let (id, catalog) = (latest.id, self.catalog()?);
-        let awaited = catalog.tables.iter().filter_map(|table| Some((table, name_to_be(table)?)));
-        let awaited = Vec::from_iter(awaited.filter(|(_, name)| lacking.contains(name)));
-        // An import looks the same in the catalog, and must not keep the other tables from being saved.
-        let keys = if awaited.is_empty() { BTreeSet::new() } else { location.hold_keys()? };
-        let is_restored = |name: &str| {
-            [None, Some(vec![name.to_owned()])].iter().any(|tables| keys.contains(&self.hold_key(tables)))
-        };
-        let why = if let Some((table, _)) = awaited.iter().find(|(_, name)| is_restored(name)) {
-            format!(
-                "it would lack a table of checkpoint {id} that is being loaded. Wait for that restore. If it was \
-                 killed, repeat it, or drop the table {:?}",
-                table.name
-            )
-        } else if names.is_empty() {
-            format!(
-                "it would have no table, and take the place of checkpoint {id}. Restore that, or use another \
-                 URL than {location}"
-            )
-        } else {
-            return Ok(());
-        };
-        Err(Cause::Other(format!("no checkpoint was taken, because {why}")).into())
+        Err(Cause::Other(format!(
+            "no checkpoint was taken, because it would have no table, and take the place of checkpoint {}. Restore \
+             that, or use another URL than {location}",
+            latest.id
+        ))
+        .into())
     }
 
     /// Whether a new history has followed `before`, and no loss has been accepted.

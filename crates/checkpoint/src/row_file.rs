@@ -11,7 +11,7 @@
 //! be altered, lost or swapped unnoticed, and no row is used before it has been checked.
 
 use std::collections::HashSet;
-use std::sync::mpsc::sync_channel;
+use std::sync::mpsc::{channel, sync_channel};
 
 use bytes::Bytes;
 use embank_rows::{RowId, ShardId, TableId};
@@ -146,7 +146,7 @@ pub fn verify(location: &Location, files: &[RowFile], on_progress: OnProgress<'_
 
 /// Passes the rows in the plan's files that belong to `shard`, and were not removed later, to `load`, from several threads.
 ///
-/// Their order is of no account, because a shard keeps whichever copy of a row has the highest version.
+/// A file is begun only once all newer ones are loaded, since a table that is restored in place keeps the first copy of a row.
 pub fn restore(
     location: &Location,
     plan: &RestorePlan,
@@ -156,12 +156,18 @@ pub fn restore(
 ) -> Result<()> {
     let (queue, queued) = sync_channel(1);
     let (queued, failure) = (Mutex::new(queued), Mutex::new(None));
+    // Each block on its way holds a sender, so the receiver can tell when there are none.
+    let (mut last_file, mut in_flight) = (String::new(), channel::<()>());
     let visit = |file: &RowFile, table, block: RowBlock, removed: &Removed| {
+        if file.name != last_file {
+            let all_loaded = std::mem::replace(&mut in_flight, channel()).1;
+            (last_file, _) = (file.name.clone(), all_loaded.recv());
+        }
         let Some(table) = plan.tables.iter().find(|restored| restored.from == table) else { return Ok(()) };
         let rows = block.rows(table.floats as usize).map_err(|why| location.damaged(&file.name, why))?;
         let ours = rows.filter(|row| {
             let id = row.header.id;
-            id.shard(table.salt, plan.shards) == shard && !removed.contains(&(table.from, id))
+            id.shard(table.salt, plan.shards) == shard && { row.header.version }.age() >= plan.min_updates && !removed.contains(&(table.from, id))
         });
         let lag_ms = plan.lags.get(&file.name).map_or(0, |lags| lags.of(table.from));
         let block = match ours.clone().count() * RowBlock::row_bytes(table.floats as usize) {
@@ -174,14 +180,14 @@ pub fn restore(
                 part.finish()
             }
         };
-        queue.send(Some((table.to, block))).expect("the queue's other end outlives the reading");
+        queue.send(Some((table.to, block, in_flight.0.clone()))).expect("the queue's other end outlives the reading");
         failure.lock().clone().map_or(Ok(()), Err)
     };
     let next = || queued.lock().recv();
     let outcome = std::thread::scope(|scope| {
         for _ in 0..LOADS_IN_FLIGHT {
             scope.spawn(|| {
-                while let Ok(Some((table, block))) = next() {
+                while let Ok(Some((table, block, _in_flight))) = next() {
                     if failure.lock().is_none()
                         && let Err(error) = load(table, block)
                     {

@@ -43,6 +43,14 @@ pub(crate) struct Args {
     /// f32, f16, or int8 with a scale for each row [default: as in the export that a delta follows, or f32]
     #[arg(long)]
     dtype: Option<Dtype>,
+    // Off by default, since serving needs no state. Turn it on to go on training elsewhere.
+    // Journal: journal/design/moving-in-and-out.md.
+    /// Write the optimizer's state too, in parts that `embank import` takes and that cannot be served
+    #[arg(long, conflicts_with_all = ["since", "follow", "dtype"])]
+    state: bool,
+    /// Write only the Ith of N shares of the rows, counted from 0, so that N machines can work at once
+    #[arg(long, value_name = "I/N", value_parser = share, requires = "state")]
+    part: Option<(u32, u32)>,
     #[command(flatten)]
     transfer: TransferArgs,
     /// The table's name
@@ -53,7 +61,14 @@ pub(crate) struct Args {
     url: String,
 }
 
-pub(crate) fn run(Args { since, follow, every, dtype, transfer, table, url }: Args) -> Result<()> {
+pub(crate) fn run(Args { since, follow, every, dtype, state, part, transfer, table, url }: Args) -> Result<()> {
+    if state {
+        return transfer.run_at(&url, |transfers, location| {
+            let rows = transfers.export_part(&table, location, part.unwrap_or((0, 1)))?;
+            let sentence = format!("exported {} rows of {table} with their state to {location}", HumanCount(rows));
+            Ok((sentence, json!({"table": table, "rows": rows})))
+        });
+    }
     let options = ExportOptions { since, dtype };
     if !follow {
         return transfer.run_at(&url, |transfers, location| {
@@ -65,6 +80,11 @@ pub(crate) fn run(Args { since, follow, every, dtype, transfer, table, url }: Ar
         print_line(transfer.report(describe(exported, &location), took, Value::to_string));
     });
     if error == Error::Interrupted { Ok(()) } else { Err(error.into()) }
+}
+
+fn share(text: &str) -> Result<(u32, u32), &'static str> {
+    let numbers = text.split_once('/').and_then(|(part, parts)| part.parse().ok().zip(parts.parse().ok()));
+    numbers.filter(|(part, parts)| part < parts).ok_or("write it as in 3/16, counting from 0")
 }
 
 fn describe(exported: &ExportIndex, location: &Location) -> (String, Value) {

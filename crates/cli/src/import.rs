@@ -8,10 +8,10 @@ use serde_json::json;
 
 use crate::checkpoint::TransferArgs;
 
-/// Make a table from an export, or from a matrix in a safetensors file
+/// Make a table from a safetensors file, a folder of such parts, or an export
 ///
 /// A file with no tensor that could hold ids gives rows 0, 1, 2 and so on, as in an nn.Embedding. The optimizer's state
-/// starts afresh: to carry on training exactly, restore a checkpoint instead.
+/// comes from tensors such as `state.sum`, which `embank export --state` writes. Without them it starts afresh.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -27,6 +27,10 @@ pub(crate) struct Args {
     /// Number the rows 0, 1, 2 and so on, whatever else the file holds
     #[arg(long, conflicts_with = "ids")]
     no_ids: bool,
+    // Off by default: see `ImportOptions` in crates/admin/src/import/files.rs.
+    /// Start the optimizer afresh, whatever state the files hold
+    #[arg(long)]
+    no_state: bool,
     /// How the table will be trained [default: as the exported one was]
     #[arg(long, value_name = "KIND", requires = "lr")]
     optimizer: Option<OptimizerKind>,
@@ -43,7 +47,7 @@ pub(crate) struct Args {
     /// FTRL's L2 penalty [default: 0]
     #[arg(long, value_name = "FACTOR", requires = "optimizer")]
     l2: Option<f32>,
-    // Off by default: see `ImportOptions` in crates/admin/src/import.rs.
+    // Off by default: see `ImportOptions` in crates/admin/src/import/files.rs.
     /// Replace a live table of this name
     #[arg(long)]
     overwrite: bool,
@@ -52,7 +56,7 @@ pub(crate) struct Args {
     /// The new table's name
     #[arg(help_heading = None)]
     table: String,
-    /// The folder of an export, or a .safetensors file; either may be on S3
+    /// A .safetensors file, a folder of them, or the folder of an export; any may be on S3
     #[arg(help_heading = None)]
     url: String,
 }
@@ -74,7 +78,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         None => IdSource::Usual,
     };
     let options =
-        ImportOptions { optimizer, init: None, tensor: args.tensor, ids, overwrite: args.overwrite };
+        ImportOptions { optimizer, init: None, tensor: args.tensor, ids, no_state: args.no_state, overwrite: args.overwrite };
     args.transfer.run(|transfers| {
         let imported = transfers.import(&args.table, &args.url, &options)?;
         let sentence = format!(

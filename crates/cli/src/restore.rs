@@ -9,25 +9,30 @@ use crate::checkpoint::{TransferArgs, describe};
 /// Load a checkpoint into a cluster of any size
 ///
 /// Without --table this starts a new history: every running worker gets an error, and must open its tables
-/// again. Tables that the checkpoint lacks keep their rows. If it fails, the cluster stays as it was,
-/// unless the error says that the new tables are in place, or may be.
+/// again. Tables that the checkpoint lacks keep their rows. Live tables are restored in place, and are closed
+/// meanwhile. If it fails after that, they stay closed until it is repeated.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
   embank restore 127.0.0.1:7400 ./checkpoints
-  embank restore a:7400,b:7400 s3://models/ads --checkpoint 12 --overwrite")]
+  embank restore a:7400,b:7400 s3://models/ads --checkpoint 12 --overwrite
+  embank restore 127.0.0.1:7400 ./checkpoints --table ads=trial7.ads --min-updates 100")]
 pub(crate) struct Args {
     /// Which one [default: the latest]
     #[arg(long, value_name = "N")]
     checkpoint: Option<u64>,
     // Off by default: see `RestoreOptions` in crates/admin/src/restore.rs.
-    /// Load only this table, and leave the other tables' workers running. May be repeated
+    /// Load only this table, and leave the other tables' workers running. NAME=NEW gives it another name. May be repeated
     #[arg(long = "table", value_name = "NAME")]
     tables: Option<Vec<String>>,
     // Off by default: see `RestoreOptions` in crates/admin/src/restore.rs.
-    /// Replace live tables of the same names. The servers need memory for both until the end
+    /// Replace live tables of the same names
     #[arg(long)]
     overwrite: bool,
+    // Off by default: see `RestoreOptions` in crates/admin/src/restore.rs.
+    /// Leave out the rows that have taken fewer optimizer steps
+    #[arg(long, value_name = "N", default_value = "0")]
+    min_updates: u64,
     // Off by default: see `RestoreOptions` in crates/admin/src/restore.rs.
     /// Pass the rows through this command even if the servers could read them
     #[arg(long)]
@@ -39,11 +44,16 @@ pub(crate) struct Args {
     url: String,
 }
 
-pub(crate) fn run(Args { transfer, url, checkpoint, tables, overwrite, relay }: Args) -> Result<()> {
+pub(crate) fn run(Args { transfer, url, checkpoint, tables, overwrite, relay, min_updates }: Args) -> Result<()> {
+    let names = |given: &String| {
+        let (from, to) = given.split_once('=').unwrap_or((given, given));
+        (from.into(), to.into())
+    };
+    let tables = tables.map(|tables| tables.iter().map(names).collect());
     transfer.run_at(&url, |transfers, location| {
         let restored = transfers.restore(
             location,
-            RestoreOptions { checkpoint, tables, overwrite, relay, ..Default::default() },
+            RestoreOptions { checkpoint, tables, overwrite, relay, min_updates },
         )?;
         Ok((format!("restored {}", describe(&restored)), json!(restored.summary())))
     })

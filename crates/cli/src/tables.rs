@@ -90,7 +90,8 @@ pub(crate) fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-fn row(TableInfo { name, spec, staleness, .. }: &TableInfo) -> [String; 5] {
+fn row(table @ TableInfo { name, spec, staleness, .. }: &TableInfo) -> [String; 5] {
     let (read, write) = (staleness.read_bound.to_string(), staleness.write_bound.to_string());
-    [name.clone(), spec.dim.to_string(), read, write, spec.optimizer.to_string()]
+    let name = if table.is_closed() { format!("{name} (closed until restored)") } else { name.clone() };
+    [name, spec.dim.to_string(), read, write, spec.optimizer.to_string()]
 }

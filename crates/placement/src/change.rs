@@ -33,6 +33,8 @@ pub enum Change {
     Init { cluster: ClusterId },
     /// Creates the table, or checks its spec and sets whichever other settings are given.
     OpenTable { name: String, spec: TableSpec, staleness: Option<Staleness>, retention: Option<Retention> },
+    /// Gives a table a spec that has the same [fixed part](TableSpec::fixed_part).
+    SetSpec { name: String, spec: TableSpec },
     /// Drops the table if it exists.
     DropTable { name: String },
     /// Stores the next revision of the catalog, unless another change came first.
@@ -73,6 +75,7 @@ pub(crate) fn apply(
             }
             Ok(())
         }
+        Change::SetSpec { name, spec } => change_spec(&mut map.catalog, name, spec),
         Change::DropTable { name } => {
             if let Some(id) =
                 map.catalog.tables.iter().find(|table| table.name == *name).map(|table| table.id)
@@ -92,7 +95,7 @@ pub(crate) fn apply(
         }
     };
     made?;
-    if matches!(change, Change::OpenTable { .. } | Change::ReplaceCatalog(_)) && map.catalog != before.catalog
+    if matches!(change, Change::OpenTable { .. } | Change::SetSpec { .. } | Change::ReplaceCatalog(_)) && map.catalog != before.catalog
     {
         check_room(map, &before.catalog)?;
     }
@@ -143,9 +146,7 @@ fn open_table(
     let revision = catalog.revision + 1;
     if let Some(table) = catalog.tables.iter_mut().find(|table| table.name == name && !table.is_hidden()) {
         if table.spec != *spec {
-            let (stored, requested) =
-                (table.spec.describe_difference(spec), spec.describe_difference(&table.spec));
-            return Err(Cause::TableMismatch { table: name.into(), stored, requested });
+            return Err(mismatch(table, spec));
         }
         let before = table.clone();
         if let Some(staleness) = staleness.filter(|given| *given != table.staleness) {
@@ -180,6 +181,24 @@ fn open_table(
     }
     catalog.revision = revision;
     Ok(())
+}
+
+fn change_spec(catalog: &mut Catalog, name: &str, spec: &TableSpec) -> Result<(), Cause> {
+    spec.check().map_err(|invalid| Cause::Other(invalid.0))?;
+    let table = catalog.tables.iter_mut().find(|table| table.name == name && !table.is_hidden());
+    let table = table.ok_or_else(|| Cause::TableNotFound { table: name.into() })?;
+    if table.spec.fixed_part() != spec.fixed_part() {
+        return Err(mismatch(table, spec));
+    } else if table.spec != *spec {
+        catalog.revision += 1;
+        (table.spec, table.revision) = (*spec, catalog.revision);
+    }
+    Ok(())
+}
+
+fn mismatch(table: &TableInfo, spec: &TableSpec) -> Cause {
+    let (stored, requested) = (table.spec.describe_difference(spec), spec.describe_difference(&table.spec));
+    Cause::TableMismatch { table: table.name.clone(), stored, requested }
 }
 
 fn replace_catalog(catalog: &mut Catalog, next: &Catalog) -> Result<(), Cause> {

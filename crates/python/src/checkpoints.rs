@@ -4,26 +4,28 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use embank_admin::{
-    Checkpoint, ExportOptions, IdSource, ImportOptions, Location, Needed, Operator, RestoreOptions,
-    SaveOptions, TaskPool,
+    Checkpoint, ExportOptions, ImportOptions, Location, Needed, Operator, RestoreOptions,
+    SaveOptions, StateField, TaskPool,
 };
 use embank_client::Error;
 use embank_rows::{RowId, TableId};
 use embank_wire::History;
-use numpy::{PyReadonlyArray1, PyReadonlyArray2, PyUntypedArrayMethods};
+use numpy::{IntoPyArray, PyArrayMethods, PyReadonlyArray1};
 use pyo3::prelude::*;
+use pyo3::types::PyDict;
 use serde_json::json;
 
 use crate::client::Client;
 use crate::config;
 use crate::errors::{Unforked, detached, interrupted};
+use crate::imports::{Choice, options_of};
 use crate::logs::with_warnings;
 
 type Any<'py> = Bound<'py, PyAny>;
 
 /// Moves rows out of a client's cluster and into it.
 #[pyclass(frozen, module = "embank._native")]
-pub(crate) struct Transfers(Unforked<embank_admin::Transfers>);
+pub(crate) struct Transfers(pub Unforked<embank_admin::Transfers>);
 
 #[pymethods]
 impl Transfers {
@@ -55,14 +57,14 @@ impl Transfers {
         py: Python<'_>,
         url: &str,
         checkpoint: Option<u64>,
-        tables: Option<Vec<String>>,
+        tables: Option<Vec<(String, String)>>,
         overwrite: bool,
-        is_roll_back: bool,
+        min_updates: u64,
     ) -> PyResult<(String, u64)> {
         let (transfers, options) =
-            (self.0.get()?, RestoreOptions { checkpoint, tables, overwrite, relay: false, is_roll_back });
-        let restored = with_warnings(py, || transfers.restore(&open(url)?, options))?;
-        Ok((json!(restored.summary()).to_string(), restored.identity()))
+            (self.0.get()?, RestoreOptions { checkpoint, tables, overwrite, relay: false, min_updates });
+        let restored = with_warnings(py, || transfers.restore(&open(url)?, options.clone()))?;
+        Ok((json!(restored.summary()).to_string(), options.identity(&restored)))
     }
 
     fn export(
@@ -81,82 +83,46 @@ impl Transfers {
         })
     }
 
-    fn import_file(
+    fn export_part(&self, py: Python<'_>, name: &str, url: &str, part: (u32, u32)) -> PyResult<u64> {
+        let transfers = self.0.get()?;
+        with_warnings(py, || transfers.export_part(name, &open(url)?, part))
+    }
+
+    /// The weights, and the arrays of the state.
+    fn read_rows<'py>(&self, name: &str, ids: PyReadonlyArray1<'py, u64>) -> PyResult<(Any<'py>, Bound<'py, PyDict>)> {
+        let (py, transfers) = (ids.py(), self.0.get()?);
+        // A copy, since they are sorted into shards twice, and another thread may change them in between.
+        let ids = Vec::from_iter(ids.as_slice()?.iter().copied().map(RowId));
+        let ((mut rows, table), state) = (with_warnings(py, || transfers.read_rows(name, &ids))?, PyDict::new(py));
+        for field in StateField::all(&table.spec) {
+            let shape = Vec::from_iter(field.shape(ids.len() as u64).into_iter().map(|it| it as usize));
+            let array = rows.state.remove(field.name).unwrap_or_default().into_pyarray(py);
+            state.set_item(field.name, array.reshape(shape)?)?;
+        }
+        Ok((rows.weights.into_pyarray(py).reshape([ids.len(), table.spec.dim])?.into_any(), state))
+    }
+
+    fn import_files(
         &self,
         py: Python<'_>,
         name: &str,
         url: &str,
-        ids_tensor: Option<String>,
-        has_no_ids: bool,
-        options: ImportArguments<'_>,
+        choice: Choice,
+        (optimizer, init, overwrite): (Option<Any<'_>>, Option<Any<'_>>, bool),
     ) -> PyResult<u64> {
-        let ids = match ids_tensor {
-            Some(name) => IdSource::Tensor(name),
-            None if has_no_ids => IdSource::Positions,
-            None => IdSource::Usual,
+        let options = ImportOptions {
+            optimizer: optimizer.as_ref().map(config::optimizer).transpose()?,
+            init: init.as_ref().map(|init| config::init(init, name)).transpose()?,
+            overwrite,
+            ..options_of(choice)
         };
-        let (transfers, options) = (self.0.get()?, ImportOptions { ids, ..import_options(name, options)? });
+        let transfers = self.0.get()?;
         with_warnings(py, || Ok(transfers.import(name, url, &options)?.rows))
-    }
-
-    fn import_rows(
-        &self,
-        py: Python<'_>,
-        name: &str,
-        ids: Option<PyReadonlyArray1<'_, u64>>,
-        weights: PyReadonlyArray2<'_, f32>,
-        options: ImportArguments<'_>,
-    ) -> PyResult<u64> {
-        let (transfers, options) = (self.0.get()?, import_options(name, options)?);
-        let ids = ids.as_ref().map(|ids| ids.as_slice()).transpose()?;
-        let ids: Option<&[RowId]> = ids.map(|ids| zerocopy::transmute_ref!(ids));
-        let (dim, weights) = (weights.shape()[1], weights.as_slice()?);
-        with_warnings(py, || Ok(transfers.import_rows(name, ids, weights, dim, &options)?.rows))
-    }
-
-    fn import_matrices(
-        &self,
-        py: Python<'_>,
-        given: Vec<(String, PyReadonlyArray2<'_, f32>, ImportArguments<'_>)>,
-        staleness: &Any<'_>,
-    ) -> PyResult<()> {
-        let (transfers, staleness) = (self.0.get()?, config::staleness(staleness)?);
-        let matrices = given.iter().map(|(name, weights, options)| {
-            let (dim, options) = (weights.shape()[1], import_options(name, options.clone())?);
-            Ok(embank_admin::Matrix {
-                name,
-                ids: None,
-                weights: weights.as_slice()?,
-                dim,
-                options,
-                staleness,
-                is_converted: true,
-            })
-        });
-        let matrices = matrices.collect::<PyResult<Vec<_>>>()?;
-        with_warnings(py, || transfers.import_matrices(&matrices).map(drop))
     }
 }
 
 fn open(url: &str) -> Result<Location, Error> {
     Ok(Location::open(url)?.interrupted_by(interrupted))
-}
-
-/// The optimizer, the initialiser, the tensor's name, and whether to overwrite.
-type ImportArguments<'py> = (Option<Any<'py>>, Option<Any<'py>>, Option<String>, bool);
-
-fn import_options(
-    name: &str,
-    (optimizer, init, tensor, overwrite): ImportArguments<'_>,
-) -> PyResult<ImportOptions> {
-    let optimizer = optimizer.as_ref().map(config::optimizer).transpose()?;
-    Ok(ImportOptions {
-        optimizer,
-        init: init.as_ref().map(|init| config::init(init, name)).transpose()?,
-        tensor,
-        ids: IdSource::Usual,
-        overwrite,
-    })
 }
 
 #[pyfunction]

@@ -127,7 +127,7 @@ impl Client {
 
     fn tables<'py>(&self, py: Python<'py>) -> PyResult<Vec<Bound<'py, PyAny>>> {
         let tables = self.operate(py, |operator| operator.status())?.tables;
-        tables.iter().filter(|table| !table.loading).map(|table| config::info(py, table)).collect()
+        tables.iter().filter(|table| !table.is_hidden()).map(|table| config::info(py, table)).collect()
     }
 
     /// As JSON.
@@ -185,6 +185,15 @@ impl Client {
     fn enforced_generation(&self, py: Python<'_>, table: &Table) -> PyResult<u64> {
         let id = table.0.get()?.description().id;
         Ok(self.operate(py, |operator| operator.stats_of(&[id]))?[0].enforced.0)
+    }
+
+    /// Gives the table the `eps` and `weight_decay` of this `info`.
+    fn set_spec(&self, info: &Bound<'_, PyAny>) -> PyResult<()> {
+        let (client, (name, spec, _)) = (self.0.get()?, config::table(info)?);
+        detached(info.py(), || {
+            spec.check()?;
+            client.control().call(embank_wire::control::Call::SetSpec { name, spec }).map(drop)
+        })
     }
 
     fn drop_table(&self, py: Python<'_>, name: &str) -> PyResult<()> {

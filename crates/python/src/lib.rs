@@ -11,6 +11,7 @@ mod client;
 mod config;
 mod errors;
 mod fork_gate;
+mod imports;
 mod job;
 mod logs;
 mod named;
@@ -59,6 +60,7 @@ mod _native {
         client::{Client, Listing},
         config::{check_lr, default_table, defaults},
         fork_gate::{after_fork_in_child, after_fork_in_parent, before_fork},
+        imports::Import,
         job::Job,
         named::{fetch, prefetch},
         packed::{OpenTables, Packed, add_up, announce, fetch_packed, merge, pack, packed_updates},

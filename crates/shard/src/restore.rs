@@ -77,7 +77,7 @@ impl Shard {
     /// The entry that loads a `block`. An heir takes only the rows that it lacks, so it has to be given the newest copy
     /// of each first, and only once its undo is done.
     pub fn load_entry(&self, id: TableId, block: &RowBlock) -> Result<Option<LogEntry>, Refusal> {
-        let is_heir = self.listed(id.owner(), true)?.inherits.is_some();
+        let is_heir = self.listed(id.owner(), true).is_ok_and(|listed| listed.inherits.is_some());
         let Some(table) = self.tables.get(&id).filter(|_| is_heir) else {
             return Ok(Some(LogEntry::Load { table: id, rows: block.clone() }));
         };

@@ -47,7 +47,7 @@ impl Call {
             }
             // The coordinator lets a reader open only a table that exists as it is asked for.
             Self::OpenTable { .. } => Access::Reader,
-            Self::Catalog => Access::Worker,
+            Self::Catalog | Self::SetSpec { .. } => Access::Worker,
             _ => Access::Operator,
         }
     }
@@ -87,6 +87,7 @@ impl TransferRequest {
             | Self::Begin { .. }
             | Self::Save { .. }
             | Self::Verify { .. }
+            | Self::Fetch { .. }
             | Self::KeepAlive { .. }
             | Self::End { .. } => Access::Worker,
             _ => Access::Operator,

@@ -69,6 +69,8 @@ pub enum Call {
     ProveOperator,
     /// For [`Answer::Listing`].
     ListTables,
+    /// Gives a table the `eps` and `weight_decay` of a `spec` that is otherwise its own.
+    SetSpec { name: String, #[serde(deserialize_with = "crate::strict")] spec: TableSpec },
 }
 
 /// From a coordinator.

@@ -80,7 +80,7 @@ pub enum Cause {
     /// A server no longer knows the name of a table that was dropped, so only its caller can give one.
     #[error("{} was dropped", describe_table(.table))]
     TableDropped { table: Option<String> },
-    #[error("the bounds of {} were changed: open it again", describe_table(.table))]
+    #[error("the bounds, eps or weight decay of {} were changed: open it again", describe_table(.table))]
     StalenessChanged { table: Option<String> },
     #[error("the cluster is full: {0}")]
     Full(#[from] Full),

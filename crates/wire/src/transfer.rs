@@ -46,7 +46,7 @@ pub enum TransferRequest {
     /// Loads the shard's rows from files: [`TransferReply::Working`] until [`TransferReply::Done`].
     Restore { job: JobId, url: String, plan: RestorePlan },
     /// Sets rows of a table that is being loaded: [`TransferReply::Done`] once they are committed.
-    Load { table: TableId, rows: Bytes },
+    Load { table: TableId, #[serde(with = "crate::zero_copy")] rows: Bytes },
     /// Ends a job, finished or not: [`TransferReply::Done`].
     End { job: JobId },
     /// Sets what tables that are being loaded had besides their rows: [`TransferReply::Done`] once it is committed.
@@ -55,6 +55,11 @@ pub enum TransferRequest {
     KeepAlive { job: JobId },
     /// Reads and checks files that a checkpoint would build on: [`TransferReply::Working`] until [`TransferReply::Done`].
     Verify { job: JobId, url: String, files: Vec<RowFile> },
+    /// Removes each closed table's inherited rows that changed after the position given with it, or all unless the log has
+    /// this `mark` there: [`TransferReply::Working`] until [`TransferReply::Done`].
+    Undo { job: JobId, tables: Vec<(TableId, LogIndex)>, mark: Mark },
+    /// For these rows with their optimizer's state, in this order: [`TransferReply::Fetched`].
+    Fetch { history: History, table: TableId, ids: Vec<RowId> },
 }
 
 /// How fast a snapshot is read while its shard is being trained.
@@ -86,6 +91,8 @@ pub enum TransferReply {
     Lost(String),
     /// As `Saved`, but the file may lack rows of these tables, which were dropped meanwhile.
     SavedWithout(RowFile, Vec<TableId>),
+    /// An id that has no row has a new one's floats, at version 0.
+    Fetched(TableBlock),
 }
 
 /// Where a snapshot cuts its shard's log.
@@ -159,6 +166,8 @@ pub struct RestorePlan {
     pub shards: u32,
     /// By the name of a file, how far the times in it are behind those of its tables.
     pub lags: BTreeMap<String, TimeLags>,
+    /// Rows that have taken fewer optimizer steps are passed over.
+    pub min_updates: u64,
 }
 
 /// By how many milliseconds one shard's times were behind the latest shard's, as after an outage.

@@ -83,7 +83,7 @@ impl Tables {
             return Ok((handle, Some(table)));
         };
         open.failure.clone().map_or(Ok(()), Err)?;
-        if (&info.name, info.spec) != (&open.table.info.name, open.table.info.spec) {
+        if (&info.name, info.spec.fixed_part()) != (&open.table.info.name, open.table.spec().fixed_part()) {
             return Err(Error::Invalid(format!("table {} is open under another name or shape", info.id)));
         } else if info.revision <= open.table.info.revision {
             return Ok((handle, None));

@@ -4,6 +4,7 @@
 //! copies a few megabytes of rows.
 
 mod job;
+mod loading;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
@@ -131,7 +132,7 @@ impl TransferService {
                 let (job, roots) = (self.add(id, Job::new(None))?, self.roots.clone());
                 let outcome = job.in_background(move |on_progress| {
                     let location = roots.open(&url, plan.files.iter().map(|file| file.name.as_str()))?;
-                    let load = |table, rows| submit(&*primary, LogEntry::Load { table, rows });
+                    let load = |table, rows| loading::load(&*primary, table, &rows);
                     row_file::restore(&location, &plan, shard, &load, on_progress)
                         .map(|()| TransferReply::Done)
                 });
@@ -150,8 +151,17 @@ impl TransferService {
                 outcome.inspect_err(|_| self.end(id))
             }
             TransferRequest::Load { table, rows } => {
-                let rows = RowBlock::from_bytes(rows);
-                submit(&*primary, LogEntry::Load { table, rows }).map(|()| TransferReply::Done)
+                loading::load(&*primary, table, &RowBlock::from_bytes(rows)).map(|()| TransferReply::Done)
+            }
+            TransferRequest::Undo { job: id, tables, mark } => {
+                primary.submit(LogEntry::Epoch).map_err(refused)?;
+                let outcome = self.add(id, Job::new(None))?.in_background(move |on_progress| {
+                    loading::undo(&*primary, &tables, mark, on_progress).map(|()| TransferReply::Done)
+                });
+                outcome.inspect_err(|_| self.end(id))
+            }
+            TransferRequest::Fetch { history, table, ids } => {
+                loading::fetch(&*primary, history, table, &ids).map(TransferReply::Fetched)
             }
             TransferRequest::Resume(tables) => {
                 submit(&*primary, LogEntry::Resume(tables))?;

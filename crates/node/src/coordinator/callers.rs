@@ -389,13 +389,17 @@ fn opened_as_it_stands(coordinator: &Coordinator, call: &Call) -> Option<Arc<Clu
 fn planner(call: Call) -> impl Fn(&ClusterMap) -> Option<Change> {
     move |map| match call.clone() {
         Call::OpenTable { name, must_exist: true, .. } if map.catalog.named(&name).is_none() => None,
-        Call::OpenTable { name, spec, staleness, retention, .. } => {
+        Call::OpenTable { name, spec, staleness, retention, must_exist } => {
+            // Another worker may have changed it since this one looked.
+            let stored = map.catalog.named(&name).map(|table| table.spec);
+            let spec = stored.filter(|it| must_exist && it.fixed_part() == spec.fixed_part()).unwrap_or(spec);
             Some(Change::OpenTable { name, spec, staleness, retention })
         }
         Call::DropTable { table } => {
             let table = map.catalog.table(table)?;
             Some(Change::DropTable { name: table.name.clone() })
         }
+        Call::SetSpec { name, spec } => Some(Change::SetSpec { name, spec }),
         Call::Init { cluster } => Some(Change::Init { cluster }),
         Call::Drain { server, drained } => Some(Change::Drain { server, drained }),
         Call::Forget { server } => Some(Change::Forget { server }),

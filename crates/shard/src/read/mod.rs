@@ -3,6 +3,7 @@
 pub(crate) mod clocks;
 pub(crate) mod news;
 mod rows;
+mod with_state;
 
 use embank_wire::{InForecast, Marks, Overlap, Read, ReadKind, Refusal, Rows, Sequence};
 

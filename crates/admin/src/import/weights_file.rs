@@ -1,5 +1,6 @@
 //! Finds the weights and their ids in a safetensors file. Where it would have to guess either, it asks instead.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use embank_checkpoint::Location;
@@ -7,6 +8,8 @@ use embank_checkpoint::export::{Dtype, IDS, REMOVED, SCALES, StoredRow, WEIGHTS}
 use embank_checkpoint::safetensors::{Tensor, Tensors};
 use embank_rows::RowId;
 
+use crate::parts::STATE;
+use crate::state::Rows;
 use crate::{Error, ImportOptions, Result};
 
 /// Where the rows of a file get their ids.
@@ -21,21 +24,33 @@ pub enum IdSource {
     Positions,
 }
 
-/// One file's weights, and its ids if it has any.
+/// One file's weights, and its ids and optimizer's state if it has any.
 pub(crate) struct WeightsFile {
     pub name: String,
     tensors: Tensors,
     weights: Tensor,
     ids: Option<Tensor>,
+    state: BTreeMap<String, Tensor>,
+    /// Its state is then read only for the checksum.
+    no_state: bool,
 }
 
 impl WeightsFile {
     pub fn open(location: &Location, name: String, options: &ImportOptions) -> Result<Self> {
-        let tensors = Tensors::read(location, &name)?;
+        let mut tensors = Tensors::read(location, &name)?;
         let invalid = |why| Error::Invalid(format!("{name} {why}"));
+        let is_state = |key: &String| {
+            key.strip_prefix(STATE).is_some_and(|rest| !rest.contains('.') && !["weight", "bias"].contains(&rest))
+                && options.tensor.as_ref() != Some(key)
+        };
+        let state = tensors.by_name.extract_if(.., |key, _| is_state(key));
+        let state = BTreeMap::from_iter(state.map(|(key, tensor)| (key[STATE.len()..].to_owned(), tensor)));
+        if let Some((key, odd)) = state.iter().find(|(_, it)| as_floats(it, &[]).is_none() && !options.no_state) {
+            return Err(invalid(format!("has {STATE}{key} as {}, where float32 is needed", odd.dtype)));
+        }
         let weights = find_weights(&tensors, options.tensor.as_deref()).map_err(invalid)?;
         let ids = find_ids(&tensors, weights, &options.ids).map_err(invalid)?.cloned();
-        Ok(Self { weights: tensors.by_name[weights].clone(), ids, name, tensors })
+        Ok(Self { weights: tensors.by_name[weights].clone(), ids, name, tensors, state, no_state: options.no_state })
     }
 
     pub fn rows(&self) -> u64 {
@@ -46,15 +61,28 @@ impl WeightsFile {
         self.weights.shape[1] as usize
     }
 
-    pub fn read(&self, location: &Location, rows: Range<u64>) -> Result<(Vec<RowId>, Vec<f32>)> {
+    pub fn has_ids(&self) -> bool {
+        self.ids.is_some()
+    }
+
+    /// Of the arrays that are to be imported.
+    pub fn state_shapes(&self) -> BTreeMap<&str, Vec<u64>> {
+        self.state.iter().filter(|_| !self.no_state).map(|(name, it)| (&**name, it.shape.clone())).collect()
+    }
+
+    /// If the file has no ids, its rows are numbered from `first_id`.
+    pub fn read(&self, location: &Location, first_id: u64, rows: Range<u64>) -> Result<Rows> {
         let read_rows = |tensor: &Tensor| {
             let whole = self.tensors.range(tensor);
+            if tensor.shape.is_empty() {
+                return location.read(&self.name, whole);
+            }
             let row_bytes = (whole.end - whole.start) / self.rows();
             location
                 .read(&self.name, whole.start + rows.start * row_bytes..whole.start + rows.end * row_bytes)
         };
         let ids = match &self.ids {
-            None => rows.clone().map(RowId).collect(),
+            None => rows.clone().map(|row| RowId(first_id + row)).collect(),
             Some(ids) => match ids.dtype.as_str() {
                 "I32" => decode(&read_rows(ids)?, |id| RowId(i64::from(i32::from_le_bytes(id)) as u64)),
                 "U32" => decode(&read_rows(ids)?, |id| RowId(u32::from_le_bytes(id).into())),
@@ -63,8 +91,6 @@ impl WeightsFile {
         };
         let bytes = read_rows(&self.weights)?;
         let weights = match self.weights.dtype.as_str() {
-            "F16" => decode(&bytes, |x| half::f16::from_le_bytes(x).to_f32()),
-            "BF16" => decode(&bytes, |x| half::bf16::from_le_bytes(x).to_f32()),
             "I8" => {
                 let (scales, mut values) =
                     (read_rows(&self.tensors.by_name[SCALES])?, vec![0.0; bytes.len()]);
@@ -74,10 +100,25 @@ impl WeightsFile {
                 }
                 values
             }
-            _ => decode(&bytes, f32::from_le_bytes),
+            _ => as_floats(&self.weights, &bytes).expect("its type was checked"),
         };
-        Ok((ids, weights))
+        let state = self.state.iter().map(|(name, tensor)| {
+            Ok((name.clone(), as_floats(tensor, &read_rows(tensor)?).unwrap_or_default()))
+        });
+        Ok(Rows { ids, weights, state: state.collect::<Result<_>>()? })
     }
+}
+
+/// Some `bytes` of a `tensor`, if that is of floats or of counts.
+fn as_floats(tensor: &Tensor, bytes: &[u8]) -> Option<Vec<f32>> {
+    Some(match tensor.dtype.as_str() {
+        "F32" => decode(bytes, f32::from_le_bytes),
+        "F16" => decode(bytes, |x| half::f16::from_le_bytes(x).to_f32()),
+        "BF16" => decode(bytes, |x| half::bf16::from_le_bytes(x).to_f32()),
+        "I32" => decode(bytes, |x| i32::from_le_bytes(x) as f32),
+        "I64" => decode(bytes, |x| i64::from_le_bytes(x) as f32),
+        _ => return None,
+    })
 }
 
 /// The name of the tensor that holds the weights.

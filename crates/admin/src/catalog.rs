@@ -1,0 +1,115 @@
+//! Changing the cluster's catalog, and waiting for the tables that a restore has closed.
+
+use std::time::{Duration, Instant};
+
+use embank_client::ControlClient;
+use embank_wire::control::Call;
+use embank_wire::{Catalog, Cause, Outage, TableInfo};
+
+use crate::transfers::read_catalog;
+use crate::{Error, Result, Transfers};
+
+/// How often a change is tried, while others keep getting in first.
+const ATTEMPTS: usize = 20;
+/// How long each call may take that removes tables after a failure, which may be that of the coordinators.
+const CLEANUP_TIMEOUT: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+impl Transfers {
+    /// The catalog, once no table that `is_wanted` is closed.
+    ///
+    /// It waits for a restore that is under way, until that has changed no row for a whole timeout.
+    pub(crate) fn open_catalog(&self, is_wanted: impl Fn(&TableInfo) -> bool) -> Result<Catalog> {
+        let (mut counts, mut counted_at) = (None, None::<Instant>);
+        loop {
+            let catalog = self.catalog()?;
+            let closed = Vec::from_iter(catalog.tables.iter().filter(|it| it.is_closed() && is_wanted(it)));
+            let Some(TableInfo { name, .. }) = closed.first() else { return Ok(catalog) };
+            if counted_at.is_none_or(|at| at.elapsed() >= self.control.options().timeout) {
+                let ids = Vec::from_iter(closed.iter().map(|table| table.id));
+                let now = match self.table_stats(&ids) {
+                    Err(Error::Interrupted) => return Err(Error::Interrupted),
+                    stats => Some((stats.ok(), ids)),
+                };
+                if now == counts {
+                    return Err(Error::unavailable(format!(
+                        "the table {name:?} is closed until a restore of it ends: if that has failed or was killed, \
+                         repeat it, or drop the table"
+                    )));
+                }
+                (counts, counted_at) = (now, Some(Instant::now()));
+            }
+            std::thread::sleep(POLL_INTERVAL);
+            if (self.pool.interrupted)() {
+                return Err(Error::Interrupted);
+            }
+        }
+    }
+
+    /// Drops the tables that a load which has failed was filling.
+    pub(crate) fn drop_loading(&self, is_ours: impl Fn(&TableInfo) -> bool) -> Result<Catalog> {
+        change_catalog(&self.control.with_timeout(CLEANUP_TIMEOUT)?, |catalog| {
+            catalog.tables.retain(|table| !(table.loading && is_ours(table)));
+            Ok(())
+        })
+    }
+
+    /// Waits until every shard goes by a catalog in which a load has ended.
+    pub(crate) fn await_loaded(&self, catalog: &Catalog) -> Result<()> {
+        let outcome = "the new tables are in place, but not every shard is known to use them yet";
+        self.await_catalog(catalog.revision).map_err(|error| with_outcome(error, outcome))
+    }
+}
+
+/// Edits the catalog by compare-and-swap. An `edit` may be shown a catalog that has it already, since a swap whose answer
+/// was lost may have been stored.
+pub(crate) fn change_catalog(
+    control: &ControlClient,
+    mut edit: impl FnMut(&mut Catalog) -> Result<()>,
+) -> Result<Catalog> {
+    let mut attempts = 1;
+    loop {
+        let found = read_catalog(control)?;
+        let mut next = found.clone();
+        edit(&mut next)?;
+        if next == found {
+            return Ok(found);
+        }
+        next.revision += 1;
+        match control.call(Call::ReplaceCatalog(next.clone())) {
+            Err(Error::Refused(Cause::Conflict(_))) if attempts < ATTEMPTS => attempts += 1,
+            outcome => return outcome.map(|_| next),
+        }
+    }
+}
+
+/// In an edit, adds a table with these `settings` that is yet to be loaded.
+pub(crate) fn add_loading(catalog: &mut Catalog, settings: TableInfo) {
+    catalog.last_table = catalog.last_table.next();
+    let (id, revision) = (catalog.last_table, catalog.revision + 1);
+    catalog.tables.push(TableInfo { id, revision, loading: true, ..settings });
+}
+
+/// Refuses to end a load of these `tables` in a `catalog` that lacks one, or has left their `history`.
+pub(crate) fn check_loading(catalog: &Catalog, tables: &[TableInfo], history: embank_wire::History) -> Result<()> {
+    let why = match tables.iter().find(|table| catalog.table(table.id).is_none()) {
+        Some(TableInfo { name, .. }) => {
+            format!("{name:?} was dropped while it was loading, or another restore or import took over")
+        }
+        None if catalog.history == history => return Ok(()),
+        None => "the cluster began a new history while the rows were loaded: try again".into(),
+    };
+    Err(Cause::Conflict(why).into())
+}
+
+/// Says of an `error` that it has not left the cluster as it was.
+pub(crate) fn with_outcome(mut error: Error, outcome: &str) -> Error {
+    match &mut error {
+        Error::Unavailable(Outage { detail, .. })
+        | Error::Refused(
+            Cause::File { detail, .. } | Cause::Conflict(detail) | Cause::Internal(detail) | Cause::Other(detail),
+        ) => *detail = format!("{outcome}: {detail}"),
+        _ => tracing::warn!("{outcome}"),
+    }
+    error
+}

@@ -1,0 +1,214 @@
+//! Imports one safetensors file, or a folder of them: an export, the parts that [`crate::parts`] wrote, or anybody's.
+
+use embank_checkpoint::Location;
+use embank_checkpoint::export::{ExportIndex, INDEX, delta_numbers};
+use embank_rows::{Init, Optimizer, TableId, TableSpec};
+use embank_wire::TableInfo;
+
+use super::weights_file::{IdSource, WeightsFile};
+use super::{Ids, Import, Matrix, chunks};
+use crate::parts::{PartIndex, checksum_of};
+use crate::{Error, Result, Transfers};
+
+const ENDING: &str = ".safetensors";
+/// How many bytes one thread reads at a time. Each read is a request to S3.
+const READ_BYTES: usize = 4 << 20;
+
+/// The settings of a table that is imported from files. Those left out come from the files, if embank wrote them.
+#[derive(Clone, Debug, Default)]
+pub struct ImportOptions {
+    /// How the table will be trained.
+    pub optimizer: Option<Optimizer>,
+    /// The first value of rows that are not imported; otherwise [`Init::default_for`] the table.
+    pub init: Option<Init>,
+    /// Which tensor of a file holds the weights, if it is not `weights` or the only matrix.
+    pub tensor: Option<String>,
+    /// Where a file's rows get their ids.
+    pub ids: IdSource,
+    // Off by default, since training goes on worse without the state. Turn it on to change the kind of optimizer.
+    // Journal: journal/design/moving-in-and-out.md.
+    /// Leave out the optimizer's state that the files have.
+    pub no_state: bool,
+    // Off by default, since it discards a live table's rows. Turn it on to replace a table without dropping
+    // it first. Gain not measured. No journal entry.
+    /// Replace a live table of the same name.
+    pub overwrite: bool,
+}
+
+/// What an import made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+pub struct ImportSummary {
+    /// How many rows.
+    pub rows: u64,
+    /// Of how many values.
+    pub dim: usize,
+}
+
+impl ImportOptions {
+    /// The table `name` with these settings, and for the rest those of the one that was `exported`, or the defaults.
+    pub fn table(&self, name: &str, dim: usize, exported: Option<&TableInfo>) -> Result<TableInfo> {
+        let optimizer = self.optimizer.or(exported.map(|it| it.spec.optimizer)).ok_or_else(|| {
+            Error::Invalid("name an optimizer: the weights do not say how they are trained".into())
+        })?;
+        let init = self.init.or(exported.map(|it| it.spec.init)).unwrap_or_else(|| Init::default_for(name));
+        let (staleness, retention) = exported.map(|it| (it.staleness, it.retention)).unwrap_or_default();
+        let table = TableInfo::new(TableId(0), name.into(), TableSpec { dim, optimizer, init });
+        Ok(TableInfo { staleness, retention, is_imported: true, ..table })
+    }
+}
+
+impl Transfers {
+    /// Makes the table `name` from the file or the folder at `url`.
+    pub fn import(&self, name: &str, url: &str, options: &ImportOptions) -> Result<ImportSummary> {
+        let source = Source::open(self, url, options)?;
+        let table = options.table(name, source.dim(), source.exported.as_ref())?;
+        let rows = self.import_alone(&[table], options.overwrite, |import| source.send(self, import, 0, (0, 1)))?;
+        Ok(ImportSummary { rows: rows[0], dim: source.dim() })
+    }
+}
+
+impl Import {
+    /// Adds one `part`, out of so many, of the rows at `url` to the table at some place.
+    pub fn add_files(
+        &self,
+        transfers: &Transfers,
+        table: usize,
+        url: &str,
+        options: &ImportOptions,
+        part: (u32, u32),
+    ) -> Result<()> {
+        crate::parts::check_part(part)?;
+        Source::open(transfers, url, options)?.send(transfers, self, table, part)
+    }
+}
+
+struct Source {
+    location: Location,
+    exported: Option<TableInfo>,
+    files: Vec<WeightsFile>,
+    /// One for each file, if they have an index.
+    checksums: Vec<u64>,
+}
+
+impl Source {
+    fn open(transfers: &Transfers, url: &str, options: &ImportOptions) -> Result<Self> {
+        let (location, exported, (names, checksums)) = if url.ends_with(ENDING) {
+            let (folder, name) = url.rsplit_once('/').unwrap_or((".", url));
+            (transfers.open(&format!("{folder}/"))?, None, (vec![name.into()], Vec::new()))
+        } else {
+            let location = transfers.open(url)?;
+            let (exported, files) = list_folder(&location)?;
+            (location, exported, files)
+        };
+        let open = |i: usize| WeightsFile::open(&location, names[i].clone(), options);
+        let files = transfers.pool.run("opening", names.len(), super::THREADS, |i, _| open(i))?;
+        if let Some(bare) = files.iter().find(|file| !file.has_ids())
+            && files.len() > 1
+            && !matches!(options.ids, IdSource::Positions)
+        {
+            return Err(Error::Invalid(format!(
+                "{} has no ids. To number the rows 0, 1, 2 and so on through the files {:?} to {:?}, give --no-ids \
+                 (ids=False in Python)",
+                bare.name,
+                names[0],
+                names[names.len() - 1]
+            )));
+        }
+        Ok(Self { location, exported, files, checksums })
+    }
+
+    fn dim(&self) -> usize {
+        self.exported.as_ref().map_or_else(|| self.files[0].dim(), |table| table.spec.dim)
+    }
+
+    fn send(&self, transfers: &Transfers, import: &Import, table: usize, part: (u32, u32)) -> Result<()> {
+        let (spec, mut pieces, mut first_id) = (import.staged.tables[table].spec, Vec::new(), 0);
+        for (number, file) in self.files.iter().enumerate() {
+            if file.dim() != spec.dim {
+                let why = format!("its rows have {} values, not {}", file.dim(), spec.dim);
+                return Err(self.location.damaged(&file.name, why));
+            } else if file.state_shapes().is_empty() != self.files[0].state_shapes().is_empty() {
+                let (one, other) = (&self.files[0].name, &file.name);
+                return Err(Error::Invalid(format!("of {one} and {other}, only one has the optimizer's state")));
+            }
+            import.layouts[table].check(&file.state_shapes(), file.rows()).map_err(|why| {
+                let advice = "To start the optimizer afresh, give --no-state (state=False in Python)";
+                Error::Invalid(format!("{} {why}. {advice}", file.name))
+            })?;
+            pieces.extend(chunks(file.rows(), spec.row_floats(), READ_BYTES).map(|rows| (number, first_id, rows)));
+            first_id += file.rows();
+        }
+        // Whoever checks a file has to read all of it.
+        let is_ours = |turn: usize| turn % part.1 as usize == part.0 as usize;
+        let mut turns = 0..;
+        pieces.retain(|piece| is_ours(turns.next().filter(|_| self.checksums.is_empty()).unwrap_or(piece.0)));
+
+        let found = import.in_parallel(transfers, pieces.len(), |piece| {
+            let (number, first_id, range) = pieces[piece].clone();
+            let (file, count) = (&self.files[number], range.end - range.start);
+            let rows = file.read(&self.location, first_id, range)?;
+            let state = file.state_shapes().into_keys().map(|name| (name, (Vec::new(), &rows.state[name][..])));
+            let matrix = Matrix { table, ids: Ids::Listed(&rows.ids), weights: &rows.weights, state: state.collect() };
+            let sent = import.send(transfers, &matrix, 0..count)?;
+            Ok(super::Sent { checksum: if self.checksums.is_empty() { 0 } else { checksum_of(&rows) }, ..sent })
+        })?;
+        let mut sums = vec![0u64; self.files.len()];
+        pieces.iter().zip(found).for_each(|(piece, found)| sums[piece.0] = found.wrapping_add(sums[piece.0]));
+        import.unless_failed(|| match (0..self.checksums.len()).find(|&i| is_ours(i) && sums[i] != self.checksums[i]) {
+            Some(i) => Err(self.location.damaged(&self.files[i].name, "it is corrupt and fails its checksum in the index")),
+            None => Ok(()),
+        })
+    }
+}
+
+/// The names of a folder's files, and their checksums if it has an index.
+type Listed = (Vec<String>, Vec<u64>);
+
+fn list_folder(location: &Location) -> Result<(Option<TableInfo>, Listed)> {
+    let mut names = Vec::from_iter(location.list("")?.into_iter().map(|file| file.name));
+    if let Some(parts) = PartIndex::read_all(location, &names)? {
+        let files = parts.iter().flat_map(|part| part.files.iter().cloned()).collect();
+        return Ok((Some(parts[0].table.clone()), files));
+    }
+    let is_export = names.iter().any(|name| name == INDEX || crate::export::is_part(name));
+    // Hidden files are those that macOS and copies under way leave.
+    names.retain(|name| name.ends_with(ENDING) && !name.starts_with('.'));
+    if !is_export && !names.is_empty() {
+        names.sort_by_cached_key(|name| natural_order(name));
+        return check_none_is_missing(location, &names).map(|()| (None, (names, Vec::new())));
+    }
+    let advice = "An import takes the folder of a full export, a .safetensors file, or a folder of such files";
+    let exported = ExportIndex::read(location, INDEX)
+        .map_err(|error| error.reword_file_error(|why| format!("{why}. {advice}")))?;
+    if !delta_numbers(location)?.is_empty() {
+        tracing::warn!("the deltas in {location} are not imported, so the rows are as old as its full export");
+    }
+    let table = TableInfo::new(TableId(0), exported.table, exported.spec);
+    let files = exported.parts.into_iter().map(|part| (part.name, part.checksum)).collect();
+    Ok((Some(TableInfo { staleness: exported.staleness, ..table }), files))
+}
+
+/// A key by which `part-2` comes before `part-10`.
+fn natural_order(name: &str) -> Vec<(Option<u128>, String)> {
+    let words = name.as_bytes().chunk_by(|a, b| a.is_ascii_digit() == b.is_ascii_digit());
+    let words = words.map(|word| String::from_utf8_lossy(word).into_owned());
+    words.map(|word| word.parse().map_or((None, word), |number| (Some(number), String::new()))).collect()
+}
+
+/// Refuses sorted `names` that show a gap: those that differ in one number, which skips one, or that say "of" more.
+fn check_none_is_missing(location: &Location, names: &[String]) -> Result<()> {
+    let keys = Vec::from_iter(names.iter().map(|name| natural_order(name)));
+    let stated = keys[0].windows(2).find(|pair| pair[0].1.trim_matches(['-', '_']) == "of").and_then(|pair| pair[1].0);
+    let mut varying = (0..keys[0].len()).filter(|&i| keys.iter().any(|key| key.get(i) != keys[0].get(i)));
+    let numbers = varying.next().filter(|_| varying.next().is_none());
+    let numbers = numbers.and_then(|i| keys.iter().map(|key| key.get(i)?.0).collect::<Option<Vec<_>>>());
+    let numbers = numbers.unwrap_or_default();
+    let steps = || numbers.windows(2).map(|pair| pair[1].saturating_sub(pair[0]));
+    let why = match (stated, steps().position(|step| step > 1)) {
+        (Some(all), _) if all != names.len() as u128 => format!("{:?} is one of {all}", names[0]),
+        // Without any step of one, they may be the numbers of the files' first rows.
+        (None, Some(i)) if steps().any(|step| step == 1) => format!("{:?} follows {:?}", names[i + 1], names[i]),
+        _ => return Ok(()),
+    };
+    Err(Error::Invalid(format!("{location} has {} parts, but {why}: add those that are missing, or rename them", names.len())))
+}
