@@ -102,7 +102,8 @@ impl Bench {
         let (ids, weights) = (embank_admin::Ids::Listed(&ids), &vec![0.0; ids.len() * dim]);
         let matrix = embank_admin::Matrix { table: 0, ids, weights, state: Default::default() };
         let table = options.table(TABLE, dim, None)?;
-        self.cluster.import_alone(&[table], options.overwrite, |import| import.add(&self.cluster, &[matrix]))?;
+        self.cluster
+            .import_alone(&[table], options.overwrite, |import| import.add(&self.cluster, &[matrix]))?;
         self.wait_until_idle()?;
 
         self.show_memory("filled")?;

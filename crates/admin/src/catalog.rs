@@ -91,7 +91,11 @@ pub(crate) fn add_loading(catalog: &mut Catalog, settings: TableInfo) {
 }
 
 /// Refuses to end a load of these `tables` in a `catalog` that lacks one, or has left their `history`.
-pub(crate) fn check_loading(catalog: &Catalog, tables: &[TableInfo], history: embank_wire::History) -> Result<()> {
+pub(crate) fn check_loading(
+    catalog: &Catalog,
+    tables: &[TableInfo],
+    history: embank_wire::History,
+) -> Result<()> {
     let why = match tables.iter().find(|table| catalog.table(table.id).is_none()) {
         Some(TableInfo { name, .. }) => {
             format!("{name:?} was dropped while it was loading, or another restore or import took over")
@@ -107,7 +111,10 @@ pub(crate) fn with_outcome(mut error: Error, outcome: &str) -> Error {
     match &mut error {
         Error::Unavailable(Outage { detail, .. })
         | Error::Refused(
-            Cause::File { detail, .. } | Cause::Conflict(detail) | Cause::Internal(detail) | Cause::Other(detail),
+            Cause::File { detail, .. }
+            | Cause::Conflict(detail)
+            | Cause::Internal(detail)
+            | Cause::Other(detail),
         ) => *detail = format!("{outcome}: {detail}"),
         _ => tracing::warn!("{outcome}"),
     }

@@ -30,6 +30,6 @@ pub use maintenance::{PruneSummary, list, prune, prune_after, verify, verify_add
 pub use operator::Operator;
 pub use restore::RestoreOptions;
 pub use save::{Needed, SaveOptions};
+pub use state::{Rows, StateField};
 pub use task_pool::{TaskPool, advances};
 pub use transfers::Transfers;
-pub use state::{Rows, StateField};

@@ -46,12 +46,15 @@ impl Transfers {
         ids.iter().for_each(|&id| by_shard[id.shard(salt, self.shards).0 as usize].push(id));
         let at_once = (LOAD_BYTES / RowBlock::row_bytes(floats)).max(1);
         let blocks = self.for_each_shard("reading", MAX_RELAYED_SHARDS, |shard, _| {
-            let fetch = |ids: &[RowId]| {
-                match self.request(shard, TransferRequest::Fetch { history, table: table.id, ids: ids.into() })? {
-                    TransferReply::Fetched(TableBlock(_, rows))
-                        if rows.len() == ids.len() * RowBlock::row_bytes(floats) => Ok(RowBlock::from_bytes(rows)),
-                    other => Err(unexpected(other)),
+            let fetch = |ids: &[RowId]| match self
+                .request(shard, TransferRequest::Fetch { history, table: table.id, ids: ids.into() })?
+            {
+                TransferReply::Fetched(TableBlock(_, rows))
+                    if rows.len() == ids.len() * RowBlock::row_bytes(floats) =>
+                {
+                    Ok(RowBlock::from_bytes(rows))
                 }
+                other => Err(unexpected(other)),
             };
             by_shard[shard.0 as usize].chunks(at_once).map(fetch).collect::<Result<Vec<_>>>()
         })?;
@@ -60,7 +63,10 @@ impl Transfers {
         let layout = StateLayout::new(table.spec);
         let mut rows = layout.no_rows();
         for id in ids {
-            layout.split(found[id.shard(salt, self.shards).0 as usize].next().expect("each id has one"), &mut rows);
+            layout.split(
+                found[id.shard(salt, self.shards).0 as usize].next().expect("each id has one"),
+                &mut rows,
+            );
         }
         Ok((rows, table))
     }
@@ -69,23 +75,42 @@ impl Transfers {
     pub fn export_part(&self, name: &str, location: &Location, part: (u32, u32)) -> Result<u64> {
         check_part(part)?;
         let ((table, history), index_name) = (self.open_table(name)?, index_name(part));
-        let taken = |name: &str| Cause::Other(format!("{location} already has {name}: export to an empty folder"));
-        let is_in_the_way = |name: &str| name == index_name || parts_in(name).is_some_and(|parts| parts != part.1);
+        let taken =
+            |name: &str| Cause::Other(format!("{location} already has {name}: export to an empty folder"));
+        let is_in_the_way =
+            |name: &str| name == index_name || parts_in(name).is_some_and(|parts| parts != part.1);
         if let Some(file) = location.list("")?.iter().find(|file| is_in_the_way(&file.name)) {
             return Err(taken(&file.name).into());
         }
-        let [first, end] = [0, 1].map(|i| (u64::from(part.0 + i) * u64::from(self.shards) / u64::from(part.1)) as u32);
+        let [first, end] =
+            [0, 1].map(|i| (u64::from(part.0 + i) * u64::from(self.shards) / u64::from(part.1)) as u32);
         let (layout, wanted) = (StateLayout::new(table.spec), [(table.id, LogIndex(0))]);
-        let written = self.pool.run("export", (end - first) as usize, MAX_RELAYED_SHARDS, |i, on_progress| {
-            let shard = ShardId(first + i as u32);
-            self.with_snapshot(shard, history, (&wanted, Mark(0)), (Pace::Gentle, None), |job, snapshot| {
-                let stem = format!("{}-{:05}-{:08x}", index_name.trim_end_matches(".json"), shard.0, job.id.0 as u32);
-                let mut writer = ShardWriter { location, table: &table, layout: &layout, stem, files: Vec::new() };
-                let outcome = writer.check(&snapshot.dropped).and_then(|()| writer.write_all(job, on_progress));
-                outcome.inspect_err(|_| writer.files.iter().for_each(|file| drop(location.remove(&file.0))))?;
-                Ok((snapshot.tables[0].rows, writer.files))
-            })
-        })?;
+        let written =
+            self.pool.run("export", (end - first) as usize, MAX_RELAYED_SHARDS, |i, on_progress| {
+                let shard = ShardId(first + i as u32);
+                self.with_snapshot(
+                    shard,
+                    history,
+                    (&wanted, Mark(0)),
+                    (Pace::Gentle, None),
+                    |job, snapshot| {
+                        let stem = format!(
+                            "{}-{:05}-{:08x}",
+                            index_name.trim_end_matches(".json"),
+                            shard.0,
+                            job.id.0 as u32
+                        );
+                        let mut writer =
+                            ShardWriter { location, table: &table, layout: &layout, stem, files: Vec::new() };
+                        let outcome =
+                            writer.check(&snapshot.dropped).and_then(|()| writer.write_all(job, on_progress));
+                        outcome.inspect_err(|_| {
+                            writer.files.iter().for_each(|file| drop(location.remove(&file.0)))
+                        })?;
+                        Ok((snapshot.tables[0].rows, writer.files))
+                    },
+                )
+            })?;
         let rows = written.iter().map(|(rows, _)| rows).sum();
         let files = written.into_iter().flat_map(|(_, files)| files).collect();
         let index = PartIndex { format: FORMAT, cluster: self.id, history, table, rows, files };
@@ -107,9 +132,12 @@ impl PartIndex {
         let mut all = Vec::<Self>::new();
         for name in (0..parts).map(|part| index_name((part, parts))) {
             let advice = format!("Each of the {parts} parts has to be exported to its end");
-            let text = location.read_small(&name).map_err(|it| it.reword_file_error(|why| format!("{why}. {advice}")))?;
-            let index: Self = serde_json::from_slice(&text)
-                .map_err(|why| location.damaged(&name, format_args!("it is not the JSON that an export writes ({why})")))?;
+            let text = location
+                .read_small(&name)
+                .map_err(|it| it.reword_file_error(|why| format!("{why}. {advice}")))?;
+            let index: Self = serde_json::from_slice(&text).map_err(|why| {
+                location.damaged(&name, format_args!("it is not the JSON that an export writes ({why})"))
+            })?;
             let source = |it: &Self| (it.cluster, it.history, it.table.id);
             if index.format != FORMAT {
                 let why = format!("it has format {}, and this release reads {FORMAT}", index.format);
@@ -136,7 +164,9 @@ pub(crate) fn checksum_of(rows: &Rows) -> u64 {
 pub(crate) fn check_part((part, parts): (u32, u32)) -> Result<()> {
     match part < parts {
         true => Ok(()),
-        false => Err(Error::Invalid(format!("there is no part {part} of {parts}, which are numbered from 0"))),
+        false => {
+            Err(Error::Invalid(format!("there is no part {part} of {parts}, which are numbered from 0")))
+        }
     }
 }
 
@@ -192,17 +222,24 @@ impl ShardWriter<'_> {
     }
 
     fn write_file(&mut self, rows: &Rows) -> Result<()> {
-        let (name, count) = (format!("{}-{:04}.safetensors", self.stem, self.files.len()), rows.ids.len() as u64);
+        let (name, count) =
+            (format!("{}-{:04}.safetensors", self.stem, self.files.len()), rows.ids.len() as u64);
         let mut tensors = vec![
             (IDS.to_owned(), "I64", vec![count], rows.ids.as_bytes()),
             (WEIGHTS.to_owned(), "F32", vec![count, self.table.spec.dim as u64], rows.weights.as_bytes()),
         ];
         for field in &self.layout.fields {
-            tensors.push((format!("{STATE}{}", field.name), "F32", field.shape(count), rows.state[field.name].as_bytes()));
+            tensors.push((
+                format!("{STATE}{}", field.name),
+                "F32",
+                field.shape(count),
+                rows.state[field.name].as_bytes(),
+            ));
         }
         // The header aligns the last one, which has to be of the widest type.
         tensors.rotate_left(1);
-        let described = Vec::from_iter(tensors.iter().map(|(name, dtype, shape, _)| (&**name, *dtype, &shape[..])));
+        let described =
+            Vec::from_iter(tensors.iter().map(|(name, dtype, shape, _)| (&**name, *dtype, &shape[..])));
         let mut upload = self.location.create(&name)?;
         upload.write(safetensors::header(&described))?;
         tensors.iter().try_for_each(|(.., bytes)| upload.write(bytes.to_vec()))?;

@@ -56,7 +56,9 @@ impl RestoreOptions {
     pub fn identity(&self, restored: &Checkpoint) -> u64 {
         let renamed = self.tables.iter().flatten().filter(|(from, to)| from != to);
         let renamed = renamed.map(|(from, to)| ShardSalt::of_table(&format!("{from} {to}")).0);
-        renamed.chain(self.is_partial().then(|| mix(self.min_updates))).fold(restored.identity(), u64::wrapping_add)
+        renamed
+            .chain(self.is_partial().then(|| mix(self.min_updates)))
+            .fold(restored.identity(), u64::wrapping_add)
     }
 
     fn is_partial(&self) -> bool {
@@ -104,7 +106,8 @@ impl Transfers {
         left_out.retain(|table| checkpoint.tables.iter().all(|it| it.id != table.id));
         checkpoint.check_present(location)?;
 
-        let restore = Restore { transfers: self, location, checkpoint: &checkpoint, options: &options, is_direct };
+        let restore =
+            Restore { transfers: self, location, checkpoint: &checkpoint, options: &options, is_direct };
         // A restore that is refused has nothing to repeat, and must leave no hold.
         let before = self.catalog()?;
         restore.replaced(&before)?;
@@ -165,14 +168,23 @@ impl Restore<'_> {
         let found = self.transfers.drop_loading(is_needless);
         let left = found.as_ref().map(|found| ours.keys().find_map(|&id| found.table(id)));
         let (id, url) = (self.checkpoint.id, self.location);
-        let advice = format!("To finish, restore checkpoint {id} of {url} again, with --overwrite (overwrite=True in Python)");
+        let advice = format!(
+            "To finish, restore checkpoint {id} of {url} again, with --overwrite (overwrite=True in Python)"
+        );
         Err(match left {
             _ if ours.is_empty() => error,
             Ok(None) => error,
-            Ok(Some(table)) if table.loading => {
-                with_outcome(error, &format!("the table {:?} is closed, with any others of this restore. {advice}. It has failed", table.name))
-            }
-            _ => with_outcome(error, &format!("the new tables may be in place or not, or closed. {advice}. It has failed")),
+            Ok(Some(table)) if table.loading => with_outcome(
+                error,
+                &format!(
+                    "the table {:?} is closed, with any others of this restore. {advice}. It has failed",
+                    table.name
+                ),
+            ),
+            _ => with_outcome(
+                error,
+                &format!("the new tables may be in place or not, or closed. {advice}. It has failed"),
+            ),
         })
     }
 
@@ -216,7 +228,11 @@ impl Restore<'_> {
                     staleness: *staleness,
                     retention: *retention,
                     is_imported: true,
-                    inherits: replaced.get(name).filter(|it| has_been_open(it)).filter(is_alike).map(TableInfo::rows_id),
+                    inherits: replaced
+                        .get(name)
+                        .filter(|it| has_been_open(it))
+                        .filter(is_alike)
+                        .map(TableInfo::rows_id),
                     salt: *salt,
                     closed_by: if catalog.tables.len() == first { embank_link::random() } else { 0 },
                     ..TableInfo::new(saved.id, name.clone(), *spec)
@@ -227,7 +243,8 @@ impl Restore<'_> {
                 tables: catalog.tables[first..].to_vec(),
                 history: catalog.history,
                 replaces_any: !replaced.is_empty(),
-                has_positions: (*cluster, shards.len()) == (self.transfers.id, self.transfers.shards as usize)
+                has_positions: (*cluster, shards.len())
+                    == (self.transfers.id, self.transfers.shards as usize)
                     && (catalog.last_loss..=catalog.history).contains(history),
             };
             Ok(())
@@ -272,7 +289,8 @@ impl Restore<'_> {
         let mut tables = Vec::new();
         for (saved, heir) in self.checkpoint.tables.iter().zip(&closed.tables) {
             let Some(first) = heir.inherits else { continue };
-            let kept = if first <= saved.id && !renamed.contains(&saved.name) { position } else { LogIndex(0) };
+            let kept =
+                if first <= saved.id && !renamed.contains(&saved.name) { position } else { LogIndex(0) };
             let of_candidates = if saved.retention.has_admission() { kept } else { LogIndex(0) };
             tables.extend([(heir.id, kept), (heir.id.candidates(), of_candidates)]);
         }
@@ -284,7 +302,7 @@ impl Restore<'_> {
     }
 
     fn load(&self, closed: &Closed, shard: ShardId, on_progress: OnProgress<'_>) -> Result<()> {
-        let (Self { transfers, location, .. }, plan) = (*self, self.plan(closed, shard));
+        let (&Self { transfers, location, .. }, plan) = (self, self.plan(closed, shard));
         if !self.is_direct {
             let load = |table, rows| transfers.load(shard, table, rows);
             return row_file::restore(location, &plan, shard, &load, on_progress);
@@ -296,7 +314,8 @@ impl Restore<'_> {
 
     /// The proof from end to end that no row went missing between the old shards and the new, and that none is left over.
     fn check_counts(&self, closed: &Closed) -> Result<Vec<u64>> {
-        let stats = self.transfers.table_stats(&Vec::from_iter(closed.tables.iter().map(|table| table.id)))?;
+        let stats =
+            self.transfers.table_stats(&Vec::from_iter(closed.tables.iter().map(|table| table.id)))?;
         for (saved, found) in self.checkpoint.tables.iter().zip(&stats) {
             planted!(Bug::CheckpointMissesRows, continue);
             planted!(Bug::CheckpointKeepsRemovedRows, continue);
@@ -328,7 +347,10 @@ impl Restore<'_> {
             };
             self.transfers.await_loaded(&now)?;
             let identity = self.options.identity(self.checkpoint);
-            return Ok(stats.iter().map(|it| (it.origin.checkpoint == identity).then_some(it.rows)).collect());
+            return Ok(stats
+                .iter()
+                .map(|it| (it.origin.checkpoint == identity).then_some(it.rows))
+                .collect());
         }
     }
 

@@ -73,7 +73,9 @@ impl StateLayout {
     /// Refuses arrays of these names and shapes, unless there are none or they are the whole state of so many `rows`.
     pub fn check(&self, given: &BTreeMap<&str, Vec<u64>>, rows: u64) -> Result<(), String> {
         let wanted = BTreeMap::from_iter(self.fields.iter().map(|it| (it.name, it.shape(rows))));
-        let fits = |(&name, shape): (_, &Vec<_>)| wanted.get(name).is_some_and(|it| it == shape || name == STEP && shape.is_empty());
+        let fits = |(&name, shape): (_, &Vec<_>)| {
+            wanted.get(name).is_some_and(|it| it == shape || name == STEP && shape.is_empty())
+        };
         match given.is_empty() || (given.len() == wanted.len() && given.iter().all(fits)) {
             true => Ok(()),
             false => Err(format!(
@@ -107,7 +109,8 @@ impl StateLayout {
 
     /// Adds a `stored` row to `rows`.
     pub fn split(&self, stored: BlockRow<'_>, rows: &mut Rows) {
-        let floats = |range: Range<usize>| stored.floats.as_chunks().0[range].iter().map(|&it| f32::from_le_bytes(it));
+        let floats =
+            |range: Range<usize>| stored.floats.as_chunks().0[range].iter().map(|&it| f32::from_le_bytes(it));
         rows.ids.push(stored.header.id);
         rows.weights.extend(floats(0..self.spec.dim));
         for field in &self.fields {
@@ -117,7 +120,9 @@ impl StateLayout {
                 let sum: f64 = floats(at..at + 2).map(f64::from).sum();
                 let step = all.partition_point(|&[a, b]| f64::from(a) + f64::from(b) < sum) as u64;
                 let is_beyond_telling = step + 1 >= all.len() as u64;
-                array.push(if is_beyond_telling { step.max({ stored.header.version }.age()) } else { step } as f32);
+                array
+                    .push(if is_beyond_telling { step.max({ stored.header.version }.age()) } else { step }
+                        as f32);
             } else {
                 array.extend(floats(field.floats.clone()));
             }

@@ -167,7 +167,9 @@ pub fn restore(
         let rows = block.rows(table.floats as usize).map_err(|why| location.damaged(&file.name, why))?;
         let ours = rows.filter(|row| {
             let id = row.header.id;
-            id.shard(table.salt, plan.shards) == shard && { row.header.version }.age() >= plan.min_updates && !removed.contains(&(table.from, id))
+            id.shard(table.salt, plan.shards) == shard
+                && { row.header.version }.age() >= plan.min_updates
+                && !removed.contains(&(table.from, id))
         });
         let lag_ms = plan.lags.get(&file.name).map_or(0, |lags| lags.of(table.from));
         let block = match ours.clone().count() * RowBlock::row_bytes(table.floats as usize) {
@@ -180,7 +182,9 @@ pub fn restore(
                 part.finish()
             }
         };
-        queue.send(Some((table.to, block, in_flight.0.clone()))).expect("the queue's other end outlives the reading");
+        queue
+            .send(Some((table.to, block, in_flight.0.clone())))
+            .expect("the queue's other end outlives the reading");
         failure.lock().clone().map_or(Ok(()), Err)
     };
     let next = || queued.lock().recv();

@@ -61,11 +61,14 @@ pub(crate) struct Args {
     url: String,
 }
 
-pub(crate) fn run(Args { since, follow, every, dtype, state, part, transfer, table, url }: Args) -> Result<()> {
+pub(crate) fn run(
+    Args { since, follow, every, dtype, state, part, transfer, table, url }: Args,
+) -> Result<()> {
     if state {
         return transfer.run_at(&url, |transfers, location| {
             let rows = transfers.export_part(&table, location, part.unwrap_or((0, 1)))?;
-            let sentence = format!("exported {} rows of {table} with their state to {location}", HumanCount(rows));
+            let sentence =
+                format!("exported {} rows of {table} with their state to {location}", HumanCount(rows));
             Ok((sentence, json!({"table": table, "rows": rows})))
         });
     }

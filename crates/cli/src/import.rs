@@ -77,8 +77,14 @@ pub(crate) fn run(args: Args) -> Result<()> {
         None if args.no_ids => IdSource::Positions,
         None => IdSource::Usual,
     };
-    let options =
-        ImportOptions { optimizer, init: None, tensor: args.tensor, ids, no_state: args.no_state, overwrite: args.overwrite };
+    let options = ImportOptions {
+        optimizer,
+        init: None,
+        tensor: args.tensor,
+        ids,
+        no_state: args.no_state,
+        overwrite: args.overwrite,
+    };
     args.transfer.run(|transfers| {
         let imported = transfers.import(&args.table, &args.url, &options)?;
         let sentence = format!(

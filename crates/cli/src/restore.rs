@@ -44,17 +44,17 @@ pub(crate) struct Args {
     url: String,
 }
 
-pub(crate) fn run(Args { transfer, url, checkpoint, tables, overwrite, relay, min_updates }: Args) -> Result<()> {
+pub(crate) fn run(
+    Args { transfer, url, checkpoint, tables, overwrite, relay, min_updates }: Args,
+) -> Result<()> {
     let names = |given: &String| {
         let (from, to) = given.split_once('=').unwrap_or((given, given));
         (from.into(), to.into())
     };
     let tables = tables.map(|tables| tables.iter().map(names).collect());
     transfer.run_at(&url, |transfers, location| {
-        let restored = transfers.restore(
-            location,
-            RestoreOptions { checkpoint, tables, overwrite, relay, min_updates },
-        )?;
+        let restored = transfers
+            .restore(location, RestoreOptions { checkpoint, tables, overwrite, relay, min_updates })?;
         Ok((format!("restored {}", describe(&restored)), json!(restored.summary())))
     })
 }

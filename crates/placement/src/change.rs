@@ -95,7 +95,8 @@ pub(crate) fn apply(
         }
     };
     made?;
-    if matches!(change, Change::OpenTable { .. } | Change::SetSpec { .. } | Change::ReplaceCatalog(_)) && map.catalog != before.catalog
+    if matches!(change, Change::OpenTable { .. } | Change::SetSpec { .. } | Change::ReplaceCatalog(_))
+        && map.catalog != before.catalog
     {
         check_room(map, &before.catalog)?;
     }

@@ -39,7 +39,9 @@ impl Intent {
     /// The one that `change` needs, if it turns out to change anything.
     pub(crate) fn of(change: &Change, map: &ClusterMap) -> Option<Self> {
         match change {
-            Change::OpenTable { name, .. } | Change::SetSpec { name, .. } => Some(Self::Settings(map.catalog.named(name)?.id)),
+            Change::OpenTable { name, .. } | Change::SetSpec { name, .. } => {
+                Some(Self::Settings(map.catalog.named(name)?.id))
+            }
             Change::DropTable { name } => {
                 Some(Self::Drop(map.catalog.tables.iter().find(|table| table.name == *name)?.id))
             }

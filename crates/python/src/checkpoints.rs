@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use embank_admin::{
-    Checkpoint, ExportOptions, ImportOptions, Location, Needed, Operator, RestoreOptions,
-    SaveOptions, StateField, TaskPool,
+    Checkpoint, ExportOptions, ImportOptions, Location, Needed, Operator, RestoreOptions, SaveOptions,
+    StateField, TaskPool,
 };
 use embank_client::Error;
 use embank_rows::{RowId, TableId};
@@ -89,11 +89,16 @@ impl Transfers {
     }
 
     /// The weights, and the arrays of the state.
-    fn read_rows<'py>(&self, name: &str, ids: PyReadonlyArray1<'py, u64>) -> PyResult<(Any<'py>, Bound<'py, PyDict>)> {
+    fn read_rows<'py>(
+        &self,
+        name: &str,
+        ids: PyReadonlyArray1<'py, u64>,
+    ) -> PyResult<(Any<'py>, Bound<'py, PyDict>)> {
         let (py, transfers) = (ids.py(), self.0.get()?);
         // A copy, since they are sorted into shards twice, and another thread may change them in between.
         let ids = Vec::from_iter(ids.as_slice()?.iter().copied().map(RowId));
-        let ((mut rows, table), state) = (with_warnings(py, || transfers.read_rows(name, &ids))?, PyDict::new(py));
+        let ((mut rows, table), state) =
+            (with_warnings(py, || transfers.read_rows(name, &ids))?, PyDict::new(py));
         for field in StateField::all(&table.spec) {
             let shape = Vec::from_iter(field.shape(ids.len() as u64).into_iter().map(|it| it as usize));
             let array = rows.state.remove(field.name).unwrap_or_default().into_pyarray(py);

@@ -71,13 +71,25 @@ impl Import {
             let state = state.iter().map(|(name, array)| {
                 Ok((&**name, (array.shape().iter().map(|&it| it as u64).collect(), array.as_slice()?)))
             });
-            Ok(Matrix { table: *table, ids, weights: weights.as_slice()?, state: state.collect::<PyResult<_>>()? })
+            Ok(Matrix {
+                table: *table,
+                ids,
+                weights: weights.as_slice()?,
+                state: state.collect::<PyResult<_>>()?,
+            })
         });
         let (matrices, transfers) = (matrices.collect::<PyResult<Vec<_>>>()?, self.transfers()?);
         with_warnings(py, || self.0.add(transfers, &matrices))
     }
 
-    fn add_files(&self, py: Python<'_>, table: usize, url: &str, choice: Choice, part: (u32, u32)) -> PyResult<()> {
+    fn add_files(
+        &self,
+        py: Python<'_>,
+        table: usize,
+        url: &str,
+        choice: Choice,
+        part: (u32, u32),
+    ) -> PyResult<()> {
         let transfers = self.transfers()?;
         with_warnings(py, || self.0.add_files(transfers, table, url, &options_of(choice), part))
     }

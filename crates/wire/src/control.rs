@@ -70,7 +70,11 @@ pub enum Call {
     /// For [`Answer::Listing`].
     ListTables,
     /// Gives a table the `eps` and `weight_decay` of a `spec` that is otherwise its own.
-    SetSpec { name: String, #[serde(deserialize_with = "crate::strict")] spec: TableSpec },
+    SetSpec {
+        name: String,
+        #[serde(deserialize_with = "crate::strict")]
+        spec: TableSpec,
+    },
 }
 
 /// From a coordinator.

@@ -46,7 +46,11 @@ pub enum TransferRequest {
     /// Loads the shard's rows from files: [`TransferReply::Working`] until [`TransferReply::Done`].
     Restore { job: JobId, url: String, plan: RestorePlan },
     /// Sets rows of a table that is being loaded: [`TransferReply::Done`] once they are committed.
-    Load { table: TableId, #[serde(with = "crate::zero_copy")] rows: Bytes },
+    Load {
+        table: TableId,
+        #[serde(with = "crate::zero_copy")]
+        rows: Bytes,
+    },
     /// Ends a job, finished or not: [`TransferReply::Done`].
     End { job: JobId },
     /// Sets what tables that are being loaded had besides their rows: [`TransferReply::Done`] once it is committed.

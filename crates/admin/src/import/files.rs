@@ -62,7 +62,8 @@ impl Transfers {
     pub fn import(&self, name: &str, url: &str, options: &ImportOptions) -> Result<ImportSummary> {
         let source = Source::open(self, url, options)?;
         let table = options.table(name, source.dim(), source.exported.as_ref())?;
-        let rows = self.import_alone(&[table], options.overwrite, |import| source.send(self, import, 0, (0, 1)))?;
+        let rows =
+            self.import_alone(&[table], options.overwrite, |import| source.send(self, import, 0, (0, 1)))?;
         Ok(ImportSummary { rows: rows[0], dim: source.dim() })
     }
 }
@@ -129,13 +130,17 @@ impl Source {
                 return Err(self.location.damaged(&file.name, why));
             } else if file.state_shapes().is_empty() != self.files[0].state_shapes().is_empty() {
                 let (one, other) = (&self.files[0].name, &file.name);
-                return Err(Error::Invalid(format!("of {one} and {other}, only one has the optimizer's state")));
+                return Err(Error::Invalid(format!(
+                    "of {one} and {other}, only one has the optimizer's state"
+                )));
             }
             import.layouts[table].check(&file.state_shapes(), file.rows()).map_err(|why| {
                 let advice = "To start the optimizer afresh, give --no-state (state=False in Python)";
                 Error::Invalid(format!("{} {why}. {advice}", file.name))
             })?;
-            pieces.extend(chunks(file.rows(), spec.row_floats(), READ_BYTES).map(|rows| (number, first_id, rows)));
+            pieces.extend(
+                chunks(file.rows(), spec.row_floats(), READ_BYTES).map(|rows| (number, first_id, rows)),
+            );
             first_id += file.rows();
         }
         // Whoever checks a file has to read all of it.
@@ -147,16 +152,25 @@ impl Source {
             let (number, first_id, range) = pieces[piece].clone();
             let (file, count) = (&self.files[number], range.end - range.start);
             let rows = file.read(&self.location, first_id, range)?;
-            let state = file.state_shapes().into_keys().map(|name| (name, (Vec::new(), &rows.state[name][..])));
-            let matrix = Matrix { table, ids: Ids::Listed(&rows.ids), weights: &rows.weights, state: state.collect() };
+            let state =
+                file.state_shapes().into_keys().map(|name| (name, (Vec::new(), &rows.state[name][..])));
+            let matrix =
+                Matrix { table, ids: Ids::Listed(&rows.ids), weights: &rows.weights, state: state.collect() };
             let sent = import.send(transfers, &matrix, 0..count)?;
-            Ok(super::Sent { checksum: if self.checksums.is_empty() { 0 } else { checksum_of(&rows) }, ..sent })
+            Ok(super::Sent {
+                checksum: if self.checksums.is_empty() { 0 } else { checksum_of(&rows) },
+                ..sent
+            })
         })?;
         let mut sums = vec![0u64; self.files.len()];
         pieces.iter().zip(found).for_each(|(piece, found)| sums[piece.0] = found.wrapping_add(sums[piece.0]));
-        import.unless_failed(|| match (0..self.checksums.len()).find(|&i| is_ours(i) && sums[i] != self.checksums[i]) {
-            Some(i) => Err(self.location.damaged(&self.files[i].name, "it is corrupt and fails its checksum in the index")),
-            None => Ok(()),
+        import.unless_failed(|| {
+            match (0..self.checksums.len()).find(|&i| is_ours(i) && sums[i] != self.checksums[i]) {
+                Some(i) => Err(self
+                    .location
+                    .damaged(&self.files[i].name, "it is corrupt and fails its checksum in the index")),
+                None => Ok(()),
+            }
         })
     }
 }
@@ -177,11 +191,14 @@ fn list_folder(location: &Location) -> Result<(Option<TableInfo>, Listed)> {
         names.sort_by_cached_key(|name| natural_order(name));
         return check_none_is_missing(location, &names).map(|()| (None, (names, Vec::new())));
     }
-    let advice = "An import takes the folder of a full export, a .safetensors file, or a folder of such files";
+    let advice =
+        "An import takes the folder of a full export, a .safetensors file, or a folder of such files";
     let exported = ExportIndex::read(location, INDEX)
         .map_err(|error| error.reword_file_error(|why| format!("{why}. {advice}")))?;
     if !delta_numbers(location)?.is_empty() {
-        tracing::warn!("the deltas in {location} are not imported, so the rows are as old as its full export");
+        tracing::warn!(
+            "the deltas in {location} are not imported, so the rows are as old as its full export"
+        );
     }
     let table = TableInfo::new(TableId(0), exported.table, exported.spec);
     let files = exported.parts.into_iter().map(|part| (part.name, part.checksum)).collect();
@@ -198,7 +215,8 @@ fn natural_order(name: &str) -> Vec<(Option<u128>, String)> {
 /// Refuses sorted `names` that show a gap: those that differ in one number, which skips one, or that say "of" more.
 fn check_none_is_missing(location: &Location, names: &[String]) -> Result<()> {
     let keys = Vec::from_iter(names.iter().map(|name| natural_order(name)));
-    let stated = keys[0].windows(2).find(|pair| pair[0].1.trim_matches(['-', '_']) == "of").and_then(|pair| pair[1].0);
+    let stated =
+        keys[0].windows(2).find(|pair| pair[0].1.trim_matches(['-', '_']) == "of").and_then(|pair| pair[1].0);
     let mut varying = (0..keys[0].len()).filter(|&i| keys.iter().any(|key| key.get(i) != keys[0].get(i)));
     let numbers = varying.next().filter(|_| varying.next().is_none());
     let numbers = numbers.and_then(|i| keys.iter().map(|key| key.get(i)?.0).collect::<Option<Vec<_>>>());
@@ -207,8 +225,13 @@ fn check_none_is_missing(location: &Location, names: &[String]) -> Result<()> {
     let why = match (stated, steps().position(|step| step > 1)) {
         (Some(all), _) if all != names.len() as u128 => format!("{:?} is one of {all}", names[0]),
         // Without any step of one, they may be the numbers of the files' first rows.
-        (None, Some(i)) if steps().any(|step| step == 1) => format!("{:?} follows {:?}", names[i + 1], names[i]),
+        (None, Some(i)) if steps().any(|step| step == 1) => {
+            format!("{:?} follows {:?}", names[i + 1], names[i])
+        }
         _ => return Ok(()),
     };
-    Err(Error::Invalid(format!("{location} has {} parts, but {why}: add those that are missing, or rename them", names.len())))
+    Err(Error::Invalid(format!(
+        "{location} has {} parts, but {why}: add those that are missing, or rename them",
+        names.len()
+    )))
 }

@@ -155,7 +155,9 @@ impl Import {
             if rows != found {
                 return Err(Error::Invalid(match found < rows {
                     true => format!("ids must be distinct, but {rows} name only {found} rows of {name:?}"),
-                    false => format!("{name:?} has {found} rows, but the receipts cover {rows}: give every process's last"),
+                    false => format!(
+                        "{name:?} has {found} rows, but the receipts cover {rows}: give every process's last"
+                    ),
                 }));
             }
             resumed.push(ResumedTable { table: ids[place], moment: Moment(checksum), ..Default::default() });

@@ -49,7 +49,8 @@ struct Block {
 
 impl Outbox {
     pub fn new(tables: &[TableInfo], shards: u32) -> Self {
-        let blocks = |it: &TableInfo| TableBlocks { id: it.id, salt: it.shard_salt(), by_shard: OnceLock::new() };
+        let blocks =
+            |it: &TableInfo| TableBlocks { id: it.id, salt: it.shard_salt(), by_shard: OnceLock::new() };
         let block_bytes = (TABLE_BYTES / shards as usize).clamp(MIN_BLOCK_BYTES, LOAD_BYTES);
         let (reserved_bytes, hand) = Default::default();
         Self { tables: tables.iter().map(blocks).collect(), shards, block_bytes, reserved_bytes, hand }
@@ -82,7 +83,9 @@ impl Outbox {
 
     /// Sends blocks as they are, for as long as there are too many.
     pub fn make_room(&self, transfers: &Transfers) -> Result<()> {
-        while self.reserved_bytes.load(Relaxed) > MAX_TABLES * TABLE_BYTES.max(self.block_bytes * self.shards as usize) {
+        while self.reserved_bytes.load(Relaxed)
+            > MAX_TABLES * TABLE_BYTES.max(self.block_bytes * self.shards as usize)
+        {
             self.send(transfers, self.hand.fetch_add(1, Relaxed) % self.count_blocks())?;
         }
         Ok(())
@@ -91,7 +94,10 @@ impl Outbox {
     pub fn flush(&self, transfers: &Transfers) -> Result<()> {
         let has_rows = |&number: &usize| self.block(number).is_some_and(|it| it.lock().rows.bytes() > 0);
         let waiting = Vec::from_iter((0..self.count_blocks()).filter(has_rows));
-        transfers.pool.run("import", waiting.len(), THREADS, |i, _| self.send(transfers, waiting[i])).map(drop)
+        transfers
+            .pool
+            .run("import", waiting.len(), THREADS, |i, _| self.send(transfers, waiting[i]))
+            .map(drop)
     }
 
     fn send(&self, transfers: &Transfers, number: usize) -> Result<()> {

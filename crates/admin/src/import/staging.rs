@@ -67,7 +67,12 @@ impl Transfers {
     pub(super) fn find_staged(&self, ticket: &str) -> Result<Staged> {
         let parse = || {
             let [token, count, history, overwrite] = Vec::from_iter(ticket.split('-')).try_into().ok()?;
-            Some((token.into(), count.parse::<NonZeroUsize>().ok()?, History(history.parse().ok()?), overwrite.parse().ok()?))
+            Some((
+                token.into(),
+                count.parse::<NonZeroUsize>().ok()?,
+                History(history.parse().ok()?),
+                overwrite.parse().ok()?,
+            ))
         };
         let (token, count, history, overwrite) =
             parse().ok_or_else(|| Error::Invalid(format!("{ticket:.60?} is not the ticket of an import")))?;

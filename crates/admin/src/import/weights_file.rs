@@ -40,17 +40,27 @@ impl WeightsFile {
         let mut tensors = Tensors::read(location, &name)?;
         let invalid = |why| Error::Invalid(format!("{name} {why}"));
         let is_state = |key: &String| {
-            key.strip_prefix(STATE).is_some_and(|rest| !rest.contains('.') && !["weight", "bias"].contains(&rest))
+            key.strip_prefix(STATE)
+                .is_some_and(|rest| !rest.contains('.') && !["weight", "bias"].contains(&rest))
                 && options.tensor.as_ref() != Some(key)
         };
         let state = tensors.by_name.extract_if(.., |key, _| is_state(key));
         let state = BTreeMap::from_iter(state.map(|(key, tensor)| (key[STATE.len()..].to_owned(), tensor)));
-        if let Some((key, odd)) = state.iter().find(|(_, it)| as_floats(it, &[]).is_none() && !options.no_state) {
+        if let Some((key, odd)) =
+            state.iter().find(|(_, it)| as_floats(it, &[]).is_none() && !options.no_state)
+        {
             return Err(invalid(format!("has {STATE}{key} as {}, where float32 is needed", odd.dtype)));
         }
         let weights = find_weights(&tensors, options.tensor.as_deref()).map_err(invalid)?;
         let ids = find_ids(&tensors, weights, &options.ids).map_err(invalid)?.cloned();
-        Ok(Self { weights: tensors.by_name[weights].clone(), ids, name, tensors, state, no_state: options.no_state })
+        Ok(Self {
+            weights: tensors.by_name[weights].clone(),
+            ids,
+            name,
+            tensors,
+            state,
+            no_state: options.no_state,
+        })
     }
 
     pub fn rows(&self) -> u64 {

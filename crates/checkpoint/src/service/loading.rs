@@ -46,7 +46,10 @@ pub(super) fn fetch(
     // Only the true primary can commit, and by then it has applied all that was ever acknowledged.
     primary.submit(LogEntry::Epoch).map_err(refused)?;
     let rows = visit(primary, |shard| {
-        shard.check_history(history).and_then(|()| shard.rows_with_state(table, ids, LOAD_BYTES)).map_err(refused)
+        shard
+            .check_history(history)
+            .and_then(|()| shard.rows_with_state(table, ids, LOAD_BYTES))
+            .map_err(refused)
     })?;
     Ok(TableBlock(table, rows.into_bytes()))
 }

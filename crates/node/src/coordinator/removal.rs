@@ -41,9 +41,9 @@ impl Trained {
 /// The table of `map` that `call` would have keep fewer rows.
 pub(super) fn tightened<'a>(map: &'a ClusterMap, call: &Call) -> Option<&'a TableInfo> {
     let Call::OpenTable { name, spec, retention: Some(retention), .. } = call else { return None };
-    map.catalog
-        .named(name)
-        .filter(|table| table.spec.fixed_part() == spec.fixed_part() && retention.removes_more_than(&table.retention))
+    map.catalog.named(name).filter(|table| {
+        table.spec.fixed_part() == spec.fixed_part() && retention.removes_more_than(&table.retention)
+    })
 }
 
 /// Makes a worker's `call` by `change`, which is told the one table that it may tighten, unless it must be denied.
