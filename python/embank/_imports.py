@@ -2,11 +2,11 @@
 
 import operator
 import os
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from types import TracebackType
-from typing import Any, Literal, TypeGuard
+from typing import TYPE_CHECKING, Any, Literal, TypeGuard
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -14,7 +14,11 @@ from numpy.typing import ArrayLike
 from embank import _native
 from embank._batch import Values, as_ids, as_weights
 from embank._checkpoints import Url
+from embank._config import TableInfo
 from embank._errors import Error
+
+if TYPE_CHECKING:
+    from embank._client import Client
 
 RowIds = ArrayLike | str | Literal[False] | None
 State = Mapping[str, ArrayLike] | Literal[False] | None
@@ -124,6 +128,22 @@ class Import:
         if ids is None or ids is False:
             return place, 0, weights, arrays
         return place, as_row_ids(ids).reshape(-1), weights, arrays
+
+
+def new_table(name: str, dim: int, **settings: Any) -> TableInfo:
+    """A table with the `settings` that are not None, and the defaults."""
+    return replace(
+        _native.default_table(name, dim), **{k: it for k, it in settings.items() if it is not None}
+    )
+
+
+def import_converted(client: "Client", tables: Sequence[tuple[TableInfo, Any]], overwrite: bool) -> None:
+    """Make all of a converted model's `tables` from their weights, or none."""
+    infos, transfers = [info for info, _ in tables], client._transfers(progress=False)
+    with Import(_native.Import.begin(transfers, infos, overwrite, True)) as importing:
+        importing._native.add([importing._matrix(info.name, weights) for info, weights in tables])
+        receipt = importing.flush()
+    importing.finish([receipt])
 
 
 def is_url(source: object) -> TypeGuard[Url]:

@@ -13,7 +13,7 @@ use embank_checkpoint::Location;
 use embank_checkpoint::manifest::{Checkpoint, SavedShard, SavedTable};
 use embank_checkpoint::row_file::{self, OnProgress};
 use embank_planted::planted;
-use embank_rows::{ShardId, ShardSalt, mix};
+use embank_rows::{ShardId, ShardSalt, Storage, mix};
 use embank_wire::transfer::{Origin, RestorePlan, RestoredTable, ResumedTable, TransferRequest};
 use embank_wire::{Catalog, Cause, History, LogIndex, TableInfo, frame};
 
@@ -49,6 +49,10 @@ pub struct RestoreOptions {
     // Gain not measured. Journal: journal/design/roll-back-in-place.md.
     /// Load only the rows that have taken at least so many optimizer steps.
     pub min_updates: u64,
+    /// The storage of all tables that it loads. With none, each keeps the one that it was saved with.
+    pub storage: Option<Storage>,
+    /// Exceptions to that, by the tables' new names.
+    pub storage_of: BTreeMap<String, Storage>,
 }
 
 impl RestoreOptions {
@@ -83,7 +87,9 @@ impl RestoreOptions {
                 (moment.moment.0, moment.branch) =
                     (mix(moment.moment.0 ^ self.min_updates), mix(moment.branch ^ self.min_updates));
             }
-            tables.push(SavedTable { name: name.clone(), salt, moment: Some(moment), ..saved.clone() });
+            let mut spec = saved.spec;
+            spec.storage = self.storage_of.get(name).copied().or(self.storage).unwrap_or(spec.storage);
+            tables.push(SavedTable { name: name.clone(), spec, salt, moment: Some(moment), ..saved.clone() });
         }
         match names.keys().next() {
             Some(name) => Err(Error::Invalid(format!("checkpoint {} has no table {name:?}", checkpoint.id))),
@@ -337,10 +343,13 @@ impl Restore<'_> {
         let names = Vec::from_iter(self.checkpoint.tables.iter().map(|table| &table.name));
         loop {
             let now = self.transfers.open_catalog(|table| names.contains(&&table.name))?;
-            let new_id = |name: &&String| {
-                Some(now.named(name)?.id).filter(|&id| before.table(id).is_none_or(|it| it.loading))
+            let new_id = |saved: &SavedTable| {
+                let table =
+                    now.named(&saved.name).filter(|it| it.spec.fixed_part() == saved.spec.fixed_part())?;
+                before.table(table.id).is_none_or(|it| it.loading).then_some(table.id)
             };
-            let Some(ids) = names.iter().map(new_id).collect::<Option<Vec<_>>>() else { return Ok(None) };
+            let ids = self.checkpoint.tables.iter().map(new_id).collect::<Option<Vec<_>>>();
+            let Some(ids) = ids else { return Ok(None) };
             let stats = match self.transfers.table_stats(&ids) {
                 Err(Error::Refused(Cause::TableDropped { .. })) => continue,
                 stats => stats?,

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use embank_admin::{IdSource, ImportOptions};
-use embank_rows::Optimizer;
+use embank_rows::{Optimizer, Storage};
 use indicatif::HumanCount;
 use serde_json::json;
 
@@ -47,6 +47,9 @@ pub(crate) struct Args {
     /// FTRL's L2 penalty [default: 0]
     #[arg(long, value_name = "FACTOR", requires = "optimizer")]
     l2: Option<f32>,
+    /// How the servers keep the values: f32, or int16 to save memory [default: as exported, or else f32]
+    #[arg(long, value_name = "TYPE")]
+    storage: Option<Storage>,
     // Off by default: see `ImportOptions` in crates/admin/src/import/files.rs.
     /// Replace a live table of this name
     #[arg(long)]
@@ -80,6 +83,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
     let options = ImportOptions {
         optimizer,
         init: None,
+        storage: args.storage,
         tensor: args.tensor,
         ids,
         no_state: args.no_state,

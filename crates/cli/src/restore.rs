@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use embank_admin::RestoreOptions;
+use embank_rows::Storage;
 use serde_json::json;
 
 use crate::checkpoint::{TransferArgs, describe};
@@ -37,6 +38,9 @@ pub(crate) struct Args {
     /// Pass the rows through this command even if the servers could read them
     #[arg(long)]
     relay: bool,
+    /// How the servers keep the values of the tables that it loads: f32 or int16 [default: as saved]
+    #[arg(long, value_name = "TYPE")]
+    storage: Option<Storage>,
     #[command(flatten)]
     transfer: TransferArgs,
     /// A folder, or s3://BUCKET/PREFIX
@@ -45,7 +49,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(
-    Args { transfer, url, checkpoint, tables, overwrite, relay, min_updates }: Args,
+    Args { transfer, url, checkpoint, tables, overwrite, relay, min_updates, storage }: Args,
 ) -> Result<()> {
     let names = |given: &String| {
         let (from, to) = given.split_once('=').unwrap_or((given, given));
@@ -53,8 +57,18 @@ pub(crate) fn run(
     };
     let tables = tables.map(|tables| tables.iter().map(names).collect());
     transfer.run_at(&url, |transfers, location| {
-        let restored = transfers
-            .restore(location, RestoreOptions { checkpoint, tables, overwrite, relay, min_updates })?;
+        let restored = transfers.restore(
+            location,
+            RestoreOptions {
+                checkpoint,
+                tables,
+                overwrite,
+                relay,
+                min_updates,
+                storage,
+                ..Default::default()
+            },
+        )?;
         Ok((format!("restored {}", describe(&restored)), json!(restored.summary())))
     })
 }

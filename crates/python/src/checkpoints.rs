@@ -1,5 +1,6 @@
 //! Checkpoints, restores, exports and imports. What they report crosses as JSON.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -58,11 +59,15 @@ impl Transfers {
         url: &str,
         checkpoint: Option<u64>,
         tables: Option<Vec<(String, String)>>,
-        overwrite: bool,
-        min_updates: u64,
+        extent: (bool, u64),
+        storages: (Option<String>, BTreeMap<String, String>),
     ) -> PyResult<(String, u64)> {
-        let (transfers, options) =
-            (self.0.get()?, RestoreOptions { checkpoint, tables, overwrite, relay: false, min_updates });
+        let ((overwrite, min_updates), (storage, storage_of)) = (extent, storages);
+        let storage = storage.as_deref().map(config::storage).transpose()?;
+        let storage_of = storage_of.into_iter().map(|(table, it)| Ok((table, config::storage(&it)?)));
+        let (storage_of, transfers) = (storage_of.collect::<PyResult<_>>()?, self.0.get()?);
+        let options =
+            RestoreOptions { checkpoint, tables, overwrite, relay: false, min_updates, storage, storage_of };
         let restored = with_warnings(py, || transfers.restore(&open(url)?, options.clone()))?;
         Ok((json!(restored.summary()).to_string(), options.identity(&restored)))
     }
@@ -113,11 +118,13 @@ impl Transfers {
         name: &str,
         url: &str,
         choice: Choice,
-        (optimizer, init, overwrite): (Option<Any<'_>>, Option<Any<'_>>, bool),
+        settings: (Option<Any<'_>>, Option<Any<'_>>, Option<String>, bool),
     ) -> PyResult<u64> {
+        let (optimizer, init, storage, overwrite) = settings;
         let options = ImportOptions {
             optimizer: optimizer.as_ref().map(config::optimizer).transpose()?,
             init: init.as_ref().map(|init| config::init(init, name)).transpose()?,
+            storage: storage.as_deref().map(config::storage).transpose()?,
             overwrite,
             ..options_of(choice)
         };

@@ -2,7 +2,7 @@
 
 use embank_checkpoint::Location;
 use embank_checkpoint::export::{ExportIndex, INDEX, delta_numbers};
-use embank_rows::{Init, Optimizer, TableId, TableSpec};
+use embank_rows::{Init, Optimizer, Storage, TableId, TableSpec};
 use embank_wire::TableInfo;
 
 use super::weights_file::{IdSource, WeightsFile};
@@ -21,6 +21,8 @@ pub struct ImportOptions {
     pub optimizer: Option<Optimizer>,
     /// The first value of rows that are not imported; otherwise [`Init::default_for`] the table.
     pub init: Option<Init>,
+    /// How the servers will keep the values; otherwise `f32`.
+    pub storage: Option<Storage>,
     /// Which tensor of a file holds the weights, if it is not `weights` or the only matrix.
     pub tensor: Option<String>,
     /// Where a file's rows get their ids.
@@ -52,7 +54,8 @@ impl ImportOptions {
         })?;
         let init = self.init.or(exported.map(|it| it.spec.init)).unwrap_or_else(|| Init::default_for(name));
         let (staleness, retention) = exported.map(|it| (it.staleness, it.retention)).unwrap_or_default();
-        let table = TableInfo::new(TableId(0), name.into(), TableSpec { dim, optimizer, init });
+        let storage = self.storage.or(exported.map(|it| it.spec.storage)).unwrap_or_default();
+        let table = TableInfo::new(TableId(0), name.into(), TableSpec { dim, optimizer, init, storage });
         Ok(TableInfo { staleness, retention, is_imported: true, ..table })
     }
 }

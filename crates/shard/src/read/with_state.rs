@@ -20,10 +20,14 @@ impl Shard {
         }
         let (mut block, mut batch, mut new) =
             (RowBlockBuilder::new(bytes), RowBatch::default(), vec![0.0; spec.row_floats()]);
+        let mut scratch = Vec::new();
         batch.for_reading(ids.iter().map(|&id| (table, id)));
         for (i, &id) in ids.iter().enumerate() {
             if let Some((_, row)) = table.find(batch.at(i, id)) {
-                block.add(row.header, current_floats(spec, table.push_stats.state_reset_at, row).as_bytes());
+                block.add(
+                    row.header,
+                    current_floats(spec, table.push_stats.state_reset_at, row, &mut scratch).as_bytes(),
+                );
             } else {
                 spec.create(id, &mut new);
                 block.add(&RowHeader { id, ..RowHeader::default() }, new.as_bytes());
