@@ -5,6 +5,7 @@ import operator
 import os
 import sys
 import threading
+import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import replace
@@ -343,8 +344,14 @@ class Client:
 
     def moments(self, names: Sequence[str]) -> list[Moment]:
         """Return the moment that each of these tables is at. Buffered updates do not count."""
-        found = self._connect().moments(names)
-        return [replace(Moment.parse(text), _restored_from=past) for text, past in found]
+        deadline = time.monotonic() + self._options["timeout"]
+        while True:
+            found = self._connect().moments(names)
+            # Another rank may be repeating this client's restore.
+            closed = [name for name, it in zip(names, found, strict=True) if it[2]]
+            if not any(map(self._restores.latest, closed)) or time.monotonic() > deadline:
+                return [replace(Moment.parse(text), _restored_from=past) for text, past, _ in found]
+            time.sleep(0.05)
 
     def drop_table(self, name: str) -> None:
         """Delete a table and all its rows. This needs the operator's token.

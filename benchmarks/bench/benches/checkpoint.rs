@@ -99,8 +99,8 @@ impl Bench {
             weight_decay: 0.0,
         });
         let (dim, options) = (self.args.dim, ImportOptions { optimizer, ..ImportOptions::default() });
-        let (ids, weights) = (embank_admin::Ids::Listed(&ids), &vec![0.0; ids.len() * dim]);
-        let matrix = embank_admin::Matrix { table: 0, ids, weights, state: Default::default() };
+        let (listed, weights) = (embank_admin::Ids::Listed(&ids), &vec![0.0; ids.len() * dim]);
+        let matrix = embank_admin::Matrix { table: 0, ids: listed, weights, state: Default::default() };
         let table = options.table(TABLE, dim, None)?;
         self.cluster
             .import_alone(&[table], options.overwrite, |import| import.add(&self.cluster, &[matrix]))?;

@@ -3,9 +3,9 @@
 //! The workers' token is enough for all of it.
 
 use embank_checkpoint::TableMoment;
-use embank_rows::{ShardId, TableId};
+use embank_rows::{ShardId, TableId, mix};
 use embank_wire::control::{ServerAnswer, ServerCall, TableStats};
-use embank_wire::{Cause, Fence, FenceStage, Generation, History, TableInfo};
+use embank_wire::{Cause, Fence, FenceStage, Generation, History, Moment, TableInfo};
 
 use crate::transfers::unexpected;
 use crate::{Error, Operator, Result};
@@ -64,10 +64,17 @@ impl Operator {
         };
         let infos = names.iter().map(|name| find(name.as_ref())).collect::<Result<Vec<_>>>()?;
         let stats = self.stats_of(&Vec::from_iter(infos.iter().map(|info| info.id)))?;
-        let states = infos.into_iter().zip(stats).map(|(info, stats)| TableState {
-            moment: TableMoment::new(status.cluster, status.history, info.id, &stats),
-            info,
-            stats,
+        let states = infos.into_iter().zip(stats).map(|(info, mut stats)| {
+            if info.is_closed() {
+                // Its rows are in no state that anybody has saved, and it follows none.
+                let (moment, origin) = (Moment(mix(info.id.0.into())), stats.origin);
+                stats = TableStats { moment, origin, overwrites: 1, ..TableStats::default() };
+            }
+            TableState {
+                moment: TableMoment::new(status.cluster, status.history, info.id, &stats),
+                info,
+                stats,
+            }
         });
         Ok(states.collect())
     }

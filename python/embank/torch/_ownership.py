@@ -85,8 +85,9 @@ def to_roll_back(
     client: Client, saved: Mapping[str, Moment], own: set[str], cluster: int | None, is_told: bool
 ) -> list[str]:
     """The job's ``own`` tables, and any other whose ``saved`` rows would take the place of nobody's work."""
-    others = sorted({it.name for it in client.tables()} & saved.keys() - own)
-    is_elsewhere, spared = bool(others) and cluster not in (None, client.status()["cluster"]), set()
+    status = client.status()
+    others = sorted({it["name"] for it in status["tables"] if not it["loading"]} & saved.keys() - own)
+    is_elsewhere, spared = cluster not in (None, status["cluster"]), set()
     for name, now in zip(others, client.moments(others) if others else (), strict=True):
         if now != saved[name] and not now.updates and (is_elsewhere or not client.table_stats(name)[0]):
             continue
