@@ -101,7 +101,8 @@ def test_a_restore_keeps_the_storage_or_changes_it_with_the_optimizers_state(clu
         went_on = step(table)
 
         cluster.run("restore", tmp_path, "--table", name, "--overwrite", "--storage", "int16")
-        assert (table := client.table(name)).info == replace(info, storage="int16")
+        table = client.table(name)
+        assert table.info == replace(info, storage="int16")
         assert (table.read(IDS)[0] == rounded(saved)).all()
         client.checkpoint(tmp_path)
         np.testing.assert_allclose(went_on_rounded := step(table), went_on, atol=1e-4)

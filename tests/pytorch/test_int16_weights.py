@@ -38,12 +38,13 @@ def test_it_trains_as_pytorch_does_to_rounding(client):
     assert_close(model(IDS), plain(IDS), atol=5e-4, rtol=0)
 
 
+@pytest.mark.filterwarnings("error:the table .* exists", "ignore:another model")
 def test_rounding_is_not_taken_for_other_rows(client):
     converted(client, storage="int16")
     model, before = (
         converted(client, storage="int16"),
         client.moments(["0"]),
-    )  # A warning would fail the test.
+    )
     for state in original().state_dict(), deepcopy(model.state_dict()):
         model.load_state_dict(state)
     assert client.moments(["0"]) == before

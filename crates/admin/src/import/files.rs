@@ -182,7 +182,10 @@ impl Source {
 type Listed = (Vec<String>, Vec<u64>);
 
 fn list_folder(location: &Location) -> Result<(Option<TableInfo>, Listed)> {
-    let mut names = Vec::from_iter(location.list("")?.into_iter().map(|file| file.name));
+    let advice =
+        "An import takes the folder of a full export, a .safetensors file, or a folder of such files";
+    let with_advice = |error: Error| error.reword_file_error(|why| format!("{why}. {advice}"));
+    let mut names = Vec::from_iter(location.list("").map_err(with_advice)?.into_iter().map(|file| file.name));
     if let Some(parts) = PartIndex::read_all(location, &names)? {
         let files = parts.iter().flat_map(|part| part.files.iter().cloned()).collect();
         return Ok((Some(parts[0].table.clone()), files));
@@ -194,10 +197,7 @@ fn list_folder(location: &Location) -> Result<(Option<TableInfo>, Listed)> {
         names.sort_by_cached_key(|name| natural_order(name));
         return check_none_is_missing(location, &names).map(|()| (None, (names, Vec::new())));
     }
-    let advice =
-        "An import takes the folder of a full export, a .safetensors file, or a folder of such files";
-    let exported = ExportIndex::read(location, INDEX)
-        .map_err(|error| error.reword_file_error(|why| format!("{why}. {advice}")))?;
+    let exported = ExportIndex::read(location, INDEX).map_err(with_advice)?;
     if !delta_numbers(location)?.is_empty() {
         tracing::warn!(
             "the deltas in {location} are not imported, so the rows are as old as its full export"
