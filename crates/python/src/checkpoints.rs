@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use embank_admin::{
-    Checkpoint, ExportOptions, ImportOptions, Location, Needed, Operator, RestoreOptions, SaveOptions,
+    Checkpoint, ExportOptions, ImportOptions, Location, Needed, Operator, PublishOptions, RestoreOptions, SaveOptions,
     StateField, TaskPool,
 };
 use embank_client::Error;
@@ -14,6 +14,7 @@ use embank_wire::History;
 use numpy::{IntoPyArray, PyArrayMethods, PyReadonlyArray1};
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
+use pyo3::pybacked::PyBackedBytes;
 use serde_json::json;
 
 use crate::client::Client;
@@ -110,6 +111,27 @@ impl Transfers {
             state.set_item(field.name, array.reshape(shape)?)?;
         }
         Ok((rows.weights.into_pyarray(py).reshape([ids.len(), table.spec.dim])?.into_any(), state))
+    }
+
+    /// Returns the version's number.
+    fn publish(
+        &self,
+        py: Python<'_>,
+        url: &str,
+        needed: Vec<(String, u32, u64)>,
+        dense: Option<PyBackedBytes>,
+        options: (String, u64, bool, Option<u64>),
+    ) -> PyResult<u64> {
+        let (transfers, (dtype, keep, full, step)) = (self.0.get()?, options);
+        let needed = Needed(
+            needed.into_iter().map(|(name, id, history)| (name, TableId(id), History(history))).collect(),
+        );
+        with_warnings(py, || {
+            let (dtype, dense) = (dtype.parse().map_err(Error::Invalid)?, dense.map(|it| it.to_vec().into()));
+            Ok(transfers
+                .publish(&open(url)?, &needed, PublishOptions { dtype, keep, full, step, dense })?
+                .number)
+        })
     }
 
     fn import_files(
