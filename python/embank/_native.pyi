@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from embank import _batch
-from embank._config import CacheConfig, Init, Optimizer, Staleness, Storage, TableInfo
+from embank._config import CacheConfig, Init, Optimizer, Storage, TableInfo
 from embank._packed import Tables
 
 __version__: str

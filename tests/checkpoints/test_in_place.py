@@ -1,6 +1,7 @@
 """A restore over a live table undoes only what has changed, and leaves the table closed if it fails."""
 
 import time
+import zlib
 
 import numpy as np
 import pytest
@@ -32,8 +33,10 @@ def client():
 
 
 def everything(client, name="ads"):
-    state = {key: it.tobytes() for key, it in client.read_rows(name, IDS)[1].items()}
-    return contents(client, name), state, client.table_stats(name), client.moments([name])
+    """An id that has no row is at the start of some era, which no restore keeps."""
+    (values, versions), state = client.table(name).read(IDS), client.read_rows(name, IDS)[1]
+    arrays = values, np.where(versions % 2**36, versions, 0), *state.values()
+    return [zlib.crc32(it) for it in arrays], client.table_stats(name), client.moments([name])
 
 
 def roll_back(client, url, checkpoint=None):
@@ -78,7 +81,7 @@ def test_any_save_comes_back_whatever_has_happened_since_and_a_reader_follows_by
             assert everything(client) == saves[chosen]
             client.export("ads", served, since=served)
             reader.refresh()
-            assert (reader.lookup(IDS).tobytes(), len(reader)) == (contents(client)[0], saves[chosen][2][0])
+            assert (reader.lookup(IDS).tobytes(), len(reader)) == (contents(client)[0], saves[chosen][1][0])
 
 
 def test_the_delta_after_a_roll_back_has_only_the_rows_that_had_changed(client, tmp_path):
@@ -171,7 +174,7 @@ def test_a_copy_under_another_name_trains_as_its_source_and_can_be_saved_in_turn
         other.checkpoint(tmp_path / "trial")
     train(client, 1, IDS[1000:3000])
     client.restore(tmp_path / "trial", tables=["trial"])
-    assert everything(client, "trial")[:3] == everything(client)[:3]
+    assert everything(client, "trial")[:2] == everything(client)[:2]
     client.export("trial", tmp_path / "served")
     assert Reader(tmp_path / "served").lookup(IDS).tobytes() == contents(client)[0]
 

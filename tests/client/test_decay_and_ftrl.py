@@ -171,10 +171,11 @@ def test_an_impossible_decay_is_refused(new_table, decay):
         new_table(optimizer=embank.Adagrad(0.1, weight_decay=decay))
 
 
-def test_a_table_cannot_be_opened_with_another_decay(new_table):
-    new_table(optimizer=embank.Sgd(1.0, weight_decay=0.5))
+def test_a_table_can_get_another_decay_but_not_another_rule(new_table):
+    new_table(optimizer=embank.Sgd(1.0, weight_decay=0.25))
+    assert new_table(optimizer=embank.Sgd(1.0, weight_decay=0.5)).optimizer.weight_decay == 0.5
     with pytest.raises(embank.TableMismatch, match=r"Sgd\(lr=1.0, weight_decay=0.5\)"):
-        new_table()
+        new_table(optimizer=embank.Adagrad(1.0))
 
 
 @pytest.mark.parametrize("wire", ["f32", "int8", "compact"])

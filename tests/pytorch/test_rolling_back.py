@@ -182,6 +182,6 @@ def test_an_attempt_that_has_resumed_and_not_stepped_is_shut_out_by_the_next(tmp
         stalled = [attempt(survivor) for survivor in survivors]
         attempt(client)()
         for survivor, step in zip(survivors, stalled, strict=True):
-            with pytest.raises(embank.HistoryChanged), survivor:
+            with pytest.raises(embank.TableDropped), survivor:
                 step()
         assert client.table("t").read([7])[0][0, 0] == -1

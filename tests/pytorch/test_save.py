@@ -198,10 +198,10 @@ def test_a_table_that_is_sent_to_a_worker_remembers_what_was_named(client, folde
     "named",
     [
         {"optimizer": embank.Adam()},
-        {"optimizer": embank.Adagrad(0.1, weight_decay=0.1)},
+        {"optimizer": embank.Adagrad(0.1, initial_accumulator=0.1)},
         {"init": embank.Zeros()},
     ],
-    ids=["rule", "decay", "init"],
+    ids=["rule", "accumulator", "init"],
 )
 def test_a_roll_back_refuses_another_optimizer_or_initialiser_and_leaves_the_cluster(client, folder, named):
     state = state_of(client, **named)

@@ -5,16 +5,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use embank_admin::{
-    Checkpoint, ExportOptions, ImportOptions, Location, Needed, Operator, PublishOptions, RestoreOptions, SaveOptions,
-    StateField, TaskPool,
+    Checkpoint, ExportOptions, ImportOptions, Location, Needed, Operator, PublishOptions, RestoreOptions,
+    SaveOptions, StateField, TaskPool,
 };
 use embank_client::Error;
 use embank_rows::{RowId, TableId};
 use embank_wire::History;
 use numpy::{IntoPyArray, PyArrayMethods, PyReadonlyArray1};
 use pyo3::prelude::*;
-use pyo3::types::PyDict;
 use pyo3::pybacked::PyBackedBytes;
+use pyo3::types::PyDict;
 use serde_json::json;
 
 use crate::client::Client;

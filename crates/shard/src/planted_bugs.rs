@@ -10,3 +10,13 @@ pub(crate) fn blunted(update: RowUpdate<'_>, index: LogIndex) -> RowUpdate<'_> {
     }
     RowUpdate::plain(update.gradient, 0.0)
 }
+
+/// The table that has inherited the rows of `id`, or else that itself.
+pub(crate) fn heir_of(shard: &crate::Shard, id: embank_rows::TableId) -> embank_rows::TableId {
+    let mut heirs = shard.catalog.tables.iter().filter(|it| (it.rows_id()..it.id).contains(&id));
+    heirs.next().filter(|_| shard.catalog.table(id).is_none()).map_or(id, |heir| heir.id)
+}
+
+pub(crate) fn is_closed(shard: &crate::Shard, id: embank_rows::TableId) -> bool {
+    shard.catalog.table(id).is_some_and(|table| table.is_closed())
+}

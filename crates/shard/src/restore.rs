@@ -6,6 +6,7 @@
 //! The primary then logs the removal of the rows that have changed since the checkpoint, and after that those of the
 //! checkpoint's rows that the table lacks. Both are ordinary changes, which the next delta carries.
 
+use embank_planted::planted;
 use embank_rows::{RowId, TableId};
 use embank_store::RowCursor;
 use embank_wire::{LogIndex, Mark, Refusal, RemovalCause, TableInfo};
@@ -61,7 +62,10 @@ impl Shard {
         let undone = undo.since.next()..self.tables[&undo.table.owner()].push_stats.closed_at;
         for _ in 0..SLICE_ROWS {
             let Some((_, row)) = table.next_changed(&mut undo.cursor, undo.since) else { break };
-            if undone.contains(&changed_at(row.header)) {
+            let is_undone = undone.contains(&changed_at(row.header));
+            planted!(Bug::HigherVersionStays, let is_undone = is_undone && { row.header.version }.age() == 1);
+            planted!(Bug::UndoSparesNewRows, let is_undone = is_undone && { row.header.version }.age() > 1);
+            if is_undone {
                 undo.found.push(row.header.id);
             }
         }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use embank_planted::planted;
 use embank_rows::{RowId, TableId, mix};
 use embank_wire::transfer::{ResumedTable, RoundHistory, TableStats};
 use embank_wire::{
@@ -359,6 +360,7 @@ impl Shard {
     }
 
     fn load(&mut self, at: ApplyContext, id: TableId, rows: &RowBlock) {
+        planted!(Bug::LateLoadReachesHeir, let id = crate::planted_bugs::heir_of(self, id));
         let now_ms = self.time_ms(id);
         if self.listed(id.owner(), true).is_ok()
             && let Some(table) = self.tables.get_mut(&id)

@@ -84,6 +84,8 @@ bugs! {
     DefaultRowOnTimeout = "default-row-on-timeout",
     /// An exporter leaves some changed rows out of its deltas.
     DeltaMissesRows = "delta-misses-rows",
+    /// A shard gives a snapshot of a table that a restore has closed.
+    DeltaOfClosedTable = "delta-of-closed-table",
     /// Rows expire by the clock alone.
     ExpiryIgnoresWatermarks = "expiry-ignores-watermarks",
     /// A failover empties the workers' caches, so that they all read everything again.
@@ -96,6 +98,10 @@ bugs! {
     ForgetsMap = "forgets-map",
     /// Some pushes raise their rows' versions and leave the values as they were.
     HalfAppliedPush = "half-applied-push",
+    /// A table that is restored in place answers to its old id, under which its versions then fall.
+    HeirServesOldId = "heir-serves-old-id",
+    /// A restore in place keeps a row that was trained on, since that has the higher version.
+    HigherVersionStays = "higher-version-stays",
     /// A host that has nothing to ask of a shard sends it no watermark.
     IdleHostIsSilent = "idle-host-is-silent",
     /// A cache serves a copy however far its table's clock has risen since it was read.
@@ -114,8 +120,12 @@ bugs! {
     JudgesServerAlone = "judges-server-alone",
     /// A host keeps its copies when their shard cannot vouch for its position.
     KeepsUnvouchedCopies = "keeps-unvouched-copies",
+    /// A late load of one restore lands in the table of the next.
+    LateLoadReachesHeir = "late-load-reaches-heir",
     /// All rows' leases of one length end in the same step.
     LeasesInPhase = "leases-in-phase",
+    /// A row that a restore in place loads counts as unchanged, so the next delta lacks it.
+    LoadedRowLooksUnchanged = "loaded-row-looks-unchanged",
     /// A host serves a trainer's next lookup before the joint step that it handed over is complete.
     LookupOvertakesStep = "lookup-overtakes-step",
     /// A table keeps its moment when its rows change.
@@ -190,6 +200,8 @@ bugs! {
     TrustsSlowServerAgain = "trusts-slow-server-again",
     /// A coordinator changes the map that it loaded before it has heard from the servers.
     TrustsStoredMap = "trusts-stored-map",
+    /// A restore in place keeps the rows that were made after its checkpoint.
+    UndoSparesNewRows = "undo-spares-new-rows",
     /// A cache serves an older version of a row than it has served before.
     VersionFalls = "version-falls",
     /// A shard vouches for a position whose checksum it has forgotten.

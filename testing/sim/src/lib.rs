@@ -28,6 +28,7 @@ mod promises;
 mod removals;
 mod retention;
 mod rival;
+mod roll_backs;
 mod rules;
 mod server;
 mod trainer;

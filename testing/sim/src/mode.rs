@@ -37,6 +37,8 @@ pub enum Mode {
     TableChanges,
     /// Undeclared clients, while rows of another table are removed and come back.
     Removals,
+    /// Undeclared clients, while another table is saved and rolled back in place, and a reader follows it.
+    RollBacks,
     /// Any kind of job, while rows of its last table are removed too.
     RemovalsInUse,
     /// The same, while all of its tables admit, expire and evict rows, under limits that change, and are checkpointed.
@@ -94,6 +96,7 @@ impl Mode {
         match self {
             Self::Undeclared
             | Self::Removals
+            | Self::RollBacks
             | Self::OldMap
             | Self::LostEpochs
             | Self::LittleMemory
@@ -182,6 +185,7 @@ impl Mode {
         match if self == Self::ManyTables { Self::model_of_many_tables(plan.seed) } else { self } {
             Self::TableChanges => nemesis::attack_with_table_changes(&mut world),
             Self::Removals => nemesis::attack_with_removals(&mut world, false),
+            Self::RollBacks => nemesis::attack_with_roll_backs(&mut world),
             Self::RemovalsInUse => nemesis::attack_with_removals(&mut world, true),
             Self::Retention => nemesis::attack_with_retention(&mut world),
             Self::LateRetention => nemesis::attack_with_late_retention(&mut world),

@@ -19,6 +19,7 @@ use crate::plan::{Training, pick};
 use crate::removals::{self, Removals};
 use crate::retention;
 use crate::rival::Rival;
+use crate::roll_backs::{self, RollBacks};
 use crate::world::World;
 
 const ATTACK_DURATION: Duration = Duration::from_secs(20);
@@ -236,6 +237,15 @@ pub(crate) fn attack_with_retention(world: &mut World) {
 pub(crate) fn attack_with_late_retention(world: &mut World) {
     watch_retention(world);
     attack_with(world, &[change_retention, change_retention, lift_retention, change_retention_in_outage]);
+}
+
+/// Attacks while a table of its own is rolled back in place.
+pub(crate) fn attack_with_roll_backs(world: &mut World) {
+    let model = world.map.catalog.tables.last().expect("a plan has tables").clone();
+    open_table(world, roll_backs::TABLE, &model);
+    world.env.roll_backs =
+        Some(RollBacks::new(world.env.plan.settings.shards, world.now() + ATTACK_DURATION));
+    attack(world);
 }
 
 fn watch_retention(world: &mut World) {

@@ -82,23 +82,7 @@ impl Removals {
             }
             return true;
         }
-        let body = match self.writers.get(&shard).map(|&writer| (writer, state.writer(writer))) {
-            Some((writer, WriterState::Open { applied })) => {
-                let mut rows = PushedRowsBuilder::default();
-                rows.begin_block(
-                    Shape::of(Format::F32, &table.spec),
-                    Contents::Updates,
-                    1,
-                    &Basis::default(),
-                );
-                rows.begin_table(table.id, 1.0, 0);
-                let gradient = vec![1.0; table.spec.dim];
-                ids.for_each(|id| rows.add(PushedRow { id, updates: 1, occurrences: 1 }, &gradient, 0));
-                let push = Push { writer, sequence: applied.next(), rows: rows.finish(), ..Push::default() };
-                RequestBody::Push(push, Attempt::default())
-            }
-            _ => RequestBody::Open(RequestId(0)),
-        };
+        let body = push_or_open(state, self.writers.get(&shard).copied(), table, ids);
         let history = state.catalog().history;
         replica.handle_request(now, CONNECTION, Request::new(shard, self.cluster, history, body));
         false
@@ -159,4 +143,25 @@ impl Removals {
 
 fn table_of(state: &Shard) -> Option<&TableInfo> {
     state.catalog().tables.iter().find(|table| table.name == TABLE)
+}
+
+/// A push of these rows, or else a request for the writer that it needs.
+pub(crate) fn push_or_open(
+    state: &Shard,
+    writer: Option<WriterId>,
+    table: &TableInfo,
+    ids: impl Iterator<Item = RowId>,
+) -> RequestBody {
+    match writer.map(|writer| (writer, state.writer(writer))) {
+        Some((writer, WriterState::Open { applied })) => {
+            let mut rows = PushedRowsBuilder::default();
+            rows.begin_block(Shape::of(Format::F32, &table.spec), Contents::Updates, 1, &Basis::default());
+            rows.begin_table(table.id, 1.0, 0);
+            let gradient = vec![1.0; table.spec.dim];
+            ids.for_each(|id| rows.add(PushedRow { id, updates: 1, occurrences: 1 }, &gradient, 0));
+            let push = Push { writer, sequence: applied.next(), rows: rows.finish(), ..Push::default() };
+            RequestBody::Push(push, Attempt::default())
+        }
+        _ => RequestBody::Open(RequestId(0)),
+    }
 }

@@ -19,7 +19,7 @@ use crate::frames::Gatherers;
 use crate::hosts::{Host, host_number, host_of, worker_of};
 use crate::oracle::Oracle;
 use crate::rules::Epochs;
-use crate::{loader, removals, rival, rules};
+use crate::{loader, removals, rival, roll_backs, rules};
 
 /// A disk this large has room for the log, and none for an extent.
 const RESERVE_BYTES: u64 = 1 << 30;
@@ -426,6 +426,10 @@ impl Process {
             if let Some(rival) = &mut env.rival {
                 rival.take_turn(env.now, now, shard, &mut hosted.replica);
             }
+            if let Some(mut roll_backs) = env.roll_backs.take() {
+                roll_backs.take_turn(now, shard, &mut hosted.replica, env);
+                env.roll_backs = Some(roll_backs);
+            }
             loader::take_turn(now, shard, &mut hosted.replica, env);
             // Now and then a worker has not taken its earlier replies, so that its reads have to wait.
             let is_backed_up =
@@ -500,6 +504,9 @@ impl Hosted {
                 Output::Reply(removals::CONNECTION, reply) => {
                     env.removals.iter_mut().for_each(|removals| removals.handle_reply(&reply))
                 }
+                Output::Reply(roll_backs::CONNECTION, reply) => {
+                    env.roll_backs.iter_mut().for_each(|it| it.handle_reply(&reply))
+                }
                 Output::Reply(rival::CONNECTION, reply) => {
                     env.rival.iter_mut().for_each(|rival| rival.handle_reply(&reply))
                 }
@@ -529,6 +536,10 @@ impl Hosted {
                 }
                 Output::Submitted(ticket, outcome) if loader::is_ticket(ticket) => {
                     loader::handle_outcome(ticket, outcome, env)
+                }
+                Output::Submitted(ticket, outcome) if roll_backs::is_ticket(ticket) => {
+                    let applied = outcome.ok().and(self.replica.shard()).map(|state| state.applied());
+                    env.roll_backs.iter_mut().for_each(|it| it.handle_outcome(shard, ticket, applied))
                 }
                 Output::Submitted(place, outcome) => {
                     if let (Some(removals), Some(state), Ok(())) =

@@ -182,8 +182,7 @@ impl Source {
 type Listed = (Vec<String>, Vec<u64>);
 
 fn list_folder(location: &Location) -> Result<(Option<TableInfo>, Listed)> {
-    let advice =
-        "An import takes the folder of a full export, a .safetensors file, or a folder of such files";
+    let advice = "An import takes the folder of a full export, a file whose name ends in .safetensors, or a folder of such files";
     let with_advice = |error: Error| error.reword_file_error(|why| format!("{why}. {advice}"));
     let mut names = Vec::from_iter(location.list("").map_err(with_advice)?.into_iter().map(|file| file.name));
     if let Some(parts) = PartIndex::read_all(location, &names)? {

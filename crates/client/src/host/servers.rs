@@ -127,6 +127,9 @@ impl Servers {
                 ReplyBody::Routes(_) => {}
                 _ if self.links.get(reply.shard.0 as usize) == Some(&Some(id)) => {
                     refused.extend(reply.is_not_primary().then_some(reply.shard));
+                    if let ReplyBody::Refused { refusal: embank_wire::Refusal::Closed, .. } = reply.body {
+                        self.shared.state.lock().heard_closed = Some(std::time::Instant::now());
+                    }
                     lane.handle_reply(now, reply);
                 }
                 _ => {}

@@ -41,6 +41,8 @@ pub(super) struct State {
     /// For each shard, why it cannot be reached, if it cannot.
     pub link_trouble: Vec<Option<String>>,
     pub coordinator_trouble: Option<String>,
+    /// When a shard last said that a table is closed.
+    pub heard_closed: Option<std::time::Instant>,
     pub is_stopped: bool,
     /// A thread found an invariant broken, so the cache cannot be trusted.
     pub is_broken: bool,
@@ -152,6 +154,8 @@ impl Shared {
             self.pass_on(&mut state);
             return Err(if is_interrupted {
                 Error::Interrupted
+            } else if state.heard_closed.is_some_and(|at| at.elapsed() < timeout) {
+                timed_out(timeout, Outage { detail: embank_wire::Refusal::Closed.to_string(), ..awaited })
             } else {
                 timed_out(timeout, state.explain(awaited))
             });
@@ -179,6 +183,7 @@ impl State {
             group,
             link_trouble: vec![Some("not dialled yet".into()); shards as usize],
             coordinator_trouble: None,
+            heard_closed: None,
             is_stopped: false,
             is_broken: false,
             sleepers: Vec::new(),

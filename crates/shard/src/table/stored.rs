@@ -67,6 +67,7 @@ impl ShardTable {
                     Some(stamp) => position_and_age(at.index, now_ms.saturating_sub(stamp)),
                     None => at.index,
                 };
+                planted!(Bug::LoadedRowLooksUnchanged, let changed_at = given.header.changed_at);
                 let stored = match self.spec.storage {
                     Storage::F32 => given.floats,
                     Storage::Int16 => {

@@ -10,6 +10,7 @@ mod no_room;
 mod old_map;
 mod operator;
 mod planted;
+mod roll_backs;
 mod scenarios;
 mod seeds;
 mod slow_servers;
