@@ -102,7 +102,7 @@ def test_a_survivor_that_has_only_read_is_shut_out_although_no_row_has_changed(c
         table = open_table(survivor)
         table.lookup(IDS[:10])
         roll_back(client, tmp_path)
-        with pytest.raises((embank.TableDropped, embank.UpdatesLost)):  # noqa: PT012
+        with pytest.raises((embank.TableDropped, embank.UpdatesLost)):
             table.update(IDS[:10], np.ones((10, DIM), np.float32))
             table.flush()
     assert client.table_stats("ads") == (10, 10)

@@ -101,6 +101,7 @@ impl RollBacks {
         };
         let Some(table) = state.catalog().named(TABLE).cloned() else { return };
         part.next_turn = env.now + PAUSE;
+        env.oracle.forgetful_tables.insert(table.id);
         let target = table.inherits.map(|_| self.targets[table.closed_by as usize][number]);
         part.read(state, &table, target, env);
         if let Some(first) = table.inherits {
