@@ -81,7 +81,7 @@ def test_any_save_comes_back_whatever_has_happened_since_and_a_reader_follows_by
             assert everything(client) == saves[chosen]
             client.export("ads", served, since=served)
             reader.refresh()
-            assert (reader.lookup(IDS).tobytes(), len(reader)) == (contents(client)[0], saves[chosen][1][0])
+            assert (reader.lookup(IDS).tobytes(), reader.rows) == (contents(client)[0], saves[chosen][1][0])
 
 
 def test_the_delta_after_a_roll_back_has_only_the_rows_that_had_changed(client, tmp_path):

@@ -85,7 +85,7 @@ impl Location {
     }
 
     /// The keys of the holds in force, among them those of the restores that are running or have failed.
-    pub fn hold_keys(&self) -> Result<BTreeSet<u32>> {
+    fn hold_keys(&self) -> Result<BTreeSet<u32>> {
         Ok(self.list("")?.iter().filter(|file| !has_expired(file)).filter_map(key_of).collect())
     }
 

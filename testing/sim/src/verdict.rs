@@ -213,7 +213,7 @@ impl World {
                 rows.values.extend(values);
                 rows.versions.push(version);
             }
-            if table.name == crate::removals::TABLE {
+            if [crate::removals::TABLE, crate::roll_backs::TABLE].contains(&&*table.name) {
                 continue;
             }
             let stats = self.pairs().filter_map(|(shard, _)| self.state_of(shard).table_stats(table.id));
