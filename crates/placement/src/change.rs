@@ -120,7 +120,9 @@ fn check_room(map: &ClusterMap, before: &Catalog) -> Result<(), Cause> {
     let ((count_before, full_before, all_before), (count, full, all)) =
         (measure(before), measure(&map.catalog));
     let spare = if count > count_before { SETTINGS_BYTES } else { 0 };
-    let takes_twins_room = full > full_before && full + rest + spare > MAX_MAP_BYTES - TWINS_BYTES;
+    let is_restore = count <= count_before && map.catalog.tables.iter().any(TableInfo::is_closed);
+    let takes_twins_room =
+        !is_restore && full > full_before && full + rest + spare > MAX_MAP_BYTES - TWINS_BYTES;
     match all > all_before && (takes_twins_room || all + rest > MAX_MAP_BYTES) {
         true => Err(Full::Tables.into()),
         false => Ok(()),

@@ -157,7 +157,7 @@ pub enum Full {
     Writers,
     /// The tables that the map can hold.
     #[error(
-        "the cluster has as many tables as it can hold: drop one first. A restore needs room beside the tables that it replaces, so drop those, or restore a few at a time"
+        "the cluster has as many tables as it can hold: drop one first. An import needs room beside the tables that it replaces, so drop those, or import a few at a time"
     )]
     Tables,
 }

@@ -18,6 +18,7 @@ mod capacity;
 pub(crate) mod data_dir;
 mod disk;
 mod disk_queue;
+mod fetcher;
 mod former_copy;
 mod hosted;
 mod mailbox;
@@ -45,7 +46,7 @@ use embank_link::{Listener, Security};
 use embank_placement::{ClusterMap, Mark, Member};
 use embank_replica::ReplicaConfig;
 use embank_rows::ShardId;
-use embank_store::SharedReserve;
+use embank_store::{SharedReserve, SpareFiles};
 use embank_wire::{Role, ServerId};
 use parking_lot::RwLock;
 use tokio::runtime::Handle;
@@ -76,8 +77,10 @@ pub struct ServerConfig {
     pub coordinators: Vec<String>,
     /// What fails together with it. By default what it was last told, or else its host.
     pub machine: Option<String>,
-    /// It refuses writes rather than let the process take more than this.
+    /// It leaves rows on disk, or else refuses writes, rather than let the process take more than this.
     pub memory_budget_bytes: u64,
+    /// See [`ReplicaConfig::min_in_memory`].
+    pub min_in_memory: f64,
     /// It refuses writes while its disk has less than this free.
     pub disk_reserve_bytes: u64,
     // None by default: see `checkpoint_root` in crates/cli/src/server.rs.
@@ -89,9 +92,13 @@ pub struct ServerConfig {
     pub copy_bytes_per_s: u64,
     /// About how often all files are read back, to find damage.
     pub scrub_period: Duration,
+    /// See [`ReplicaConfig::log_share`].
+    pub log_share: f64,
+    /// See [`ReplicaConfig::max_replay`].
+    pub max_replay: Duration,
     /// How many data threads.
     pub threads: usize,
-    /// How long a handover may take before the server stops regardless.
+    /// How long a handover and the last flush may take before the server stops regardless.
     pub handover_timeout: Duration,
     /// Where to listen.
     pub addresses: Addresses,
@@ -131,6 +138,7 @@ struct Server {
     open_files: OpenFiles,
     /// How many files each replica keeps open.
     replica_files: usize,
+    spare_files: SpareFiles,
     seats: Seats,
     workers: ReplyQueues,
     transfers: Arc<TransferService>,
@@ -228,6 +236,14 @@ impl Server {
         let files = self.open_files.for_callers(replicas * (self.replica_files + MORE_FILES_A_REPLICA));
         // Connections for calls take little memory.
         self.seats.set_room(files.min(2 * self.buffers.max_connections));
+    }
+
+    /// Has all replicas save their changed rows, and returns once they have.
+    async fn prepare_to_stop(&self) {
+        let start = |hosted: Arc<HostedReplica>| self.data_threads.spawn(hosted.prepare_to_stop());
+        for task in Vec::from_iter(self.all_replicas().into_iter().map(start)) {
+            let _ = task.await;
+        }
     }
 
     /// Takes no more input, and syncs every log, so that the next run can trust them.

@@ -100,7 +100,10 @@ impl Cluster {
             let disk_config = DiskConfig { log_file_bytes: 1 << 20, reserve_bytes: 0 };
             let (disk, found) = Disk::open(SimFs::default(), disk_config).unwrap();
             let (shard, config) = (ShardConfig::new(ShardId(0), 1, server as u64), config.clone());
-            let config = ReplicaConfig { writer_expiry: EXPIRY, ..config };
+            // Rows stay in memory, unless a test lets all of them go.
+            let config =
+                ReplicaConfig { writer_expiry: EXPIRY, min_in_memory: config.min_in_memory.ceil(), ..config };
+            let shard = ShardConfig { is_inspected: config.min_in_memory == 0.0, ..shard };
             (Replica::new(shard, member(server), config, found, Time(0)), disk)
         };
         let mut map = ClusterMap::new(ClusterId(1), ClusterSettings::new(1, 2));
@@ -198,6 +201,10 @@ impl Cluster {
                     Some(waiting) => waiting.push((at, command)),
                     None => self.run_on_disk(at, command),
                 },
+                Output::Fetch(fetch) => {
+                    let (disk, purpose) = (&mut self.replicas[at].1, fetch.purpose());
+                    disk.directory().fetch(&[fetch], purpose, disk.fs_mut());
+                }
                 other => panic!("{other:?}"),
             }
         }
