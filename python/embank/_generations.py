@@ -42,7 +42,12 @@ def load(table: "Table", differences: Differences, *, trains: bool) -> int:
 
 def _load(table: "Table", differences: Differences, *, trains: bool) -> int:
     client, opened = table.client, table._open()
-    _wait_for_other_jobs(table)
+    if not await_other_jobs(table):
+        raise Conflict(
+            f"another job may still hold gradients for the table {table.name!r}, which would land on the "
+            "rows that load_state_dict() gives it. Load again once that job has drained or its processes "
+            'have gone, or shut it out with convert(if_exists="replace") or resume(tables="roll back").'
+        )
     _deliver_updates(table)
     before = _moment(table), _trained_updates(table)
     differing = len(differences()[0])
@@ -175,17 +180,14 @@ def _enforce_at_least(table: "Table", generation: int) -> None:
             generation = latest
 
 
-def _wait_for_other_jobs(table: "Table") -> None:
-    """Lets the survivors of a crashed job deliver the gradients that they hold, and spares a live job."""
+def await_other_jobs(table: "Table", is_needless: Callable[[], bool] = bool) -> bool:
+    """Lets the survivors of a crashed job deliver the gradients that they hold. False if a job lives on."""
     own, deadline = table.job.name if table.job else None, _deadline(table)
-    while table.client._connect().is_held(table.name, own):
+    while table.client._connect().is_held(table.name, own) and not is_needless():
         if time.monotonic() > deadline:
-            raise Conflict(
-                f"another job may still hold gradients for the table {table.name!r}, which would land on the "
-                "rows that load_state_dict() gives it. Load again once that job has drained or its processes "
-                'have gone, or shut it out with convert(if_exists="replace") or resume(tables="roll back").'
-            )
+            return False
         time.sleep(_POLL_SECONDS)
+    return True
 
 
 def _moment(table: "Table") -> Moment:

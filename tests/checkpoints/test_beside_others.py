@@ -47,7 +47,7 @@ def in_each_snapshot(s3: FaultyS3, act: Callable[[int], object]) -> None:
     s3.fault = fault
 
 
-def test_a_restore_that_stages_a_table_again_gives_each_its_own_settings(tmp_path: Path) -> None:
+def test_a_restore_that_closes_a_table_again_gives_each_its_own_settings(tmp_path: Path) -> None:
     with Cluster(tmp_path, servers=1, shards=1) as cluster, embank.connect(cluster.address) as client:
         rates = {"ads": 3.0, "users": 5.0}
         for name, rate in rates.items():
@@ -56,8 +56,8 @@ def test_a_restore_that_stages_a_table_again_gives_each_its_own_settings(tmp_pat
         rivals = ["ads"]
 
         def passes_reply(_: bytes) -> bool:
-            """The answer to the staging is lost, and an import takes the first table over meanwhile."""
-            if rivals and b"(loading " in (cluster.coordinators[0].data / "cluster-map").read_bytes():
+            """The answer to the closing is lost, and an import takes the first table over meanwhile."""
+            if rivals and any(table["loading"] for table in client.status()["tables"]):
                 put(client, rivals.pop(), 7)
                 return False
             return True
@@ -143,7 +143,8 @@ def test_a_roll_back_spares_a_job_that_starts_while_it_loads(s3: FaultyS3, tmp_p
         table = started[0].tables[0]
         table.update([1], np.ones((1, 2), np.float32))
         embank.torch.save_tables(started[0], tmp_path)
-        assert embank.verify_checkpoint(tmp_path).tables == {"ours": 1, "theirs": 500}
+        assert embank.verify_checkpoint(tmp_path).tables == {"ours": 1}
+        assert client.table_stats("theirs")[0] == 500
 
 
 @pytest.mark.parametrize(

@@ -153,7 +153,8 @@ impl Transfers {
                 }
                 other => return Err(unexpected(other)),
             };
-            (job.is_begun, job.position) = (true, snapshot_info.position);
+            (job.is_begun, job.position, job.most_bytes) =
+                (true, snapshot_info.position, snapshot_info.most_bytes);
             if let Some(cut) = &*self.cut.lock() {
                 cut.check(shard, tables.iter().map(|it| it.0), &snapshot_info)?;
             }
@@ -211,6 +212,7 @@ impl Transfers {
             shard,
             id: JobId(embank_link::random()),
             position: LogIndex(0),
+            most_bytes: 0,
             calls: 0,
             is_begun: false,
         }
@@ -242,6 +244,7 @@ pub(crate) struct RemoteJob<'a> {
     pub id: JobId,
     /// Of its snapshot.
     pub position: LogIndex,
+    most_bytes: u64,
     calls: u64,
     /// Whether the primary is there to be told that the job has ended.
     is_begun: bool,
@@ -271,7 +274,7 @@ impl RemoteJob<'_> {
         on_progress: OnProgress<'_>,
     ) -> Result<(RowFile, Vec<TableId>)> {
         if !is_direct {
-            return row_file::write(location, &name, || self.take(), on_progress).map_err(
+            return row_file::write(location, &name, self.most_bytes, || self.take(), on_progress).map_err(
                 |error| match error {
                     Error::Denied(why) => Error::Denied(format!(
                         "{why}. That is enough only under a server's --checkpoint-root"

@@ -11,7 +11,7 @@
 //! be altered, lost or swapped unnoticed, and no row is used before it has been checked.
 
 use std::collections::HashSet;
-use std::sync::mpsc::sync_channel;
+use std::sync::mpsc::{channel, sync_channel};
 
 use bytes::Bytes;
 use embank_rows::{RowId, ShardId, TableId};
@@ -50,16 +50,16 @@ pub type OnProgress<'a> = &'a dyn Fn(Progress) -> Result<()>;
 pub fn write(
     location: &Location,
     name: &str,
+    most_bytes: u64,
     mut take: impl FnMut() -> Result<RowChunk>,
     on_progress: OnProgress<'_>,
 ) -> Result<(RowFile, Vec<TableId>)> {
-    let mut chunk = take()?;
-    let mut upload = location.create_large(name, chunk.most_bytes_left)?;
+    let mut upload = location.create_large(name, most_bytes)?;
     upload.write(MAGIC)?;
     let mut file = RowFile { name: name.into(), bytes: MAGIC.len() as u64, checksum: 0 };
     let mut incomplete = Vec::new();
     loop {
-        let RowChunk { blocks, share, is_last, removed, dropped, .. } = chunk;
+        let RowChunk { blocks, share, is_last, removed, dropped } = take()?;
         incomplete.extend(dropped);
         let removed =
             removed.iter().map(|(table, ids)| (TableId(table.0 | REMOVED), ids.as_bytes().to_vec().into()));
@@ -75,7 +75,6 @@ pub fn write(
         if is_last {
             return upload.finish().map(|()| (file, incomplete));
         }
-        chunk = take()?;
     }
 }
 
@@ -148,7 +147,7 @@ pub fn verify(location: &Location, files: &[RowFile], on_progress: OnProgress<'_
 
 /// Passes the rows in the plan's files that belong to `shard`, and were not removed later, to `load`, from several threads.
 ///
-/// Their order is of no account, because a shard keeps whichever copy of a row has the highest version.
+/// A file is begun only once all newer ones are loaded, since a table that is restored in place keeps the first copy of a row.
 pub fn restore(
     location: &Location,
     plan: &RestorePlan,
@@ -158,12 +157,20 @@ pub fn restore(
 ) -> Result<()> {
     let (queue, queued) = sync_channel(1);
     let (queued, failure) = (Mutex::new(queued), Mutex::new(None));
+    // Each block on its way holds a sender, so the receiver can tell when there are none.
+    let (mut last_file, mut in_flight) = (String::new(), channel::<()>());
     let visit = |file: &RowFile, table, block: RowBlock, removed: &Removed| {
+        if file.name != last_file {
+            let all_loaded = std::mem::replace(&mut in_flight, channel()).1;
+            (last_file, _) = (file.name.clone(), all_loaded.recv());
+        }
         let Some(table) = plan.tables.iter().find(|restored| restored.from == table) else { return Ok(()) };
         let rows = block.rows(table.floats as usize).map_err(|why| location.damaged(&file.name, why))?;
         let ours = rows.filter(|row| {
             let id = row.header.id;
-            id.shard(table.salt, plan.shards) == shard && !removed.contains(&(table.from, id))
+            id.shard(table.salt, plan.shards) == shard
+                && { row.header.version }.age() >= plan.min_updates
+                && !removed.contains(&(table.from, id))
         });
         let lag_ms = plan.lags.get(&file.name).map_or(0, |lags| lags.of(table.from));
         let block = match ours.clone().count() * RowBlock::row_bytes(table.floats as usize) {
@@ -176,14 +183,16 @@ pub fn restore(
                 part.finish()
             }
         };
-        queue.send(Some((table.to, block))).expect("the queue's other end outlives the reading");
+        queue
+            .send(Some((table.to, block, in_flight.0.clone())))
+            .expect("the queue's other end outlives the reading");
         failure.lock().clone().map_or(Ok(()), Err)
     };
     let next = || queued.lock().recv();
     let outcome = std::thread::scope(|scope| {
         for _ in 0..LOADS_IN_FLIGHT {
             scope.spawn(|| {
-                while let Ok(Some((table, block))) = next() {
+                while let Ok(Some((table, block, _in_flight))) = next() {
                     if failure.lock().is_none()
                         && let Err(error) = load(table, block)
                     {
@@ -269,7 +278,7 @@ mod tests {
         let location = Location::open(folder.path().to_str().unwrap()).unwrap();
         let removed = || vec![(TableId(1), vec![RowId(7); MAX_ROUND_BYTES / size_of::<RowId>()])];
         let take = || Ok(RowChunk { removed: removed(), is_last: true, ..RowChunk::default() });
-        let (file, _) = write(&location, "changes.rows", take, &|_| Ok(())).unwrap();
+        let (file, _) = write(&location, "changes.rows", 0, take, &|_| Ok(())).unwrap();
         assert_eq!(verify(&location, &[file], &|_| Ok(())), Ok(()));
     }
 }

@@ -1,6 +1,6 @@
 //! How the store holds a hidden table that is to replace a live one: as what differs between the two.
 //!
-//! A restore lists every table twice for a while, and the store has no room for two catalogs of the largest size.
+//! An import lists every table twice for a while, and the store has no room for two catalogs of the largest size.
 
 use std::collections::BTreeMap;
 

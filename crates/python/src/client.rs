@@ -19,7 +19,7 @@ use crate::table::Table;
 
 const MAX_CACHE_THREADS: usize = 1024;
 
-type MomentAndPast = (String, Option<(u64, u64)>);
+type MomentAndPast = (String, Option<(u64, u64)>, bool);
 
 #[pyclass(frozen, module = "embank._native")]
 pub(crate) struct Client(pub Unforked<embank_client::Client>, AgentCommand);
@@ -127,7 +127,7 @@ impl Client {
 
     fn tables<'py>(&self, py: Python<'py>) -> PyResult<Vec<Bound<'py, PyAny>>> {
         let tables = self.operate(py, |operator| operator.status())?.tables;
-        tables.iter().filter(|table| !table.loading).map(|table| config::info(py, table)).collect()
+        tables.iter().filter(|table| !table.is_hidden()).map(|table| config::info(py, table)).collect()
     }
 
     /// As JSON.
@@ -151,11 +151,12 @@ impl Client {
     }
 
     /// For each table its moment, and the branch and count of updates of the save from which only training has moved it.
+    /// Also whether it is closed.
     fn moments(&self, py: Python<'_>, names: Vec<String>) -> PyResult<Vec<MomentAndPast>> {
         let states = self.operate(py, |operator| operator.table_states(&names))?;
         let describe = |TableState { info, stats, moment }| {
             let past = (stats.overwrites == 0).then_some((stats.origin.branch, stats.origin.updates));
-            (moment.text(&info.spec), past)
+            (moment.text(&info.spec), past, info.is_closed())
         };
         Ok(states.into_iter().map(describe).collect())
     }
@@ -185,6 +186,15 @@ impl Client {
     fn enforced_generation(&self, py: Python<'_>, table: &Table) -> PyResult<u64> {
         let id = table.0.get()?.description().id;
         Ok(self.operate(py, |operator| operator.stats_of(&[id]))?[0].enforced.0)
+    }
+
+    /// Gives the table the `eps` and `weight_decay` of this `info`.
+    fn set_spec(&self, info: &Bound<'_, PyAny>) -> PyResult<()> {
+        let (client, (name, spec, _)) = (self.0.get()?, config::table(info)?);
+        detached(info.py(), || {
+            spec.check()?;
+            client.control().call(embank_wire::control::Call::SetSpec { name, spec }).map(drop)
+        })
     }
 
     fn drop_table(&self, py: Python<'_>, name: &str) -> PyResult<()> {

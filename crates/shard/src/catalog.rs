@@ -115,6 +115,7 @@ impl Shard {
             self.tables.insert(ShardTable::new(listed.id, listed.rows_id(), listed.spec, &self.config));
         }
         let table = self.tables.get_mut(&listed.id).expect("a listed table exists");
+        table.spec = listed.spec;
         let first =
             || RoundHistory { has_short_leases: listed.starts_with_short_leases, ..Default::default() };
         let history = self.histories.remove(listed.id).unwrap_or_else(first);

@@ -13,9 +13,10 @@ import numpy as np
 import torch
 
 import embank
-from embank import Client, Staleness, Table, _native
+from embank import Client, Staleness, Table, TableInfo
 from embank._batch import as_weights
 from embank._config import Init, Optimizer, Storage
+from embank._imports import import_converted, new_table
 from embank.torch._converted import Plain
 
 _VALUES_COMPARED_AT_ONCE = 4 << 20
@@ -46,18 +47,19 @@ def create_tables(
     """Imports many tables at once, since each import takes two changes of the cluster's catalog."""
     listed, overwrite = {it.name: it for it in client.tables()}, if_exists == "replace"
 
-    def options_of(it: NewTable) -> tuple[Optimizer, Init | None, Storage | None, None, bool]:
-        rule = optimizer or _native.default_table(it.name, it.parameter.shape[1]).optimizer
-        return rule, it.init, storage, None, overwrite
+    def info_of(it: NewTable) -> TableInfo:
+        dim = it.parameter.shape[1]
+        return new_table(
+            it.name, dim, optimizer=optimizer, init=it.init, staleness=staleness, storage=storage
+        )
 
     for group in _groups([it for it in weights if overwrite or it.name not in listed]):
         try:
-            matrices = [(it.name, _rows_of(it.parameter), options_of(it)) for it in group]
-            client._transfers(progress=False).import_matrices(matrices, staleness or Staleness())
+            import_converted(client, [(info_of(it), _rows_of(it.parameter)) for it in group], overwrite)
         except (embank.Conflict, embank.TableDropped, embank.TableExists, embank.Denied):
             # Another worker is making them too, or our token is a worker's and can make only empty tables.
             for it in group:
-                _create_alone(client, it, *options_of(it)[:3], overwrite)
+                _create_alone(client, info_of(it), it.parameter, overwrite)
     for it in [] if overwrite else [it for it in weights if it.name in listed]:
         # Like any other call that opens a table, this refuses an `init` of the caller's that is not its own.
         demanded = init if it.parameter.is_meta else None
@@ -98,37 +100,27 @@ def _rows_of(weight: torch.Tensor) -> Any:
     return np.empty((0, weight.shape[1]), np.float32) if weight.is_meta else as_weights(weight)
 
 
-def _create_alone(
-    client: Client,
-    weight: NewTable,
-    optimizer: Optimizer,
-    init: Init | None,
-    storage: Storage | None,
-    overwrite: bool,
-) -> None:
-    exists = client._existing(weight.name) is not None
-    if weight.parameter.is_meta:
+def _create_alone(client: Client, info: TableInfo, weight: torch.Tensor, overwrite: bool) -> None:
+    exists = client._existing(info.name) is not None
+    if weight.is_meta:
         if exists and overwrite:
-            client.drop_table(weight.name)
-        client.table(weight.name, weight.parameter.shape[1], optimizer=optimizer, init=init, storage=storage)
+            client.drop_table(info.name)
+        client.table(info.name, info.dim, optimizer=info.optimizer, init=info.init, storage=info.storage)
     elif overwrite or not exists:
-        _import(client, weight, (optimizer, init, storage, None, overwrite))
+        _import(client, info, weight, overwrite)
 
 
-def _import(
-    client: Client, weight: NewTable, options: tuple[Optimizer, Init | None, Storage | None, None, bool]
-) -> None:
+def _import(client: Client, info: TableInfo, weight: torch.Tensor, overwrite: bool) -> None:
     """Workers without a process group all try. An import ends any earlier one, whose worker then waits."""
     wait_s = _FIRST_WAIT_S
     while True:
         with suppress(embank.Conflict, embank.TableDropped):
             with suppress(embank.TableExists):
-                matrix = weight.name, _rows_of(weight.parameter), options
-                client._transfers(progress=False).import_matrices([matrix], Staleness())
+                import_converted(client, [(info, _rows_of(weight))], overwrite)
             return
         deadline = time.monotonic() + wait_s
         while time.monotonic() < deadline:
-            if client._existing(weight.name):
+            if client._existing(info.name):
                 return
             time.sleep(0.05)
         wait_s *= 2  # The other worker has died, or its import takes longer than that.

@@ -11,6 +11,7 @@ from typing import Any
 import embank
 from embank import Moment, Table, _generations, _native
 from embank.torch._bank import Bank
+from embank.torch._job import drain_for_save
 from embank.torch._members import members_of
 from embank.torch._ownership import on_any_rank
 from embank.torch._ranks import Ranks
@@ -96,8 +97,8 @@ def _await_updates(tables: Sequence[Table], drain: bool) -> None:
                 job._native.settle()
             elif not job.synchronous or job.hosts == 1:
                 continue
-            elif job._drained_at != job.next_step:
-                job.drain()
+            else:
+                drain_for_save(job)
             at_rest.add(job)
         except embank.JobEnded:  # A flush delivers whatever still can be.
             pass

@@ -5,6 +5,7 @@
 
 mod cuts;
 mod job;
+mod loading;
 mod weights;
 
 use std::collections::HashMap;
@@ -157,8 +158,9 @@ impl TransferService {
                     if !name.ends_with(".rows") || location.exists(&name)? {
                         return Err(Error::Invalid(format!("{name:?} is not the name of a new row file")));
                     }
+                    let most_bytes = job.info.as_ref().map_or(0, |info| info.most_bytes);
                     let (file, dropped) =
-                        row_file::write(&location, &name, || job.take(&*primary), on_progress)?;
+                        row_file::write(&location, &name, most_bytes, || job.take(&*primary), on_progress)?;
                     Ok(match dropped.is_empty() {
                         true => TransferReply::Saved(file),
                         false => TransferReply::SavedWithout(file, dropped),
@@ -171,7 +173,7 @@ impl TransferService {
                 let (job, roots) = (self.add(id, Job::new(None))?, self.roots.clone());
                 let outcome = job.in_background(move |on_progress| {
                     let location = roots.open(&url, plan.files.iter().map(|file| file.name.as_str()))?;
-                    let load = |table, rows| submit(&*primary, LogEntry::Load { table, rows });
+                    let load = |table, rows| loading::load(&*primary, table, &rows);
                     row_file::restore(&location, &plan, shard, &load, on_progress)
                         .map(|()| TransferReply::Done)
                 });
@@ -190,8 +192,17 @@ impl TransferService {
                 outcome.inspect_err(|_| self.end(id))
             }
             TransferRequest::Load { table, rows } => {
-                let rows = RowBlock::from_bytes(rows);
-                submit(&*primary, LogEntry::Load { table, rows }).map(|()| TransferReply::Done)
+                loading::load(&*primary, table, &RowBlock::from_bytes(rows)).map(|()| TransferReply::Done)
+            }
+            TransferRequest::Undo { job: id, tables, mark } => {
+                primary.submit(LogEntry::Epoch).map_err(refused)?;
+                let outcome = self.add(id, Job::new(None))?.in_background(move |on_progress| {
+                    loading::undo(&*primary, &tables, mark, on_progress).map(|()| TransferReply::Done)
+                });
+                outcome.inspect_err(|_| self.end(id))
+            }
+            TransferRequest::Fetch { history, table, ids } => {
+                loading::fetch(&*primary, history, table, &ids).map(TransferReply::Fetched)
             }
             TransferRequest::Resume(tables) => {
                 submit(&*primary, LogEntry::Resume(tables))?;
@@ -273,6 +284,7 @@ fn begin(
             position: shard.applied(),
             tables: ids().map(|id| shard.table_stats(id).unwrap_or_default()).collect(),
             is_whole: snapshot.is_whole(),
+            most_bytes: snapshot.most_bytes_left(),
             histories: ids().map(|id| shard.round_history(id).cloned().unwrap_or_default()).collect(),
             times_ms: ids().zip(&undelivered).map(time_ms).collect(),
             lineage: shard.lineage().since(positions().min().unwrap_or(shard.applied())),

@@ -126,7 +126,7 @@ impl RowCursor {
     pub fn keep_only(&mut self, other: &Self) {
         let (own, other) = (&mut *self.marks.lock(), &*other.marks.lock());
         for (own, other) in [(&mut own.slots, &other.slots), (&mut own.addresses, &other.addresses)] {
-            *own = Bits::from_words((0..own.words()).map(|word| own.word(word) & other.word(word)));
+            (0..own.words()).for_each(|word| own.set_word(word, own.word(word) & other.word(word)));
         }
     }
 
