@@ -201,9 +201,11 @@ impl Arrived {
                         }
                         Found::Unwritten { version, lease } => {
                             (row.outcome, row.version, row.lease) = (Outcome::Unwritten, version, lease);
-                            row.copy = copies.take(width);
+                            row.copy = copies.take(if is_solo { width } else { 0 });
                             let (floats, note) = copies.get_mut(row.copy);
-                            spec.create(asked.id, floats);
+                            if is_solo {
+                                spec.create(asked.id, floats);
+                            }
                             *note = f32::NAN;
                             if asked.with_state && !is_solo {
                                 spec.optimizer.reset(std::slice::from_mut(note));

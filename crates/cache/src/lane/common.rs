@@ -27,6 +27,8 @@ pub(crate) struct Common {
     pub directory: Directory,
     /// The rows' copies. Each one's note is the first float of its optimizer's state as it was read, or else NaN. Only a solo
     /// host has the state among the floats, since one more would make every row take another cache line.
+    ///
+    /// Other hosts never change a copy. So that of an unwritten row has no floats, and lookups compute them.
     pub copies: Buffers<f32>,
     /// The gradients that rows hold.
     pub held: Buffers<Held>,
@@ -47,7 +49,8 @@ pub(crate) struct Common {
     pub listed: RowListBuilder,
     /// Likewise for the lists of one loop, which then stay in the processor's cache.
     pub sought: Vec<Sought>,
-    pub found: Vec<(u32, Buffer, Version)>,
+    /// The rows of a lookup whose copies have floats, and the others.
+    pub found: [Vec<(u32, Buffer, Version)>; 2],
 }
 
 /// Who the host's requests say that they are from.
@@ -91,7 +94,7 @@ impl Common {
             wanted: WantedRowsBuilder::default(),
             listed: RowListBuilder::default(),
             sought: Vec::new(),
-            found: Vec::new(),
+            found: Default::default(),
         }
     }
 

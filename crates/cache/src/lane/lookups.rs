@@ -17,7 +17,7 @@ use super::cohorts::Cohort;
 use super::common::{Common, recycle};
 use super::directory::Flags;
 use super::shard::{Clocks, Shard};
-use super::values::kernels::gather;
+use super::values::kernels::{gather, write_first_values};
 use crate::arena::PackRows;
 use crate::command::{Report, Ticket};
 use crate::stream::ReadNumber;
@@ -241,7 +241,7 @@ fn fill(
     let late_slots = only.map(|numbers| Vec::from_iter(numbers.iter().map(|&it| all[it as usize])));
     let slots = late_slots.as_deref().unwrap_or(all);
     let (mut late, mut previewed, mut margin) = (Vec::new(), Vec::new(), i64::MAX);
-    recycle(found);
+    found.iter_mut().for_each(recycle);
     for (i, &slot) in slots.iter().enumerate() {
         directory.prefetch_ahead(slots, i, |&slot| slot);
         let (entry, number) = (&directory[slot], only.map_or(i as u32, |numbers| numbers[i]));
@@ -270,12 +270,14 @@ fn fill(
             return None;
         }
         margin = margin.min(good_until.wrapping_sub(shard.news.clocks.of(entry.table)).cast_signed());
-        found.push((number, copy, version));
+        found[usize::from(copies.width(copy) == 0)].push((number, copy, version));
         if is_previewed {
             previewed.push(number);
         }
     }
     rows.note_previewed(shard.id, previewed, only.is_some());
-    gather(copies, found, &mut rows.writer(shard.id));
+    let ([copied, unwritten], mut writer) = (found, rows.writer(shard.id));
+    gather(copies, copied, &mut writer);
+    write_first_values(tables, rows.pack().rows_of(shard.id), unwritten, &mut writer);
     Some(Filled { changes: shard.changes, late, outdated_at: shard.news.pace.saturating_add_signed(margin) })
 }

@@ -106,34 +106,37 @@ impl<'a> FoundBlock<'a> {
     pub fn iter(&self) -> impl Iterator<Item = Found<'a>> + Clone + use<'a> {
         let (block, dim, state_bytes) = (self.values, self.shape.dim, self.shape.state_bytes());
         let (mut counts, mut rows) = (self.counts, 0..block.rows(dim));
-        std::iter::from_fn(move || {
-            let &flags = counts.split_off_first()?;
-            let (is_lasting, is_urgent) = (flags & IS_LASTING != 0, flags & IS_URGENT != 0);
-            let mut lease = RowLease { is_lasting, is_urgent, ..RowLease::default() };
-            if flags & IS_DUE_LATER != 0 {
-                lease.due_in = columns::take(&mut counts)?.try_into().ok()?;
-                lease.is_previewed = lease.due_in == 0;
-                if lease.due_in > 0 {
-                    lease.max_occurrences = columns::take(&mut counts)?.try_into().ok()?;
+        std::iter::from_fn(
+            #[inline(always)]
+            move || {
+                let &flags = counts.split_off_first()?;
+                let (is_lasting, is_urgent) = (flags & IS_LASTING != 0, flags & IS_URGENT != 0);
+                let mut lease = RowLease { is_lasting, is_urgent, ..RowLease::default() };
+                if flags & IS_DUE_LATER != 0 {
+                    lease.due_in = columns::take(&mut counts)?.try_into().ok()?;
+                    lease.is_previewed = lease.due_in == 0;
+                    if lease.due_in > 0 {
+                        lease.max_occurrences = columns::take(&mut counts)?.try_into().ok()?;
+                    }
                 }
-            }
-            Some(match flags & KIND {
-                UNWRITTEN if flags & HAS_VERSION == 0 => Found::Unwritten { version: Version(0), lease },
-                UNWRITTEN => Found::Unwritten { version: take_version(&mut counts, flags)?, lease },
-                DEFERRED => Found::Deferred,
-                UNCHANGED => Found::Unchanged { lease },
-                _ => Found::Row {
-                    version: take_version(&mut counts, flags)?,
-                    lease,
-                    values: {
-                        let row = rows.next()?;
-                        let is_corrected = block.is_correction(row + 1, dim) && rows.next().is_some();
-                        FoundValues { row, is_change: flags & IS_CHANGE != 0, is_corrected }
+                Some(match flags & KIND {
+                    UNWRITTEN if flags & HAS_VERSION == 0 => Found::Unwritten { version: Version(0), lease },
+                    UNWRITTEN => Found::Unwritten { version: take_version(&mut counts, flags)?, lease },
+                    DEFERRED => Found::Deferred,
+                    UNCHANGED => Found::Unchanged { lease },
+                    _ => Found::Row {
+                        version: take_version(&mut counts, flags)?,
+                        lease,
+                        values: {
+                            let row = rows.next()?;
+                            let is_corrected = block.is_correction(row + 1, dim) && rows.next().is_some();
+                            FoundValues { row, is_change: flags & IS_CHANGE != 0, is_corrected }
+                        },
+                        state: counts.split_off(..if flags & HAS_STATE == 0 { 0 } else { state_bytes })?,
                     },
-                    state: counts.split_off(..if flags & HAS_STATE == 0 { 0 } else { state_bytes })?,
-                },
-            })
-        })
+                })
+            },
+        )
     }
 }
 

@@ -142,21 +142,24 @@ impl<'a> WantedBlock<'a> {
     pub fn iter(&self) -> impl Iterator<Item = WantedRow> + Clone + use<'a> {
         let (mut runs, mut counts, usual_flags) = (self.runs(), self.counts, self.usual_flags);
         let (mut table, mut ids): (_, &[[u8; 8]]) = (TableId(0), &[]);
-        std::iter::from_fn(move || {
-            while ids.is_empty() {
-                (table, ids) = runs.next().map(|run| (run.table, run.ids.as_chunks().0))?;
-            }
-            let id = RowId(u64::from_le_bytes(*ids.split_off_first()?));
-            let flags = counts.split_off_first().map_or(usual_flags, |&flags| flags);
-            let held = if flags & HOLDS_COPY == 0 { None } else { take_version(&mut counts, flags) };
-            Some(WantedRow {
-                table,
-                id,
-                held,
-                with_state: flags & WANTS_STATE != 0,
-                is_kept: flags & IS_KEPT != 0,
-            })
-        })
+        std::iter::from_fn(
+            #[inline(always)]
+            move || {
+                while ids.is_empty() {
+                    (table, ids) = runs.next().map(|run| (run.table, run.ids.as_chunks().0))?;
+                }
+                let id = RowId(u64::from_le_bytes(*ids.split_off_first()?));
+                let flags = counts.split_off_first().map_or(usual_flags, |&flags| flags);
+                let held = if flags & HOLDS_COPY == 0 { None } else { take_version(&mut counts, flags) };
+                Some(WantedRow {
+                    table,
+                    id,
+                    held,
+                    with_state: flags & WANTS_STATE != 0,
+                    is_kept: flags & IS_KEPT != 0,
+                })
+            },
+        )
     }
 }
 

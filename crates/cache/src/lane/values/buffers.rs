@@ -54,9 +54,10 @@ impl<T: Copy + Default> Buffers<T> {
         Self { pools: vec![none], expected_floats, used_floats: 0, most_used_floats: 0 }
     }
 
+    /// One of no `width` exists too, and has a note.
     #[inline]
     pub fn take(&mut self, width: usize) -> Buffer {
-        let pool = self.pools.iter().position(|pool| pool.width == width).unwrap_or_else(|| {
+        let pool = (1..self.pools.len()).find(|&pool| self.pools[pool].width == width).unwrap_or_else(|| {
             self.pools.push(Pool::new(width, self.expected_floats));
             self.pools.len() - 1
         });

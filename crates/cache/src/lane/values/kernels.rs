@@ -8,6 +8,7 @@ use embank_rows::{
 use super::{Buffer, Buffers, Held};
 use crate::ahead::{AHEAD, ahead};
 use crate::arena::RowWriter;
+use crate::batch::PackRow;
 use crate::command::JointStep;
 use crate::date::Date;
 use crate::lane::common::Common;
@@ -146,6 +147,21 @@ pub(crate) fn gather(copies: &Buffers<f32>, found: &[(u32, Buffer, Version)], in
             into.prefetch(number as usize);
         }
         into.put(number as usize, copies.floats(copy), version);
+    }
+}
+
+/// The same for those of a pack's `rows` that were `found` to be unwritten.
+pub(crate) fn write_first_values(
+    tables: &Tables,
+    rows: &[PackRow],
+    found: &[(u32, Buffer, Version)],
+    into: &mut RowWriter<'_>,
+) {
+    for (i, &(number, _, version)) in found.iter().enumerate() {
+        ahead(found, i, AHEAD / 2).for_each(|later| into.prefetch(later.0 as usize));
+        let PackRow { id, table, .. } = rows[number as usize];
+        tables[table].table.spec().init.fill(id, into.row_mut(number as usize));
+        into.set_version(number as usize, version);
     }
 }
 
