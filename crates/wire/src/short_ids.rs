@@ -31,6 +31,8 @@ const NOWHERE: u32 = u32::MAX;
 
 /// An id that was sent twice is in the ring twice. The index knows only the later place, so these are searched first.
 const NEARBY: usize = 8;
+/// The same while a column is in order. A first part or a peek has only some of a read's rows.
+const SKIPPED: usize = 64;
 
 /// How many ids ahead the sender asks memory for what it will need.
 const LOOK_AHEAD: usize = 16;
@@ -94,10 +96,10 @@ impl Ring {
         place
     }
 
-    /// How far after `place` the `id` is, if it is nearby.
+    /// How far after `place` the `id` is, if that is less than `reach`.
     #[inline]
-    fn distance_to(&self, id: u64, place: usize) -> Option<usize> {
-        (0..NEARBY).find(|distance| self.get(place + distance) == id)
+    fn distance_to(&self, id: u64, place: usize, reach: usize) -> Option<usize> {
+        (0..reach).find(|distance| self.get(place + distance) == id)
     }
 }
 
@@ -169,34 +171,36 @@ impl IdShortener {
 
     /// For ids that are mostly in the order in which they entered the ring.
     fn name_in_order(&self, ids: &[[u8; 8]], names: &mut Names<'_>) {
-        let (place_bytes, mut cursor) = (self.size.place_bytes(), 0);
+        let (place_bytes, mut cursor, mut looks_ahead_until) = (self.size.place_bytes(), 0, 0);
         for (i, id) in ids.iter().copied().map(u64::from_le_bytes).enumerate() {
-            // A row that was held for some steps is out of order, and takes two cache misses to find.
-            if let Some(&later) = ids.get(i + 2 * LOOK_AHEAD) {
+            // Rows that were held for some steps are out of order, and each takes two cache misses to find.
+            if let Some(&later) = ids.get(i + 2 * LOOK_AHEAD).filter(|_| i < looks_ahead_until) {
                 prefetch_at(
                     std::ptr::from_ref(&self.index[self.hash(u64::from_le_bytes(later)).0]).cast(),
                     1,
                 );
                 self.ring.prefetch(self.probable_place(u64::from_le_bytes(ids[i + LOOK_AHEAD])));
             }
-            let place = match self.ring.distance_to(id, cursor) {
+            let reach = if i < looks_ahead_until { NEARBY } else { SKIPPED };
+            let place = match self.ring.distance_to(id, cursor, reach) {
                 Some(distance) => cursor + distance,
                 None => self.probable_place(id),
             };
             let distance = self.ring.wrap(place.wrapping_sub(cursor));
             if self.ring.get(place) != id {
                 names.add(NEW, id, names.id_bytes);
+                looks_ahead_until = i + LOOK_AHEAD;
             } else if distance < JUMP.into() {
                 names.add(if distance == 0 { NEXT } else { AHEAD }, distance as u64, distance.min(1));
                 cursor = place + 1;
-            } else if ids
-                .get(i + 1)
-                .is_some_and(|&next| self.ring.distance_to(u64::from_le_bytes(next), place + 1).is_some())
-            {
+            } else if ids.get(i + 1).is_some_and(|&next| {
+                self.ring.distance_to(u64::from_le_bytes(next), place + 1, reach).is_some()
+            }) {
                 names.add(AHEAD, (place as u64) << 8 | u64::from(JUMP), 1 + place_bytes);
                 cursor = place + 1;
             } else {
                 names.add(ELSEWHERE, place as u64, place_bytes);
+                looks_ahead_until = i + LOOK_AHEAD;
             }
         }
     }
