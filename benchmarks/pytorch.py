@@ -193,7 +193,8 @@ def explain_line(name, line, seeds):
 
         row = {"Line": name, "Rows": contender, "Step": median([it.ms for it in runs], "{:.1f}")}
         if contender == "embank":
-            row["CPU: a cache/a server"] = f"{cell('agent_cpu_ms')}/{cell('server_cpu_ms')}"
+            cpus = (cell(f"{it}_cpu_ms") for it in ("agent", "server", "server_kernel"))
+            row["CPU: a cache/a server/its kernel"] = "/".join(cpus)
         for role, mbit in ("host", line.host_mbit), ("server", line.server_mbit):
             if mbit and runs[0].details[f"{role}_in_kb"]:
                 row[f"A {role}'s link: in/out"] = "/".join(
@@ -257,7 +258,8 @@ class Testbed:
             for way in "in", "out":
                 ports = (f"port{it.host.address.rpartition('.')[2]}_{way}" for it in machines)
                 details[f"{role}_{way}_kb"] = round(max(map(per_step, ports), default=0) / 1e3)
-        details["server_cpu_ms"] = round(1e3 * per_step("server_cpu") / len(servers or hosts), 1)
+        for cpu in "server_cpu", "server_kernel_cpu":
+            details[f"{cpu}_ms"] = round(1e3 * per_step(cpu) / len(servers or hosts), 1)
         details["agent_cpu_ms"] = round(1e3 * per_step("agent_cpu") / len(hosts), 1)
         for phase in (it + suffix for it in PHASES for suffix in ("", "_cpu")):
             details[f"{phase}_ms"] = round(1e3 * statistics.mean(per_step(phase, it) for it in readings), 2)
@@ -334,13 +336,12 @@ def read_counters():
     """The bytes that the switch has carried, and the time for which embank and all cores have been busy."""
     # The switch is in the network namespace of the sandbox's first process.
     interfaces = (line.replace(":", " ").split() for line in Path("/proc/1/net/dev").read_text().splitlines())
-    cpu_ticks = Counter(server=0, agent=0)
+    cpu_ticks = Counter(server=0, agent=0, server_kernel=0)
     for process in Path("/proc").glob("[0-9]*"):
         with suppress(OSError):
             for role in cpu_ticks.keys() & (process / "cmdline").read_text().split("\0"):
-                cpu_ticks[role] += sum(
-                    map(int, (process / "stat").read_text().rpartition(")")[2].split()[11:13])
-                )
+                own, kernel = map(int, (process / "stat").read_text().rpartition(")")[2].split()[11:13])
+                cpu_ticks.update({role: own + kernel, f"{role}_kernel": kernel})
     ports = [it for it in interfaces if it[0].startswith("port")]
     user, nice, system, _, _, irq, softirq = map(int, Path("/proc/stat").read_text().split()[1:8])
     return {
