@@ -71,6 +71,10 @@ pub enum Mode {
     HalfBroken,
     /// A synchronous job that goes on with other hosts whenever some die, pause or are cut off. Some object to steps.
     Members,
+    /// One of most other modes, on replicas with 5%, 25% or all of their rows in memory, whose disks read slowly, wrongly or not at all.
+    Tier,
+    /// As `repeatable` or a mode that loads, restores or removes rows, with weights that are stored in 16 bits.
+    Int16,
 }
 
 impl Mode {
@@ -148,8 +152,11 @@ impl Mode {
                 objections: if seed % 4 == 3 { Objections::Raised } else { Objections::Never },
                 ..Self::Restarts.draw(seed)
             },
+            Self::Tier => Self::model_of_tier(seed).draw(seed).with_any_tier(),
             Self::Watermarks => Self::Loads.draw(seed).with_ttl(),
-            Self::ManyTables => Self::model_of_many_tables(seed).draw(seed).with_many_tables(),
+            Self::ManyTables => self.model(seed).draw(seed).with_many_tables(),
+            Self::Int16 if seed % 3 == 2 => self.model(seed).draw(seed).with_int16().with_any_tier(),
+            Self::Int16 => self.model(seed).draw(seed).with_int16(),
             Self::Objections => {
                 let like =
                     [Self::Repeatable, Self::Repeatable, Self::Penalties, Self::Admission, Self::Restarts];
@@ -164,22 +171,49 @@ impl Mode {
         }
     }
 
-    fn model_of_many_tables(seed: u64) -> Self {
-        let models = [
-            Self::Repeatable,
-            Self::Repeatable,
-            Self::Exact,
-            Self::Restarts,
-            Self::FreeRunning,
-            Self::TableChanges,
-        ];
+    /// The mode that this one varies, or else itself.
+    fn model(self, seed: u64) -> Self {
+        let models: &[Self] = match self {
+            Self::Int16 => &[
+                Self::Repeatable,
+                Self::Repeatable,
+                Self::Repeatable,
+                Self::Admission,
+                Self::FreeRunning,
+                Self::TableChanges,
+                Self::Retention,
+                Self::Loads,
+            ],
+            Self::ManyTables => &[
+                Self::Repeatable,
+                Self::Repeatable,
+                Self::Exact,
+                Self::Restarts,
+                Self::FreeRunning,
+                Self::TableChanges,
+            ],
+            _ => return self,
+        };
         models[seed as usize % models.len()]
     }
 
+    fn model_of_tier(seed: u64) -> Self {
+        use Mode::*;
+        #[rustfmt::skip]
+        let models = [
+            Repeatable, Repeatable, Undeclared, Exact, FreeRunning, Restarts, Retention, Retention, RemovalsInUse,
+            Admission, TableChanges, ManyTables, Loads, Moves,
+        ];
+        models[mix(mix(seed)) as usize % models.len()]
+    }
+
     fn attack_and_judge(self, plan: Plan) -> Counters {
+        if self == Self::Tier {
+            return Self::model_of_tier(plan.seed).attack_and_judge(plan);
+        }
         let mut world = World::new(plan.clone());
         let tables = world.map().catalog.tables.clone();
-        match if self == Self::ManyTables { Self::model_of_many_tables(plan.seed) } else { self } {
+        match self.model(plan.seed) {
             Self::TableChanges => nemesis::attack_with_table_changes(&mut world),
             Self::Removals => nemesis::attack_with_removals(&mut world, false),
             Self::RemovalsInUse => nemesis::attack_with_removals(&mut world, true),

@@ -18,12 +18,11 @@ use serde::{Deserialize, Serialize};
 
 /// With so many marks, even a timeline of years dates an entry to within a few percent of its age.
 const MAX_MARKS: usize = 1024;
-/// The two highest bits of [`RowHeader::changed_at`] say what the others hold. Both are clear in a log position.
-const KIND: u64 = 0b11 << 62;
-const STAMP: u64 = 0b10 << 62;
-const POSITION_AND_AGE: u64 = 0b11 << 62;
+const KIND: u64 = RowHeader::KIND;
+const STAMP: u64 = RowHeader::STAMP;
+const POSITION_AND_AGE: u64 = RowHeader::POSITION_AND_AGE;
 /// That age is a float: a shift of five bits, and then its digits.
-const AGE_BITS: u32 = 22;
+const AGE_BITS: u32 = RowHeader::AGE_BITS;
 const DIGIT_BITS: u32 = 17;
 /// Beyond so many, the rows from before the oldest count as younger than they are.
 const MAX_REWINDS: usize = 64;
@@ -31,11 +30,7 @@ const MAX_REWINDS: usize = 64;
 /// The entry that last changed a row. A row with a stamp counts as having been there from the start of the log.
 #[inline]
 pub(crate) fn changed_at(header: &RowHeader) -> LogIndex {
-    match header.changed_at.0 & KIND {
-        STAMP => LogIndex(1),
-        POSITION_AND_AGE => LogIndex((header.changed_at.0 & !KIND) >> AGE_BITS),
-        _ => header.changed_at,
-    }
+    header.last_entry()
 }
 
 /// The table's time when a row was last changed, if the row has that in place of a log position.
