@@ -66,8 +66,10 @@ impl Group {
         if self.fetches.is_empty() && self.config.job.is_some() {
             self.out.send(Order::RowsTaken);
         }
-        // As when gradients are accumulated.
-        if let Some(next) = self.batches[rank.0 as usize].next_in_step(self.steps.current(rank), batches) {
+        // As when gradients are accumulated. If another thread has handed over a step, the rows must have that first.
+        if !self.steps.is_waiting(rank)
+            && let Some(next) = self.batches[rank.0 as usize].next_in_step(self.steps.current(rank), batches)
+        {
             self.gather_early(now, rank, next);
         }
         batches.iter().for_each(|(table, batch)| self.tables.count_lookup(*table, batch, now - began));
