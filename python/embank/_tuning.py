@@ -1,0 +1,52 @@
+"""Gives a table another `eps` or `weight_decay`, which are all of its optimizer that can change."""
+
+import logging
+import threading
+from dataclasses import replace
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+
+from embank import _generations
+from embank._config import Optimizer
+
+if TYPE_CHECKING:
+    from embank._table import Table
+
+
+def tunable(optimizer: Optimizer) -> dict[str, Any]:
+    return {key: getattr(optimizer, key) for key in ("eps", "weight_decay") if hasattr(optimizer, key)}
+
+
+def can_become(stored: Optimizer, wanted: Optimizer) -> bool:
+    return isinstance(wanted, type(stored)) and replace(wanted, lr=stored.lr, **tunable(stored)) == stored
+
+
+def tune(table: "Table", wanted: Optimizer) -> None:
+    """Other workers of the table get `StalenessChanged`, so this spares a job that is training it."""
+
+    def is_done(stored: Optimizer) -> bool:
+        with np.errstate(over="ignore"):
+            return all(
+                np.float32(it) == np.float32(getattr(stored, key)) for key, it in tunable(wanted).items()
+            )
+
+    before, client = table.info.optimizer, table.client
+    if is_done(before):
+        return
+    native = client._connect()
+    if table.job or not _generations.await_other_jobs(
+        table, lambda: is_done(native.find_table(table.name, None).optimizer)
+    ):
+        raise ValueError(
+            f"the table {table.name!r} has {tunable(before)}, which cannot become {tunable(wanted)} while a "
+            "job is training it. Close that job first, or open the table with no optimizer."
+        )
+    table.flush()
+    native.set_spec(replace(table.info, optimizer=replace(before, **tunable(wanted))))
+    logging.getLogger("embank").warning(
+        "the table %r had %s, and now has %s", table.name, tunable(before), tunable(wanted)
+    )
+    client._listings.pop(threading.get_ident(), None)
+    table._opened = None
+    table._open().evict()
