@@ -56,6 +56,9 @@ CASES = {
         "regroup": "What a regroup costs 64 native hosts, on a young table and on a mature one",
         "elastic": "Ten kills under elastic torchrun: how soon survivors exit, and the loss",
     },
+    "saving": {
+        "saves": "How long a save in the background stalls a job on 480 shards, and what its upload costs"
+    },
     "deltas": {"serving": "What a delta every 10 s costs training, and whether its reader ends exact"},
     "retention": {
         "bounded": "Memory, disk and speed under `max_rows` while ids drift, with a failover and a restore",

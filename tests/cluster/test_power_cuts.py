@@ -61,6 +61,19 @@ def test_a_checkpoint_in_a_folder_that_the_user_has_just_made_survives(tmp_path:
     assert embank.verify_checkpoint(disk.after_a_power_cut() / folder).id == 1
 
 
+def test_so_does_a_save_whose_rows_are_elsewhere(tmp_path: Path) -> None:
+    disk, folder = PowerDisk(tmp_path / "disk"), "runs/ads"
+    saving = """if True:
+        import sys, embank, embank.torch
+        with embank.local() as client:
+            state = {"model": embank.torch.Embedding(client.table("t", 4)), "step": 7}
+            embank.torch.save(sys.argv[1], state, tables_url=sys.argv[2])"""
+    run_on(disk, saving, disk.path / folder, tmp_path / "tables")
+    dense, left = (disk.path / folder / "save-000001.pt").read_bytes(), disk.after_a_power_cut() / folder
+    assert [it.values for it in embank.saves(left)] == [{"step": 7}]
+    assert (left / "save-000001.pt").read_bytes() == dense
+
+
 def test_a_pruned_checkpoint_does_not_come_back_without_its_rows(tmp_path: Path) -> None:
     disk = PowerDisk(tmp_path / "disk")
     url = disk.path / "checkpoints"

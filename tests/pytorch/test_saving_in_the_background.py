@@ -2,7 +2,7 @@
 
 import itertools
 import threading
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import partial
 
 import pytest
@@ -163,7 +163,7 @@ def test_a_failover_fails_it_only_if_the_rows_have_moved(s3, tmp_path, trains_on
             train(state)
             weights(state)
         goes_on.set()
-        with pytest.raises(embank.Conflict, match="still in force") if trains_on else suppress():
+        with pytest.raises(embank.Conflict, match="still in force") if trains_on else nullcontext():
             saving.result()
         assert resume(URL, state, tables="roll back")["step"] == (step := int(not trains_on))
         assert weights(state) == expected[step]
