@@ -57,6 +57,10 @@ CASES = {
         "elastic": "Ten kills under elastic torchrun: how soon survivors exit, and the loss",
     },
     "deltas": {"serving": "What a delta every 10 s costs training, and whether its reader ends exact"},
+    "whole_tables": {
+        "moving": "Importing 20 million rows with their state from one rank and from four, and reading them",
+        "rollback": "A roll-back in place at 80% of --memory: its memory and log, and 20 kills",
+    },
     "retention": {
         "bounded": "Memory, disk and speed under `max_rows` while ids drift, with a failover and a restore",
         "admission": "The rows that `min_count` saves, and the loss that it costs",
