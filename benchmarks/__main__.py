@@ -66,6 +66,9 @@ CASES = {
         "admission": "The rows that `min_count` saves, and the loss that it costs",
     },
     "tier": {"tier": "Training, checkpoints and rebuilds with a sixth of the memory that the rows need"},
+    "control_plane": {
+        "control": "An idle coordinator's CPU and etcd's growth, at 120 servers and 4,000 shards"
+    },
     "scale": {"scale": "Hot-row storms, waves of flushes and dead workers, at 500 workers"},
 }
 

@@ -1,5 +1,6 @@
 """A restore over a live table undoes only what has changed, and leaves the table closed if it fails."""
 
+import re
 import time
 import zlib
 
@@ -217,3 +218,23 @@ def test_rows_get_back_their_saved_ages_whether_they_stayed_or_were_loaded(clien
     client.table("ads", retention=embank.Retention(ttl=7))
     wait_until(lambda: not {0, 1} & set(stored()), "the old rows expire")
     assert stored() == [2, 3]
+
+
+def test_a_table_that_lies_partly_on_disk_goes_back_and_survives_a_restart(tmp_path):
+    ids, flags = np.arange(200_000), ["--memory", "180MB", "--checkpoint-root", tmp_path]
+    weights = np.random.default_rng(0).random((len(ids), 256), np.float32)
+    with (
+        Cluster(tmp_path / "cluster", servers=1, shards=2, server_flags=flags) as cluster,
+        embank.connect(cluster.address, cache=NO_CACHE) as client,
+    ):
+        client.import_table("ads", weights, optimizer=embank.Sgd(1.0))
+        client.checkpoint(tmp_path / "saved")
+        for some in np.array_split(ids[::5], 20):
+            client.table("ads").update(some, weights[some])
+        client.flush()
+        metrics = cluster.get(cluster.servers[0], "/metrics")[1]
+        assert re.search(r"^embank_shard_rows_on_disk.* [1-9]", metrics, re.MULTILINE)
+        roll_back(client, tmp_path / "saved")
+        cluster.kill_all()
+        cluster.start_all()
+        assert np.array_equal(client.read_rows("ads", ids)[0], weights)

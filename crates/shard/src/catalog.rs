@@ -115,7 +115,9 @@ impl Shard {
             self.tables.insert(ShardTable::new(listed.id, listed.rows_id(), listed.spec, &self.config));
         }
         let table = self.tables.get_mut(&listed.id).expect("a listed table exists");
-        table.spec = listed.spec;
+        if table.spec.fixed_part() == listed.spec.fixed_part() {
+            table.spec = listed.spec;
+        }
         let first =
             || RoundHistory { has_short_leases: listed.starts_with_short_leases, ..Default::default() };
         let history = self.histories.remove(listed.id).unwrap_or_else(first);
@@ -126,7 +128,7 @@ impl Shard {
         let stats = &mut table.push_stats;
         if was_loading && !stats.rewinds.is_pending() {
             stats.loaded_at = self.applied;
-        } else if was_loading && !listed.loading {
+        } else if stats.rewinds.is_pending() && !listed.loading {
             stats
                 .rewinds
                 .end(self.applied, self.timeline.now_ms().saturating_add_signed(stats.time_offset_ms));

@@ -127,10 +127,11 @@ impl Shard {
         }
     }
 
-    /// Prepares the table whose rows a new `heir` inherits, and returns the ids of both. A shard that first hears of the heir
-    /// when it is open again, as after an accepted loss, has undone nothing, and so must start it empty.
+    /// Prepares the table whose rows a new `heir` inherits, and returns the ids of both. After an accepted loss, a
+    /// shard may first hear of the heir when it is open again. It inherits all the same, since its extents name those rows.
     pub(crate) fn hand_down_rows(&mut self, heir: &TableInfo) -> Option<(TableId, TableId)> {
-        let table = self.tables.of_rows_mut(heir.inherits?).filter(|it| it.id != heir.id && heir.loading)?;
+        let table = self.tables.of_rows_mut(heir.inherits?);
+        let table = table.filter(|it| it.id != heir.id && it.spec.fixed_part() == heir.spec.fixed_part())?;
         table.push_stats = std::mem::take(&mut table.push_stats).for_heir(table.is_loading, self.applied);
         Some((table.id, heir.id))
     }
