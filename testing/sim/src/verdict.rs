@@ -44,6 +44,11 @@ impl World {
         let has_flushed =
             self.run_until(RECOVERY_TIMEOUT, |world| world.workers.iter().all(|worker| worker.is_done()));
         assert!(has_flushed, "stuck: a worker cannot flush to a healthy cluster");
+        let is_open = |world: &Self| !world.map.catalog.tables.iter().any(|table| table.is_closed());
+        assert!(
+            self.run_until(RECOVERY_TIMEOUT, is_open),
+            "stuck: a roll-back cannot finish on a healthy cluster"
+        );
         assert!(
             self.run_until(RECOVERY_TIMEOUT, Self::are_replicas_caught_up),
             "stuck: the backups do not catch up"
