@@ -133,6 +133,7 @@ impl Shard {
         let table = self.tables.of_rows_mut(heir.inherits?);
         let table = table.filter(|it| it.id != heir.id && it.spec.fixed_part() == heir.spec.fixed_part())?;
         table.push_stats = std::mem::take(&mut table.push_stats).for_heir(table.is_loading, self.applied);
+        self.snapshots.hand_down(table.id);
         Some((table.id, heir.id))
     }
 }

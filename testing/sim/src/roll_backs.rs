@@ -235,10 +235,11 @@ impl Part {
             Stage::Loading(offered) if offered < rows.len() => {
                 let next = rows.values().skip(offered).take(ROWS_PER_LOAD);
                 let block = RowBlock::from_bytes(next.flat_map(|row| row.clone().into_bytes()).collect());
-                if !state.fetch_block(table.id, &block, &mut Default::default()) {
-                    return self.stage = Stage::Loading(offered);
-                }
-                let entry = state.load_entry(table.id, &block).expect("the block is sound");
+                let entry = match state.fetch_block(table.id, &block, &mut Default::default()) {
+                    true => state.load_entry(table.id, &block).expect("the block is sound"),
+                    false if env.chance(0.8) => return self.stage = Stage::Loading(offered),
+                    false => Some(LogEntry::Load { table: table.id, rows: block.clone() }),
+                };
                 let is_whole = matches!(&entry, Some(LogEntry::Load { rows, .. }) if *rows == block);
                 env.count("loads that spared unchanged rows", (!is_whole).into());
                 self.unsent.extend(entry);

@@ -1,5 +1,7 @@
 //! A server's side of restores and imports, and of reading rows with their state.
 
+use std::time::{Duration, Instant};
+
 use embank_rows::{RowId, TableId};
 use embank_shard::{FetchWait, LogEntry, RowBlock, Shard};
 use embank_wire::transfer::{Progress, TableBlock};
@@ -9,6 +11,9 @@ use super::job::DISK_POLL_INTERVAL;
 use super::{PrimaryReplica, refused, submit, visit};
 use crate::Result;
 use crate::row_file::{LOAD_BYTES, OnProgress};
+
+/// A shard with almost no memory may put rows back on its disk before another thread has seen them.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Removes the rows of closed `tables` that changed after the position given with each.
 pub(super) fn undo(
@@ -37,6 +42,8 @@ pub(super) fn load(primary: &dyn PrimaryReplica, table: TableId, rows: &RowBlock
     let entry = once_fetched(primary, |shard, wait| {
         shard.fetch_block(table, rows, wait).then(|| shard.load_entry(table, rows))
     })?;
+    // Rows that the table has already do no harm in the log.
+    let entry = entry.unwrap_or_else(|| Some(LogEntry::Load { table, rows: rows.clone() }));
     entry.map_or(Ok(()), |entry| submit(primary, entry))
 }
 
@@ -53,19 +60,19 @@ pub(super) fn fetch(
             || shard.check_history(history).and_then(|()| shard.rows_with_state(table, ids, LOAD_BYTES));
         shard.fetch([(table, ids.iter().copied())], wait).then(read)
     })?;
-    Ok(TableBlock(table, rows.into_bytes()))
+    Ok(TableBlock(table, rows.ok_or_else(|| refused(Refusal::Busy))?.into_bytes()))
 }
 
-/// Repeats a `look` until the rows that it needs have come from the disk.
+/// Repeats a `look` until the rows that it needs have come from the disk, or that has taken too long.
 fn once_fetched<T>(
     primary: &dyn PrimaryReplica,
     look: impl Fn(&Shard, &mut FetchWait) -> Option<Result<T, Refusal>>,
-) -> Result<T> {
-    let mut wait = FetchWait::default();
+) -> Result<Option<T>> {
+    let (mut wait, began) = (FetchWait::default(), Instant::now());
     loop {
         match visit(primary, |shard| Ok(look(shard, &mut wait)))? {
-            Some(outcome) => return outcome.map_err(refused),
-            None => std::thread::sleep(DISK_POLL_INTERVAL),
+            None if began.elapsed() < FETCH_TIMEOUT => std::thread::sleep(DISK_POLL_INTERVAL),
+            outcome => return outcome.transpose().map_err(refused),
         }
     }
 }

@@ -35,6 +35,15 @@ impl Snapshots {
         self.0.iter().filter_map(Weak::upgrade).any(|state| holds_up(&state.lock()))
     }
 
+    /// Notes that a `table` is dropped, and its rows live on under another id.
+    pub fn hand_down(&self, table: TableId) {
+        for state in self.0.iter().filter_map(Weak::upgrade) {
+            if let Some(part) = state.lock().tables.get_mut(&table) {
+                part.has_lost_rows = !part.cursor.is_done();
+            }
+        }
+    }
+
     /// Runs `change`, which must show the guard each row before it changes it.
     #[inline]
     pub fn guard(&mut self, change: impl FnOnce(&mut CopyOnWrite<'_>)) {
@@ -127,11 +136,13 @@ pub(crate) struct TableSnapshot {
     pub cursor: RowCursor,
     /// Rows as they were before a push changed them. All blocks but the last are full.
     pub saved: VecDeque<RowBlockBuilder>,
+    /// Whether an heir has taken rows that the scan had yet to reach. Its changes are not saved, and may bring the scan to an end.
+    pub has_lost_rows: bool,
 }
 
 impl TableSnapshot {
     pub fn is_finished(&self) -> bool {
-        self.cursor.is_done() && self.saved.is_empty()
+        self.cursor.is_done() && self.saved.is_empty() && !self.has_lost_rows
     }
 
     /// A row that changed after `until` is not wanted as it is: it was saved before that change.

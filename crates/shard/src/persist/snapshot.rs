@@ -129,6 +129,7 @@ impl Shard {
                     until: self.applied,
                     cursor,
                     saved: VecDeque::new(),
+                    has_lost_rows: false,
                 },
             );
         }
