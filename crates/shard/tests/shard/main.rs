@@ -4,6 +4,7 @@ mod changes;
 mod extents;
 mod forecasts;
 mod formats;
+mod heirs;
 mod leases;
 mod moments;
 mod news;
