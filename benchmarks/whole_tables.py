@@ -223,7 +223,7 @@ class Trial:
         return {"kills": kills, "roll_backs": roll_backs}
 
     def change(self, share):
-        """Trains that share of the rows, deletes a few of them, and adds as many. Returns how many that is."""
+        """Trains that share of the rows, deletes a few of them, and adds as many. Returns their number."""
         ids = self.random.permutation(self.rows)[: int(share * self.rows)]
         self.train(ids)
         self.client.table("ads").delete(ids[:1000])
