@@ -1,0 +1,79 @@
+"""Makes or opens the chosen tables of a collection."""
+
+from __future__ import annotations
+
+import re
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from typing import Any
+
+import torch
+from torchrec.modules.embedding_modules import get_embedding_names_by_table
+
+from embank import Client, Staleness
+from embank._config import Init
+from embank.torch._convertible import warn_of_eviction
+from embank.torch._creating import NewTable, create_tables
+from embank.torch._first_values import traced_init
+from embank.torch._ranks import Ranks
+from embank.torchrec._rules import fused_settings, refusal, rule_of
+from embank.torchrec._tables import Moved, contents
+
+# An `init_fn` that the cluster cannot follow runs on one rank, for a table of up to this size.
+_MOST_BYTES_FILLED = 1 << 30
+# One tensor carries the outputs of all of a collection's tables.
+_ALIKE = "output_dtype", "gradient_clipping", "max_gradient"
+
+
+@dataclass
+class Maker:
+    client: Client
+    include: Callable[[Any], bool]
+    prefix: str
+    init: Init | None
+    staleness: Staleness | None
+    if_exists: str
+
+    def make(self, collection: Any, path: str, fused: Mapping[str, Any] | None, ranks: Ranks) -> list[Moved]:
+        """Every rank calls it. If it refuses a table, it has made none."""
+        configs, holder, modules = contents(collection)
+        wanted: list[tuple[NewTable, Any, list[str], Mapping[str, Any]]] = []
+        for config, outputs in zip(configs, get_embedding_names_by_table(configs), strict=True):
+            if self.include(config):
+                name = self.prefix + re.sub(r"[^\w.-]", "_", f"{path}.{holder}.{config.name}".lstrip("."))
+                settings = fused_settings(config.name, modules[config.name].weight, fused)
+                wanted.append((self._plan(name, config, modules[config.name], settings), config, outputs, settings))
+                for key in (it for it in _ALIKE if settings[it] != wanted[0][3][it]):
+                    raise refusal(config.name, f"another {key} than its neighbours", "Give it its own collection")
+                if getattr(collection, "_is_weighted", False) and config.pooling.name != "SUM":
+                    raise refusal(config.name, "a weighted mean", "Divide the weights by the bags' lengths")
+
+        def create() -> None:
+            existing = set() if self.if_exists == "replace" else {it.name for it in self.client.tables()}
+            filled = [it for it in wanted if it[0].init is None and it[0].parameter.is_meta]
+            self._create([it[0] for it in wanted if it[0].init or not it[0].parameter.is_meta])
+            for new, config, _, _ in (it for it in filled if it[0].name not in existing):
+                config.init_fn(weights := torch.zeros(new.parameter.shape))
+                self._create([NewTable(new.name, weights, None, optimizer=new.optimizer)])
+
+        ranks.on_first(create)
+        listed, moved = {it.name: it for it in self.client.tables()}, []
+        for new, config, outputs, settings in wanted:
+            options = config.embedding_dim, new.optimizer, None, self.staleness
+            table = self.client._open_table(listed.get(new.name), new.name, *options)
+            moved.append(Moved(config, table, f"{holder}.{config.name}.weight", outputs, settings))
+        return moved
+
+    def _plan(self, name: str, config: Any, module: Any, settings: Mapping[str, Any]) -> NewTable:
+        warn_of_eviction(name, config)
+        init = self.init or traced_init(config.init_fn, module)
+        if init is None and module.weight.is_meta and 4 * module.weight.numel() > _MOST_BYTES_FILLED:
+            what = "an init_fn that is not one normal, uniform or constant fill, at this size"
+            raise refusal(config.name, what, "Give Rows the nearest, as in init=embank.Normal(0, 0.01)")
+        if getattr(config, "enable_embedding_update", False):
+            raise refusal(config.name, "enable_embedding_update", "Write with Table.overwrite")
+        return NewTable(name, module.weight, init, optimizer=rule_of(config.name, settings))
+
+    def _create(self, tables: list[NewTable]) -> None:
+        if_exists = "replace" if self.if_exists == "replace" else "keep"  # The script may yet restore them.
+        create_tables(self.client, tables, None, self.init, self.staleness, if_exists)

@@ -1,0 +1,120 @@
+"""The entries of the cluster's tables in a model's state dict. They have TorchRec's keys and shapes.
+
+An entry names its table's moment. A load takes note of that, and the tables' next use checks it. So the rows
+may be restored before the load or after, but a script that forgets them cannot train on.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from typing import TYPE_CHECKING, Any, NoReturn
+
+import torch
+from torch import Tensor
+from torch.distributed.checkpoint import ChunkStorageMetadata
+
+from embank import Table
+from embank.torch._errors import RowsMismatch, is_accepting
+from embank.torch._moments import describe, is_at, moments_of, record_of
+from embank.torch._state_dict import MomentTensor, Named, current_visit, moments_to_save
+from embank.torchrec._tables import Moved
+
+if TYPE_CHECKING:
+    from embank.torchrec._sharded import Remote
+
+
+class Entries:
+    def __init__(self) -> None:
+        self.awaited: dict[Table, str] = {}
+        self.was_loaded = False
+        self.is_imported = False
+        """Whether the tables have just got their rows from TorchRec, whose own state dict then loads."""
+        self.with_rows: Callable[[Moved], Tensor] | None = None
+        """Makes the entries during an export."""
+
+    def give(self, remote: Remote, prefix: str) -> dict[str, Tensor]:
+        entries = {prefix + it.key: (self.with_rows or self._entry)(it) for it in remote.moved}
+        if visit := current_visit():  # It is `embank.torch.save` or `resume`, which then covers the rows.
+            visit.banks.update(dict.fromkeys(remote.tables._banks))
+            return {key: it.clone() for key, it in entries.items()}
+        return entries
+
+    def take(self, remote: Remote, state: dict[str, Any], prefix: str) -> list[str]:
+        """Removes the entries from ``state``, and returns the keys that it lacks."""
+        missing = [prefix + it.key for it in remote.moved if prefix + it.key not in state]
+        for it in remote.moved:
+            if (given := state.pop(prefix + it.key, None)) is not None:
+                self.load(it.table, given)
+        return missing
+
+    def load(self, table: Table, given: Any) -> None:
+        source = given.source if isinstance(given, MomentTensor) else None
+        if is_accepting():
+            self.awaited.pop(table, None)
+        elif source is None and not self.is_imported:
+            raise _not_a_tensor(table)
+        elif source is not None and getattr(source, "table", None) is not table:
+            [self.awaited[table]] = source.moments.values()
+        self.was_loaded = True
+
+    def check(self) -> None:
+        for (table, saved), now in zip(self.awaited.items(), moments_of(list(self.awaited)), strict=True):
+            record = record_of(table)
+            if not (is_at(table, saved, now) or record.has_resumed(saved) or record.is_spared):
+                raise RowsMismatch(
+                    f"the state dict that was loaded belongs with {describe(saved)} in the table "
+                    f"{table.name!r}, which has {describe(now)}. Call rows.save(folder) beside each save, "
+                    "and rows.restore(folder) beside each load. To go on with the rows as they are, load "
+                    "inside `with embank.torch.accept_current_rows():`."
+                )
+        self.awaited.clear()
+
+    def _entry(self, moved: Moved) -> Tensor:
+        shape = moved.config.num_embeddings, moved.config.embedding_dim
+        return _Entry.of(_Present(self, moved.table), shape, torch.float32)
+
+
+class _Present(Named):
+    """It follows training, as TorchRec's entries do."""
+
+    def __init__(self, entries: Entries, table: Table) -> None:
+        self.entries, self.table = entries, table
+
+    @property
+    def names(self) -> list[str]:
+        return [self.table.name]
+
+    @property
+    def moments(self) -> dict[str, str]:  # type: ignore[override]
+        return {self.table.name: self.entries.awaited.get(self.table) or moments_to_save([self.table])[0]}
+
+    def whole(self, *_args: Any) -> NoReturn:
+        raise _not_a_tensor(self.table)
+
+    before_write = whole
+
+    def __deepcopy__(self, _memo: dict[int, Any]) -> Named:
+        return Named(self.moments)
+
+
+class _Entry(MomentTensor):
+    source: _Present
+
+    def copy(self, dtype: torch.dtype, device: torch.device) -> MomentTensor:
+        return MomentTensor.of(Named(self.source.moments), self.shape, dtype, device)
+
+    def assign(self, given: Tensor) -> Any:
+        self.source.entries.load(self.source.table, given)
+        return self
+
+    def __create_chunk_list__(self) -> list[ChunkStorageMetadata]:
+        """What ``torch.distributed.checkpoint`` is to read."""
+        is_wanted = not (self.source.entries.is_imported or is_accepting())
+        return [ChunkStorageMetadata(torch.Size([0, 0]), self.shape)] * is_wanted
+
+
+def _not_a_tensor(table: Table) -> RowsMismatch:
+    return RowsMismatch(
+        f"the rows of {table.name!r} are on the cluster, and not in the state dict. To bring TorchRec's there, "
+        "call rows.import_from(model or checkpoint) before the load. To take them out, see rows.exporting()."
+    )

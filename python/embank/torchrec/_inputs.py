@@ -1,0 +1,107 @@
+"""Gets a ``KeyedJaggedTensor``'s ids into host memory, and finds the batch that a pipeline will use next.
+
+A pipeline moves each batch to its device two steps before its use, and shows it to a module only one step
+before. So ``KeyedJaggedTensor.to`` is wrapped: it numbers its results, and keeps the ids on the host.
+"""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+from functools import wraps
+from itertools import count
+from typing import Any
+from weakref import WeakKeyDictionary, WeakSet, WeakValueDictionary
+
+import torch
+from torchrec import KeyedJaggedTensor
+
+from embank.torch import _device
+
+READERS: WeakSet[Upcoming] = WeakSet()
+
+
+@dataclass
+class _Move:
+    number: int
+    copy: Any
+    """Of what has left the host, or ``None``."""
+    versions: object
+
+
+_NUMBERS = count()
+_MOVES: WeakKeyDictionary[Any, _Move] = WeakKeyDictionary()
+_BY_NUMBER: WeakValueDictionary[int, Any] = WeakValueDictionary()
+
+
+class Upcoming:
+    """Guesses a module's next input, since each batch has as many moves. A wrong guess costs only time."""
+
+    def __init__(self) -> None:
+        self._latest = self._next = -1
+        READERS.add(self)
+
+    def note(self, features: Any) -> None:
+        number = move.number if (move := _MOVES.get(features)) else -1
+        self._next = 2 * number - self._latest if number > self._latest >= 0 else -1
+        self._latest = number
+
+    def take(self) -> Any:
+        number, self._next = self._next, -1
+        return _BY_NUMBER.get(number)
+
+
+def on_host(features: Any) -> Any:
+    """A copy in host memory, with a bag for each key and sample. It waits for a GPU only if it must."""
+    move = _MOVES.get(features)
+    copy = move.copy if move and move.copy and move.versions == versions_of(features) else _copy(features)
+    return _with_all_samples(copy) if copy.variable_stride_per_key() else copy
+
+
+def versions_of(features: Any) -> object:
+    """Changes when one of its tensors is replaced, or changed in place."""
+    parts = features.values(), features.lengths_or_none(), features.weights_or_none()
+    return [(id(it), it is None or it.is_inference() or it._version) for it in parts]
+
+
+def _copy(features: Any) -> Any:
+    def copy(tensor: Any) -> Any:
+        return None if tensor is None else tensor.detach().to("cpu", copy=True)
+
+    more = {}
+    if features.variable_stride_per_key():
+        more["stride_per_key_per_rank"] = features.stride_per_key_per_rank()
+        if inverse := features.inverse_indices_or_none():
+            more["inverse_indices"] = inverse[0], copy(inverse[1])
+    parts = features.values(), features.weights_or_none(), features.lengths()
+    return KeyedJaggedTensor(features.keys(), *map(copy, parts), **more)
+
+
+def _with_all_samples(features: Any) -> Any:
+    """A variable batch has each distinct bag once. A lookup removes the duplicates again."""
+    if not features.inverse_indices_or_none():
+        raise ValueError("features with differing batch sizes need their inverse_indices")
+    keys, inverse = features.inverse_indices()
+    firsts = dict(zip(features.keys(), features.lengths_offset_per_key(), strict=False))
+    bags = (inverse.view(len(keys), -1) + torch.tensor([[firsts[it]] for it in keys])).flatten()
+    lengths = features.lengths()[bags].long()
+    shifts = (features.offsets()[bags] - (lengths.cumsum(0) - lengths)).repeat_interleave(lengths)
+    places, weights = shifts + torch.arange(len(shifts)), features.weights_or_none()
+    return KeyedJaggedTensor(
+        keys, features.values()[places], None if weights is None else weights[places], lengths
+    )
+
+
+def _note_moves() -> None:
+    @wraps(to := KeyedJaggedTensor.to)
+    def move_and_note(features: Any, *args: Any, **options: Any) -> Any:
+        moved = to(features, *args, **options)
+        if not torch.compiler.is_compiling() and READERS and type(moved.values()) is torch.Tensor:
+            has_left = features.values().is_cpu and not _device.is_host(moved.device())
+            move = _Move(next(_NUMBERS), _copy(features) if has_left else None, versions_of(moved))
+            _MOVES[moved], _BY_NUMBER[move.number] = move, moved
+        return moved
+
+    KeyedJaggedTensor.to = move_and_note
+
+
+_note_moves()

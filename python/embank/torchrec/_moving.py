@@ -1,0 +1,286 @@
+"""Moves tables and their optimizer state between TorchRec and the cluster, in pieces and on all ranks."""
+
+from __future__ import annotations
+
+import warnings
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from itertools import pairwise
+from typing import Any, NoReturn
+
+import torch
+import torch.distributed as dist
+from torch import Tensor
+from torch._subclasses.fake_tensor import FakeTensorMode
+from torch.distributed.checkpoint import ChunkStorageMetadata, WriteItem
+from torch.distributed.checkpoint._storage_utils import _storage_setup
+from torch.distributed.checkpoint.metadata import MetadataIndex, TensorProperties
+from torch.distributed.checkpoint.planner import TensorWriteData, WriteItemType
+
+import embank
+from embank.torch._errors import RowsMismatch, WeightError
+from embank.torch._hollow import Hollow
+from embank.torch._ranks import Ranks
+from embank.torch._sharded import local_parts
+from embank.torchrec._tables import Moved
+
+_PIECE_BYTES = 16 << 20
+# For each rule, FBGEMM's name and embank's for each tensor of its state.
+_STATES: dict[type, dict[str, str]] = {
+    embank.Adagrad: {"momentum1": "sum"},
+    embank.RowwiseAdagrad: {"momentum1": "sum"},
+    embank.Adam: {"momentum1": "exp_avg", "exp_avg_sq": "exp_avg_sq"},
+}
+WEIGHTS = "weights"
+
+Piece = tuple[range, dict[str, Tensor]]
+"""Some rows, with their `WEIGHTS` and their state by embank's names."""
+
+
+def state_keys(moved: Moved) -> dict[str, str]:
+    """What each tensor of the state is called in the fused optimizer's entry for the table."""
+    names = _STATES.get(type(moved.table.optimizer), {})
+    return {ours: f"{moved.config.name}.{theirs}" for theirs, ours in names.items()}
+
+
+def pieces_of(moved: Moved, cuts: Sequence[int] = ()) -> Iterator[range]:
+    step = max(1, _PIECE_BYTES // (4 * moved.table.dim))
+    for first, end in pairwise(sorted({0, *cuts, moved.config.num_embeddings})):
+        yield from (range(at, min(at + step, end)) for at in range(first, end, step))
+
+
+class Model:
+    """A TorchRec model that has the tables itself."""
+
+    def __init__(self, model: Any, ranks: Ranks, device: torch.device) -> None:
+        self._weights, self._ranks, self._device = model.state_dict(), ranks, device
+        self._states = model.fused_optimizer.state_dict()["state"] if hasattr(model, "fused_optimizer") else {}
+
+    def read(self, key: str, moved: Moved, with_state: bool) -> Iterator[Piece]:
+        """This rank's pieces. It checks at once, and all ranks must then iterate together."""
+        own, places = self._survey(key, moved, with_state)
+        return self._pieces(moved, own, places)
+
+    def write(self, key: str, moved: Moved, with_state: bool) -> None:
+        own, _ = self._survey(key, moved, with_state)
+
+        def fill() -> None:
+            for rows in pieces_of(moved):
+                if overlaps := [it for name in own for it in _overlaps(name, own[name], rows)]:
+                    found = read_rows(moved, rows)
+                    for name, part, place in overlaps:
+                        part.copy_(found[name][place])
+
+        self._ranks.on_all(fill)
+
+    def _survey(self, key: str, moved: Moved, with_state: bool) -> tuple[dict[str, Any], list[Any]]:
+        """This rank's parts of each tensor, and for every rank the first rows and shapes of its weights."""
+        _check_shape(key, moved, self._weights[key].size() if key in self._weights else None)
+        tensors = {WEIGHTS: self._weights[key]}
+        for name, theirs in state_keys(moved).items() if with_state else ():
+            tensors[name] = self._states.get(key, {}).get(theirs)
+        height = moved.config.num_embeddings  # The row-wise states of a row's parts follow each other.
+        own = {
+            name: [((at[0] % height, *at[1:]), part.detach()) for at, part in local_parts(it) if part.numel()]
+            for name, it in tensors.items()
+        }
+        if any(self._ranks.gather(bool(own[WEIGHTS]) and not all(own.values()))):
+            raise _lacks_state(key, moved)
+        return own, self._ranks.gather([(at[0], *part.shape) for at, part in own[WEIGHTS]])
+
+    def _pieces(self, moved: Moved, own: dict[str, Any], places: list[Any]) -> Iterator[Piece]:
+        ranks = self._ranks
+        for number, rows in enumerate(pieces_of(moved, [it[0] for its in places for it in its])):
+            holders = [
+                (rank, width)
+                for rank, its in enumerate(places)
+                for first, height, width in its
+                if first <= rows.start < first + height
+            ]
+            owner, width = holders[number % len(holders)]
+            overlaps = [it for name in own for it in _overlaps(name, own[name], rows)]
+            if width == moved.table.dim:
+                piece = {name: part for name, part, _ in overlaps}
+            else:
+                piece = _assemble(moved, rows, own, overlaps, len(holders), self._device)
+                for it in piece.values():
+                    dist.reduce(it, group=ranks.group, group_dst=owner)
+            if owner == ranks.rank:
+                yield rows, piece
+
+
+class Checkpoint:
+    """One that ``torch.distributed.checkpoint`` has written. Its own reader takes each shard whole."""
+
+    def __init__(self, place: Any, ranks: Ranks, prefix: str | None) -> None:
+        self._reader: Any = place if hasattr(place, "read_metadata") else _storage_setup(None, place, reader=True)
+        self._metadata = self._reader.read_metadata()
+        self._tensors, self._ranks, self._prefix = self._metadata.state_dict_metadata, ranks, prefix
+        self._turn, self._starts = 0, dict[MetadataIndex, int]()
+
+    def read(self, key: str, moved: Moved, with_state: bool) -> Iterator[Piece]:
+        """As for a model."""
+        keys = {WEIGHTS: self._find(key if self._prefix is None else self._prefix + key)}
+        _check_shape(key, moved, self._tensors[keys[WEIGHTS]].size if keys[WEIGHTS] else None)
+        self._start_of(keys[WEIGHTS], self._tensors[keys[WEIGHTS]].chunks[0])
+        for name, theirs in state_keys(moved).items() if with_state else ():
+            keys[name] = self._find(f"{key}.{theirs}")
+            if not keys[name] or len(self._tensors[keys[name]].size) != len(_shape(moved, name, 0)):
+                raise _lacks_state(key, moved)
+        return self._pieces(moved, keys)
+
+    def _find(self, ending: str) -> str:
+        found = [it for it in self._tensors if f".{it}".endswith(f".{ending}")]
+        if len(found) > 1 and ending not in found:
+            raise ValueError(f"the checkpoint has {found}. Say which is the model's, as in prefix='model.'.")
+        return min(found, key=len, default="")  # type: ignore[no-any-return]
+
+    def _pieces(self, moved: Moved, keys: dict[str, str]) -> Iterator[Piece]:
+        height = moved.config.num_embeddings
+        parts = {
+            name: [
+                ((it.offsets[0] % height, *it.offsets[1:]), _Stored(it.sizes, self._reading(key, it)))
+                for it in self._tensors[key].chunks
+            ]
+            for name, key in keys.items()
+        }
+        for rows in pieces_of(moved, [at[0] for at, _ in parts[WEIGHTS]]):
+            self._turn += 1
+            if self._turn % self._ranks.size == self._ranks.rank:
+                overlaps = [it for name in parts for it in _overlaps(name, parts[name], rows)]
+                if len(overlaps) == len(parts):
+                    yield rows, {name: part for name, part, _ in overlaps}
+                else:
+                    shards = sum(name == WEIGHTS for name, _, _ in overlaps)
+                    yield rows, _assemble(moved, rows, parts, overlaps, shards, torch.device("cpu"))
+
+    def _reading(self, key: str, chunk: Any) -> Callable[[slice], Tensor]:
+        def read(rows: slice) -> Tensor:
+            found = torch.empty(rows.stop - rows.start, *chunk.sizes[1:], dtype=self._tensors[key].properties.dtype)
+            start = self._start_of(key, chunk) + rows.start * found[0].nbytes
+            with self._open(key, chunk) as file:
+                file.seek(start)
+                if file.readinto(found.view(-1).view(torch.uint8).numpy()) != found.nbytes:
+                    raise EOFError(f"a file of {self._reader.path} ends within {key}")
+            return found
+
+        return read
+
+    def _start_of(self, key: str, chunk: Any) -> int:
+        """Where a shard's numbers begin in its file."""
+        if (index := MetadataIndex(key, chunk.offsets)) not in self._starts:
+            where = self._metadata.storage_data[index]
+            if getattr(where, "transform_descriptors", None):
+                raise ValueError("this checkpoint is compressed. Load it with TorchRec, and import that model.")
+            with self._open(key, chunk) as file, FakeTensorMode():
+                saved = torch.load(self._reader._slice_file(file, where), weights_only=True)
+            if isinstance(saved, Hollow):
+                raise RowsMismatch(
+                    f"{self._reader.path} only names the rows of {key}, since rows.save() was not called there"
+                )
+            if not saved.is_contiguous() or saved.storage_offset():
+                raise ValueError(f"{key} is not stored by rows. Load it with TorchRec, and import that model.")
+            self._starts[index] = where.offset + saved.untyped_storage()._checkpoint_offset
+        return self._starts[index]
+
+    def _open(self, key: str, chunk: Any) -> Any:
+        files, where = self._reader.fs, self._metadata.storage_data[MetadataIndex(key, chunk.offsets)]
+        return files.create_stream(files.concat_path(self._reader.path, where.relative_path), "rb")
+
+
+class _Stored:
+    """A shard in a file. A slice of its rows is a tensor."""
+
+    def __init__(self, shape: torch.Size, read: Callable[[slice], Tensor]) -> None:
+        self.shape, self._read = shape, read
+
+    def __getitem__(self, rows: slice) -> Tensor:
+        return self._read(rows)
+
+
+class Exported(Hollow):
+    """A table's weights or state, of which ``torch.distributed.checkpoint`` has each rank write pieces."""
+
+    source: _Outgoing
+
+    @staticmethod
+    def tensor(moved: Moved, name: str, ranks: Ranks) -> Exported:
+        shape = _shape(moved, name, moved.config.num_embeddings)
+        return Exported.of(_Outgoing(moved, name, ranks), shape, torch.float32)
+
+    def __create_write_items__(self, key: str, _self: object) -> list[WriteItem]:
+        items = []
+        for rows in self.source.pieces.values():
+            at = torch.Size([rows.start, 0][: self.dim()])
+            chunk = ChunkStorageMetadata(at, torch.Size([len(rows), *self.shape[1:]]))
+            data = TensorWriteData(chunk, TensorProperties(self.dtype), self.shape)
+            items.append(WriteItem(MetadataIndex(key, at), WriteItemType.SHARD, tensor_data=data))
+        return items
+
+    def __get_tensor_shard__(self, index: Any) -> Tensor:
+        return read_rows(self.source.moved, self.source.pieces[index.offset[0]])[self.source.name]
+
+    def __create_chunk_list__(self) -> NoReturn:
+        self.source.whole()
+
+
+class _Outgoing:
+    def __init__(self, moved: Moved, name: str, ranks: Ranks) -> None:
+        self.moved, self.name, self.names = moved, name, [moved.table.name]
+        first = (ranks.rank + sum(moved.table.name.encode())) % ranks.size  # A small table is one piece.
+        self.pieces = {it.start: it for it in list(pieces_of(moved))[first :: ranks.size]}
+
+    def whole(self, *_args: Any) -> NoReturn:
+        raise WeightError("a state dict from rows.exporting() is only for torch.distributed.checkpoint.save")
+
+    before_write = whole
+
+
+def read_rows(moved: Moved, rows: range) -> dict[str, Tensor]:
+    weights, state = moved.table.client.read_rows(moved.table.name, rows)
+    found = {WEIGHTS: weights} | {name: state[name] for name in state_keys(moved)}
+    return {name: torch.from_numpy(it).contiguous() for name, it in found.items()}
+
+
+def _overlaps(name: str, parts: Sequence[Any], rows: range) -> Iterator[tuple[str, Tensor, Any]]:
+    """What each part has of these rows, and its place in a tensor of them."""
+    for at, part in parts:
+        if (first := max(rows.start, at[0])) < (end := min(rows.stop, at[0] + part.shape[0])):
+            columns = [slice(it, it + part.shape[1]) for it in at[1:]]
+            place = slice(first - rows.start, end - rows.start), *columns
+            yield name, part[first - at[0] : end - at[0]], place
+
+
+def _assemble(
+    moved: Moved, rows: range, names: Mapping[str, Any], overlaps: list[Any], shards: int, device: torch.device
+) -> dict[str, Tensor]:
+    """Whole rows from some of their ``shards``, which divide the columns."""
+    piece = {name: torch.zeros(_shape(moved, name, len(rows)), device=device) for name in names}
+    for name, part, place in overlaps:
+        piece[name][place] += part.to(device) / (shards if part.dim() == 1 else 1)
+    if shards > 1 and any(it.dim() == 1 for it in piece.values()):
+        warnings.warn(
+            f"TorchRec has kept a row-wise sum for each column shard of {moved.config.name!r}. A row on the "
+            "cluster has only one, which starts as their mean.",
+            RuntimeWarning,
+            stacklevel=2,
+        )
+    return piece
+
+
+def _shape(moved: Moved, name: str, rows: int) -> tuple[int, ...]:
+    is_by_row = name != WEIGHTS and isinstance(moved.table.optimizer, embank.RowwiseAdagrad)
+    return (rows,) if is_by_row else (rows, moved.table.dim)
+
+
+def _check_shape(key: str, moved: Moved, found: Sequence[int] | None) -> None:
+    if found is None:
+        raise RowsMismatch(f"TorchRec's side has no {key}. To move only some tables, name them in `tables`.")
+    if tuple(found) != (shape := _shape(moved, WEIGHTS, moved.config.num_embeddings)):
+        raise RowsMismatch(f"{key} has the shape {tuple(found)} on TorchRec's side, and {shape} in this model")
+
+
+def _lacks_state(key: str, moved: Moved) -> RowsMismatch:
+    return RowsMismatch(
+        f"TorchRec's side has no fused {type(moved.table.optimizer).__name__} state for {key}. To move the "
+        "weights alone, pass optimizer_state=False."
+    )

@@ -1,0 +1,277 @@
+"""The public class."""
+
+from __future__ import annotations
+
+import os
+import warnings
+from collections.abc import Callable, Collection, Iterable, Iterator
+from contextlib import ExitStack, contextmanager
+from functools import partial
+from typing import Any, Literal
+
+from torch import nn
+
+import embank.torch
+from embank import Client, Job, Staleness, Table
+from embank._config import Init
+from embank.torch._errors import WeightError
+from embank.torch._moments import record_of
+from embank.torch._ranks import Ranks
+from embank.torch._table_checkpoint import banks_of, between_jobs
+from embank.torchrec import _moving
+from embank.torchrec._creating import Maker
+from embank.torchrec._entries import Entries
+from embank.torchrec._sharded import Remote
+from embank.torchrec._sharders import choosing, default_sharders
+from embank.torchrec._steps import Steps
+from embank.torchrec._tables import Moved
+
+
+class Rows(nn.Module):
+    """The tables of one TorchRec model that live on a cluster. See ``docs/guide/torchrec.md``.
+
+    Each keeps the optimizer, rate and first values that the script gives TorchRec, and steps in every backward
+    pass. It is named after its module, such as ``sparse.embedding_bags.users``. **Every rank must make the
+    same calls,** of the model and of this object, as for TorchRec's own sharded tables.
+
+    It is a module that holds those tables, so ``embank.torch`` takes it in place of a model.
+
+    Args:
+        client: The cluster.
+        include: Takes a table's config, and says whether it moves. By default all do.
+        init: Replaces the configs' ``init_fn``.
+        staleness: For all the tables.
+        prefix: Goes before each table's name, to tell models on one cluster apart.
+        if_exists: What to do about a table that has been trained before: ``"keep"`` its rows, ``"replace"``
+            them, or keep them and ``"warn"`` if training begins without a load.
+
+    Example::
+
+        rows = embank.torchrec.Rows(client, include=lambda table: table.num_embeddings > 1_000_000)
+        model = DistributedModelParallel(model, sharders=rows.sharders())
+    """
+
+    def __init__(
+        self,
+        client: Client,
+        include: Callable[[Any], bool] | None = None,
+        *,
+        init: Init | None = None,
+        staleness: Staleness | None = None,
+        prefix: str = "",
+        # "keep" and "replace" are off by default: see `convert` in torch/_convert.py.
+        if_exists: Literal["warn", "keep", "replace"] = "warn",
+    ) -> None:
+        if not isinstance(client, Client):
+            raise TypeError(f"client must come from embank.connect or embank.local, but is {client!r}")
+        if if_exists not in ("warn", "keep", "replace"):
+            raise ValueError(f"if_exists must be 'warn', 'keep' or 'replace', not {if_exists!r}")
+        super().__init__()
+        self._include = include or (lambda _: True)
+        self._maker = Maker(client, self._include, prefix, init, staleness, if_exists)
+        self.collections = nn.ModuleDict()
+        self._remotes: dict[str, Remote] = {}
+        self._steps, self._entries = Steps(self.collections), Entries()
+
+    @property
+    def tables(self) -> list[Table]:
+        """Those that have moved so far."""
+        return [it.table for it in self._by_key().values()]
+
+    @property
+    def job(self) -> Job | None:
+        """The job that the ranks are in, if there are several, from the first batch on."""
+        return self._steps.optimizer.job if self._steps.optimizer else None
+
+    def sharders(self, sharders: Iterable[Any] | None = None, **options: Any) -> list[Any]:
+        """The sharders for ``DistributedModelParallel``, and for the script's planner if it has one.
+
+        Args:
+            sharders: The script's own, which go on sharding the other tables. By default TorchRec's.
+            options: For the default sharders of the two kinds of collection, such as ``fused_params``.
+        """
+        if sharders is not None and options:
+            raise TypeError(f"give {sorted(options)} to your sharders themselves")
+        return [choosing(it, self) for it in (default_sharders(**options) if sharders is None else sharders)]
+
+    def drain(self) -> None:
+        """Returns once every update so far is acknowledged. An evaluation, a save or an export does it too."""
+        self._steps.drain()
+
+    def save(self, folder: str | os.PathLike[str], **options: Any) -> Any:
+        """Saves the rows and their optimizer state in ``folder/embank``.
+
+        Call it before or after the script's own save of the same step. The ``options`` and the result are
+        those of :func:`embank.torch.save`.
+        """
+        self._steps.finish()
+        self._entries.check()
+        return embank.torch.save(_inside(folder), {"rows": self}, group=self._steps.ranks.group, **options)
+
+    def restore(self, folder: str | os.PathLike[str], **options: Any) -> None:
+        """Rolls the rows back to what :meth:`save` wrote, before or after the script's own load.
+
+        If ``folder`` holds a checkpoint of plain TorchRec, it imports the rows from there, and must come
+        before the load. The ``options`` are those of :func:`embank.torch.resume`.
+        """
+        self._steps.abandon()
+        self._entries.is_imported = False
+        options = {"tables": "roll back", "group": self._steps.ranks.group} | options
+        if embank.torch.resume(_inside(folder), {"rows": self}, **options) is None:
+            self.import_from(folder)
+        self._entries.was_loaded = True
+
+    def import_from(
+        self,
+        source: Any,
+        *,
+        tables: Collection[str] | None = None,
+        optimizer_state: bool = True,
+        prefix: str | None = None,
+    ) -> None:
+        """Replaces the tables by those that TorchRec has trained, all or none. It needs the operator's token.
+
+        All ranks work at once, and none holds more than a few megabytes. Until the next step, the model then
+        loads TorchRec's state dict or checkpoint, for its other weights.
+
+        Args:
+            source: The model as TorchRec has sharded it. Or the folder, URL or ``FileSystemReader`` of what
+                ``torch.distributed.checkpoint`` has saved of it, with any plan and any number of ranks.
+            tables: The names of the configs to import. By default all.
+            optimizer_state: Turn it off if the source has none, or that of another optimizer.
+            prefix: Of the model's keys in the checkpoint, if that holds several models.
+
+        Raises:
+            RowsMismatch: The source lacks a table or its state, or has another shape. Nothing has changed.
+        """
+        ranks, chosen, banks = self._steps.ranks, self._by_key(tables), banks_of(self)
+        theirs: _moving.Model | _moving.Checkpoint
+        if isinstance(source, nn.Module):
+            theirs = _moving.Model(source, ranks, banks[0].weight().device)
+        else:
+            theirs = _moving.Checkpoint(source, ranks, prefix)
+        pieces = {it.table: theirs.read(key, it, optimizer_state) for key, it in chosen.items()}
+        self.drain()
+        with between_jobs(banks):
+            _import(self._maker.client, pieces, ranks)
+            for table in pieces:
+                table.reopen()
+                record_of(table).note_step()
+                self._entries.awaited.pop(table, None)
+            for bank in banks:
+                bank.rows_changed()
+        self._entries.is_imported = self._entries.was_loaded = True
+
+    def export_to(
+        self, model: nn.Module, *, tables: Collection[str] | None = None, optimizer_state: bool = True
+    ) -> None:
+        """Copies the rows and their state into a model that has these tables itself, sharded or not.
+
+        Each rank reads its own shards. The other arguments are as for :meth:`import_from`.
+        """
+        self._before_use(is_training=False)
+        theirs = _moving.Model(model, self._steps.ranks, banks_of(self)[0].weight().device)
+        for key, it in self._by_key(tables).items():
+            theirs.write(key, it, optimizer_state)
+
+    @contextmanager
+    def exporting(self) -> Iterator[None]:
+        """Within this block, ``torch.distributed.checkpoint.save`` writes a checkpoint of plain TorchRec.
+
+        The state dicts of the model and of its fused optimizer must be taken inside it. All ranks write the
+        rows at once, piece by piece, up to each ``num_embeddings``.
+
+        Example::
+
+            with rows.exporting():
+                dcp.save({"model": model, "optimizer": optimizer}, checkpoint_id=folder)
+        """
+        self._before_use(is_training=False)
+        exported = partial(_moving.Exported.tensor, ranks=self._steps.ranks)
+        self._entries.with_rows = partial(exported, name=_moving.WEIGHTS)
+        with ExitStack() as undo:
+            undo.callback(setattr, self._entries, "with_rows", None)
+            for remote in self._remotes.values():
+                undo.callback(remote.rates.state.clear)
+                for it in remote.moved:
+                    state = {key: exported(it, name) for name, key in _moving.state_keys(it).items()}
+                    remote.rates.state[remote.rates.params[it.key]] = state
+            yield
+
+    def __getstate__(self) -> Any:
+        raise WeightError("a model whose tables are on a cluster cannot be copied. Use its state dict.")
+
+    def _take(self, collection: Any, path: str, env: Any, device: Any, fused_params: Any) -> Remote:
+        if path in self._remotes or self._steps.optimizer:
+            raise ValueError("these Rows already belong to a model. Make new ones for each that you shard.")
+        if hasattr(env, "sharding_pg"):
+            raise ValueError(
+                "DMPCollection trains replicas of a table apart, but the cluster has one copy for all ranks. "
+                "Use DistributedModelParallel."
+            )
+        ranks = self._steps.ranks = Ranks(env.process_group)
+        moved = self._maker.make(collection, path, fused_params, ranks)
+        remote = self._remotes[path] = Remote(self, collection, moved, device)
+        self.collections["/" + path.replace(".", "/")] = remote.tables
+        return remote
+
+    def _by_key(self, names: Collection[str] | None = None) -> dict[str, Moved]:
+        """By their keys in the model's state dict."""
+        found = {f"{path}.{it.key}".lstrip("."): it for path, its in self._remotes.items() for it in its.moved}
+        if unknown := set(names or ()).difference(it.config.name for it in found.values()):
+            raise ValueError(f"`tables` has {sorted(unknown)}, which are not among the tables on the cluster")
+        return {key: it for key, it in found.items() if names is None or it.config.name in names}
+
+    def _before_use(self, is_training: bool) -> None:
+        if self._entries.awaited:
+            self._entries.check()
+        if not is_training:
+            return self._steps.drain()
+        self._steps.finish()
+        self._entries.is_imported = False
+        if self._steps.optimizer is None:
+            if self._maker.if_exists == "warn" and not self._entries.was_loaded:
+                self._warn_of_trained_rows()
+            self._steps.begin_training()
+
+    def _warn_of_trained_rows(self) -> None:
+        names = [it.name for it in self.tables]
+        moments = self._maker.client.moments(names) if self._steps.ranks.is_first else []
+        if trained := [name for name, it in zip(names, moments, strict=False) if it.updates]:
+            warnings.warn(
+                f"the tables {trained} have been trained before, and this model goes on from their rows. Pass "
+                'if_exists="keep" if you mean that, "replace" to start afresh, or another prefix.',
+                RuntimeWarning,
+                stacklevel=2,
+            )
+
+
+def _inside(folder: str | os.PathLike[str]) -> str:
+    return f"{os.fspath(folder).rstrip('/')}/embank"
+
+
+def _import(client: Client, pieces: dict[Table, Iterator[_moving.Piece]], ranks: Ranks) -> None:
+    imports, receipts = list[Any](), list[Any]()
+
+    def begin() -> str:
+        imports.append(undo.enter_context(client.begin_import([it.info for it in pieces], overwrite=True)))
+        return str(imports[0].ticket)
+
+    def send() -> None:
+        remaining = ((table, *piece) for table, its in pieces.items() for piece in its)
+        try:
+            own = imports[0] if imports else client.join_import(ticket or "")
+            for table, rows, piece in remaining:
+                weights = piece.pop(_moving.WEIGHTS)
+                steps = {"step": 1} if "exp_avg" in piece else {}  # Such a table does not count them.
+                own.add(table.name, weights, ids=rows, state=piece | steps or None)
+            receipts.append(own.flush())
+        finally:
+            for _ in remaining:  # The other ranks need this one's columns.
+                pass
+
+    with ExitStack() as undo:
+        ticket = ranks.on_first(begin)
+        ranks.on_all(send)
+        of_all = ranks.gather(receipts[0])
+        ranks.on_first(lambda: imports[0].finish(of_all))

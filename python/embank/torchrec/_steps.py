@@ -1,0 +1,123 @@
+"""As for TorchRec's fused tables, each backward pass is a step, and a script need not call any optimizer."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import torch
+from torch import nn
+from torchrec.distributed import comm_ops
+from torchrec.optim.fused import FusedOptimizer
+
+import embank.torch
+from embank.torch._ranks import Ranks
+from embank.torch._tracing import backward_pass
+from embank.torchrec._tables import Moved
+
+
+class Steps:
+    """Drives one ``embank.torch.Optimizer`` for all of a model's collections.
+
+    A backward pass pushes its gradients. The step is finished, and raises its errors, in the fused optimizer's
+    ``step()``, or else before the tables are next used.
+    """
+
+    def __init__(self, tables: nn.Module) -> None:
+        self.ranks = Ranks(None)
+        self.optimizer: embank.torch.Optimizer | None = None
+        self.divisor = 1
+        """Of the sum of the ranks' gradients."""
+        self._tables, self._groups = tables, dict[str, Any]()
+        self._unfinished: int | None = None
+        self._is_drained = True
+
+    def begin_training(self) -> None:
+        """A sharder is never told that it has seen the last collection, so the first batch calls this."""
+        average = comm_ops.GRADIENT_DIVISION
+        with embank.torch.accept_current_rows():
+            self.optimizer = embank.torch.Optimizer(
+                self._tables, average=average, group=self.ranks.group, in_backward=True
+            )
+        self.divisor = self.ranks.size if average else 1
+        self._groups = {it["table"]: it for it in self.optimizer.param_groups}
+
+    def before_gradient(self, rates: Rates) -> None:
+        if self._unfinished != (now := backward_pass()):
+            self.finish()
+            self._unfinished, self._is_drained = now, False
+        for name, rate in rates.for_pass(now):
+            self._groups[name]["lr"] = rate
+
+    def finish(self) -> None:
+        """After an error of the cluster's, the next call tries again."""
+        if self._unfinished is None or self.optimizer is None:
+            return
+        try:
+            self.optimizer.step()
+        except ValueError as error:
+            self.optimizer.zero_grad()
+            self.optimizer.step()
+            self._unfinished = None
+            raise ValueError(
+                "the tables on the cluster have skipped the last backward pass, on all ranks. TorchRec's own "
+                f"tables have not. The reason: {str(error).partition('. ')[0]}."
+            ) from error
+        self._unfinished = None
+
+    def abandon(self) -> None:
+        """For rows that are about to be replaced."""
+        self._unfinished, self._is_drained = None, True
+        if self.optimizer and self.optimizer._early:
+            self.optimizer._early.forget()
+            self.optimizer.zero_grad()
+
+    def drain(self) -> None:
+        self.finish()
+        if self.optimizer and not self._is_drained:
+            self.optimizer.drain()
+        self._is_drained = True
+
+
+class Rates(FusedOptimizer):  # type: ignore[misc]
+    """A parameter group for each rule of a collection. As in TorchRec, ``step`` and ``zero_grad`` read it."""
+
+    def __init__(self, moved: Sequence[Moved], finish: Callable[[], None]) -> None:
+        by_rule: dict[object, list[Moved]] = {}
+        for it in moved:
+            by_rule.setdefault(it.table.optimizer, []).append(it)
+        self._tables, self._finish = list(by_rule.values()), finish
+        self._rates = [float(its[0].settings["learning_rate"]) for its in self._tables]
+        self._passes, self._latest_pass = 0, object()
+        stand_ins = {it.key: torch.empty(0) for it in moved}
+        groups = zip(self._tables, self._rates, strict=True)
+        super().__init__(
+            stand_ins, {}, [{"params": [stand_ins[it.key] for it in its], "lr": lr} for its, lr in groups]
+        )
+
+    def step(self, closure: Any = None) -> None:
+        self._finish()
+        self.zero_grad()
+
+    def zero_grad(self, set_to_none: bool = False) -> None:
+        self._rates = [float(it["lr"]) for it in self.param_groups]
+
+    def set_optimizer_step(self, step: int) -> None:
+        self._passes = step
+
+    def update_hyper_parameters(self, params_dict: dict[str, Any]) -> None:
+        if others := params_dict.keys() - {"lr"}:
+            raise ValueError(f"{sorted(others)} cannot change while tables on the cluster are being trained")
+        self._rates = [params_dict.get("lr", it) for it in self._rates]
+
+    def for_pass(self, number: object) -> list[tuple[str, float]]:
+        """Each table's name and rate."""
+        self._passes, self._latest_pass = self._passes + (number != self._latest_pass), number
+        rates = []
+        for its, rate in zip(self._tables, self._rates, strict=True):
+            if isinstance(rule := its[0].table.optimizer, embank.Adam):
+                first, second = (1 - beta**self._passes for beta in rule.betas)
+                rate *= math.sqrt(second) / first
+            rates += [(it.table.name, rate) for it in its]
+        return rates

@@ -1,0 +1,113 @@
+"""The tables of one of TorchRec's collections that live on the cluster."""
+
+from __future__ import annotations
+
+import warnings
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+from torchrec import EmbeddingBagCollection, JaggedTensor
+
+import embank.torch
+from embank import Table
+from embank.torch._device import to_device
+from embank.torch._features import Bags, Features
+from embank.torch._kernels import regular_form
+from embank.torchrec._inputs import on_host
+
+
+def contents(collection: Any) -> tuple[list[Any], str, nn.ModuleDict]:
+    """The configs of a collection that is not sharded, and the name and value of its tables' attribute."""
+    if isinstance(collection, EmbeddingBagCollection):
+        return collection.embedding_bag_configs(), "embedding_bags", collection.embedding_bags
+    return collection.embedding_configs(), "embeddings", collection.embeddings
+
+
+@dataclass(eq=False)
+class Moved:
+    """One such table."""
+
+    config: Any
+    table: Table
+    key: str
+    """Of its weight, in the collection's state dict."""
+    outputs: list[str]
+    """For each of its features, the key of the result."""
+    settings: Mapping[str, Any]
+    """FBGEMM's."""
+
+
+@dataclass(eq=False)
+class Parsed:
+    """An input that has been read, and waits for its lookup."""
+
+    samples: int
+    bags: list[Bags]
+
+
+class Tables(embank.torch.EmbeddingBagCollection):
+    """Each rank looks up its own batch, so no id goes to another rank."""
+
+    def __init__(self, moved: Sequence[Moved], is_weighted: bool, device: torch.device | None) -> None:
+        by_output = {name: it for it in moved for name in it.outputs}
+        pooling = {name: getattr(it.config, "pooling", None) for name, it in by_output.items()}
+        super().__init__(
+            {name: it.table for name, it in by_output.items()},
+            mode={name: it.name.lower() if it else "sum" for name, it in pooling.items()},
+            is_weighted=is_weighted,
+            device=device,
+        )
+        by_name = {it.table.name: it for it in moved}
+        self._by_bank = [[by_name[name] for name in bank.names] for bank in self._banks]
+        self._features = _Features(self._by_bank, is_weighted)
+
+    def parse(self, features: Any) -> Parsed:
+        return Parsed(*self._features.parse(features))
+
+    def unpooled(self, parsed: Parsed) -> Tensor:
+        """A row for each id. All tables of an ``EmbeddingCollection`` have one width."""
+        [bags] = parsed.bags
+        return self._pull([(bags.ids, bags.ends)], [regular_form(bags.ids.shape, self._width)])[0]  # type: ignore[no-any-return]
+
+    def by_feature(self, parsed: Parsed, rows: Tensor, with_ids: bool) -> dict[str, Any]:
+        [bags], keys = parsed.bags, [name for it in self._by_bank[0] for name in it.outputs]
+        lengths = np.ones(len(bags.ids)) if bags.lengths is None else bags.lengths
+        by_key = torch.from_numpy(lengths.astype(np.int32)).view(len(keys), parsed.samples)
+        sizes = by_key.sum(1).tolist()
+        ids = torch.split(to_device(torch.tensor(bags.ids), rows.device), sizes) if with_ids else None
+        parts = zip(keys, torch.split(rows, sizes), to_device(by_key, rows.device), strict=True)
+        return {key: JaggedTensor(its, ids and ids[at], own) for at, (key, its, own) in enumerate(parts)}
+
+
+class _Features(Features):
+    def __init__(self, by_bank: list[list[Moved]], is_weighted: bool) -> None:
+        super().__init__([[it.config.feature_names for it in moved] for moved in by_bank], is_weighted)
+        self._moved = by_bank
+        self._heights = [np.array([it.config.num_embeddings for it in moved], np.uint64) for moved in by_bank]
+
+    def parse(self, features: Any) -> tuple[int, list[Bags]]:
+        if isinstance(features, Parsed):
+            return features.samples, features.bags
+        samples, bags = super().parse(on_host(features))
+        return samples, list(map(_within_bounds, bags, self._heights, self._moved))
+
+
+def _within_bounds(bags: Bags, heights: Any, moved: list[Moved]) -> Bags:
+    """As FBGEMM does, except that it leaves out an id of -1 on a GPU. So TorchRec can take all rows back."""
+    ids = bags.ids.view(np.uint64)
+    if not len(beyond := np.flatnonzero(ids >= heights.repeat(np.diff(bags.ends, prepend=0)))):
+        return bags
+    for number in np.unique(owners := bags.ends.searchsorted(beyond, "right")):
+        config, mode = moved[number].config, moved[number].settings["bounds_check_mode"].name
+        problem = f"the table {config.name!r} got ids outside its {config.num_embeddings:,} rows"
+        if mode.endswith("FATAL") or -1 in bags.ids[beyond[owners == number]]:
+            raise IndexError(problem)
+        if not mode.endswith("IGNORE"):
+            warnings.warn(f"{problem}. As in TorchRec, they get row 0.", RuntimeWarning, stacklevel=2)
+    inside = bags.ids.copy()
+    inside[beyond] = 0
+    return bags._replace(ids=inside)
