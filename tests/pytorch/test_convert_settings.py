@@ -1,5 +1,6 @@
 """What a model says about a table is followed, refused or warned of. See also `with_torchrec/`."""
 
+import copy
 from functools import partial
 from types import SimpleNamespace
 
@@ -116,11 +117,40 @@ def test_an_eviction_policy_is_warned_of(client):
 
 
 @pytest.mark.parametrize("kind", [torch.optim.SGD, torch.optim.Adagrad])
-def test_an_optimizer_in_backward_is_refused(client, kind):
+def test_each_tables_optimizer_in_backward_is_followed(client, kind):
+    plain = nn.ModuleList([nn.Embedding(5, DIM), nn.Embedding(5, DIM)])
+    model, first = copy.deepcopy(plain), plain[0].weight.clone()
+    for each in plain, model:
+        for module, rate in zip(each, (0.1, 0.3), strict=True):
+            _apply_optimizer_in_backward(kind, module.parameters(), {"lr": rate})
+    optimizer = embank.torch.Optimizer(convert(model, client))
+
+    def backward(each):
+        sum(it(torch.tensor([1, 2, 2])).square().sum() for it in each).backward()
+
+    for _ in range(3):
+        backward(plain), backward(model), optimizer.step()
+    assert not torch.equal(plain[0].weight, first)
+    torch.testing.assert_close([it.weight.detach().clone() for it in model], [it.weight for it in plain])
+    backward(model)
+    with pytest.raises(RuntimeError, match="in_backward"):  # PyTorch would step again, and not accumulate.
+        backward(model)
+
+
+@pytest.mark.parametrize(
+    ("kind", "options", "rule"),
+    [
+        (torch.optim.SGD, {"momentum": 0.9}, None),
+        (torch.optim.Adagrad, {"weight_decay": 0.1}, None),
+        (torch.optim.Adam, {}, None),
+        (torch.optim.SGD, {}, embank.Sgd(1.0)),
+    ],
+)
+def test_any_other_optimizer_in_backward_is_refused(client, kind, options, rule):
     module = nn.Embedding(5, DIM)
-    _apply_optimizer_in_backward(kind, module.parameters(), {"lr": 15.0})
+    _apply_optimizer_in_backward(kind, module.parameters(), {"lr": 15.0} | options)
     with pytest.raises(ValueError, match=f"{kind.__name__} from apply_optimizer_in_backward"):
-        convert(module, client)
+        convert(module, client, optimizer=rule)
     assert client.tables() == []
 
 

@@ -142,6 +142,7 @@ def save(
             reference, notes = note_rows(banks, ranks)
         on_first = [key for key, it in stateful.items() if _sharded.consolidate(it, ranks)]
         ranks.on_all(collect)
+        _sharded.align(states, ranks)
         whole = _sharded.gather(states, keep=ranks.is_first)
         everywhere = {key: it for key, it in states.items() if key not in on_first}
         differences = _per_rank.gather_differences(everywhere, ranks)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import gc
+import sys
 import warnings
 from collections.abc import Callable
 from contextlib import suppress
@@ -24,7 +25,7 @@ from embank.torch._errors import is_accepting
 from embank.torch._guess import FetchTogether
 from embank.torch._loading import add_load_hooks
 from embank.torch._ranks import Ranks
-from embank.torch._replaced import note_collections
+from embank.torch._replaced import follow_torchrec
 from embank.torch._state_dict import keep_last_rows
 from embank.torch._table_module import identity, live_modules
 
@@ -73,7 +74,8 @@ def convert(
     Args:
         model: It is changed in place.
         client: The cluster to move the tables to.
-        optimizer: The rule for the rows. By default as for :meth:`embank.Client.table`.
+        optimizer: The rule for the rows. By default the one that ``apply_optimizer_in_backward`` has
+            attached, or else as for :meth:`embank.Client.table`.
         include: Takes a module's name and the module, and says whether to move it. For example,
             ``lambda name, module: module.num_embeddings > 1000`` leaves the small tables dense.
         init: The first values of rows that the module has no weights for: all of them if it is on the
@@ -107,7 +109,7 @@ def convert(
     if if_exists not in ("warn", "keep", "replace"):
         raise ValueError(f"if_exists must be 'warn', 'keep' or 'replace', not {if_exists!r}")
     ranks, weights = Ranks(group), list[NewTable]()
-    ranks.on_all(lambda: weights.extend(find_tables(model, include, prefix, init)))
+    ranks.on_all(lambda: weights.extend(find_tables(model, include, prefix, init, optimizer)))
     if step_all_rows:
         ranks.on_all(lambda: _refuse_large(weights, small_table_bytes))
         staleness = staleness or Staleness(slack=0)  # Or rare rows would seem popular, and earn leases.
@@ -128,7 +130,7 @@ def convert(
     device = next((it.device for it in model.parameters() if not it.is_meta), torch.device("cpu"))
     listed = {it.name: it for it in client.tables()}
     tables = [
-        client._open_table(listed.get(it.name), it.name, it.parameter.shape[1], optimizer, None, staleness)
+        client._open_table(listed.get(it.name), it.name, it.parameter.shape[1], it.optimizer, None, staleness)
         for it in weights
     ]
     if step_all_rows:
@@ -143,7 +145,8 @@ def convert(
             weight.modules, Bank([table], len(weight.parameter), is_small, step_all_rows), device
         )
     add_load_hooks(model)
-    note_collections(model)
+    if "torchrec" in sys.modules:
+        follow_torchrec()
     # Callers such as Lightning skip the model's own forward, so its parts get the hooks too.
     for parent in model.modules():
         FetchTogether.attach(parent)

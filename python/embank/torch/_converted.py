@@ -155,6 +155,7 @@ def convert_in_place(modules: Sequence[Plain], bank: Bank, device: torch.device)
     for plain in modules:
         ours = {"_plain_class": type(plain), "_plain_attributes": set(vars(plain))}
         vars(plain).update(ours, _has_imported_rows=not is_meta, _options=_options_of(plain))
+        vars(plain)["__module__"] = type(plain).__module__  # By this, `torch.fx` knows what not to trace.
         plain.__class__ = ConvertedEmbedding if isinstance(plain, nn.Embedding) else ConvertedEmbeddingBag
         assert isinstance(plain, Converted)
         plain._adopt({"weight": parameter})

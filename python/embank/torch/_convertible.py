@@ -12,7 +12,7 @@ from typing import Any, Generic
 import torch
 from torch import nn
 
-from embank._config import Init
+from embank._config import Adagrad, Init, Optimizer, RowwiseAdagrad, Sgd
 from embank.torch._converted import Plain
 from embank.torch._creating import NewTable
 from embank.torch._first_values import traced_init
@@ -32,7 +32,11 @@ _COLLECTIONS = ("embedding_bag_configs", "embedding_bags"), ("embedding_configs"
 
 
 def find_tables(
-    model: nn.Module, include: Callable[[str, Any], bool] | None, prefix: str, init: Init | None
+    model: nn.Module,
+    include: Callable[[str, Any], bool] | None,
+    prefix: str,
+    init: Init | None,
+    optimizer: Optimizer | None,
 ) -> list[NewTable]:
     weights: dict[int, NewTable] = {}
     configs, users = _torchrec_configs(model), defaultdict(list)
@@ -43,8 +47,9 @@ def find_tables(
         if is_plain and (include is None or include(name, module)):
             _check_movable(name, module)
             table_name = prefix + (re.sub(r"[^\w.-]", "_", name) or "embedding")
-            _warn_of_eviction(table_name, configs.get(module))
+            warn_of_eviction(table_name, configs.get(module))
             weight = NewTable(table_name, module.weight, init or _own_init(name, module, configs.get(module)))
+            weight.optimizer = _attached_rule(name, module.weight, optimizer)
             weights.setdefault(id(module.weight), weight).modules.append(module)
     if not weights:
         raise ValueError(
@@ -83,12 +88,6 @@ def _check_movable(name: str, module: Plain) -> None:
         problem = "has hooks"
     elif module.weight._backward_hooks or module.weight._post_accumulate_grad_hooks:
         problem = "has hooks on its weight, which work only if they are registered after convert"
-    elif attached := vars(module.weight).get("_optimizer_classes"):
-        problem = (
-            f"has the optimizer {attached[0].__name__} from apply_optimizer_in_backward, which cannot run on "
-            "the servers. In place of that call, give convert the rule, as in optimizer=embank.Sgd(lr), and "
-            "make an embank.torch.Optimizer"
-        )
     elif isinstance(module.weight, Hollow):
         problem = (
             f"has the weight of the table {module.weight.source.names[0]!r}. To start from a small table's "
@@ -108,6 +107,29 @@ def _check_movable(name: str, module: Plain) -> None:
         problem = f"cannot be kept as it is, since {error}"
     if problem:
         raise ValueError(f"the embedding {name!r} {problem}. Change it, or leave it out with `include`.")
+
+
+def _attached_rule(name: str, weight: torch.Tensor, given: Optimizer | None) -> Optimizer | None:
+    """That of ``apply_optimizer_in_backward``, if it leaves the rows alone that a batch does not use."""
+    if not (attached := vars(weight).get("_in_backward_optimizers")):
+        return given
+    kind, group, rule = type(attached[0]), attached[0].param_groups[0], None
+    adagrads = {
+        "torch.optim.adagrad.Adagrad": Adagrad,
+        "torchrec.optim.rowwise_adagrad.RowWiseAdagrad": RowwiseAdagrad,
+    }
+    if adagrad := adagrads.get(f"{kind.__module__}.{kind.__name__}"):
+        rule = adagrad(group["lr"], group["eps"], group["initial_accumulator_value"])
+    elif kind is torch.optim.SGD:
+        rule = Sgd(group["lr"])
+    extras = any(map(group.get, ("momentum", "weight_decay", "lr_decay", "maximize")))
+    if rule is None or extras or len(attached) > 1 or given not in (None, rule):
+        raise ValueError(
+            f"the embedding {name!r} has the optimizer {kind.__name__} from apply_optimizer_in_backward. A "
+            "table follows that only for plain SGD and Adagrad, and if convert gets no other `optimizer`. "
+            "Remove that call, and give convert the rule."
+        )
+    return rule
 
 
 def _own_attributes(kind: type, base: type) -> list[str]:
@@ -151,7 +173,7 @@ def _own_init(name: str, module: Plain, config: Any) -> Init | None:
     return init
 
 
-def _warn_of_eviction(table_name: str, config: Any) -> None:
+def warn_of_eviction(table_name: str, config: Any) -> None:
     policy = getattr(config, "virtual_table_eviction_policy", None)
     if policy is not None and type(policy).__name__ != "NoEvictionPolicy":
         warnings.warn(

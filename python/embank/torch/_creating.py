@@ -32,6 +32,7 @@ class NewTable:
     parameter: torch.Tensor
     init: Init | None
     modules: list[Plain] = field(default_factory=list)
+    optimizer: Optimizer | None = None
 
 
 def create_tables(
@@ -46,7 +47,7 @@ def create_tables(
     listed, overwrite = {it.name: it for it in client.tables()}, if_exists == "replace"
 
     def options_of(it: NewTable) -> tuple[Optimizer, Init | None, None, bool]:
-        rule = optimizer or _native.default_table(it.name, it.parameter.shape[1]).optimizer
+        rule = optimizer or it.optimizer or _native.default_table(it.name, it.parameter.shape[1]).optimizer
         return rule, it.init, None, overwrite
 
     for group in _groups([it for it in weights if overwrite or it.name not in listed]):

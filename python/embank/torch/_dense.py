@@ -10,7 +10,7 @@ from __future__ import annotations
 
 import inspect
 from collections.abc import Callable, Iterator, Sequence
-from functools import cache, partial
+from functools import partial
 from typing import Any
 from weakref import ref
 
@@ -64,6 +64,22 @@ class Gate:
         self.is_compiled = False
         """Whether the compiler has called this. It may do so twice, and its code not at all."""
         self.hidden: dict[Tensor, Tensor | None] = {}
+        self._is_reached = type(rule).step.__module__.startswith("torch.optim.")
+        self._before: list[tuple[Tensor, Tensor]] = []
+
+    def watch(self) -> None:
+        """A subclass's ``step`` may skip PyTorch's rule, or replace it. Only the weights can tell which."""
+        if not self._is_reached:
+            weights = (it for group in self._rule().param_groups for it in group["params"])
+            self._before = [(it, it.detach().clone()) for it in weights if type(it) is not Weight]
+
+    def refuse_other_rules(self) -> None:
+        """Undoes a step and raises, if that has moved weights and no step has ever come here."""
+        before, self._before = self._before, []
+        if not (self._is_reached or all(torch.equal(*it) for it in before)):
+            for weight, value in before:
+                weight.detach().copy_(value)
+            raise _own_rule(self._rule(), tables_in(self._rule().param_groups)[0])
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def __call__(self, group: Group, *lists: Any, **more: Any) -> Any:
@@ -75,6 +91,7 @@ class Gate:
         return type(rule)._init_group(rule, group | {"params": others}, *lists, **more)
 
     def pass_tables(self, groups: Sequence[Group]) -> None:
+        self._is_reached, self._before = True, []
         if self.step:
             self.step.reach_rule(self._rule(), groups[0])
         for weight in tables_in(groups):
@@ -115,7 +132,7 @@ def _gates_of(optimizer: Optimizer, outer: Sequence[Optimizer] = ()) -> list[Gat
     """
     if isinstance(gate := vars(optimizer).get("_init_group"), Gate):
         return [gate]
-    if _has_pytorchs_rule(type(optimizer)):  # type: ignore[arg-type]
+    if _has_pytorchs_rule(type(optimizer)):
         gate = vars(optimizer)["_init_group"] = Gate(optimizer)
         return [gate]
     attributes = [it for key, it in vars(optimizer).items() if key not in ("state", "param_groups")]
@@ -124,22 +141,20 @@ def _gates_of(optimizer: Optimizer, outer: Sequence[Optimizer] = ()) -> list[Gat
     # ZeRO passes the rest on to other ranks' rules.
     for weight in () if hasattr(optimizer, "_partition_parameters") else tables_in(optimizer.param_groups):
         if weight.requires_grad and weight not in passed_on:
-            raise WeightError(
-                f"{type(optimizer).__name__} has a rule of its own, which cannot reach the rows of "
-                f"{weight.source.names}. Make it from embank.torch.dense_parameters(model)."
-            )
+            raise _own_rule(optimizer, weight)
     return [gate for it in inner if not _is_ours(it) for gate in _gates_of(it, (optimizer, *outer))]
 
 
-@cache
-def _has_pytorchs_rule(kind: Any) -> bool:
-    """A subclass that replaces ``step`` has it only if it calls some other ``step``."""
-    module = getattr(getattr(kind, "_init_group", None), "__module__", "")
-    if not (module.startswith("torch.optim.") or issubclass(kind, torch.optim.SparseAdam)):
-        return False
-    added = [vars(it) for it in kind.__mro__ if not it.__module__.startswith("torch.optim")]
-    methods = [inspect.unwrap(it) for members in added for it in members.values() if inspect.isfunction(it)]
-    return not any("step" in it for it in added) or any("step" in it.__code__.co_names for it in methods)
+def _has_pytorchs_rule(kind: type) -> bool:
+    module: str = getattr(getattr(kind, "_init_group", None), "__module__", "")
+    return module.startswith("torch.optim.") or issubclass(kind, torch.optim.SparseAdam)
+
+
+def _own_rule(optimizer: Optimizer, weight: Weight) -> WeightError:
+    return WeightError(
+        f"{type(optimizer).__name__} has a rule of its own, which cannot reach the rows of "
+        f"{weight.source.names}. Make it from embank.torch.dense_parameters(model)."
+    )
 
 
 def _optimizers_in(value: Any, depth: int) -> Iterator[Optimizer]:
@@ -209,6 +224,10 @@ def _before_any_step(optimizer: Optimizer, args: Any, kwargs: Any) -> tuple[Any,
     ):
         pushed = {} if closure else {it.source.bank: it.source.bank.pushed for it in tables}
         Step(optimizer, optimizer, partial(_take_for_the_rows, ref(optimizer), pushed))
+    if isinstance(gate := vars(optimizer).get("_init_group"), Gate) and any(
+        it.requires_grad for it in tables
+    ):
+        gate.watch()
     if isinstance(optimizer, torch.optim.SparseAdam) and "_init_group" in vars(optimizer):
         return args[:1], kwargs | {"closure": partial(_close_and_hide, optimizer, closure)}
     return None
@@ -235,6 +254,7 @@ def _after_any_step(optimizer: Optimizer, *_args: Any) -> None:
         while gate.hidden:
             weight, gradient = gate.hidden.popitem()
             weight.grad = gradient
+        gate.refuse_other_rules()
 
 
 register_optimizer_step_pre_hook(_before_any_step)

@@ -175,11 +175,13 @@ class FetchTogether:
                 if isinstance(getattr(hook, "__self__", None), FetchTogether):
                     del hooks[key]
 
-    def _before(self, _model: nn.Module, args: Any, kwargs: Any) -> None:
-        if not torch.compiler.is_compiling():  # This would break the graph, so there each table asks alone.
+    def _before(self, _model: nn.Module, args: Any, kwargs: Any = None) -> None:
+        """A quantiser copies these hooks to a module without our tables, where they get no ``kwargs``."""
+        # This would break the graph, so there each table asks alone.
+        if kwargs is not None and not torch.compiler.is_compiling():
             self._start(args, kwargs)
 
-    def _after(self, _model: nn.Module, args: Any, kwargs: Any, _output: Any) -> None:
+    def _after(self, _model: nn.Module, args: Any, kwargs: Any, _output: Any = None) -> None:
         if not torch.compiler.is_compiling():
             self._finish(args, kwargs)
 

@@ -48,6 +48,10 @@ class EarlyPush:
         for hook in self._hooks:
             hook.remove()
 
+    def forget(self) -> None:
+        """Drops the step that has begun, whose rows are about to be replaced."""
+        self._has_pushed, self._error = False, None
+
     def end_step(self, is_scaled: bool) -> bool:
         """Says whether the step's gradients have been pushed, or raises the reason why not."""
         has_pushed, error = self._has_pushed, self._error

@@ -104,6 +104,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         members: Any = None,
         host_timeout: float | None = None,
     ) -> None:
+        weights = (it.weight() for module in table_modules(model) for it in module._banks)
+        in_backward = in_backward or any("_in_backward_optimizers" in vars(it) for it in weights)
         if members is not None and (in_backward or not synchronous):
             raise ValueError("with `members` the rows step only on a commit, so not in_backward or freely")
         if lr is not None and not lr >= 0:

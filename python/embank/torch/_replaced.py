@@ -3,32 +3,64 @@
 from __future__ import annotations
 
 import warnings
-from weakref import WeakSet
+from collections.abc import Callable
+from functools import cache, partialmethod
+from typing import Any
 
 from torch import nn
 
 from embank.torch._errors import WeightError
 from embank.torch._table_module import TableModule
+from embank.torch._weight import Weight
 
-# Where TorchRec's collections keep the list of their configs. A sharded one keeps that of its original.
-_CONFIG_LISTS = "_embedding_bag_configs", "_embedding_configs"
-_COLLECTIONS: WeakSet[nn.Module] = WeakSet()
+STAND_IN = "(tables on embank)"
+"""Stands for the tables of ``embank.torchrec`` in a plan. A collection with none would be allocated whole."""
 
 
-def note_collections(model: nn.Module) -> None:
-    """Gives each of TorchRec's collections a list of its own, by which a sharded version is recognised."""
-    for module in model.modules():
-        for name in vars(module).keys() & _CONFIG_LISTS:
-            setattr(module, name, list(getattr(module, name)))
-            _COLLECTIONS.add(module)
+@cache
+def follow_torchrec() -> None:
+    """Has ``DistributedModelParallel`` leave a converted collection as it is, or refuse one that is in part."""
+    from torchrec.distributed import embedding, embeddingbag
+    from torchrec.distributed.planner import storage_reservations
+
+    size_of = storage_reservations.get_tensor_size_bytes
+    storage_reservations.get_tensor_size_bytes = lambda it: 0 if isinstance(it, Weight) else size_of(it)
+    for kind in embeddingbag.EmbeddingBagCollectionSharder, embedding.EmbeddingCollectionSharder:
+        kind.shardable_parameters = partialmethod(_unless_converted, kind.shardable_parameters)
+        kind.shard = partialmethod(_shard_or_refuse, kind.shard)
+
+
+def _unless_converted(sharder: Any, find: Callable[..., Any], module: nn.Module) -> Any:
+    parameters = find(sharder, module)
+    return {} if all(isinstance(it, Weight) for it in parameters.values()) else parameters
+
+
+def _shard_or_refuse(
+    sharder: Any, shard: Callable[..., Any], /, module: nn.Module, params: Any, *args: Any, **options: Any
+) -> Any:
+    refuse_sharding(module)
+    if STAND_IN in params:
+        raise ValueError(
+            "this plan leaves tables to embank. Give DistributedModelParallel the planner's sharders too, as "
+            "in sharders=rows.sharders()."
+        )
+    return shard(sharder, module, params, *args, **options)
+
+
+def refuse_sharding(collection: nn.Module) -> None:
+    if tables := _tables_in(collection):
+        raise WeightError(
+            f"TorchRec's DistributedModelParallel would replace embank's tables {sorted(tables)} by new ones. "
+            "To move only some of a collection's tables, use embank.torchrec.Rows in place of convert."
+        )
 
 
 def _on_registration(parent: nn.Module, name: str, new: nn.Module | None) -> None:
     """Hears of every module that is about to become part of another."""
     if new is None:
         return
-    if type(new).__module__.startswith("torchrec.distributed"):
-        _refuse_sharding(new)
+    if type(parent).__module__ == "torchrec.modules.embedding_modules":
+        follow_torchrec()
     old = parent._modules.get(name)
     if old is None or old is new or not (lost := _tables_in(old) - _tables_in(new)):
         return
@@ -40,19 +72,6 @@ def _on_registration(parent: nn.Module, name: str, new: nn.Module | None) -> Non
             RuntimeWarning,
             stacklevel=3,
         )
-
-
-def _refuse_sharding(sharded: nn.Module) -> None:
-    parts = set(sharded.modules())
-    lists = {id(vars(part)[name]) for part in parts for name in vars(part).keys() & _CONFIG_LISTS}
-    for collection in set(_COLLECTIONS) - parts:
-        is_its_original = any(id(vars(collection).get(name)) in lists for name in _CONFIG_LISTS)
-        if is_its_original and (tables := _tables_in(collection)):
-            raise WeightError(
-                f"TorchRec's DistributedModelParallel would replace embank's tables {sorted(tables)} by new "
-                "ones of its own. Wrap the model in DistributedDataParallel instead, or leave this "
-                "collection out of convert with `include`."
-            )
 
 
 def _tables_in(module: nn.Module) -> set[str]:

@@ -3,14 +3,17 @@
 from __future__ import annotations
 
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
 from functools import cache
+from itertools import pairwise
 from typing import Any
 from weakref import WeakSet
 
 import torch
 import torch.distributed as dist
 from torch import Tensor, nn
+from torch.distributed._shard.sharded_tensor import Shard, ShardedTensor
 from torch.optim import Optimizer
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 from torch.utils._pytree import tree_map
@@ -22,12 +25,73 @@ _FITTED: WeakSet[Optimizer] = WeakSet()
 # In the first group of a saved optimizer: the keys under which it kept sharded tensors. Its load brings that
 # to the right optimizer, wherever that is, and its next step removes it.
 _SHARDED_KEYS = "embank_sharded_keys"
+# Beside the `state` of a saved optimizer of TorchRec's: the keys that only the ranks with that table have.
+_OWN_KEYS = "embank_own_keys"
 
 
 def is_sharded(value: object) -> bool:
     if type(value) is Tensor or type(value) is nn.Parameter:  # It is asked of every table in every step.
         return False
-    return _is_instance(value, "torch.distributed.tensor", "DTensor")
+    return isinstance(value, ShardedTensor | _Whole) or _is_instance(
+        value, "torch.distributed.tensor", "DTensor"
+    )
+
+
+def local_parts(tensor: Any) -> list[tuple[Sequence[int], Tensor]]:
+    """What this rank has of one of TorchRec's tensors, with the offsets of each part."""
+    if isinstance(tensor, ShardedTensor):
+        return [(it.metadata.shard_offsets, it.tensor) for it in tensor.local_shards()]
+    if is_sharded(tensor):
+        return list(zip(tensor.to_local().local_offsets(), tensor.to_local().local_shards(), strict=True))
+    return [] if tensor is None else [((0,) * tensor.dim(), tensor)]
+
+
+@dataclass
+class _Whole:
+    """Takes the place of a ``ShardedTensor``, also on ranks that had none. The first has the value."""
+
+    tensor: Tensor | None
+
+    def full_tensor(self) -> Tensor | None:
+        return self.tensor
+
+
+def align(states: dict[str, Any], ranks: Ranks) -> None:
+    """Readies TorchRec's shards for :func:`gather`. Its optimizers list only the tables of their own rank."""
+    found = dict(_shards_in(states, ()))
+    outline = {path: None if it is None else (it.size(), it.dtype) for path, it in found.items()}
+    everywhere = {path: it for theirs in ranks.gather(outline) for path, it in theirs.items()}
+    states.update(map_values(lambda it: it, states) if everywhere else {})
+    for path, form in sorted(everywhere.items(), key=str):
+        value: Any = {}
+        if form:
+            own = [(at, it.detach().to("cpu", copy=True)) for at, it in local_parts(found.get(path))]
+            by_rank: Any = [own] * ranks.size if ranks.is_first else None
+            dist.gather_object(own, by_rank, group=ranks.group, group_dst=0)
+            value = _Whole(torch.empty(form[0], dtype=form[1]) if ranks.is_first else None)
+            for at, part in (it for its in by_rank or () for it in its):
+                _part_of(value.tensor, at, part.shape).copy_(part)
+        parent = states
+        for key, following in pairwise(path):
+            if key == "state" and isinstance(following, str) and following not in parent.get(_OWN_KEYS, ()):
+                parent[_OWN_KEYS] = [*parent.get(_OWN_KEYS, ()), following]
+            parent = parent.setdefault(key, {}) if isinstance(parent, dict) else parent[key]
+        parent[path[-1]] = value
+
+
+def _shards_in(state: Any, path: tuple[Any, ...]) -> Iterator[tuple[tuple[Any, ...], Any]]:
+    """With ``None`` for a fused optimizer's empty entry of a table."""
+    if isinstance(state, ShardedTensor):
+        yield path, state
+    elif isinstance(state, dict | list):
+        if state == {} and path[-2:-1] == ("state",) and str(path[-1]).endswith(".weight"):
+            yield path, None
+        for key in state if isinstance(state, dict) else range(len(state)):
+            yield from _shards_in(state[key], (*path, key))
+
+
+def _part_of(whole: Tensor, offsets: Sequence[int], shape: Sequence[int]) -> Tensor:
+    return whole[tuple(slice(at, at + size) for at, size in zip(offsets, shape, strict=True))]
 
 
 def refuse_unsupported(model: nn.Module) -> None:
@@ -87,6 +151,8 @@ def shard_for(target: Any, saved: Any, present: Any) -> Any:
     """``saved``, a whole state dict, sharded as ``target``'s ``present`` one. Every rank must call it."""
     if not isinstance(target, Optimizer):
         return _shard_like(saved, present)
+    if _OWN_KEYS in saved:
+        return _shard_like(saved, (getattr(target, "dense", None) or target).state_dict())
     # A new optimizer has no state yet, but each of its tensors will be sharded as its parameter is.
     groups, like = saved.get("param_groups", []), {}
     for theirs, ours in zip(groups, target.param_groups, strict=False):
@@ -152,11 +218,24 @@ def _shard_state(optimizer: Optimizer, *_args: Any) -> None:
 
 
 def _shard_like(saved: Any, like: Any) -> Any:
+    if isinstance(like, ShardedTensor) and isinstance(saved, Tensor):
+        if saved.shape != like.size():
+            raise ValueError(f"a sharded tensor was saved as {saved.shape}, and is now {like.size()}")
+        places = [it.metadata for it in like.local_shards()]
+        parts = [_part_of(saved, at, it.shape).to(it).contiguous() for at, it in local_parts(like)]
+        shards = [
+            Shard(it.requires_grad_(like.requires_grad), at) for it, at in zip(parts, places, strict=True)
+        ]
+        return ShardedTensor._init_from_local_shards_and_global_metadata(
+            shards, like.metadata(), like._process_group
+        )
     if is_sharded(like) and isinstance(saved, Tensor) and saved.shape == like.shape:
         from torch.distributed.tensor import distribute_tensor
 
         return distribute_tensor(saved, like.device_mesh, like.placements)
     if isinstance(saved, dict) and isinstance(like, dict):
+        for key in (it for it in saved.pop(_OWN_KEYS, ()) if it not in like["state"]):
+            del saved["state"][key]
         for key in saved:  # In place, since a module's state dict has attributes too.
             saved[key] = _shard_like(saved[key], like.get(key))
     return saved

@@ -42,9 +42,13 @@ class Maker:
             if self.include(config):
                 name = self.prefix + re.sub(r"[^\w.-]", "_", f"{path}.{holder}.{config.name}".lstrip("."))
                 settings = fused_settings(config.name, modules[config.name].weight, fused)
-                wanted.append((self._plan(name, config, modules[config.name], settings), config, outputs, settings))
+                wanted.append(
+                    (self._plan(name, config, modules[config.name], settings), config, outputs, settings)
+                )
                 for key in (it for it in _ALIKE if settings[it] != wanted[0][3][it]):
-                    raise refusal(config.name, f"another {key} than its neighbours", "Give it its own collection")
+                    raise refusal(
+                        config.name, f"another {key} than its neighbours", "Give it its own collection"
+                    )
                 if getattr(collection, "_is_weighted", False) and config.pooling.name != "SUM":
                     raise refusal(config.name, "a weighted mean", "Divide the weights by the bags' lengths")
 

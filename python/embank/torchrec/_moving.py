@@ -53,7 +53,9 @@ class Model:
 
     def __init__(self, model: Any, ranks: Ranks, device: torch.device) -> None:
         self._weights, self._ranks, self._device = model.state_dict(), ranks, device
-        self._states = model.fused_optimizer.state_dict()["state"] if hasattr(model, "fused_optimizer") else {}
+        self._states = (
+            model.fused_optimizer.state_dict()["state"] if hasattr(model, "fused_optimizer") else {}
+        )
 
     def read(self, key: str, moved: Moved, with_state: bool) -> Iterator[Piece]:
         """This rank's pieces. It checks at once, and all ranks must then iterate together."""
@@ -112,7 +114,9 @@ class Checkpoint:
     """One that ``torch.distributed.checkpoint`` has written. Its own reader takes each shard whole."""
 
     def __init__(self, place: Any, ranks: Ranks, prefix: str | None) -> None:
-        self._reader: Any = place if hasattr(place, "read_metadata") else _storage_setup(None, place, reader=True)
+        self._reader: Any = (
+            place if hasattr(place, "read_metadata") else _storage_setup(None, place, reader=True)
+        )
         self._metadata = self._reader.read_metadata()
         self._tensors, self._ranks, self._prefix = self._metadata.state_dict_metadata, ranks, prefix
         self._turn, self._starts = 0, dict[MetadataIndex, int]()
@@ -155,7 +159,9 @@ class Checkpoint:
 
     def _reading(self, key: str, chunk: Any) -> Callable[[slice], Tensor]:
         def read(rows: slice) -> Tensor:
-            found = torch.empty(rows.stop - rows.start, *chunk.sizes[1:], dtype=self._tensors[key].properties.dtype)
+            found = torch.empty(
+                rows.stop - rows.start, *chunk.sizes[1:], dtype=self._tensors[key].properties.dtype
+            )
             start = self._start_of(key, chunk) + rows.start * found[0].nbytes
             with self._open(key, chunk) as file:
                 file.seek(start)
@@ -170,7 +176,9 @@ class Checkpoint:
         if (index := MetadataIndex(key, chunk.offsets)) not in self._starts:
             where = self._metadata.storage_data[index]
             if getattr(where, "transform_descriptors", None):
-                raise ValueError("this checkpoint is compressed. Load it with TorchRec, and import that model.")
+                raise ValueError(
+                    "this checkpoint is compressed. Load it with TorchRec, and import that model."
+                )
             with self._open(key, chunk) as file, FakeTensorMode():
                 saved = torch.load(self._reader._slice_file(file, where), weights_only=True)
             if isinstance(saved, Hollow):
@@ -178,7 +186,9 @@ class Checkpoint:
                     f"{self._reader.path} only names the rows of {key}, since rows.save() was not called there"
                 )
             if not saved.is_contiguous() or saved.storage_offset():
-                raise ValueError(f"{key} is not stored by rows. Load it with TorchRec, and import that model.")
+                raise ValueError(
+                    f"{key} is not stored by rows. Load it with TorchRec, and import that model."
+                )
             self._starts[index] = where.offset + saved.untyped_storage()._checkpoint_offset
         return self._starts[index]
 
@@ -251,7 +261,12 @@ def _overlaps(name: str, parts: Sequence[Any], rows: range) -> Iterator[tuple[st
 
 
 def _assemble(
-    moved: Moved, rows: range, names: Mapping[str, Any], overlaps: list[Any], shards: int, device: torch.device
+    moved: Moved,
+    rows: range,
+    names: Mapping[str, Any],
+    overlaps: list[Any],
+    shards: int,
+    device: torch.device,
 ) -> dict[str, Tensor]:
     """Whole rows from some of their ``shards``, which divide the columns."""
     piece = {name: torch.zeros(_shape(moved, name, len(rows)), device=device) for name in names}
@@ -276,7 +291,9 @@ def _check_shape(key: str, moved: Moved, found: Sequence[int] | None) -> None:
     if found is None:
         raise RowsMismatch(f"TorchRec's side has no {key}. To move only some tables, name them in `tables`.")
     if tuple(found) != (shape := _shape(moved, WEIGHTS, moved.config.num_embeddings)):
-        raise RowsMismatch(f"{key} has the shape {tuple(found)} on TorchRec's side, and {shape} in this model")
+        raise RowsMismatch(
+            f"{key} has the shape {tuple(found)} on TorchRec's side, and {shape} in this model"
+        )
 
 
 def _lacks_state(key: str, moved: Moved) -> RowsMismatch:

@@ -217,7 +217,9 @@ class Rows(nn.Module):
 
     def _by_key(self, names: Collection[str] | None = None) -> dict[str, Moved]:
         """By their keys in the model's state dict."""
-        found = {f"{path}.{it.key}".lstrip("."): it for path, its in self._remotes.items() for it in its.moved}
+        found = {
+            f"{path}.{it.key}".lstrip("."): it for path, its in self._remotes.items() for it in its.moved
+        }
         if unknown := set(names or ()).difference(it.config.name for it in found.values()):
             raise ValueError(f"`tables` has {sorted(unknown)}, which are not among the tables on the cluster")
         return {key: it for key, it in found.items() if names is None or it.config.name in names}
@@ -229,6 +231,9 @@ class Rows(nn.Module):
             return self._steps.drain()
         self._steps.finish()
         self._entries.is_imported = False
+        self._expect_gradients()
+
+    def _expect_gradients(self) -> None:
         if self._steps.optimizer is None:
             if self._maker.if_exists == "warn" and not self._entries.was_loaded:
                 self._warn_of_trained_rows()

@@ -49,7 +49,10 @@ def fused_settings(name: str, weight: Tensor, of_sharder: Mapping[str, Any] | No
 
 def rule_of(name: str, settings: Mapping[str, Any]) -> Optimizer:
     kind, rate, eps = settings["optimizer"].name, float(settings["learning_rate"]), settings["eps"]
-    decay, mode = settings["weight_decay"], type(_DEFAULTS["weight_decay_mode"])(settings["weight_decay_mode"])
+    decay, mode = (
+        settings["weight_decay"],
+        type(_DEFAULTS["weight_decay_mode"])(settings["weight_decay_mode"]),
+    )
     match kind, mode.name:
         case "EXACT_ROWWISE_ADAGRAD", "L2":
             return embank.RowwiseAdagrad(rate, eps, weight_decay=decay)

@@ -50,7 +50,7 @@ class Remote:
         self._renamed = dict(zip(theirs, whole, strict=True))
         self._layout: tuple[list[list[int]], list[tuple[int, int]]] | None = None
 
-        self._upcoming = Upcoming()
+        self._upcoming, self._awaits_gradient = Upcoming(), False
         self._early: WeakKeyDictionary[Any, tuple[object, Parsed]] = WeakKeyDictionary()
         self._waiting: WeakSet[Parsed] = WeakSet()
         """The inputs between ``input_dist`` and their lookup. One that a pipeline drops goes by itself."""
@@ -61,9 +61,11 @@ class Remote:
         versions, parsed = self._early.pop(features, (None, None))
         if parsed is None or versions != versions_of(features):
             parsed = self.tables.parse(features)
-            if self._waiting and self.tables._is_training_call():
+            if (
+                steps_ahead := len(self._waiting) + self._awaits_gradient
+            ) and self.tables._is_training_call():
                 self._rows._before_use(is_training=True)
-                self.tables.prefetch(parsed, len(self._waiting))
+                self.tables.prefetch(parsed, steps_ahead)
         self._waiting.add(parsed)
         return parsed
 
@@ -75,8 +77,10 @@ class Remote:
                 self._early[features] = versions_of(features), (early := self.tables.parse(features))
                 self.tables.prefetch(early, len(self._waiting))
         self._waiting.discard(parsed)
+        self._awaits_gradient = is_training
         values = self.tables(parsed).values() if self._is_pooled else self.tables.unpooled(parsed)
         if values.requires_grad:
+            self._rows._expect_gradients()  # TorchRec's tables also step in evaluation mode.
             values.register_hook(self._on_gradient)
         values = values.to(self._dtype)
         return values if self._is_pooled else self.tables.by_feature(parsed, values, self._needs_ids)
@@ -108,6 +112,7 @@ class Remote:
         return sizes, [places[it] for it in sorted(places)]
 
     def _on_gradient(self, gradient: Tensor) -> Tensor | None:
+        self._awaits_gradient = False
         self._steps.before_gradient(self.rates)
         return None if self._limits is None else gradient.clamp(-self._limits, self._limits)
 

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import copy
-from functools import wraps
 from typing import TYPE_CHECKING, Any
 
 import torch
@@ -14,6 +13,7 @@ from torchrec.distributed.embeddingbag import EmbeddingBagCollectionSharder
 from torchrec.distributed.sharding_plan import get_default_sharders
 from torchrec.distributed.types import ModuleSharder
 
+from embank.torch._replaced import STAND_IN, follow_torchrec, refuse_sharding
 from embank.torchrec._rules import refusal
 from embank.torchrec._sharded import join, only
 from embank.torchrec._tables import contents
@@ -23,8 +23,6 @@ if TYPE_CHECKING:
 
 _COLLECTIONS = EmbeddingBagCollection, EmbeddingCollection
 _SHARDERS = EmbeddingBagCollectionSharder, EmbeddingCollectionSharder
-_STAND_IN = "(tables on embank)"
-"""Takes the chosen tables' place in a plan. A collection without a plan would be allocated whole."""
 
 
 def default_sharders(**options: Any) -> list[Any]:
@@ -47,11 +45,12 @@ class _Choosing(ModuleSharder):  # type: ignore[misc]
         if not (chosen := self._chosen(module)):
             return parameters
         stand_in = nn.Parameter(torch.empty(1024, 4, device="meta"))
-        return {name: it for name, it in parameters.items() if name not in chosen} | {_STAND_IN: stand_in}
+        return {name: it for name, it in parameters.items() if name not in chosen} | {STAND_IN: stand_in}
 
     def shard(self, module: Any, params: Any, env: Any, device: Any = None, module_fqn: Any = None) -> Any:
         if not self._chosen(module):
             return super().shard(module, params, env, device, module_fqn)
+        refuse_sharding(module)
         remote, sharded = self._rows._take(module, module_fqn or "", env, device, self.fused_params), None
         if remote.kept:
             plan = type(params)({it.name: params[it.name] for it in remote.kept})
@@ -67,18 +66,4 @@ class _Choosing(ModuleSharder):  # type: ignore[misc]
         return names
 
 
-def _refuse_our_plans(kind: Any) -> None:
-    @wraps(shard := kind.shard)
-    def check_and_shard(sharder: Any, module: Any, params: Any, *args: Any, **options: Any) -> Any:
-        if _STAND_IN in params:
-            raise ValueError(
-                "this plan leaves tables to embank. Give DistributedModelParallel the planner's sharders too, "
-                "as in sharders=rows.sharders()."
-            )
-        return shard(sharder, module, params, *args, **options)
-
-    kind.shard = check_and_shard
-
-
-for _kind in _SHARDERS:
-    _refuse_our_plans(_kind)
+follow_torchrec()

@@ -257,6 +257,27 @@ def test_a_subclass_whose_rule_passes_the_tables_by(run):
     run.start(partial(Replacing, lr=LR)).train()
 
 
+@refused
+def test_a_subclass_with_a_rule_of_its_own_that_names_step(run):
+    class Replacing(torch.optim.SGD):
+        def step(self, closure=None):
+            assert self.step
+            for parameter in run.without_tables(self.param_groups[0]["params"]):
+                parameter.data.add_(parameter.grad, alpha=-LR)
+
+    run.start(partial(Replacing, lr=LR)).train()
+
+
+def test_a_subclass_that_reaches_pytorchs_rule_without_naming_step(run):
+    inherited = torch.optim.SGD.step
+
+    class Indirect(torch.optim.SGD):
+        def step(self, closure=None):
+            return inherited(self, closure)
+
+    run.start(partial(Indirect, lr=LR)).train()
+
+
 def test_a_subclass_that_skips_every_other_step(run):
     class Skipping(torch.optim.SGD):
         calls = 0

@@ -112,25 +112,10 @@ def test_tables_on_the_meta_device_start_as_their_configs_say(client):
     assert_close(model(features)["user"], 2.0 * features["user"].lengths().unsqueeze(1).expand(-1, 4))
 
 
-@pytest.mark.parametrize("is_wrapped", [True, False])
-def test_torchrecs_wrappers_may_hold_the_tables(client, is_wrapped):
+def test_a_converted_collection_can_be_traced(client):
     plain = torchrec.EmbeddingBagCollection(configs(torchrec.EmbeddingBagConfig))
-    model = convert(copy.deepcopy(plain), client, optimizer=embank.Sgd(0.5))
-    batches = [random_features() for _ in range(5)]
-    for it in plain, model:
-        first, *others = it.named_parameters()
-        keyed = [
-            KeyedOptimizerWrapper(dict(its), partial(torch.optim.SGD, lr=0.5)) for its in ([first], others)
-        ]
-        optimizers = [GradientClippingOptimizer(CombinedOptimizer(keyed), GradientClipping.NORM, 0.05)]
-        if it is model:
-            optimizers = [Optimizer(it, dense=optimizers[0])] if is_wrapped else [*optimizers, Optimizer(it)]
-        for batch in batches:
-            optimizers[0].zero_grad()
-            loss_of(it(batch).values()).backward()
-            for optimizer in optimizers:
-                optimizer.step()
-    assert_same_weights(model, plain)
+    traced, features = torchrec.fx.symbolic_trace(convert(copy.deepcopy(plain), client)), random_features()
+    assert_close(traced(features).values(), plain(features).values())
 
 
 def test_tables_on_the_meta_device_follow_their_init_fn(client):

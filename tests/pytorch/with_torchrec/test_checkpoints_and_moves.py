@@ -1,0 +1,180 @@
+"""Rows are saved beside TorchRec's checkpoints, and travel to and from TorchRec with their state."""
+
+import copy
+
+import pytest
+import torch
+import torch.distributed as dist
+import torch.distributed.checkpoint as dcp
+from pair import CPU, TABLES, Job, Model, assert_alike, assert_close, batches, new_rows, on_ranks
+from torchrec.distributed import DistributedModelParallel
+from torchrec.optim import RowWiseAdagrad
+
+import embank
+from embank.torch import RowsMismatch
+from embank.torchrec import _moving
+
+pytestmark = pytest.mark.filterwarnings("ignore", "error::RuntimeWarning")
+
+ROWWISE = {"rule": RowWiseAdagrad, "settings": {"lr": 0.05, "eps": 1e-3}}
+BY_COLUMNS = ROWWISE | {"rule": torch.optim.Adagrad, "sharding": "column_wise"}
+
+
+def check_saves_and_loads_in_any_order(client, folder):
+    job = Job(new_rows(client), **ROWWISE)
+    kept = {key: it.state_dict() for key, it in job.state.items()}  # It follows training, as TorchRec's does.
+    for number, (state, order) in enumerate([(job.state, 1), (job.state, -1), (kept, 1), (kept, -1)]):
+        place = folder / str(number)
+        job.train(1)
+        for call in ["rows", "others"][::order]:
+            job.rows.save(place) if call == "rows" else dcp.async_save(state, checkpoint_id=place).result()
+        expected = job.train(2), job.weights()
+        dcp.load(state, checkpoint_id=place)
+        with pytest.raises(RowsMismatch, match=r"rows\.restore"):
+            job.rows.save(folder / "other")
+        for call in ["rows", "others"][::order]:
+            job.rows.restore(place) if call == "rows" else dcp.load(state, checkpoint_id=place)
+        assert_close((job.train(2), job.weights()), expected)
+
+
+def check_moves_between_models(client, _folder):
+    _moving._PIECE_BYTES = 2000
+    for options in {}, ROWWISE, BY_COLUMNS:
+        plain, ours, back = Job(**options), Job(new_rows(client), **options), Job(**options)
+        moved = {it.removesuffix(".weight").rpartition(".")[2] for it in ours.rows._by_key()}
+        for job in plain, ours, back:  # The small tables get the same state, and the others then lose theirs.
+            job.set_weights(plain.weights())
+        for job in plain, ours, back:
+            job.train(1)
+        ours.rows.import_from(Job(**options).model)
+        ours.rows.export_to(back.model)
+        assert not torch.equal(*(it.weights()["tags.embedding_bags.tags.weight"] for it in (plain, back)))
+        ours.rows.import_from(plain.model, tables=moved)
+        ours.model.load_state_dict(plain.model.state_dict())
+        ours.rows.export_to(back.model)
+        assert_alike(plain, ours, lambda it: it.train(2))
+        back.train(2)
+        assert_close(back.weights(), plain.weights())
+
+
+def check_moves_through_checkpoints(client, folder):
+    _moving._PIECE_BYTES = 2000
+    for number, options in enumerate([{}, ROWWISE, BY_COLUMNS]):
+        plain, ours, back = Job(**options), Job(new_rows(client), **options), Job(**options)
+        plain.train(1)
+        dcp.save(plain.state, checkpoint_id=(there := folder / f"in{number}"))
+        ours.rows.restore(there)
+        dcp.load(ours.state, checkpoint_id=there)
+        assert_alike(plain, ours, lambda it: it.train(2))
+        with ours.rows.exporting():
+            dcp.save(ours.state, checkpoint_id=(out := folder / f"out{number}"))
+        dcp.load(back.state, checkpoint_id=out)
+        assert_alike(plain, back, lambda it: it.train(3))
+
+
+def check_a_converted_collection_beside_sharded_ones(client, _folder):
+    plain = Job()
+    (model := Model(device=CPU)).load_state_dict(first := plain.weights())
+    for it in model.bags, model.lists:
+        embank.torch.convert(
+            it,
+            client,
+            optimizer=embank.Sgd(0.5),
+            prefix=new_rows(client)._maker.prefix,
+            staleness=embank.Staleness(slack=0),
+        )
+    model = DistributedModelParallel(
+        model,
+        plan=type(plain.model.plan)({"tags": plain.model.plan.plan["tags"]}),
+        sharders=new_rows(client, lambda _: False).sharders(fused_params={"learning_rate": 0.5}),
+    )
+    model.module.tags.load_state_dict(
+        {"embedding_bags.tags.weight": first["tags.embedding_bags.tags.weight"]}
+    )
+    optimizer = embank.torch.Optimizer(model, dense=torch.optim.SGD(model.module.top.parameters(), 0.05))
+    for batch, expected in zip(batches(1, 6), plain.train(1), strict=True):
+        optimizer.zero_grad()
+        (loss := model(batch)[0]).backward()
+        optimizer.step()
+        assert_close(loss, expected)
+
+
+@pytest.mark.parametrize(
+    "check",
+    [
+        check_saves_and_loads_in_any_order,
+        check_moves_between_models,
+        check_moves_through_checkpoints,
+        check_a_converted_collection_beside_sharded_ones,
+    ],
+)
+def test_on_two_ranks(cluster, tmp_path, check):
+    on_ranks(2, check, cluster, tmp_path)
+
+
+def save_or_resume(client, folder, name):
+    for number, options in enumerate([{}, ROWWISE]):
+        job, place = Job(new_rows(client, prefix=f"{name}{number}"), **options), folder / str(number)
+        if saved := embank.torch.resume(place, job.state, tables="roll back"):
+            assert_close(job.weights(), saved["weights"])
+        else:
+            job.train(1)
+        embank.torch.save(place, job.state | {"weights": job.weights()})
+        job.train(2)
+        if dist.get_world_size() == 2:
+            torch.save(job.weights(), place / f"{bool(saved)}-{dist.get_rank()}")
+
+
+def test_embanks_own_save_carries_torchrecs_shards_to_other_numbers_of_ranks(cluster, tmp_path, name):
+    for ranks in 2, 1, 2:
+        on_ranks(ranks, save_or_resume, cluster, tmp_path, name)
+    for number in "01":
+        assert_close(*(torch.load(tmp_path / number / f"{it}-0") for it in (True, False)))
+
+
+def test_a_load_without_its_rows_stops_the_next_lookup(alone, client):
+    job = Job(new_rows(client))
+    job.train(1)
+    earlier = copy.deepcopy(job.model.module.tags.state_dict())
+    job.model.module.tags.load_state_dict(earlier)
+    job.train(2)
+    job.model.module.tags.load_state_dict(earlier)
+    for is_training in True, False:
+        with pytest.raises(RowsMismatch, match=r"rows\.restore"):
+            job.model.train(is_training).module(next(batches(1, 1)))
+    with embank.torch.accept_current_rows():
+        job.model.module.tags.load_state_dict(earlier)
+    job.model.module(next(batches(1, 1)))
+
+
+def test_torchrecs_own_state_does_not_load_without_an_import(alone, client, tmp_path):
+    plain, ours = Job(), Job(new_rows(client))
+    dcp.save(plain.state, checkpoint_id=tmp_path / "plain")
+    with pytest.raises(RowsMismatch, match="import_from"):
+        ours.model.load_state_dict(plain.model.state_dict())
+    with pytest.raises(dcp.CheckpointException, match="import_from"):
+        dcp.load(ours.state, checkpoint_id=tmp_path / "plain")
+    with pytest.raises(RuntimeError, match=r"Missing key.*tags\.weight"):
+        ours.model.module.tags.load_state_dict({})
+    dcp.save(ours.state, checkpoint_id=tmp_path / "ours")
+    with pytest.raises(dcp.CheckpointException, match="does not hold them"):
+        dcp.load(plain.state, checkpoint_id=tmp_path / "ours")
+    with pytest.raises(RowsMismatch, match=r"rows\.save"):
+        ours.rows.restore(tmp_path / "ours")
+
+
+def test_an_import_that_fails_changes_nothing(alone, client, tmp_path):
+    plain, ours = Job(), Job(new_rows(client), **ROWWISE)
+    ours.train(1)
+    before = ours.weights()
+    dcp.save(plain.state, checkpoint_id=tmp_path / "plain")
+    for source in plain.model, tmp_path / "plain":
+        with pytest.raises(RowsMismatch, match="optimizer_state=False"):
+            ours.rows.import_from(source)
+    with pytest.raises(RowsMismatch, match=r"shape \(501, 8\)"):
+        ours.rows.import_from(Job(tables=TABLES | {"tags": (501, 8, ["tag"])}, **ROWWISE).model)
+    (broken := Model(device=CPU)).tags.embedding_bags["tags"].weight.data[7] = torch.nan
+    with pytest.raises(ValueError, match="finite"):
+        ours.rows.import_from(broken, optimizer_state=False)
+    assert_close(ours.weights(), before)
+    ours.train(2)
