@@ -84,12 +84,16 @@ class Job:
 
 @dataclass(frozen=True)
 class Contender:
-    """Where the rows live: `free`, `all-to-all`, `torchrec` or `embank`."""
+    """Where the rows live: `free`, `all-to-all`, `torchrec`, `embank` or `embank.torchrec`."""
 
     kind: str
     wire: str = "f32"
     hops: int | None = None
     slack: float | None = None
+
+    @property
+    def is_ours(self):
+        return self.kind.startswith("embank")
 
     def __str__(self):
         details = f", hops={self.hops}" * bool(self.hops) + f", slack={self.slack}" * (self.slack is not None)
@@ -240,7 +244,7 @@ def train(job, contender, address=None, counters=dict):
     the `start`, `halfway`, at the `end` of the last step, and once all gradients are `drained`.
     """
     rank, fields = dist.get_rank(), WORKLOADS[job.workload][0]
-    batches = load_batches(job, rank, is_renumbered=contender.kind != "embank")
+    batches = load_batches(job, rank, is_renumbered=not contender.is_ours)
     labels, numbers = torch.tensor(job.load("labels")[rank]), torch.zeros(job.batch, NUMBERS)
     readings, laps = {}, Laps()
 
@@ -248,15 +252,16 @@ def train(job, contender, address=None, counters=dict):
         readings[moment] = {"seconds": time.monotonic(), **laps.totals, **counters()}
 
     with ExitStack() as stack:
-        rows = make_rows(job, contender, address, stack)
+        rows = make_rows(job, contender, address, stack, batches)
         rows.register_forward_pre_hook(lambda *_: laps.end("forward"))
         rows.register_forward_hook(lambda *_: laps.end("rows"))
         torch.manual_seed(job.seed)
         model = MODELS[job.model](rows, job.dim, fields)
         towers = [it for name, it in model.named_parameters() if not name.startswith("embedding.")]
         dense = torch.optim.Adam(towers, lr=DENSE_LR, fused=True)
-        is_ours = contender.kind == "embank"
-        sparse = embank.torch.Optimizer(model, average=True, in_backward=True) if is_ours else None
+        sparse = rows if contender.kind == "embank.torchrec" else None
+        if contender.kind == "embank":
+            sparse = embank.torch.Optimizer(model, average=True, in_backward=True)
         parallel = distribute(job, model)
 
         # Importing PyTorch leaves a full collection nearly due, which would stop one rank in one early step.
@@ -293,7 +298,7 @@ def train(job, contender, address=None, counters=dict):
     return logits, labels[job.steps :], readings
 
 
-def make_rows(job, contender, address, stack):
+def make_rows(job, contender, address, stack, batches):
     match contender.kind:
         case "free" if job.is_ragged:
             return FreeRows(job.batch, many_tables.WIDTHS.sum())
@@ -302,16 +307,22 @@ def make_rows(job, contender, address, stack):
         case "all-to-all":
             return AllToAll(job, job.weights(), contender.wire, contender.hops)
         case "torchrec":
-            from torchrec_rows import TorchRecRows
+            from torchrec_rows import Tuned, usual
 
-            return TorchRecRows(job, contender.wire)
+            return Tuned(job, contender.wire) if contender.hops else usual(job, contender.wire, batches)
     host = f"scoreboard-{os.getppid()}-{dist.get_rank() // job.ranks}"
     cache = embank.CacheConfig(wire=contender.wire, shared=host)
     client = stack.enter_context(embank.connect(address, cache=cache, timeout=300))
-    if job.is_ragged:
-        tables = zip(many_tables.NAMES, many_tables.WIDTHS, strict=True)
-        return EmbankCollection([open_table(client, job, *it, contender.slack) for it in tables])
-    return EmbankRows(job, open_table(client, job, "clicks", job.dim, contender.slack))
+    named = (
+        zip(many_tables.NAMES, many_tables.WIDTHS, strict=True) if job.is_ragged else [("clicks", job.dim)]
+    )
+    tables = [open_table(client, job, f"embedding_bags.{name}", dim, contender.slack) for name, dim in named]
+    direct = EmbankCollection(tables) if job.is_ragged else EmbankRows(job, *tables)
+    if contender.kind == "embank":
+        return direct
+    from torchrec_rows import OnEmbank
+
+    return OnEmbank(job, direct, batches)
 
 
 def distribute(job, model):

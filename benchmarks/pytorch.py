@@ -14,6 +14,7 @@ import tempfile
 import time
 from collections import Counter, defaultdict
 from contextlib import ExitStack, suppress
+from dataclasses import replace
 from pathlib import Path
 from typing import NamedTuple
 
@@ -38,6 +39,7 @@ FREE = Contender("free")
 EMBANK_DEFAULTS = Contender("embank", "compact")
 # It equals plain PyTorch on the joint batch, which tests/test_benchmarks.py checks.
 SYNCHRONOUS = Contender("all-to-all", "f32", hops=2)
+RIVALS = ["free", "all-to-all", "torchrec"]
 
 
 class Line(NamedTuple):
@@ -90,6 +92,9 @@ def scoreboard():
     many-tables          As equal-1000, with 200 ids in the ragged bags of 150 tables of four widths
     gpu-pace             As equal-1000, at batch 2,048 and with a sleep of 10 ms in place of the dense layers
 
+    The real TorchRec gets all-to-all's tricks, and `usual-torchrec` only its 8 bits. `embank.torchrec` is
+    embank behind TorchRec's interface. `--why` shows these two.
+
     All-to-all runs in one hop and in two, and the quicker is shown. Speeds are of the second half of the
     steps. A loss is held out, comes from the same run, and is given over that of synchronous training. Bytes
     are those on all links, for the whole run and its drain. A run fails unless each update was applied once.
@@ -98,7 +103,7 @@ def scoreboard():
     parser.add("--seeds", [0], "one run of each contender for each")
     parser.add("--model", None, "in place of deepfm", choices=MODELS)
     parser.add("--workload", None, "26 ids (the default), or 200 in bags", choices=["clicks", "longtail"])
-    parser.add("--rivals", ["free", "all-to-all"], choices=["free", "all-to-all", "torchrec", "none"])
+    parser.add("--rivals", RIVALS, choices=[*RIVALS, "usual-torchrec", "embank.torchrec", "none"])
     parser.add("--all-reduce", "direct", "of the dense gradients, in 16 bits", choices=["direct", "ring"])
     parser.add("--lr", None, "of the rows, in place of the best for synchronous training", type=float)
     parser.add("--why", False, "also show how full the links are, and the parts of a rank's step")
@@ -145,13 +150,18 @@ def measure_line(testbed, job, line, rivals):
     forms = {
         "free": [FREE],
         "all-to-all": [Contender("all-to-all", line.rival_wire, hops) for hops in (1, 2)],
-        "torchrec": [Contender("torchrec", "f32" if line.rival_wire == "f32" else "f16")],
+        "torchrec": [Contender("torchrec", line.rival_wire, hops=1)],
+        "usual-torchrec": [Contender("torchrec", line.rival_wire)],
     }
     if not line.host_mbit:  # Where bytes are free, rounding them may not pay.
         forms["all-to-all"].append(SYNCHRONOUS)
+        forms["torchrec"].append(Contender("torchrec", "f32", hops=1))
+        forms["usual-torchrec"].append(Contender("torchrec", "f32"))
     runs = {"synchronous": testbed.run(job, SYNCHRONOUS, 0)}
     for name in filter(forms.get, rivals):
         runs[name] = min((testbed.run(job, it, line.host_mbit) for it in forms[name]), key=lambda it: it.ms)
+    if (kind := "embank.torchrec") in rivals:
+        runs[kind] = testbed.run(job, replace(line.ours, kind=kind), line.host_mbit, line.server_mbit)
     return runs | {"embank": testbed.run(job, line.ours, line.host_mbit, line.server_mbit)}
 
 
@@ -192,7 +202,7 @@ def explain_line(name, line, seeds):
             return median([run.details[figure] * scale for run in runs], "{:.1f}")
 
         row = {"Line": name, "Rows": contender, "Step": median([it.ms for it in runs], "{:.1f}")}
-        if contender == "embank":
+        if contender.startswith("embank"):
             row["CPU: a cache/a server"] = f"{cell('agent_cpu_ms')}/{cell('server_cpu_ms')}"
         for role, mbit in ("host", line.host_mbit), ("server", line.server_mbit):
             if mbit and runs[0].details[f"{role}_in_kb"]:

@@ -127,6 +127,6 @@ __all__ = [
 
 
 def __getattr__(name: str) -> ModuleType:
-    if name in ("serving", "torch"):
+    if name in ("serving", "torch", "torchrec"):
         return importlib.import_module(f"embank.{name}")
     raise AttributeError(f"module 'embank' has no attribute {name!r}")

@@ -50,7 +50,8 @@ class Adam:
     """Lazy Adam, as `torch.optim.SparseAdam`, but each row corrects its bias by its own steps.
 
     `SparseAdam` adds `eps` before it corrects the bias, and `torch.optim.Adam` afterwards. `corrects_eps`
-    chooses the second, and `embank.torch.convert` sets it for `step_all_rows`.
+    chooses the second, and `embank.torch.convert` sets it for `step_all_rows`. Without `corrects_bias`, you
+    multiply each step's rate by `sqrt(1 - beta2**step) / (1 - beta1**step)`, as `embank.torchrec` does.
     """
 
     lr: float = 1e-3
@@ -60,6 +61,7 @@ class Adam:
     weight_decay: float = 0.0
     # Off by default: see `Optimizer::Adam` in crates/rows/src/optimizer.rs.
     corrects_eps: bool = False
+    corrects_bias: bool = True
 
 
 @dataclass(frozen=True)

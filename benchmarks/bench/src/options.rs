@@ -241,6 +241,7 @@ impl TableArgs {
                 weight_decay: 0.0,
                 corrects_eps: false,
                 decays_first: false,
+                skips_correction: false,
             },
         };
         TableSpec { dim: self.dim, optimizer, init: Init::Uniform { low: -SPREAD, high: SPREAD, seed } }

@@ -29,6 +29,8 @@ pub const ROWS: &str = "rows";
 const FORMAT: u32 = 3;
 /// The same, with a table whose optimizer a release that reads only [`FORMAT`] would take for another.
 const FORMAT_OF_EXACT_ADAM: u32 = 4;
+/// The same, for a release that reads only up to [`FORMAT_OF_EXACT_ADAM`].
+const FORMAT_OF_UNCORRECTED_ADAM: u32 = 5;
 
 /// A file that no manifest names may belong to a checkpoint that is still being taken, until it is this old.
 pub const ABANDONED_AFTER: Duration = Duration::from_secs(24 * 3600);
@@ -179,10 +181,10 @@ impl Checkpoint {
     pub fn parse(text: &[u8]) -> Result<Self, String> {
         let envelope: Envelope =
             serde_json::from_slice(text).map_err(|why| format!("it is truncated or corrupt ({why})"))?;
-        if !(FORMAT..=FORMAT_OF_EXACT_ADAM).contains(&envelope.format) {
+        if !(FORMAT..=FORMAT_OF_UNCORRECTED_ADAM).contains(&envelope.format) {
             let found = envelope.format;
             return Err(format!(
-                "it has format {found}, and this release reads {FORMAT} to {FORMAT_OF_EXACT_ADAM}"
+                "it has format {found}, and this release reads {FORMAT} to {FORMAT_OF_UNCORRECTED_ADAM}"
             ));
         }
         if frame::checksum(envelope.checkpoint.get().as_bytes()) != envelope.checksum {
@@ -341,8 +343,12 @@ impl Checkpoint {
     fn text(&self) -> String {
         let checkpoint = serde_json::to_string_pretty(self).expect("a manifest is plain data");
         let checksum = frame::checksum(checkpoint.as_bytes());
-        let is_exact = self.tables.iter().any(|table| table.spec.optimizer.is_exact_adam());
-        let format = if is_exact { FORMAT_OF_EXACT_ADAM } else { FORMAT };
+        let formats = self.tables.iter().map(|table| match table.spec.optimizer {
+            embank_rows::Optimizer::Adam { skips_correction: true, .. } => FORMAT_OF_UNCORRECTED_ADAM,
+            optimizer if optimizer.is_exact_adam() => FORMAT_OF_EXACT_ADAM,
+            _ => FORMAT,
+        });
+        let format = formats.max().unwrap_or(FORMAT);
         format!("{{\"format\": {format}, \"checksum\": {checksum}, \"checkpoint\": {checkpoint}}}\n")
     }
 }

@@ -112,6 +112,7 @@ impl Args {
                 weight_decay,
                 corrects_eps: false,
                 decays_first: false,
+                skips_correction: false,
             },
             OptimizerKind::Ftrl => Optimizer::Ftrl { lr, l1, l2, beta: eps, initial_accumulator },
         })

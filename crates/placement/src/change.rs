@@ -382,6 +382,7 @@ mod tests {
             weight_decay: 0.1,
             corrects_eps: true,
             decays_first: true,
+            skips_correction: false,
         };
         let init = Init::Uniform { low: -1.0, high: 1.0, seed: u64::MAX };
         let table = TableInfo {

@@ -871,6 +871,7 @@ fn tables_are_refused_while_the_map_still_has_room_for_a_failover() {
         weight_decay: 0.1,
         corrects_eps: false,
         decays_first: false,
+        skips_correction: false,
     };
     let spec = TableSpec { dim: 1, optimizer, init: Init::Normal { mean: 0.1, std: 0.1, seed: u64::MAX } };
     let staleness = Some(Staleness { slack: Some(0.5), read_bound: 1000, write_bound: 1000, adaptive: true });

@@ -123,9 +123,16 @@ pub(crate) fn describe<'py>(
         }
         Optimizer::RowwiseAdagrad { lr, eps, initial_accumulator, weight_decay } => class("RowwiseAdagrad")?
             .call1((wide(lr), wide(eps), wide(initial_accumulator), wide(weight_decay))),
-        Optimizer::Adam { lr, beta1, beta2, eps, weight_decay, corrects_eps, .. } => {
+        Optimizer::Adam { lr, beta1, beta2, eps, weight_decay, corrects_eps, skips_correction, .. } => {
             let betas = (wide(beta1), wide(beta2));
-            class("Adam")?.call1((wide(lr), betas, wide(eps), wide(weight_decay), corrects_eps))
+            class("Adam")?.call1((
+                wide(lr),
+                betas,
+                wide(eps),
+                wide(weight_decay),
+                corrects_eps,
+                !skips_correction,
+            ))
         }
         Optimizer::Ftrl { lr, l1, l2, beta, initial_accumulator } => {
             class("Ftrl")?.call1((wide(lr), wide(l1), wide(l2), wide(beta), wide(initial_accumulator)))
@@ -166,6 +173,7 @@ pub(crate) fn optimizer(it: &Any<'_>) -> PyResult<Optimizer> {
             weight_decay,
             corrects_eps,
             decays_first,
+            skips_correction: !field::<bool>(it, "corrects_bias")?,
         })
     } else if is(it, "Ftrl")? {
         let (l1, l2, beta) = (float("l1")?, float("l2")?, float("beta")?);

@@ -48,6 +48,9 @@ impl Display for Optimizer {
         if let Self::Adam { corrects_eps: true, .. } = self {
             write!(f, ", corrects_eps=True")?;
         }
+        if let Self::Adam { skips_correction: true, .. } = self {
+            write!(f, ", corrects_bias=False")?;
+        }
         if let Self::Adam { decays_first: true, .. } = self {
             write!(f, ", decaying first")?;
         }

@@ -79,6 +79,12 @@ pub enum Optimizer {
         /// of the difference, which with a `beta2` near 0 loses a gradient that is much smaller than the last.
         #[serde(default)]
         decays_first: bool,
+        // Off by default. Gain: with the correction in its rates, a trainer gets the Adam of FBGEMM, whose first
+        // step for a rare row is three times as long. Why off: nobody else puts it there.
+        // Turn on: `embank.torchrec` does. Journal: journal/design/torchrec.md.
+        /// Leaves the correction of the moments' bias to whoever chooses the rates.
+        #[serde(default)]
+        skips_correction: bool,
     },
     /// FTRL-Proximal (McMahan and others, 2013): Adagrad with penalties, of which `l1` makes values exactly zero.
     Ftrl { lr: f32, l1: f32, l2: f32, beta: f32, initial_accumulator: f32 },
@@ -191,6 +197,7 @@ impl Optimizer {
             weight_decay: 0.0,
             corrects_eps: false,
             decays_first: false,
+            skips_correction: false,
         }
     }
 
@@ -351,7 +358,12 @@ impl Optimizer {
     /// Adam moves a value by `scale * mean / (squares.sqrt() + eps)`. These are that `scale` and that `eps`.
     #[inline(always)]
     fn adam_terms(&self, corrections: &[f32], lr: f32) -> (f32, f32) {
-        let Self::Adam { eps, corrects_eps, .. } = *self else { unreachable!("only Adam has moments") };
+        let Self::Adam { eps, corrects_eps, skips_correction, .. } = *self else {
+            unreachable!("only Adam has moments")
+        };
+        if skips_correction {
+            return (lr, eps);
+        }
         let root = corrections[1].sqrt();
         (lr * root / corrections[0], if corrects_eps { (eps * root).max(MIN_EPS) } else { eps })
     }
@@ -477,6 +489,7 @@ pub(crate) mod tests {
             weight_decay: 0.0,
             corrects_eps: false,
             decays_first: false,
+            skips_correction: false,
         },
         Optimizer::Ftrl { lr: 0.1, l1: 1.5, l2: 2.0, beta: MIN_EPS, initial_accumulator: 0.0 },
     ];
@@ -591,6 +604,7 @@ pub(crate) mod tests {
             weight_decay: 0.0,
             corrects_eps: false,
             decays_first: false,
+            skips_correction: false,
         };
         let mut row = [0.0; 5];
         (0..300_000).for_each(|_| optimizer.step(&mut row, &[1.0], 0.1));
@@ -609,6 +623,7 @@ pub(crate) mod tests {
                 weight_decay: 0.0,
                 corrects_eps,
                 decays_first: false,
+                skips_correction: false,
             };
             let (mut row, mut moved) = ([0.0; 5], [0.0]);
             adam.step(&mut row, &[1e-8], 1.0);

@@ -33,6 +33,7 @@ class Maker:
     init: Init | None
     staleness: Staleness | None
     if_exists: str
+    unbounded: bool
 
     def make(self, collection: Any, path: str, fused: Mapping[str, Any] | None, ranks: Ranks) -> list[Moved]:
         """Every rank calls it. If it refuses a table, it has made none."""
@@ -61,12 +62,14 @@ class Maker:
                 self._create([NewTable(new.name, weights, None, optimizer=new.optimizer)])
 
         ranks.on_first(create)
-        listed, moved = {it.name: it for it in self.client.tables()}, []
-        for new, config, outputs, settings in wanted:
-            options = config.embedding_dim, new.optimizer, None, self.staleness
-            table = self.client._open_table(listed.get(new.name), new.name, *options)
-            moved.append(Moved(config, table, f"{holder}.{config.name}.weight", outputs, settings))
-        return moved
+        given = {"staleness": self.staleness}
+        tables = self.client.table_many(
+            {it.name: {"dim": it.parameter.shape[1], "optimizer": it.optimizer, **given} for it, *_ in wanted}
+        )
+        return [
+            Moved(config, table, f"{holder}.{config.name}.weight", outputs, settings, self.unbounded)
+            for table, (_, config, outputs, settings) in zip(tables, wanted, strict=True)
+        ]
 
     def _plan(self, name: str, config: Any, module: Any, settings: Mapping[str, Any]) -> NewTable:
         warn_of_eviction(name, config)

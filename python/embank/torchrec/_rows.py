@@ -44,6 +44,7 @@ class Rows(nn.Module):
         prefix: Goes before each table's name, to tell models on one cluster apart.
         if_exists: What to do about a table that has been trained before: ``"keep"`` its rows, ``"replace"``
             them, or keep them and ``"warn"`` if training begins without a load.
+        unbounded: Gives any 64-bit id a row of its own, whatever ``num_embeddings`` is.
 
     Example::
 
@@ -61,6 +62,10 @@ class Rows(nn.Module):
         prefix: str = "",
         # "keep" and "replace" are off by default: see `convert` in torch/_convert.py.
         if_exists: Literal["warn", "keep", "replace"] = "warn",
+        # Off by default. Gain: ids need no hashing, so none share a row. Not measured. Why off: it is not
+        # TorchRec's meaning, and TorchRec cannot take such tables back. Turn on: once you stop hashing ids.
+        # Journal: journal/design/torchrec.md.
+        unbounded: bool = False,
     ) -> None:
         if not isinstance(client, Client):
             raise TypeError(f"client must come from embank.connect or embank.local, but is {client!r}")
@@ -68,7 +73,7 @@ class Rows(nn.Module):
             raise ValueError(f"if_exists must be 'warn', 'keep' or 'replace', not {if_exists!r}")
         super().__init__()
         self._include = include or (lambda _: True)
-        self._maker = Maker(client, self._include, prefix, init, staleness, if_exists)
+        self._maker = Maker(client, self._include, prefix, init, staleness, if_exists, unbounded)
         self.collections = nn.ModuleDict()
         self._remotes: dict[str, Remote] = {}
         self._steps, self._entries = Steps(self.collections), Entries()
@@ -169,7 +174,7 @@ class Rows(nn.Module):
 
         Each rank reads its own shards. The other arguments are as for :meth:`import_from`.
         """
-        self._before_use(is_training=False)
+        self._before_export()
         theirs = _moving.Model(model, self._steps.ranks, banks_of(self)[0].weight().device)
         for key, it in self._by_key(tables).items():
             theirs.write(key, it, optimizer_state)
@@ -186,7 +191,7 @@ class Rows(nn.Module):
             with rows.exporting():
                 dcp.save({"model": model, "optimizer": optimizer}, checkpoint_id=folder)
         """
-        self._before_use(is_training=False)
+        self._before_export()
         exported = partial(_moving.Exported.tensor, ranks=self._steps.ranks)
         self._entries.with_rows = partial(exported, name=_moving.WEIGHTS)
         with ExitStack() as undo:
@@ -223,6 +228,13 @@ class Rows(nn.Module):
         if unknown := set(names or ()).difference(it.config.name for it in found.values()):
             raise ValueError(f"`tables` has {sorted(unknown)}, which are not among the tables on the cluster")
         return {key: it for key, it in found.items() if names is None or it.config.name in names}
+
+    def _before_export(self) -> None:
+        if self._maker.unbounded:
+            raise ValueError(
+                "TorchRec has no place for the ids of unbounded tables. Use Client.export_parts."
+            )
+        self._before_use(is_training=False)
 
     def _before_use(self, is_training: bool) -> None:
         if self._entries.awaited:

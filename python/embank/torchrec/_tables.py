@@ -39,6 +39,7 @@ class Moved:
     """For each of its features, the key of the result."""
     settings: Mapping[str, Any]
     """FBGEMM's."""
+    takes_any_id: bool
 
 
 @dataclass(eq=False)
@@ -98,6 +99,8 @@ class _Features(Features):
 
 def _within_bounds(bags: Bags, heights: Any, moved: list[Moved]) -> Bags:
     """As FBGEMM does, except that it leaves out an id of -1 on a GPU. So TorchRec can take all rows back."""
+    if moved[0].takes_any_id:
+        return bags
     ids = bags.ids.view(np.uint64)
     if not len(beyond := np.flatnonzero(ids >= heights.repeat(np.diff(bags.ends, prepend=0)))):
         return bags

@@ -41,6 +41,7 @@ pub fn catalog() -> Catalog {
             weight_decay: 0.0,
             corrects_eps: false,
             decays_first: false,
+            skips_correction: false,
         },
         Optimizer::sgd(0.1),
         Optimizer::sgd(0.1),

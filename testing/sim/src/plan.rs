@@ -421,6 +421,7 @@ fn draw_table(usual: TableSpec, rng: &mut SmallRng) -> TableSpec {
         weight_decay: 0.0,
         corrects_eps: false,
         decays_first: false,
+        skips_correction: false,
     };
     let optimizer = pick(rng, &[usual.optimizer, row_wise, adam]);
     TableSpec { optimizer, dim: pick(rng, &[1, 8, 11, 16]), ..usual }

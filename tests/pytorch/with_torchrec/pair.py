@@ -28,7 +28,7 @@ TABLES = {
     "users": (300, 8, ["user"]),
     "hours": (24, 4, ["hour", "ad"]),
     "ads": (200, 16, ["ad", "seen"]),
-    "days": (30, 8, ["day"]),
+    "days": (30, 4, ["day"]),
     "history": (400, 8, ["past", "kind"]),
     "kinds": (20, 8, ["kind"]),
     "tags": (500, 8, ["tag"]),
@@ -114,7 +114,7 @@ class Model(nn.Module):
             configs(torchrec.EmbeddingConfig, "history", "kinds"), device, True
         )
         self.tags = torchrec.EmbeddingBagCollection(configs(bag, "tags"), is_weighted=True, device=device)
-        self.top, self.join = nn.Sequential(nn.Linear(88, 16), nn.Tanh(), nn.Linear(16, 1)), Join()
+        self.top, self.join = nn.Sequential(nn.Linear(84, 16), nn.Tanh(), nn.Linear(16, 1)), Join()
 
     def forward(self, batch):
         joined = self.join(self.bags(batch.features), self.lists(batch.features), self.tags(batch.weighted))

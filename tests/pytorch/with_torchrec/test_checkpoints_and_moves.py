@@ -27,7 +27,7 @@ def check_saves_and_loads_in_any_order(client, folder):
         place = folder / str(number)
         job.train(1)
         for call in ["rows", "others"][::order]:
-            job.rows.save(place) if call == "rows" else dcp.async_save(state, checkpoint_id=place).result()
+            job.rows.save(place) if call == "rows" else dcp.save(state, checkpoint_id=place)
         expected = job.train(2), job.weights()
         dcp.load(state, checkpoint_id=place)
         with pytest.raises(RowsMismatch, match=r"rows\.restore"):

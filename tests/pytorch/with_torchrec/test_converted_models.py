@@ -153,6 +153,27 @@ def test_embanks_own_collection_takes_a_real_jagged_tensor(client):
 def test_the_scoreboards_all_to_all_trains_as_sharded_torchrec_does(tmp_path):
     job = small_job(tmp_path, "clicks", hosts=2, ranks=2)
     real, *ours = logits_of(
-        job, [Contender("torchrec"), *(Contender("all-to-all", hops=it) for it in (1, 2))]
+        job,
+        [
+            Contender("torchrec"),
+            Contender("torchrec", hops=1),
+            *(Contender("all-to-all", hops=it) for it in (1, 2)),
+        ],
     )
     assert all((logits - real).norm() < 1e-4 * real.norm() for logits in ours)
+
+
+@pytest.mark.parametrize(
+    ("workload", "model"), [("clicks", "deepfm"), ("longtail", "deepfm"), ("ragged", "wide-and-deep")]
+)
+def test_the_scoreboards_forms_of_torchrec_train_alike(tmp_path, workload, model):
+    job = small_job(tmp_path, workload, hosts=2, ranks=1, model=model, lr=0.0025)
+    forms = [
+        Contender("torchrec", "f32", 1),
+        Contender("embank.torchrec", slack=0),
+        Contender("torchrec", "int8", 1),
+    ]
+    with embank.local() as client:
+        exact, *others = logits_of(job, [Contender("all-to-all", hops=1), *forms], client.address)
+    errors = [(it - exact).norm() / exact.norm() for it in others]
+    assert max(errors[:2]) < 1e-3 and 0 < errors[2] < 5e-2, errors

@@ -96,9 +96,10 @@ def check_an_evaluation_sees_held_gradients(client, _folder):
     job = Job(new_rows(client, staleness=embank.Staleness(slack=1)), RowWiseAdagrad, ADAGRAD)
     job.train(1, 40)
     job.model.eval()
+    (plain := Job()).model.eval()
     with torch.no_grad():
         losses = job.train(2)
-        (plain := Job().set_weights(job.weights())).model.eval()
+        plain.set_weights(job.weights())
         assert_close(losses, plain.train(2))
 
 

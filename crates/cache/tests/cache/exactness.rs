@@ -24,6 +24,7 @@ const OPTIMIZERS: [Optimizer; 4] = [
         weight_decay: 0.0,
         corrects_eps: false,
         decays_first: false,
+        skips_correction: false,
     },
 ];
 

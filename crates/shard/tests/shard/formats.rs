@@ -24,6 +24,7 @@ fn entries() -> Vec<LogEntry> {
         weight_decay: 0.0625,
         corrects_eps: false,
         decays_first: false,
+        skips_correction: false,
     };
     let spec = TableSpec { dim: 2, optimizer, init: Init::Normal { mean: 2.0, std: 4.0, seed: 3 } };
     let staleness = Staleness { slack: Some(8.0), read_bound: 4, write_bound: 5, adaptive: true };

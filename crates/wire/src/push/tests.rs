@@ -206,7 +206,16 @@ fn whole_rows_pass_only_with_a_state_that_steps_can_leave() {
         check(&push_as(Contents::WholeRows, &spec, ROW, update), &spec).is_ok()
     };
     let (lr, eps, weight_decay, corrects_eps, decays_first) = (0.1, 1e-8, 0.0, true, false);
-    let adam = Optimizer::Adam { lr, beta1: 0.9, beta2: 0.99, eps, weight_decay, corrects_eps, decays_first };
+    let adam = Optimizer::Adam {
+        lr,
+        beta1: 0.9,
+        beta2: 0.99,
+        eps,
+        weight_decay,
+        corrects_eps,
+        decays_first,
+        skips_correction: false,
+    };
     let adagrad = spec(1).optimizer;
     assert!(passes(adagrad, -1.0, &[2.0]) && passes(adam, -1.0, &[0.1, 1.0, -3.0, 9.0]));
     assert!(!passes(adagrad, 1.0, &[-2.0]) && !passes(adagrad, 1.0, &[]) && !passes(adagrad, 3e38, &[2.0]));
