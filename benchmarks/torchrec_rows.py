@@ -34,7 +34,8 @@ class Tuned(AllToAll):
         nn.Module.__init__(self)
         self.job, self.wire, self.sharded, self.ids_group = job, wire, [], dist.new_group()
         self.router, self.mover = ThreadPoolExecutor(1), ThreadPoolExecutor(1)
-        for weights in job.weights():
+        self.weights = job.weights()
+        for weights in self.weights:
             config = torchrec.EmbeddingConfig(*weights.shape, "rows", init_fn=lambda _: None)
             whole = torchrec.EmbeddingCollection([config], META)
             sharder = EmbeddingCollectionSharder(fused_settings(job), codecs(job, wire, weights.shape[1]))

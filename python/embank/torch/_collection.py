@@ -44,6 +44,15 @@ class KeyedTensor:
     def length_per_key(self) -> list[int]:
         return self._widths
 
+    def offset_per_key(self) -> list[int]:
+        return list(accumulate(self._widths, initial=0))
+
+    def key_dim(self) -> int:
+        return 1
+
+    def device(self) -> torch.device:
+        return self._values.device
+
     def to_dict(self) -> dict[str, Tensor]:
         return dict(zip(self._keys, torch.split(self._values, self._widths, dim=1), strict=True))
 

@@ -114,7 +114,7 @@ def _attached_rule(name: str, weight: torch.Tensor, given: Optimizer | None) -> 
     if not (attached := vars(weight).get("_in_backward_optimizers")):
         return given
     kind, group, rule = type(attached[0]), attached[0].param_groups[0], None
-    adagrads = {
+    adagrads: dict[str, Callable[..., Optimizer]] = {
         "torch.optim.adagrad.Adagrad": Adagrad,
         "torchrec.optim.rowwise_adagrad.RowWiseAdagrad": RowwiseAdagrad,
     }

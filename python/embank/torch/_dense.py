@@ -122,6 +122,8 @@ class Step:
     def end(self) -> None:
         for gate in self.gates:
             gate.step = None
+        for gate in self.gates:  # Another rule may have stopped halfway, at a table.
+            gate.refuse_other_rules()
 
 
 def _gates_of(optimizer: Optimizer, outer: Sequence[Optimizer] = ()) -> list[Gate]:

@@ -19,7 +19,7 @@ STAND_IN = "(tables on embank)"
 
 @cache
 def follow_torchrec() -> None:
-    """Has ``DistributedModelParallel`` leave a converted collection as it is, or refuse one that is in part."""
+    """Has ``DistributedModelParallel`` leave a converted collection alone, and refuse a mixed one."""
     from torchrec.distributed import embedding, embeddingbag
     from torchrec.distributed.planner import storage_reservations
 
@@ -50,8 +50,8 @@ def _shard_or_refuse(
 def refuse_sharding(collection: nn.Module) -> None:
     if tables := _tables_in(collection):
         raise WeightError(
-            f"TorchRec's DistributedModelParallel would replace embank's tables {sorted(tables)} by new ones. "
-            "To move only some of a collection's tables, use embank.torchrec.Rows in place of convert."
+            f"TorchRec's DistributedModelParallel would replace embank's tables {sorted(tables)} by new "
+            "ones. To move only some of a collection's tables, use embank.torchrec.Rows in place of convert."
         )
 
 

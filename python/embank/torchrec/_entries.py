@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any, NoReturn
 
 import torch
 from torch import Tensor
-from torch.distributed.checkpoint import ChunkStorageMetadata
+from torch.distributed.checkpoint.metadata import ChunkStorageMetadata
 
 from embank import Table
 from embank.torch._errors import RowsMismatch, is_accepting
@@ -115,6 +115,6 @@ class _Entry(MomentTensor):
 
 def _not_a_tensor(table: Table) -> RowsMismatch:
     return RowsMismatch(
-        f"the rows of {table.name!r} are on the cluster, and not in the state dict. To bring TorchRec's there, "
-        "call rows.import_from(model or checkpoint) before the load. To take them out, see rows.exporting()."
+        f"the rows of {table.name!r} are on the cluster, and not in the state dict. To bring TorchRec's "
+        "there, call rows.import_from(model or checkpoint) first. To take them out, see rows.exporting()."
     )

@@ -11,10 +11,9 @@ import torch
 import torch.distributed as dist
 from torch import Tensor
 from torch._subclasses.fake_tensor import FakeTensorMode
-from torch.distributed.checkpoint import ChunkStorageMetadata, WriteItem
 from torch.distributed.checkpoint._storage_utils import _storage_setup
-from torch.distributed.checkpoint.metadata import MetadataIndex, TensorProperties
-from torch.distributed.checkpoint.planner import TensorWriteData, WriteItemType
+from torch.distributed.checkpoint.metadata import ChunkStorageMetadata, MetadataIndex, TensorProperties
+from torch.distributed.checkpoint.planner import TensorWriteData, WriteItem, WriteItemType
 
 import embank
 from embank.torch._errors import RowsMismatch, WeightError
@@ -114,9 +113,8 @@ class Checkpoint:
     """One that ``torch.distributed.checkpoint`` has written. Its own reader takes each shard whole."""
 
     def __init__(self, place: Any, ranks: Ranks, prefix: str | None) -> None:
-        self._reader: Any = (
-            place if hasattr(place, "read_metadata") else _storage_setup(None, place, reader=True)
-        )
+        setup: Any = _storage_setup
+        self._reader = place if hasattr(place, "read_metadata") else setup(None, place, reader=True)
         self._metadata = self._reader.read_metadata()
         self._tensors, self._ranks, self._prefix = self._metadata.state_dict_metadata, ranks, prefix
         self._turn, self._starts = 0, dict[MetadataIndex, int]()
@@ -183,7 +181,7 @@ class Checkpoint:
                 saved = torch.load(self._reader._slice_file(file, where), weights_only=True)
             if isinstance(saved, Hollow):
                 raise RowsMismatch(
-                    f"{self._reader.path} only names the rows of {key}, since rows.save() was not called there"
+                    f"{self._reader.path} only names the rows of {key}, and lacks rows.save()'s part"
                 )
             if not saved.is_contiguous() or saved.storage_offset():
                 raise ValueError(

@@ -30,9 +30,9 @@ from embank.torchrec._tables import Moved
 class Rows(nn.Module):
     """The tables of one TorchRec model that live on a cluster. See ``docs/guide/torchrec.md``.
 
-    Each keeps the optimizer, rate and first values that the script gives TorchRec, and steps in every backward
-    pass. It is named after its module, such as ``sparse.embedding_bags.users``. **Every rank must make the
-    same calls,** of the model and of this object, as for TorchRec's own sharded tables.
+    Each keeps the optimizer, rate and first values that the script gives TorchRec, and steps in each
+    backward pass. It is named after its module, such as ``sparse.embedding_bags.users``. **Every rank must
+    make the same calls,** of the model and of this object, as for TorchRec's own sharded tables.
 
     It is a module that holds those tables, so ``embank.torch`` takes it in place of a model.
 
@@ -100,7 +100,7 @@ class Rows(nn.Module):
         return [choosing(it, self) for it in (default_sharders(**options) if sharders is None else sharders)]
 
     def drain(self) -> None:
-        """Returns once every update so far is acknowledged. An evaluation, a save or an export does it too."""
+        """Returns once every update so far is acknowledged. Evaluations, saves and exports do it too."""
         self._steps.drain()
 
     def save(self, folder: str | os.PathLike[str], **options: Any) -> Any:
@@ -231,9 +231,7 @@ class Rows(nn.Module):
 
     def _before_export(self) -> None:
         if self._maker.unbounded:
-            raise ValueError(
-                "TorchRec has no place for the ids of unbounded tables. Use Client.export_parts."
-            )
+            raise ValueError("TorchRec cannot hold the ids of unbounded tables. Use Client.export_parts.")
         self._before_use(is_training=False)
 
     def _before_use(self, is_training: bool) -> None:

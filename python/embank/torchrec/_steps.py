@@ -20,8 +20,8 @@ from embank.torchrec._tables import Moved
 class Steps:
     """Drives one ``embank.torch.Optimizer`` for all of a model's collections.
 
-    A backward pass pushes its gradients. The step is finished, and raises its errors, in the fused optimizer's
-    ``step()``, or else before the tables are next used.
+    A backward pass pushes its gradients. The step is finished, and raises its errors, in the fused
+    optimizer's ``step()``, or else before the tables are next used.
     """
 
     def __init__(self, tables: nn.Module) -> None:

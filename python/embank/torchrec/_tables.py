@@ -9,7 +9,7 @@ from typing import Any
 
 import numpy as np
 import torch
-from torch import Tensor, nn
+from torch import Tensor
 from torchrec import EmbeddingBagCollection, JaggedTensor
 
 import embank.torch
@@ -20,7 +20,7 @@ from embank.torch._kernels import regular_form
 from embank.torchrec._inputs import on_host
 
 
-def contents(collection: Any) -> tuple[list[Any], str, nn.ModuleDict]:
+def contents(collection: Any) -> tuple[list[Any], str, Any]:
     """The configs of a collection that is not sharded, and the name and value of its tables' attribute."""
     if isinstance(collection, EmbeddingBagCollection):
         return collection.embedding_bag_configs(), "embedding_bags", collection.embedding_bags

@@ -162,10 +162,10 @@ class Job:
         self.optimizer = CombinedOptimizer([self.model.fused_optimizer, self.dense])
         self.state = {"model": self.model, "optimizer": self.optimizer}
 
-    def train(self, seed, steps=6, after_step=lambda: None, **options):
+    def train(self, seed, steps=6, after_step=lambda: None):
         """Returns the losses."""
         pipeline, losses = TrainPipelineSparseDist(self.model, self.optimizer, self.device), []
-        source = batches(seed, steps, **options)
+        source = batches(seed, steps)
         for _ in range(steps):
             losses.append(pipeline.progress(source))
             after_step()

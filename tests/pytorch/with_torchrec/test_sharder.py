@@ -64,6 +64,18 @@ def with_dropped_batches(job):
     return losses
 
 
+def with_variable_batches(job):
+    """On a CPU, TorchRec cannot pool them from tables of several kinds, and its sequences get no gradient."""
+    outputs = []
+    for batch in batches(1, 6, is_variable=True):
+        lists, tags = job.model.module.lists(batch.features).wait(), job.model.module.tags(batch.weighted)
+        outputs.append(
+            [tags.values(), {key: (it.values(), it.lengths().long()) for key, it in lists.items()}]
+        )
+        tags.values().sin().mean().backward()
+    return outputs, job.weights()
+
+
 def check_rules(client, _folder):
     fused = {"optimizer": EmbOptimType.EXACT_ROWWISE_ADAGRAD, "learning_rate": 0.05, "eps": 1e-3}
     clipped = {"learning_rate": 0.5, "gradient_clipping": True, "max_gradient": 1e-3}
@@ -75,7 +87,7 @@ def check_rules(client, _folder):
 def check_loops(client, _folder):
     assert_alike(*pair(client, rule=torch.optim.Adagrad, settings=ADAGRAD), without_the_fused_optimizer)
     assert_alike(*pair(client), with_dropped_batches)
-    assert_alike(*pair(client), lambda it: it.train(1, is_variable=True))
+    assert_close(*map(with_variable_batches, pair(client)))
     comm_ops.set_gradient_division(False)
     assert_alike(*pair(client), lambda it: it.train(1))
 
@@ -198,6 +210,14 @@ def test_ids_beyond_the_table_and_the_outputs_type_are_as_in_fbgemm(alone, clien
         assert torch.equal(ours([50, 49, -2]), ours([0, 49, 0])) and ours([0]).dtype == torch.bfloat16
     with pytest.raises(IndexError, match="outside its 50 rows"):
         one_table(client, fused={"bounds_check_mode": BoundsCheckMode.FATAL})[0]([50])
+
+
+def test_unbounded_tables_take_any_id_and_cannot_go_back(alone, client):
+    ours, rows = one_table(client, options={"unbounded": True})
+    ids = [0, 50, -1, 2**62]
+    assert torch.equal(ours(ids), torch.from_numpy(rows.tables[0].read(torch.tensor(ids).numpy())[0]))
+    with pytest.raises(ValueError, match="unbounded"), rows.exporting():
+        pass
 
 
 def test_training_on_from_an_earlier_runs_rows_is_warned_of(alone, client):

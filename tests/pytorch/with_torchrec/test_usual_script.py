@@ -50,7 +50,8 @@ def test_through_a_save_a_resume_on_more_ranks_and_a_servers_death(tmp_path):
         run(SCRIPT, 3, "--load halfway --steps 100 --save found", kill_a_primary)
         first, expected, found = map(weights, ("first", "expected", "found"))
         with embank.connect(cluster.address) as client:
-            assert len(names := [it.name for it in client.tables()]) == 3 and not victims
+            names = [it.name for it in client.tables()]
+            assert len(names) == 3 and not victims
             found |= {it: torch.from_numpy(client.table(it).read(range(len(found[it])))[0]) for it in names}
     torch.testing.assert_close(found, expected, rtol=0, atol=2e-5)
     assert all((expected[key] - it).abs().max() > 2e-3 for key, it in first.items())
