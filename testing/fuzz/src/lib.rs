@@ -57,6 +57,9 @@ pub fn catalog() -> Catalog {
         retention: if id < 3 { Retention::default() } else { bounded },
         is_imported: false,
         starts_with_short_leases: false,
+        inherits: None,
+        salt: None,
+        closed_by: 0,
     });
     Catalog { revision: 1, last_table: TableId(4), tables: tables.collect(), ..Catalog::default() }
 }
