@@ -250,7 +250,7 @@ class Testbed:
     def run(self, job, contender, host_mbit, server_mbit=None):
         hosts, servers, address = self.machines("host", job.hosts, host_mbit), [], None
         with tempfile.TemporaryDirectory(dir=self.options.data) as data, ExitStack() as stack:
-            if contender.kind == "embank":
+            if contender.is_ours:
                 is_apart = server_mbit is not None
                 servers = self.machines("server", self.options.servers, server_mbit) if is_apart else []
                 address = self.start_cluster(servers or hosts, data, stack)
