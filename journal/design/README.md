@@ -58,6 +58,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [state-dicts-and-moments](state-dicts-and-moments.md): a state dict holds the weight, and a copy names a moment.
 - [what-a-resume-may-change](what-a-resume-may-change.md): what a resume may change, and what it must tell.
 - [what-a-model-says-about-its-tables](what-a-model-says-about-its-tables.md): following or refusing what a model says about its tables.
+- [torchrec](torchrec.md): a sharder inside a TorchRec job, moving in and out, and TorchRec as a rival.
 
 ## Using it and running it
 
@@ -73,6 +74,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [ending-a-job](ending-a-job.md): who decides how long a leaving trainer waits, updates that were never stepped, and what `bytes` counts.
 - [convert](convert.md): moving a model's tables in one line, and finding its ids in a batch.
 - [defaults](defaults.md): first values and a rate that train, one local cluster for a job, and clients that nobody closes.
+- [versions](versions.md): serving a model that no one machine holds, at one step.
 - [deltas](deltas.md): changed rows for serving, finding them without a sweep, the follower that a new server killed, and why a delta does not rest.
 - [security](security.md): TLS, tokens and strangers.
 - [protobuf](protobuf.md): a format that can gain a field, and what an older process must not ignore.

@@ -10,10 +10,10 @@ use embank_checkpoint::export::{
 use embank_checkpoint::interrupt::INTERRUPT_CHECK_INTERVAL;
 use embank_checkpoint::row_file::OnProgress;
 use embank_planted::planted;
-use embank_rows::ShardId;
+use embank_rows::{ShardId, ShardSalt, TableId};
 use embank_shard::RowBlock;
 use embank_wire::transfer::{Pace, Progress, SnapshotInfo, TableBlock};
-use embank_wire::{Cause, FileFault, LogIndex};
+use embank_wire::{Cause, FileFault, LogIndex, TableInfo};
 
 use crate::transfers::{MAX_RELAYED_SHARDS, RemoteJob, Transfers, unexpected};
 use crate::{Error, Operator, Result};
@@ -22,14 +22,14 @@ use crate::{Error, Operator, Result};
 #[derive(Clone, Debug, Default)]
 pub struct ExportOptions {
     // Off by default. Gain: only changed rows are written. With 20 million rows of 64 floats on an idle
-    // cluster, a full export took 4.0 s, and a delta of 100,000 rows 67 ms (docs/guide/serving.md).
+    // cluster, a full export took 4.0 s, and a delta of 100,000 rows 67 ms (docs/guide/exports.md).
     // Why off: a delta needs an earlier export, and a new reader has to apply them all.
     // Turn on: to refresh a table that is being served.
     // Journal: journal/design/deltas.md.
     /// Write a delta that follows this export: the URL of its index, or of a folder for the latest one there.
     pub since: Option<String>,
     // `f16` and `int8` are off by default. Gain: a row of 64 floats with its id takes 136 or 76 bytes in
-    // place of 264 (docs/guide/serving.md).
+    // place of 264 (docs/guide/exports.md).
     // Why off: they round. `f16` errs by up to 0.05% of a weight or 3e-8, and `int8` by 0.4% of the row's
     // largest or 1.2e-38. What that costs a model is not measured.
     // Turn on: if the files' size or a reader's memory is the limit.
@@ -129,7 +129,7 @@ impl Transfers {
         if_too_old: IfTooOld,
     ) -> Result<ExportIndex> {
         let created = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64();
-        let catalog = self.catalog()?;
+        let catalog = self.open_catalog(|table| table.name == name)?;
         let table = catalog.named(name).ok_or_else(|| Cause::TableNotFound { table: name.into() })?;
         let positions = vec![LogIndex(0); self.shards as usize];
         let mut index = ExportIndex {
@@ -142,13 +142,14 @@ impl Transfers {
             cursor: Cursor {
                 cluster: self.id,
                 history: catalog.history,
-                table: table.id,
+                table: table.rows_id(),
                 positions,
                 lineages: Vec::new(),
             },
             rows: 0,
             removed: 0,
             parts: Vec::new(),
+            salt: Some(table.shard_salt()).filter(|&it| it != ShardSalt::of_table(name)),
         };
         index.since = previous.map(|previous| continuation(previous, &index)).transpose()?;
         check_vacant(location, &index)?;
@@ -157,6 +158,7 @@ impl Transfers {
         let prefix = format!("{folder}part-{:08x}-", embank_link::random::<u32>());
         let export = Export {
             location,
+            table: table.id,
             index: &index,
             previous: previous.map(|it| &it.cursor),
             prefix: &prefix,
@@ -165,10 +167,18 @@ impl Transfers {
         let shards = self.for_each_shard("export", MAX_RELAYED_SHARDS, |shard, on_progress| {
             export.write_shard(self, shard, on_progress)
         });
-        let shards = shards.inspect_err(|error| location.note_interrupt(error));
-        for (shard, (snapshot, parts)) in
-            shards.inspect_err(|_| discard(location, &prefix))?.into_iter().enumerate()
+        let shards = shards.inspect_err(|error| {
+            location.note_interrupt(error);
+            discard(location, &prefix);
+        });
+        // A roll-back gives the rows to a table of another id.
+        let is_heir = |it: &TableInfo| it.id != table.id && it.rows_id() == table.rows_id();
+        if matches!(shards, Err(Error::Refused(Cause::TableDropped { .. })))
+            && self.catalog()?.tables.iter().any(is_heir)
         {
+            return self.export_after(name, location, dtype, previous, if_too_old);
+        }
+        for (shard, (snapshot, parts)) in shards?.into_iter().enumerate() {
             index.cursor.positions[shard] = snapshot.position;
             if let Some(since) = index.since.as_mut().filter(|_| snapshot.is_whole) {
                 since.positions[shard] = LogIndex(0);
@@ -286,7 +296,7 @@ fn check_vacant(location: &Location, index: &ExportIndex) -> Result<()> {
 }
 
 /// Removes the files whose paths start with `prefix`, as far as it can.
-fn discard(location: &Location, prefix: &str) {
+pub(crate) fn discard(location: &Location, prefix: &str) {
     let folder = prefix.rsplit_once('/').map_or("", |(folder, _)| folder);
     remove_files(location, folder, |name| name.starts_with(prefix));
 }
@@ -309,6 +319,8 @@ fn is_part(name: &str) -> bool {
 
 struct Export<'a> {
     location: &'a Location,
+    /// What the shards call the table now.
+    table: TableId,
     /// It has no parts or positions yet.
     index: &'a ExportIndex,
     /// What a delta follows.
@@ -330,7 +342,7 @@ impl Export<'_> {
         let since = self.previous.map(|it| it.positions[shard.0 as usize]);
         let lineage = self.previous.map(|it| it.lineage(shard.0 as usize)).unwrap_or_default();
         let mark = lineage.mark_at(since.unwrap_or_default()).unwrap_or_default();
-        let wanted = [(cursor.table, since.unwrap_or_default())];
+        let wanted = [(self.table, since.unwrap_or_default())];
         // The time between deltas is their rest, and whoever asks for them sets it.
         let pace = if since.is_some() { Pace::Full } else { Pace::Gentle };
         let mut prefixes = (0..).map(|attempt| match attempt {

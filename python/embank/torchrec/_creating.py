@@ -11,7 +11,7 @@ import torch
 from torchrec.modules.embedding_modules import get_embedding_names_by_table
 
 from embank import Client, Staleness
-from embank._config import Init
+from embank._config import Init, Storage
 from embank.torch._convertible import warn_of_eviction
 from embank.torch._creating import NewTable, create_tables
 from embank.torch._first_values import traced_init
@@ -32,6 +32,7 @@ class Maker:
     prefix: str
     init: Init | None
     staleness: Staleness | None
+    storage: Storage | None
     if_exists: str
     unbounded: bool
 
@@ -62,7 +63,7 @@ class Maker:
                 self._create([NewTable(new.name, weights, None, optimizer=new.optimizer)])
 
         ranks.on_first(create)
-        given = {"staleness": self.staleness}
+        given = {"staleness": self.staleness, "storage": self.storage}
         tables = self.client.table_many(
             {it.name: {"dim": it.parameter.shape[1], "optimizer": it.optimizer, **given} for it, *_ in wanted}
         )
@@ -83,4 +84,4 @@ class Maker:
 
     def _create(self, tables: list[NewTable]) -> None:
         if_exists = "replace" if self.if_exists == "replace" else "keep"  # The script may yet restore them.
-        create_tables(self.client, tables, None, self.init, self.staleness, if_exists)
+        create_tables(self.client, tables, None, self.init, self.staleness, self.storage, if_exists)

@@ -13,7 +13,7 @@ from torch import nn
 
 import embank.torch
 from embank import Client, Job, Staleness, Table
-from embank._config import Init
+from embank._config import Init, Storage
 from embank.torch._errors import WeightError
 from embank.torch._moments import record_of
 from embank.torch._ranks import Ranks
@@ -40,7 +40,7 @@ class Rows(nn.Module):
         client: The cluster.
         include: Takes a table's config, and says whether it moves. By default all do.
         init: Replaces the configs' ``init_fn``.
-        staleness: For all the tables.
+        staleness, storage: For all the tables, as in :meth:`embank.Client.table`.
         prefix: Goes before each table's name, to tell models on one cluster apart.
         if_exists: What to do about a table that has been trained before: ``"keep"`` its rows, ``"replace"``
             them, or keep them and ``"warn"`` if training begins without a load.
@@ -59,6 +59,8 @@ class Rows(nn.Module):
         *,
         init: Init | None = None,
         staleness: Staleness | None = None,
+        # "int16" is off by default: see `Storage` in crates/rows/src/storage.rs.
+        storage: Storage | None = None,
         prefix: str = "",
         # "keep" and "replace" are off by default: see `convert` in torch/_convert.py.
         if_exists: Literal["warn", "keep", "replace"] = "warn",
@@ -73,7 +75,7 @@ class Rows(nn.Module):
             raise ValueError(f"if_exists must be 'warn', 'keep' or 'replace', not {if_exists!r}")
         super().__init__()
         self._include = include or (lambda _: True)
-        self._maker = Maker(client, self._include, prefix, init, staleness, if_exists, unbounded)
+        self._maker = Maker(client, self._include, prefix, init, staleness, storage, if_exists, unbounded)
         self.collections = nn.ModuleDict()
         self._remotes: dict[str, Remote] = {}
         self._steps, self._entries = Steps(self.collections), Entries()

@@ -5,6 +5,7 @@ from functools import partial
 import pytest
 import torch
 import torch.distributed as dist
+import torch.distributed.checkpoint as dcp
 import torchrec
 from fbgemm_gpu.split_embedding_configs import EmbOptimType, SparseType
 from fbgemm_gpu.split_table_batched_embeddings_ops_training import BoundsCheckMode, WeightDecayMode
@@ -132,6 +133,29 @@ def test_outputs_come_in_the_order_of_the_configs(alone, client):
     assert list(job.model.module.lists(batch.features).keys()) == list(whole.lists(batch.features))
 
 
+def test_a_model_with_all_its_tables_moved_trains_saves_and_moves_on_any_device(
+    alone, client, device, tmp_path
+):
+    """It runs none of FBGEMM's kernels, so their build for CPUs will do."""
+    plain, job = Model(device=CPU), Job(new_rows(client, include=None), device=device)
+    job.rows.import_from(plain)
+    job.model.load_state_dict(plain.state_dict())
+    expected = []
+    for batch in batches(1, 12):
+        expected.append(plain(batch)[0])
+        for (name, it), slope in zip(
+            plain.named_parameters(), torch.autograd.grad(expected[-1], [*plain.parameters()]), strict=True
+        ):
+            it.data -= slope * (0.05 if name.startswith("top") else 0.5)
+    job.rows.save(tmp_path)
+    dcp.save(job.state, checkpoint_id=tmp_path)
+    job.train(2)
+    job.rows.restore(tmp_path)
+    dcp.load(job.state, checkpoint_id=tmp_path)
+    assert_close([it.cpu() for it in job.train(1, 12)], expected)
+    assert_close(job.weights(), dict(plain.state_dict()))
+
+
 def test_tables_of_a_hundred_billion_rows(alone, client):
     tables = {name: (10**11 if rows > 100 else rows, *rest) for name, (rows, *rest) in TABLES.items()}
     (job := Job(new_rows(client), tables=tables)).train(1)
@@ -145,8 +169,8 @@ def test_a_pipelines_batches_are_announced_two_steps_ahead_and_copied_once(
     steps, copies, announce, copy = [], [], _packed.announce, _inputs._copy
     monkeypatch.setattr(_packed, "announce", lambda *it: (steps.append(it[1]), announce(*it)))
     monkeypatch.setattr(_inputs, "_copy", lambda it: copies.append(it in _inputs._MOVES) or copy(it))
-    Job(new_rows(client, lambda it: it.name == "users")).train(1, 8)
-    assert steps == [1] + [2] * 6
+    Job(new_rows(client, include=None), device=device).train(1, 8)
+    assert steps == [1] * 3 + [2] * 18
     assert embank.torch._device.is_host(device) or not any(copies), "ids came back from the device"
 
 

@@ -470,11 +470,7 @@ mod tests {
             inherits: None,
             salt: None,
             closed_by: 0,
-            ..TableInfo::new(
-                TableId(id),
-                name,
-                TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros },
-            )
+            ..TableInfo::new(TableId(id), name, TableSpec::new(1, Optimizer::sgd(1.0), Init::Zeros))
         };
         let tables = &mut map.catalog.tables;
         tables.extend((1..=4096).map(|id| table(id, format!("{id:x>128}"))));
