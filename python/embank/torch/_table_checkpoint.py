@@ -12,6 +12,7 @@ import torch.distributed as dist
 from torch import nn
 
 from embank import Checkpoint, Moment, Table, TableInfo, UpdatesLost, _checkpoints, _native
+from embank._tuning import tunable
 from embank.torch._bank import Bank
 from embank.torch._errors import RowsMismatch
 from embank.torch._job import (
@@ -277,6 +278,8 @@ def _named_changes(table: Table, now: TableInfo, saved: TableInfo) -> dict[str, 
     fixed: dict[str, Any] = {"dim": table.dim}
     if "optimizer" in named:
         fixed["optimizer"] = replace(table.info.optimizer, lr=saved.optimizer.lr)
+        if type(saved.optimizer) is type(table.optimizer):
+            fixed["optimizer"] = replace(fixed["optimizer"], **tunable(saved.optimizer))
         if getattr(named["optimizer"], "corrects_eps", None) is False:  # Then `convert` has chosen it.
             corrects_eps = getattr(saved.optimizer, "corrects_eps", False)
             fixed["optimizer"] = replace(fixed["optimizer"], corrects_eps=corrects_eps)
@@ -292,7 +295,10 @@ def _named_changes(table: Table, now: TableInfo, saved: TableInfo) -> dict[str, 
                 "in another way, restore it with Client.restore, export it and import it again."
             )
     keys = named.keys() & {"staleness", "retention", "storage"}
-    return {key: getattr(now, key) for key in keys if getattr(now, key) != getattr(saved, key)}
+    changes = {key: getattr(now, key) for key in keys if getattr(now, key) != getattr(saved, key)}
+    if "optimizer" in named and tunable(table.optimizer) != tunable(saved.optimizer):
+        changes["optimizer"] = replace(saved.optimizer, **tunable(table.optimizer))
+    return changes
 
 
 def tables_of(banks: Iterable[Bank]) -> list[Table]:

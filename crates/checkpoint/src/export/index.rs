@@ -15,6 +15,7 @@ const FORMAT: u32 = 1;
 /// The same, of a table whose optimizer a release that reads only [`FORMAT`] would take for another.
 const FORMAT_OF_EXACT_ADAM: u32 = 2;
 /// The same, of a table with a salt of its own, whose rows earlier releases would look for in the wrong shards.
+/// Also of a table whose Adam skips its bias correction.
 const FORMAT_OF_OWN_SALT: u32 = 3;
 
 /// What a full export or a delta holds.
@@ -119,7 +120,9 @@ impl ExportIndex {
         let json = serde_json::to_string_pretty(self).expect("an index is plain data");
         let fields = json.strip_prefix("{\n").expect("an index is an object");
         let format = if self.spec.optimizer.is_exact_adam() { FORMAT_OF_EXACT_ADAM } else { FORMAT };
-        seal(if self.salt.is_some() { FORMAT_OF_OWN_SALT } else { format }, fields)
+        let is_uncorrected =
+            matches!(self.spec.optimizer, embank_rows::Optimizer::Adam { skips_correction: true, .. });
+        seal(if self.salt.is_some() || is_uncorrected { FORMAT_OF_OWN_SALT } else { format }, fields)
     }
 
     fn is_consistent(&self) -> bool {
