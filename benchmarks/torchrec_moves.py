@@ -13,8 +13,9 @@ import torch.distributed.checkpoint as dcp
 import torchrec
 from fbgemm_gpu.split_embedding_configs import EmbOptimType
 from runner import ROOT, Options, print_table
-from torchrec.distributed import DistributedModelParallel, ShardingPlan, sharding_plan
+from torchrec.distributed import DistributedModelParallel, sharding_plan
 from torchrec.distributed.embedding import EmbeddingCollectionSharder
+from torchrec.distributed.types import ShardingPlan
 
 import embank.torchrec
 

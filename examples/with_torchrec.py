@@ -64,7 +64,8 @@ def main(args):
     model = DistributedModelParallel(model, device=device, plan=plan, sharders=sharders)
 
     weights = dict(in_backward_optimizer_filter(model.named_parameters()))
-    dense = KeyedOptimizerWrapper(weights, lambda it: torch.optim.SGD(it, lr=0.2))
+    dense = KeyedOptimizerWrapper(weights, lambda it: torch.optim.SGD(it, lr=0.1, momentum=0.5))
+    dense.init_state()
     optimizer = CombinedOptimizer([model.fused_optimizer, dense])
     state = {"model": model, "optimizer": optimizer, "step": 0}
     if args.load:

@@ -61,6 +61,8 @@ def check_moves_through_checkpoints(client, folder):
     _moving._PIECE_BYTES = 2000
     for number, options in enumerate([{}, ROWWISE, BY_COLUMNS]):
         plain, ours, back = Job(**options), Job(new_rows(client), **options), Job(**options)
+        for job in () if options else (plain, ours, back):
+            del job.state["optimizer"]  # Beside TorchRec's shards, `dcp` loads no state that has no tensor.
         plain.train(1)
         dcp.save(plain.state, checkpoint_id=(there := folder / f"in{number}"))
         ours.rows.restore(there)

@@ -102,7 +102,7 @@ def check_a_nan_on_one_rank(client, _folder):
     with pytest.raises(ValueError, match="skipped the last backward pass"):
         job.optimizer.step()
     assert_close(job.weights(), before)
-    assert_alike(Job().set_weights(before), job, lambda it: it.train(3))
+    assert_alike(Job().set_weights(before), job, lambda it: it.train(3, 20))
 
 
 def check_an_evaluation_sees_held_gradients(client, _folder):
