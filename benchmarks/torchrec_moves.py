@@ -85,9 +85,9 @@ def run_rank(rank, ranks, options, folder, address):
     if address:
         timed(lambda: rows.import_from(folder / "in"))
     else:
-        look_up(ids[rank::ranks]).square().sum().mul(ranks).backward()
+        look_up(ids.chunk(ranks)[rank]).square().sum().mul(ranks).backward()
         dcp.save(state, checkpoint_id=folder / "in")
-    look_up(ids[rank::ranks]).sin().sum().mul(ranks).backward()
+    look_up(ids.chunk(ranks)[rank]).sin().sum().mul(ranks).backward()
     with torch.no_grad():
         after_the_step = look_up(ids)
     if address:

@@ -70,7 +70,9 @@ def main(args):
     state = {"model": model, "optimizer": optimizer, "step": 0}
     if args.load:
         rows.restore(args.load)  # embank
-        dcp.load(state, checkpoint_id=args.load)
+        dcp.load(
+            state, checkpoint_id=args.load, planner=dcp.DefaultLoadPlanner(flatten_sharded_tensors=False)
+        )
 
     steps = range(state["step"], args.steps)
     schedule = torch.optim.lr_scheduler.LambdaLR(
