@@ -81,7 +81,7 @@ def test_any_save_comes_back_whatever_has_happened_since_and_a_reader_follows_by
             assert everything(client) == saves[chosen]
             client.export("ads", served, since=served)
             reader.refresh()
-            assert (reader.lookup(IDS).tobytes(), len(reader)) == (contents(client)[0], saves[chosen][1][0])
+            assert (reader.lookup(IDS).tobytes(), reader.rows) == (contents(client)[0], saves[chosen][1][0])
 
 
 def test_the_delta_after_a_roll_back_has_only_the_rows_that_had_changed(client, tmp_path):
@@ -102,7 +102,7 @@ def test_a_survivor_that_has_only_read_is_shut_out_although_no_row_has_changed(c
         table = open_table(survivor)
         table.lookup(IDS[:10])
         roll_back(client, tmp_path)
-        with pytest.raises((embank.TableDropped, embank.UpdatesLost)):  # noqa: PT012
+        with pytest.raises((embank.TableDropped, embank.UpdatesLost)):
             table.update(IDS[:10], np.ones((10, DIM), np.float32))
             table.flush()
     assert client.table_stats("ads") == (10, 10)

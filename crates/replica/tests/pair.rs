@@ -54,10 +54,17 @@ impl Pair {
         Self::with(machines, 4096, 0)
     }
 
+    /// Its logs are short, so that a few pushes bring several flushes.
     fn with(machines: [&str; 2], min_log_bytes: u64, reserve_bytes: u64) -> Self {
+        Self::with_log_share(0.2, machines, min_log_bytes, reserve_bytes)
+    }
+
+    fn with_log_share(log_share: f64, machines: [&str; 2], min_log_bytes: u64, reserve_bytes: u64) -> Self {
         let config = ReplicaConfig {
+            log_share,
             min_log_bytes,
             batch_bytes: 256,
+            min_in_memory: 1.0,
             writer_expiry: EXPIRY,
             ..ReplicaConfig::default()
         };
@@ -341,28 +348,36 @@ fn push_in_a_hurry(pair: &mut Pair, writer: WriterId, sequences: std::ops::Range
 }
 
 #[test]
-fn a_busy_replica_keeps_its_disk_under_twice_its_rows() {
-    let mut pair = Pair::with(["one", "other"], USUAL_LOG_BYTES, 0);
-    let writer = pair.open();
-    let peak = push_in_a_hurry(&mut pair, writer, 1..2000);
-    assert!(peak <= 2.0 && pair.updates() > 1990 * 40, "{peak}");
+fn a_busy_replica_keeps_its_disk_under_twice_its_rows_unless_it_has_room_to_write_less() {
+    let [tight, roomy] = [(0, 2.0), (u64::MAX, 3.5)].map(|(spare_bytes, most)| {
+        let mut pair =
+            Pair::with_log_share(ReplicaConfig::default().log_share, ["one", "other"], USUAL_LOG_BYTES, 0);
+        let writer = pair.open();
+        pair.replicas[0].0.set_spare_disk(spare_bytes);
+        let peak = push_in_a_hurry(&mut pair, writer, 1..2000);
+        assert!(peak <= most && pair.updates() > 1990 * 40, "{peak}");
+        pair.replicas[0].0.stats().bytes_saved
+    });
+    assert!(roomy < tight * 2 / 3, "{roomy} and {tight}");
 }
 
 #[test]
 fn a_flush_that_finds_no_room_goes_on_when_there_is_some() {
-    let mut pair = Pair::with(["one", "other"], USUAL_LOG_BYTES, 1 << 30);
-    let writer = pair.open();
-    push_in_a_hurry(&mut pair, writer, 1..300);
-    pair.replicas[0].1.fs_mut().set_capacity(Some(1 << 30));
-    push_in_a_hurry(&mut pair, writer, 300..600);
-    let stuck_at = pair.replicas[0].0.report().base;
-    pair.wait(Duration::from_secs(3));
-    assert_eq!(pair.replicas[0].0.report().base, stuck_at);
+    for (log_share, pushes) in [(0.2, 300), (1.0, 1500)] {
+        let mut pair = Pair::with_log_share(log_share, ["one", "other"], USUAL_LOG_BYTES, 1 << 30);
+        let writer = pair.open();
+        push_in_a_hurry(&mut pair, writer, 1..pushes);
+        pair.replicas[0].1.fs_mut().set_capacity(Some(1 << 30));
+        push_in_a_hurry(&mut pair, writer, pushes..2 * pushes);
+        let stuck_at = pair.replicas[0].0.report().base;
+        pair.wait(Duration::from_secs(3));
+        assert_eq!(pair.replicas[0].0.report().base, stuck_at);
 
-    pair.replicas[0].1.fs_mut().set_capacity(None);
-    pair.wait(Duration::from_secs(3));
-    push_in_a_hurry(&mut pair, writer, 600..900);
-    assert!(pair.replicas[0].0.report().base.index.0 > 600);
+        pair.replicas[0].1.fs_mut().set_capacity(None);
+        pair.wait(Duration::from_secs(3));
+        push_in_a_hurry(&mut pair, writer, 2 * pushes..3 * pushes);
+        assert!(pair.replicas[0].0.report().base.index.0 > 2 * pushes);
+    }
 }
 
 /// A pair whose table has these rows, each pushed once.
@@ -644,6 +659,9 @@ fn digest_after_a_restart(fs: SimFs) -> u64 {
 fn a_replica_that_is_out_of_memory_gives_back_that_of_however_few_rows_go() {
     let mut pair = pair_with_rows(20_000, 0, |_| {});
     pair.replicas.iter_mut().for_each(|it| it.0.set_headroom(Headroom { memory: false, disk: true }));
+    // A removal makes it save all rows, whose addresses take some memory in blocks as small as these.
+    delete(&mut pair, 1..2);
+    pair.wait(Duration::from_secs(1));
     let before = pair.replicas.each_ref().map(|it| it.0.memory_bytes());
     delete(&mut pair, (0..20_000).step_by(10));
     pair.wait(Duration::from_secs(1));
@@ -814,7 +832,8 @@ fn a_backup_that_is_catching_up_is_sent_no_more_rows_than_will_fit() {
     let budget = pair.replicas[1].0.memory_bytes() + 400_000;
     let (disk, found) = Disk::open(pair.replicas[1].1.fs_mut().clone(), DiskConfig::default()).unwrap();
     let settings = embank_shard::ShardConfig::new(ShardId(0), 1, 0);
-    pair.replicas[1] = (Replica::new(settings, member(1), ReplicaConfig::default(), found, pair.now), disk);
+    let config = ReplicaConfig { min_in_memory: 1.0, ..ReplicaConfig::default() };
+    pair.replicas[1] = (Replica::new(settings, member(1), config, found, pair.now), disk);
     pair.replicas[1].0.set_memory_share(MemoryShare { rows_bytes: budget, queue_bytes: usize::MAX });
     pair.slow_to_save = Some((1, Vec::new()));
     pair.obey(&pair.map.clone());

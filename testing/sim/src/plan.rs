@@ -6,7 +6,7 @@ use std::time::Duration;
 use embank_cache::CacheConfig;
 use embank_placement::{ClusterSettings, Durability};
 use embank_replica::ReplicaConfig;
-use embank_rows::{Format, Init, Optimizer, TableSpec, mix};
+use embank_rows::{Format, Init, Optimizer, Storage, TableSpec, mix};
 use embank_wire::{Retention, Staleness, TableInfo};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -72,6 +72,8 @@ pub struct Plan {
     pub training: Training,
     /// With this, every trainer runs so many iterations, drains and closes. None dies or gives up.
     pub script: Option<u64>,
+    /// Whether trainers take a drain's empty steps one by one.
+    pub drains_step_by_step: bool,
     /// Whether they object to steps.
     pub objections: Objections,
     /// Whether a launcher changes the members of their synchronous job, where it would otherwise start it again.
@@ -106,6 +108,8 @@ pub struct Plan {
     pub cache: CacheConfig,
     /// The replicas' bounds and paces.
     pub replica: ReplicaConfig,
+    /// With this, replicas have memory for only some of their rows.
+    pub tier: Option<crate::TierPlan>,
     /// How many closed writers a shard remembers.
     pub tombstones: usize,
     /// For how many entries a shard keeps the log's checksum.
@@ -134,6 +138,7 @@ impl Plan {
             workers: 3,
             training: Training::Undeclared,
             script: None,
+            drains_step_by_step: false,
             objections: Objections::Never,
             has_launcher: false,
             host_timeout: None,
@@ -169,11 +174,14 @@ impl Plan {
                 batch_bytes: 256,
                 min_log_bytes: 8192,
                 log_share: 0.2,
+                min_in_memory: 1.0,
+                max_replay: Duration::from_secs(300),
                 save_bytes_per_s: 8192,
                 copy_bytes_per_s: 8192,
                 scrub_period: Duration::from_secs(10),
                 writer_expiry: Duration::from_secs(60),
             },
+            tier: None,
             tombstones: 1024,
             checksums: 1 << 16,
             latency: Duration::from_millis(1),
@@ -314,6 +322,15 @@ impl Plan {
         self
     }
 
+    /// The same plan with every other table of weights in 16 bits, under any optimizer, and with logs of any length.
+    pub(crate) fn with_int16(mut self) -> Self {
+        let rng = &mut SmallRng::seed_from_u64(mix(mix(self.seed)));
+        self.weights.iter_mut().step_by(2).for_each(|spec| spec.storage = Storage::Int16);
+        self.replica.log_share = pick(rng, &[0.2, 1.0, 5.0]);
+        self.replica.max_replay = Duration::from_micros(pick(rng, &[100, 1_000_000]));
+        if rng.random_bool(0.3) { self.with_penalties() } else { self }
+    }
+
     /// The same plan with a `ttl`, and with so many rows that the rarest are updated about once in that time.
     pub(crate) fn with_ttl(mut self) -> Self {
         let ttl = pick(&mut SmallRng::seed_from_u64(mix(self.seed)), &[1.5, 3.0, 3.0, 6.0]);
@@ -349,6 +366,9 @@ impl Plan {
             mishaps: 0.0,
             disk_latency: calm.disk_latency,
             drift: 0.0,
+            tier: None,
+            // On the compact wire a push is rounded by the state that was last read, which single steps go on reading.
+            drains_step_by_step: self.lossy_wire != Format::Compact || self.is_lossless(),
             ..self.clone()
         }
     }

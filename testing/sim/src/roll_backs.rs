@@ -101,6 +101,7 @@ impl RollBacks {
         };
         let Some(table) = state.catalog().named(TABLE).cloned() else { return };
         part.next_turn = env.now + PAUSE;
+        env.oracle.forgetful_tables.insert(table.id);
         let target = table.inherits.map(|_| self.targets[table.closed_by as usize][number]);
         part.read(state, &table, target, env);
         if let Some(first) = table.inherits {
@@ -234,6 +235,9 @@ impl Part {
             Stage::Loading(offered) if offered < rows.len() => {
                 let next = rows.values().skip(offered).take(ROWS_PER_LOAD);
                 let block = RowBlock::from_bytes(next.flat_map(|row| row.clone().into_bytes()).collect());
+                if !state.fetch_block(table.id, &block, &mut Default::default()) {
+                    return self.stage = Stage::Loading(offered);
+                }
                 let entry = state.load_entry(table.id, &block).expect("the block is sound");
                 let is_whole = matches!(&entry, Some(LogEntry::Load { rows, .. }) if *rows == block);
                 env.count("loads that spared unchanged rows", (!is_whole).into());

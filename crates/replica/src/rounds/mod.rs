@@ -139,6 +139,7 @@ impl Rounds {
         }
         let step_time =
             if part == Part::Free { self.time_step(&push, logged, core.now) } else { Duration::ZERO };
+        core.fetch_early(|shard, wait| shard.fetch_pushes([&push], wait));
         let round = self.open.entry(job).or_insert_with(|| OpenRound::new(tag, history, core.now));
         round.add(StagedPart {
             growth_bytes: shard.max_push_growth_bytes(&push),
@@ -152,7 +153,8 @@ impl Rounds {
         self.staged.insert(writer, (job, host));
         let ends_first_parts = part == Part::First && round.has_all_first_parts();
         self.progress += u64::from(part == Part::Free || ends_first_parts);
-        if ends_first_parts || (part == Part::Last && round.is_complete()) {
+        let may_complete = part == Part::Last || (part.is_drain() && member.is_none());
+        if ends_first_parts || (may_complete && round.is_complete()) {
             round.stopwatch.count_wait_for(host, ends_first_parts, core);
         }
         Ok(())
@@ -261,6 +263,11 @@ impl Rounds {
         round.is_complete() || deadline.is_some_and(|deadline| core.now >= deadline)
     }
 
+    /// See [`OpenRound::fetch`].
+    pub fn fetch(&mut self, job: JobId, shard: &Shard) -> bool {
+        self.open.get_mut(&job).expect("the job has an open round").fetch(shard)
+    }
+
     /// See [`OpenRound::refusals`].
     pub fn refusals(&self, job: JobId, shard: &Shard) -> Option<Vec<Refusal>> {
         self.open[&job].refusals(shard)
@@ -285,6 +292,12 @@ impl Rounds {
         let round = self.take(job, now);
         round.members().values().for_each(|it| _ = self.times_recalled.remove(&it.writer));
         round
+    }
+
+    /// Stages the `rest` of a job's drain again, whose earlier steps have just been logged.
+    pub fn put_back(&mut self, job: JobId, rest: OpenRound) {
+        self.staged.extend(rest.members().iter().map(|(&host, member)| (member.writer, (job, host))));
+        self.open.insert(job, rest);
     }
 
     /// Drops a writer's staged parts.
