@@ -6,10 +6,10 @@ from pathlib import Path
 
 import numpy as np
 import torch
+import torch.distributed.checkpoint as dcp
 from torch.distributed.checkpoint.format_utils import dcp_to_torch_save
 
 import embank
-import embank.torch
 from harness import Cluster
 
 SCRIPT = Path(__file__).parents[3] / "examples/with_torchrec.py"
@@ -48,10 +48,12 @@ def test_through_a_save_a_resume_on_more_ranks_and_a_servers_death(tmp_path):
             for it in client.tables():
                 client.table(it.name).update([0], np.ones((1, it.dim), np.float32))
         run(SCRIPT, 3, "--load halfway --steps 100 --save found", kill_a_primary)
-        first, expected, found = map(weights, ("first", "expected", "found"))
+        first, expected = weights("first"), weights("expected")
         with embank.connect(cluster.address) as client:
             names = [it.name for it in client.tables()]
-            assert len(names) == 3 and not victims
-            found |= {it: torch.from_numpy(client.table(it).read(range(len(found[it])))[0]) for it in names}
-    torch.testing.assert_close(found, expected, rtol=0, atol=2e-5)
+            rows = {it: torch.from_numpy(client.table(it).read(range(len(first[it])))[0]) for it in names}
+    assert len(rows) == 3 and not victims
+    found = {key: torch.zeros_like(it) for key, it in first.items() if key not in rows}
+    dcp.load({"model": found}, checkpoint_id=tmp_path / "found")
+    torch.testing.assert_close(found | rows, expected, rtol=0, atol=2e-5)
     assert all((expected[key] - it).abs().max() > 2e-3 for key, it in first.items())

@@ -1,0 +1,52 @@
+# Inside a TorchRec job
+
+**The problem.** Most likely users have a TorchRec script. Its wrapper threw converted tables away, its pipeline could not trace them, `save` could not
+keep its shards, and a team could not bring its optimizer state. They also want only the huge tables to leave their GPUs.
+
+## A sharder, on `embank.torch`
+
+A prototype on the NumPy interface had matched TorchRec's losses to 1e-7. Converting first had not: a mixed collection's other tables became DDP replicas,
+and differed by 2e-2 with no error. The product is a sharder whose lookups, job, vote on NaNs, saves and roll-backs are all those of `embank.torch`.
+
+| Question | Options | Chosen |
+|---|---|---|
+| Where the tables' module hangs | As a child of the sharded collection, DDP would average a signal for it, and `model.parameters()` would have its weight | Outside the model, under `Rows`. As with fused tables, no script sees a gradient |
+| When a step ends | At the end of the backward pass, it would raise inside autograd | In the fused optimizer's `step()`, or else at the next use |
+| Two batches ahead, and ids from the host | A wrapper of the loader is a sixth line, and matches batches by order, which a dropped batch breaks. Looking up the stack for the pipeline is a guess about TorchRec's insides | `KeyedJaggedTensor.to` is wrapped. A copy belongs to the very tensor that it came from, and the next batch is guessed from the numbers of the moves. A wrong guess costs time only |
+| The silent checkpoint | Checking at the load forces an order on two calls, and misses `dcp.load` into a plain state dict, which never calls `load_state_dict` | Entries have TorchRec's keys and name a moment. Any write to one is noted, and the next use checks it |
+| The order of outputs | TorchRec's depends on a plan that no longer has our tables | That of the configs |
+| Ids beyond `num_embeddings` | Giving them rows would lose those rows on the way back | FBGEMM's meaning. `unbounded=True` gives that up, and refuses to export |
+
+**Adam.** FBGEMM corrects the bias by the number of all steps, and ours by each row's own. Late in training, a rare row's first step is then
+`0.1 / sqrt(0.001)`, or 3.2 times ours. `Adam(corrects_bias=False)` leaves the correction to the trainer, which folds it into the rate. That is exactly
+`SparseAdam`, and differs from FBGEMM only in where `eps` goes. FBGEMM has no Adam on CPUs, and its CPU kernel ignored weight decay under all three rules and all three modes
+that we tried. So those two are tested against their definitions, and never against FBGEMM itself.
+
+## Moving
+
+PyTorch's reader loads each saved shard whole, and a table-wise shard is the whole table. We find where a shard's numbers start in its file, by loading it
+under `FakeTensorMode`, and deal pieces of 16 MiB over the ranks. So the plan and the number of ranks that saved do not matter. On the way out, an entry gives
+`dcp.save` a list of pieces, and reads each from the cluster when it is asked.
+
+## Our wrong guesses
+
+Four differences that looked like ours were TorchRec's or PyTorch's own, with no embank in the process:
+
+- On a CPU, a sharded `EmbeddingCollection` gives a variable batch no gradient at all. Ours trains.
+- A row-wise table trained other rows than we had named when its ids were a strided view. That looked like a fault in importing the state, which was exact.
+- `dcp.load` raises "Missing key" for a fused SGD's empty state beside table-wise shards. The example passes `flatten_sharded_tensors=False`.
+- `dcp.async_save` cannot stage a `ShardedTensor`.
+
+FBGEMM's last release does not load under PyTorch 2.16, so the tests pin a nightly build.
+
+## `convert` beside TorchRec
+
+A collection that is converted whole is now hidden from TorchRec's sharders, and the planner counts no memory for our weights. A mixed one is still refused.
+Plain SGD and Adagrad from `apply_optimizer_in_backward` become the table's rule. We had refused them, since PyTorch steps in every pass. They now turn
+`in_backward` on, under which a second pass raises.
+
+## An optimizer's subclass
+
+We had judged a subclass by whether its code named `step`. That refused one that calls the inherited step by another name, and accepted one with a rule of
+its own that steps a scheduler. Now, until a step has reached PyTorch's rule, we keep a copy of the dense weights. A step that moves them without reaching it is undone and raises.
+One case is less tidy than before: a separate optimizer whose own rule writes to a table raises there, and the weights that it moved first stay moved.
