@@ -12,6 +12,7 @@ mod config;
 mod errors;
 mod fork_gate;
 mod imports;
+mod inputs;
 mod job;
 mod logs;
 mod named;
@@ -61,6 +62,7 @@ mod _native {
         config::{check_lr, default_table, defaults, round_as_stored},
         fork_gate::{after_fork_in_child, after_fork_in_parent, before_fork},
         imports::Import,
+        inputs::{bag_lengths, fingerprint},
         job::Job,
         named::{fetch, prefetch},
         packed::{OpenTables, Packed, add_up, announce, fetch_packed, merge, pack, packed_updates},
