@@ -134,7 +134,7 @@ class Checkpoint:
         found = [it for it in self._tensors if f".{it}".endswith(f".{ending}")]
         if len(found) > 1 and ending not in found:
             raise ValueError(f"the checkpoint has {found}. Say which is the model's, as in prefix='model.'.")
-        return min(found, key=len, default="")  # type: ignore[no-any-return]
+        return min(found, key=len, default="")
 
     def _pieces(self, moved: Moved, keys: dict[str, str]) -> Iterator[Piece]:
         height = moved.config.num_embeddings

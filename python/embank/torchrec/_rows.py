@@ -256,7 +256,7 @@ class Rows(nn.Module):
         moments = self._maker.client.moments(names) if self._steps.ranks.is_first else []
         if trained := [name for name, it in zip(names, moments, strict=False) if it.updates]:
             warnings.warn(
-                f"the tables {trained} have been trained before, and this model goes on from their rows. Pass "
+                f"the tables {trained} have been trained before, and this model gets their rows. Pass "
                 'if_exists="keep" if you mean that, "replace" to start afresh, or another prefix.',
                 RuntimeWarning,
                 stacklevel=2,

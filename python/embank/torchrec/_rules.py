@@ -14,7 +14,7 @@ from torchrec.distributed.utils import optimizer_type_to_emb_opt_type
 import embank
 from embank._config import Optimizer
 
-_DEFAULTS = {
+_OF_FBGEMM = {
     name: it.default
     for name, it in inspect.signature(SplitTableBatchedEmbeddingBagsCodegen.__init__).parameters.items()
 }
@@ -41,17 +41,17 @@ def fused_settings(name: str, weight: Tensor, of_sharder: Mapping[str, Any] | No
         given["optimizer"] = optimizer_type_to_emb_opt_type(kinds[0])
     given = {**(of_sharder or {}), **given}
     for key, value in given.items():
-        is_default = key in _DEFAULTS and value == _DEFAULTS[key]
+        is_default = key in _OF_FBGEMM and value == _OF_FBGEMM[key]
         if not (is_default or key in _FOLLOWED or key.startswith(_IRRELEVANT)):
             raise refusal(name, f"{key}={value!r}", "Remove that setting")
-    return _DEFAULTS | given
+    return _OF_FBGEMM | given
 
 
 def rule_of(name: str, settings: Mapping[str, Any]) -> Optimizer:
     kind, rate, eps = settings["optimizer"].name, float(settings["learning_rate"]), settings["eps"]
     decay, mode = (
         settings["weight_decay"],
-        type(_DEFAULTS["weight_decay_mode"])(settings["weight_decay_mode"]),
+        type(_OF_FBGEMM["weight_decay_mode"])(settings["weight_decay_mode"]),
     )
     match kind, mode.name:
         case "EXACT_ROWWISE_ADAGRAD", "L2":

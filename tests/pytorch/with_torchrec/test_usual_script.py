@@ -50,8 +50,8 @@ def test_through_a_save_a_resume_on_more_ranks_and_a_servers_death(tmp_path):
         run(SCRIPT, 3, "--load halfway --steps 100 --save found", kill_a_primary)
         first, expected = weights("first"), weights("expected")
         with embank.connect(cluster.address) as client:
-            names = [it.name for it in client.tables()]
-            rows = {it: torch.from_numpy(client.table(it).read(range(len(first[it])))[0]) for it in names}
+            tables = {f"{it.name}.weight": client.table(it.name) for it in client.tables()}
+            rows = {key: torch.from_numpy(it.read(range(len(first[key])))[0]) for key, it in tables.items()}
     assert len(rows) == 3 and not victims
     found = {key: torch.zeros_like(it) for key, it in first.items() if key not in rows}
     dcp.load({"model": found}, checkpoint_id=tmp_path / "found")
