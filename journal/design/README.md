@@ -59,6 +59,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [state-dicts-and-moments](state-dicts-and-moments.md): a state dict holds the weight, and a copy names a moment.
 - [what-a-resume-may-change](what-a-resume-may-change.md): what a resume may change, and what it must tell.
 - [what-a-model-says-about-its-tables](what-a-model-says-about-its-tables.md): following or refusing what a model says about its tables.
+- [torchrec](torchrec.md): a sharder inside a TorchRec job, moving in and out, and TorchRec as a rival.
 
 ## Using it and running it
 
