@@ -49,6 +49,7 @@ class Cut:
             self.transfers = tables[0].client._transfers(not holds)
             return self.transfers.cluster(), self.ask_shards(holds)
 
+        self.holds = holds
         ranks.on_all(come_to_rest, is_long=True)
         self._opened = on_any_rank(own, ranks)
         self.step: int = max(it[2] for it in self._opened)

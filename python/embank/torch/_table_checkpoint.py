@@ -79,7 +79,7 @@ def write_rows(cut: Cut, client: Client, url: str, replaces_earlier: bool) -> Ch
         except CheckpointLocked:
             if time.monotonic() > deadline:
                 raise
-    if checkpoint.moments != cut.moments:  # Others have written meanwhile, and one may have loaded the table.
+    if not cut.holds:  # Another may have loaded or replaced a table meanwhile.
         cut.ask_shards()
     cut.moments = checkpoint.moments
     return checkpoint
