@@ -99,7 +99,7 @@ def test_a_model_is_saved_there_with_the_workers_token_and_resumed_on_another_cl
     # Each takes several parts.
     rows, dense = np.random.default_rng(0).standard_normal((10_000, 1000), np.float32), torch.rand(5_000_000)
     with Cluster(tmp_path, servers=2, shards=2, server_flags=flags, env=tokens) as cluster:
-        monkeypatch.setenv("EMBANK_WORKER_TOKEN", tokens["EMBANK_WORKER_TOKEN"])
+        monkeypatch.setenv("EMBANK_TOKEN", tokens["EMBANK_WORKER_TOKEN"])
         with embank.connect(cluster.address) as client:
             with pytest.raises(embank.Denied):
                 client.checkpoint(url)
@@ -107,7 +107,7 @@ def test_a_model_is_saved_there_with_the_workers_token_and_resumed_on_another_cl
             for step in range(3):
                 table.overwrite(np.arange(len(rows)), rows + step)
                 embank.torch.save(url, state | {"dense": dense + step, "step": step}, wait=False, keep=2)
-    monkeypatch.delenv("EMBANK_WORKER_TOKEN")
+    monkeypatch.delenv("EMBANK_TOKEN")
     assert [it.values for it in embank.saves(url)] == [{"step": 1}, {"step": 2}]
     with embank.local(shards=3) as client:
         state = {"model": embank.torch.Embedding(table := client.table("wide", 1000))}

@@ -361,7 +361,7 @@ def pause_ranks_in_a_first_step(folder, saves, table, rank):
     def another_loads():
         dist.barrier()
         if rank == 0:
-            with patch.object(_generations, "_wait_for_other_jobs"):  # As if their connections were down.
+            with patch.object(_generations, "await_other_jobs"):  # As if their connections were down.
                 load(other, 10)
         dist.barrier()
 
@@ -447,7 +447,7 @@ def is_paused_job_shut_out(client, folder, shares_cache, empty_steps=0):
             list(pool.map(lambda it: it[1].step(), [early, late]))
         # The early one's rows are on a shard that the late one does not need.
         step_on(*early, row_on(early[0], 0))
-        with patch.object(_generations, "_wait_for_other_jobs"):  # As if their connections were down.
+        with patch.object(_generations, "await_other_jobs"):  # As if their connections were down.
             step_with_a_pause(*late, lambda: load(counter(client), 10), row_on(late[0], 1))
         list(pool.map(end, *zip(early, late, strict=True)))
     return values(client) == {10}
@@ -484,7 +484,7 @@ def test_a_load_amid_a_trainers_arrival_counts_on_all_shards_or_none(client, sha
     for loaded, delay_ms in zip(range(10, 70, 10), (0, 1, 2, 4, 8, 16), strict=True):
         with ExitStack() as stack, ThreadPoolExecutor(2) as pool:
             # As if their connections were down.
-            stack.enter_context(patch.object(_generations, "_wait_for_other_jobs"))
+            stack.enter_context(patch.object(_generations, "await_other_jobs"))
             for number, trainer in enumerate(trainers := [start(0), start(1)]):
                 loads = pool.map(partial(load, loader), [loaded] if number == racer else [])
                 time.sleep(delay_ms / 1000)
