@@ -178,8 +178,13 @@ impl Transfers {
         };
 
         let written = save.write_passes(created, needed.is_some());
-        let written =
-            written.and_then(|new| if is_cut { save.verify_inherited(&new).map(|()| new) } else { Ok(new) });
+        let written = written.and_then(|new| {
+            if is_cut {
+                save.verify_inherited(&new).map(|()| new)
+            } else {
+                needed.map_or(Ok(()), |needed| needed.check(&self.catalog()?)).map(|()| new)
+            }
+        });
         let written = written.inspect_err(|error| location.note_interrupt(error));
         // A table may have been dropped meanwhile, to make room for its restore.
         let written = written.and_then(|new| {

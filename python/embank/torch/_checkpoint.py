@@ -114,6 +114,8 @@ def save(
         client = tables_of(banks)[0].client
         ranks.on_first(lambda: await_background_save(url, to_end=tables or not wait))
         cut = Cut(banks, ranks, drain=drain if tables else None, holds=tables and not wait)
+        if tables and drain:
+            cut.start_job_afresh(banks, ranks)
         writer = SaveWriter(url, client, cut, has_rows=tables, tables_url=tables_url, keep=keep)
         if wait:
             if tables and ranks.size == 1 and is_in_step_with_others(tables_of(banks)):

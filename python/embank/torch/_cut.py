@@ -5,13 +5,14 @@ No round closes while the ranks are here. So all shards answer for that step.
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from typing import Any
 
 import embank
 from embank import Moment, Table, _generations, _native
 from embank.torch._bank import Bank
-from embank.torch._job import drain_for_save
+from embank.torch._job import end_jobs, suspend
 from embank.torch._members import members_of
 from embank.torch._ownership import on_any_rank
 from embank.torch._ranks import Ranks
@@ -59,6 +60,12 @@ class Cut:
         assert found is not None
         self.cluster, self.moments = found
 
+    def start_job_afresh(self, banks: Sequence[Bank], ranks: Ranks) -> None:
+        """After a drain. The job then goes on exactly as one that resumes from this cut."""
+        if ranks.size > 1:
+            with between_jobs(banks):
+                pass
+
     def ask_shards(self, holds: bool = False) -> dict[str, Moment]:
         """Raises if the job has been shut out: its dense state must not go with its successor's rows."""
         found = self.transfers.cut(self.needed, holds)
@@ -68,6 +75,27 @@ class Cut:
                 self.transfers.end_cut()
                 raise _generations.shut_out(name)
         return {name: Moment.parse(moment) for name, moment, _ in found}
+
+
+@contextmanager
+def between_jobs(banks: Sequence[Bank], *, rolls_back: bool = False) -> Iterator[None]:
+    """Ends the banks' jobs for the length of a block. Every rank must do this.
+
+    The next jobs begin at the banks' ``first_step``, which the block may set.
+    """
+    everyone = dict.fromkeys(it.membership for it in banks)
+    members = [it for it in everyone if it and (not it.job.closed or it.awaits_job())]
+    running = [it for it in members if not it.job.closed]
+    reached = [end_jobs([it.job], it.ranks, drain=not rolls_back, may_lose=rolls_back) for it in running]
+    suspend([it.job for it in running])
+    step = max([it.first_step for it in banks] + reached)
+    for bank in banks:
+        bank.first_step = step
+    try:
+        yield
+    finally:
+        for member in members:
+            member.declare(max(it.first_step for it in banks))
 
 
 def tables_of(banks: Iterable[Bank]) -> list[Table]:
@@ -98,8 +126,8 @@ def _await_updates(tables: Sequence[Table], drain: bool) -> None:
                 job._native.settle()
             elif not job.synchronous or job.hosts == 1:
                 continue
-            else:
-                drain_for_save(job)
+            elif job._drained_at != job.next_step:
+                job.drain()
             at_rest.add(job)
         except embank.JobEnded:  # A flush delivers whatever still can be.
             pass

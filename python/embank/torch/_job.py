@@ -26,8 +26,6 @@ _OF_OPTIMIZERS: WeakKeyDictionary[Job, set[object]] = WeakKeyDictionary()
 _MEMBERSHIPS: WeakKeyDictionary[Job, ref[Membership]] = WeakKeyDictionary()
 # Those that a restore has ended. The next one of their model declares another, if that one did not.
 _SUSPENDED: WeakSet[Job] = WeakSet()
-STARTED_AFRESH: WeakKeyDictionary[Job, int] = WeakKeyDictionary()
-"""The step of each job's last :func:`drain_for_save`."""
 
 
 class Membership:
@@ -226,15 +224,6 @@ def end_earlier_jobs(tables: Sequence[Table], ranks: Ranks) -> int:
     kept: list[bool] = []
     ranks.on_all(lambda: kept.extend(it._open().identity() in earlier for it in tables if earlier))
     return reached if any(ranks.gather(any(kept))) else 0
-
-
-def drain_for_save(job: Job) -> None:
-    """Drains a synchronous job. An optimizer's then goes on from the same state as one that resumes."""
-    if job in _OF_OPTIMIZERS:
-        job._native.start_afresh([it._open() for it in job.tables])
-        job._drained_at = STARTED_AFRESH[job] = job.next_step
-    elif job._drained_at != job.next_step:
-        job.drain()
 
 
 def is_in_step_with_others(tables: Sequence[Table]) -> bool:

@@ -14,7 +14,6 @@ from torch.utils.data import DataLoader
 from embank import Job
 from embank.torch._calls import MAX_BATCHES_AHEAD, Group, Watch, announce, new_calls
 from embank.torch._guess import Guesser
-from embank.torch._job import STARTED_AFRESH
 from embank.torch._lookup import Call
 from embank.torch._table_module import TableModule, job_of, table_modules
 from embank.torch._untouched import Untouched
@@ -232,8 +231,8 @@ class _Place:
     """The modules that were in train mode while the last batch was trained on, if it was."""
 
     def advance(self, job: Job | None) -> bool:
-        """Moves on to the next batch, and says whether that is the first in this job, or after a save."""
+        """Moves on to the next batch, and says whether that is the first in this job."""
         is_new_job, step = job is not None and job is not self.job, job.next_step if job else 0
         self.batches = 0 if is_new_job or step != self.step else self.batches + 1
         self.job, self.step = job, step
-        return is_new_job or (job is not None and not self.batches and STARTED_AFRESH.get(job) == step)
+        return is_new_job

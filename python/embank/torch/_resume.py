@@ -21,6 +21,7 @@ from embank._saves import own_tables
 from embank.torch import _migration, _per_rank, _sharded
 from embank.torch._bank import Bank
 from embank.torch._checkpoint import banks_in, find_banks, models_in, without_guests
+from embank.torch._cut import between_jobs
 from embank.torch._errors import RowsMismatch, is_accepting
 from embank.torch._gaps import take_over_gaps
 from embank.torch._moments import describe, is_at, is_trained_on, moments_of
@@ -30,7 +31,7 @@ from embank.torch._save_folder import SaveFolder
 from embank.torch._save_writer import await_background_save
 from embank.torch._saved import Saved
 from embank.torch._state_dict import Visit, visiting
-from embank.torch._table_checkpoint import RollBack, between_jobs, find_checkpoint, go_on_from
+from embank.torch._table_checkpoint import RollBack, find_checkpoint, go_on_from
 
 _ACCEPT = "resume inside `with embank.torch.accept_current_rows():`."
 

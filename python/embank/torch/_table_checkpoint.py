@@ -4,8 +4,8 @@ from __future__ import annotations
 
 import os
 import time
-from collections.abc import Collection, Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from collections.abc import Collection, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import replace
 from typing import Any
 
@@ -25,13 +25,11 @@ from embank import (
 )
 from embank._tuning import tunable
 from embank.torch._bank import Bank
-from embank.torch._cut import Cut, tables_of
+from embank.torch._cut import Cut, between_jobs, tables_of
 from embank.torch._errors import RowsMismatch
 from embank.torch._job import (
-    end_jobs,
     end_jobs_of_other_models,
     refuse_declared_jobs,
-    suspend,
 )
 from embank.torch._moments import REPLACED, record_of
 from embank.torch._ownership import Notes, on_any_rank, to_roll_back
@@ -60,6 +58,7 @@ def save_tables(
     banks, ranks, location = banks_of(model), Ranks(group), _native.absolute_url(os.fspath(url))
     with ranks.in_step():
         cut = Cut(banks, ranks, drain=True, holds=False)
+        cut.start_job_afresh(banks, ranks)
         checkpoint = ranks.on_first(lambda: write_rows(cut, banks[0].client, location, False))
         assert checkpoint is not None
         return reference_to(
@@ -277,24 +276,3 @@ def _details(checkpoint: Checkpoint) -> str:
     return (
         f"{checkpoint.created.isoformat()}, {sum(checkpoint.tables.values())} rows, {checkpoint.bytes} bytes"
     )
-
-
-@contextmanager
-def between_jobs(banks: Sequence[Bank], *, rolls_back: bool = False) -> Iterator[None]:
-    """Ends the banks' jobs for the length of a restore. Every rank must do this.
-
-    The next jobs begin at the banks' ``first_step``, which the block may set.
-    """
-    everyone = dict.fromkeys(it.membership for it in banks)
-    members = [it for it in everyone if it and (not it.job.closed or it.awaits_job())]
-    running = [it for it in members if not it.job.closed]
-    reached = [end_jobs([it.job], it.ranks, drain=not rolls_back, may_lose=rolls_back) for it in running]
-    suspend([it.job for it in running])
-    step = max([it.first_step for it in banks] + reached)
-    for bank in banks:
-        bank.first_step = step
-    try:
-        yield
-    finally:
-        for member in members:
-            member.declare(max(it.first_step for it in banks))
