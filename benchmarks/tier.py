@@ -53,7 +53,7 @@ def tier():
             with Pair(memory) as pair:
                 figures = train(pair, jobs[part], options)
                 if part == "unpaced" and memory == options.memory:
-                    figures["disk's reads/s"] = random_reads_per_s(list(pair.folder.rglob("extent-*")))
+                    figures["disk's reads/s"] = random_reads_per_s(list(pair.folder.glob("kept-*")))
                 print(part, memory, figures, flush=True)
 
 
@@ -130,6 +130,10 @@ def train(pair, flags, options):
     time.sleep(options.seconds * 0.65)
     last = pair.metrics()
     rise = Counter({name: last[name] - first[name] for name in last})
+    # The job drops its table as it ends.
+    for number, extent in enumerate(pair.folder.glob("*/shard-*/extent-*")):
+        with contextlib.suppress(FileNotFoundError):
+            os.link(extent, pair.folder / f"kept-{number}")
     job.communicate()
     assert job.returncode == 0, (pair.folder / "log").read_text()[-1500:]
     steps = rise["embank_rounds_total"] / SHARDS

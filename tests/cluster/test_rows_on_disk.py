@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 import embank
+import embank.serving
 from harness import NO_CACHE, Cluster, Load, Node, wait_until
 from harness.power import PowerDisk
 from harness.process import PATIENCE_S
@@ -36,7 +37,8 @@ def fill(table: embank.Table) -> None:
     rng = np.random.default_rng(1)
     for ids in IDS.reshape(-1, BATCH):
         table.update(ids, rng.random((BATCH, DIM), np.float32))
-    table.flush()
+        # A push has to fit in its shard's share of memory.
+        table.flush()
 
 
 def train(table: embank.Table, seed: int) -> None:
@@ -118,6 +120,16 @@ def test_a_checkpoint_under_load_restores_rows_that_were_on_disk(tmp_path: Path)
         assert all(metric(cluster, server, "shard_rows_on_disk") > ROWS / 2 for server in cluster.servers)
 
 
+def test_a_published_version_has_the_changed_rows_that_have_left_memory_since(tmp_path: Path) -> None:
+    cluster, url = Cluster(tmp_path, servers=1, shards=2, server_flags=memory_for(0.1)), tmp_path / "served"
+    with cluster, connect(cluster) as client:
+        fill(table := open_table(client))
+        for step in 1, 2:
+            train(table, step)
+            embank.serving.publish(url, [table], {}, step=step)
+        assert (embank.serving.Reader(url).lookup(IDS, table="t") == table.read(IDS)[0]).all()
+
+
 def test_an_eviction_takes_the_oldest_rows_though_they_are_on_disk(tmp_path: Path) -> None:
     with (
         Cluster(tmp_path, servers=2, shards=1, server_flags=memory_for(0.1)) as cluster,
@@ -176,14 +188,16 @@ def test_a_full_disk_stops_writes_but_no_read_and_a_drop_makes_room(tmp_path: Pa
     server.launcher = ["unshare", "--map-root-user", "--mount", "sh", "-c", mount, str(server.data)]
     with cluster, embank.connect(cluster.address, cache=NO_CACHE, timeout=8) as client:
         table, written = open_table(client), 0
-        with pytest.raises(embank.UpdatesLost, match="disk"):
+        with pytest.raises(embank.UpdatesLost, match="disk") as lost:
             for ids in IDS.reshape(-1, 200):
                 table.update(ids, np.ones((200, DIM), np.float32))
                 table.flush()
                 written += len(ids)
         assert metric(cluster, server, "shard_rows_on_disk") > written / 2
         versions = np.concatenate([table.read(ids)[1] for ids in IDS.reshape(-1, 1000)])
-        assert (versions == (np.arange(ROWS) < written)).all()
+        # One shard may have taken its part of the last batch.
+        assert (versions[:written] == 1).all() and not versions[written + 200 :].any()
+        assert versions.sum() == written + 200 - lost.value.refused
         assert metric(cluster, server, "memory_bytes") < metric(cluster, server, "memory_budget_bytes") * 1.2
         cluster.run("tables drop", "t")
         wait_until(lambda: not metric(cluster, server, "full"), "there is room again")

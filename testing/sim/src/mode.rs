@@ -206,7 +206,7 @@ impl Mode {
         #[rustfmt::skip]
         let models = [
             Repeatable, Repeatable, Undeclared, Exact, FreeRunning, Restarts, Retention, Retention, RemovalsInUse,
-            Admission, TableChanges, ManyTables, Loads, Moves,
+            Admission, TableChanges, ManyTables, Loads, Moves, RollBacks,
         ];
         models[mix(mix(seed)) as usize % models.len()]
     }

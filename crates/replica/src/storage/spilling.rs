@@ -21,7 +21,7 @@ impl MemoryShare {
 
     /// Whether a shard with cold rows should give back its free slots. The rows that it fetches reuse a few.
     pub(crate) fn has_idle_slots(self, shard: &Shard) -> bool {
-        shard.free_slots_bytes() > self.margin_bytes() / 4
+        shard.free_slots_bytes() > self.margin_bytes() / 8
     }
 
     /// The size of the rows that should leave memory now.

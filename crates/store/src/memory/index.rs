@@ -112,9 +112,11 @@ impl Index {
         self.place(tag).find(is_match)
     }
 
-    /// From now on, partitions get fuller before they split.
+    /// From now on, partitions get fuller before they split, and no memory waits for more of them.
     pub fn pack_densely(&mut self) {
-        self.max_lanes_used = DENSE_LANES_USED as u8;
+        if std::mem::replace(&mut self.max_lanes_used, DENSE_LANES_USED as u8) != self.max_lanes_used {
+            self.partitions.give_back_spare();
+        }
     }
 
     /// Puts `to` in the place of `from`, which is filed under `tag`.
