@@ -26,8 +26,8 @@ def wear():
     """
     parser = Options(wear)
     parser.add("--rows", 20_000_000)
-    parser.add("--shards", 4)
-    parser.add("--workers", 8)
+    parser.add("--shards", 8)
+    parser.add("--workers", 12)
     parser.add("--cycles", 1, "how many to count for each copy. With 0 it measures only the memory")
     parser.add("--flags", "", "more flags for `embank bench`, such as --storage int16")
     parser.add("--server-flags", "", "such as --log-share 0.2")
@@ -153,7 +153,7 @@ def int16():
     """The speed of native workers on rows of 16 bits and of 32, in alternating runs on uncapped links."""
     parser = Options(int16)
     parser.add("--runs", 3)
-    parser.add("--flags", "--workload standin --rows 10M --fill --workers 12 --hosts 4 --seconds 10")
+    parser.add("--flags", "--workload standin --rows 5M --fill --workers 12 --hosts 4 --seconds 6")
     args = parser.parse()
     speeds = {"f32": [], "int16": []}
     for _ in range(args.runs):

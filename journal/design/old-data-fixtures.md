@@ -15,6 +15,11 @@ records the rows, their counts, and the rows after one more step. That step is t
 A replica writes extents only after 128 MiB of log, so the script pushes zeros until then. Those vanish in the archive, but unpacked to about 570 MB, most of it used-up log files
 kept for reuse. The archive keeps one of those, and unpacks to 270 MiB. Python's `tarfile` took 40 s over that in its streaming mode, and about a second otherwise.
 
+The archives of formats 4 to 6 have only rows of four floats, in batches of eight. So no log had a compact block with a basis, or blocks of several widths, and a change of that decoder
+would have passed. Format 7's adds rounds of widths 64 and 19 with 140 rows, and takes 312 KiB.
+
+The fuzzers' seeds for `agent`, `entries` and `replies` were bytes written by hand, and went stale unnoticed when the types changed. Those targets now build their seeds from values when they start.
+
 ## Files that people make
 
 An import gave rows the ids 0, 1, 2 whenever a file's tensor of ids was not called `ids`. Now any tensor that could hold ids stops it, with the two ways to say what was meant.
