@@ -47,7 +47,7 @@ def in_each_snapshot(s3: FaultyS3, act: Callable[[int], object]) -> None:
     s3.fault = fault
 
 
-def test_a_restore_that_stages_a_table_again_gives_each_its_own_settings(tmp_path: Path) -> None:
+def test_a_restore_that_closes_a_table_again_gives_each_its_own_settings(tmp_path: Path) -> None:
     with Cluster(tmp_path, servers=1, shards=1) as cluster, embank.connect(cluster.address) as client:
         rates = {"ads": 3.0, "users": 5.0}
         for name, rate in rates.items():
@@ -56,8 +56,8 @@ def test_a_restore_that_stages_a_table_again_gives_each_its_own_settings(tmp_pat
         rivals = ["ads"]
 
         def passes_reply(_: bytes) -> bool:
-            """The answer to the staging is lost, and an import takes the first table over meanwhile."""
-            if rivals and b"(loading " in (cluster.coordinators[0].data / "cluster-map").read_bytes():
+            """The answer to the closing is lost, and an import takes the first table over meanwhile."""
+            if rivals and any(table["loading"] for table in client.status()["tables"]):
                 put(client, rivals.pop(), 7)
                 return False
             return True

@@ -67,10 +67,12 @@ def test_no_checkpoint_is_taken_without_a_table_that_is_being_restored(
     expected = contents(client)
     client.checkpoint(URL)
     client.drop_table("ads")
-    with restoring(s3, client, tables=["ads"]):
-        with pytest.raises(embank.Error, match="lack a table of checkpoint 1 that is being loaded"):
-            client.checkpoint(URL)
-        client.checkpoint("s3://models/elsewhere")
+    with ThreadPoolExecutor() as pool, embank.connect(client.address, timeout=2) as impatient:
+        with restoring(s3, client, tables=["ads"]):
+            waiting = pool.submit(client.checkpoint, "s3://models/elsewhere")
+            with pytest.raises(embank.Unavailable, match='"ads" is closed'):
+                impatient.checkpoint(URL)
+        assert list(waiting.result().tables) == ["ads", "other"]
     assert contents(client) == expected
     client.drop_table("ads")
     assert list(client.checkpoint(URL).tables) == ["other"], "a table that is only dropped is left out"

@@ -11,6 +11,7 @@ mod client;
 mod config;
 mod errors;
 mod fork_gate;
+mod imports;
 mod inputs;
 mod job;
 mod logs;
@@ -60,6 +61,7 @@ mod _native {
         client::{Client, Listing},
         config::{check_lr, default_table, defaults, round_as_stored},
         fork_gate::{after_fork_in_child, after_fork_in_parent, before_fork},
+        imports::Import,
         inputs::{bag_lengths, fingerprint},
         job::Job,
         named::{fetch, prefetch},

@@ -6,6 +6,7 @@
 //! The primary then logs the removal of the rows that have changed since the checkpoint, and after that those of the
 //! checkpoint's rows that the table lacks. Both are ordinary changes, which the next delta carries.
 
+use embank_planted::planted;
 use embank_rows::{RowId, TableId};
 use embank_store::{RowCursor, Selection};
 use embank_wire::{LogIndex, Mark, Refusal, RemovalCause, TableInfo};
@@ -72,7 +73,10 @@ impl Shard {
         let undone = undo.since.next()..self.tables[&undo.table.owner()].push_stats.closed_at;
         let mut rows_left = SLICE_ROWS;
         table.walk(&mut undo.cursor, |row| {
-            if undone.contains(&changed_at(row.header)) {
+            let is_undone = undone.contains(&changed_at(row.header));
+            planted!(Bug::HigherVersionStays, let is_undone = is_undone && { row.header.version }.age() == 1);
+            planted!(Bug::UndoSparesNewRows, let is_undone = is_undone && { row.header.version }.age() > 1);
+            if is_undone {
                 undo.found.push(row.header.id);
             }
             rows_left -= 1;
@@ -96,7 +100,7 @@ impl Shard {
     /// The entry that loads a `block`, once that is fetched for. An heir takes only the rows that it lacks, so it has to be given the newest copy
     /// of each first, and only once its undo is done.
     pub fn load_entry(&self, id: TableId, block: &RowBlock) -> Result<Option<LogEntry>, Refusal> {
-        let is_heir = self.listed(id.owner(), true)?.inherits.is_some();
+        let is_heir = self.listed(id.owner(), true).is_ok_and(|listed| listed.inherits.is_some());
         let Some(table) = self.tables.get(&id).filter(|_| is_heir) else {
             return Ok(Some(LogEntry::Load { table: id, rows: block.clone() }));
         };

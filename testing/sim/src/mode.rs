@@ -37,6 +37,8 @@ pub enum Mode {
     TableChanges,
     /// Undeclared clients, while rows of another table are removed and come back.
     Removals,
+    /// Undeclared clients, while another table is saved and rolled back in place, and a reader follows it.
+    RollBacks,
     /// Any kind of job, while rows of its last table are removed too.
     RemovalsInUse,
     /// The same, while all of its tables admit, expire and evict rows, under limits that change, and are checkpointed.
@@ -104,6 +106,8 @@ impl Mode {
             | Self::Moves
             | Self::Operator => Plan::draw(seed),
             Self::OneHostJobs => Plan { training: OneHostJobs, ..Plan::draw(seed) },
+            Self::RollBacks if seed % 2 == 1 => Plan::draw(seed).with_any_tier(),
+            Self::RollBacks => Plan::draw(seed),
             Self::Compact => Plan::draw_compact(seed),
             Self::Exact => Plan::draw_scripted(seed, one_of(&[Undeclared, OneHostJobs])),
             Self::Repeatable => Plan::draw_scripted(seed, Synchronous),
@@ -216,6 +220,7 @@ impl Mode {
         match self.model(plan.seed) {
             Self::TableChanges => nemesis::attack_with_table_changes(&mut world),
             Self::Removals => nemesis::attack_with_removals(&mut world, false),
+            Self::RollBacks => nemesis::attack_with_roll_backs(&mut world),
             Self::RemovalsInUse => nemesis::attack_with_removals(&mut world, true),
             Self::Retention => nemesis::attack_with_retention(&mut world),
             Self::LateRetention => nemesis::attack_with_late_retention(&mut world),
