@@ -33,6 +33,7 @@ class NewTable:
     parameter: torch.Tensor
     init: Init | None
     modules: list[Plain] = field(default_factory=list)
+    optimizer: Optimizer | None = None
 
 
 def create_tables(
@@ -50,7 +51,12 @@ def create_tables(
     def info_of(it: NewTable) -> TableInfo:
         dim = it.parameter.shape[1]
         return new_table(
-            it.name, dim, optimizer=optimizer, init=it.init, staleness=staleness, storage=storage
+            it.name,
+            dim,
+            optimizer=optimizer or it.optimizer,
+            init=it.init,
+            staleness=staleness,
+            storage=storage,
         )
 
     for group in _groups([it for it in weights if overwrite or it.name not in listed]):
