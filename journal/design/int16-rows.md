@@ -22,7 +22,7 @@ Short runs hide the harm, so the gate (`make bench CASE=rounding`) uses old rows
 | Row-wise Adagrad | 3 | +0.0008% (+0.0006 to +0.0011) | +8.9% |
 | Adagrad | 1 | -0.0007% | +8.0% |
 | Adam | 1 | +0.0014% | +1.3% |
-| FTRL | 1 | FTRL |
+| FTRL | 1 | -0.0005% | +7.8% |
 | SGD | 1 | -0.0002% | Diverges |
 
 ## Choices
@@ -53,3 +53,6 @@ On a quiet 32-core EPYC. Two servers with 40 million rows took 198.5 bytes of re
 
 A read waits for three or four cache lines in place of five or six, which pays for its decoding. A step does not gain that back: the largest value must be known before any is rounded, so decoding,
 the step, that reduction and encoding form one chain. Interleaving two rows might hide it, and was not tried. A whole job on uncapped links kept 0.979, 0.976 and 0.927 of its speed in three alternating pairs of 6 s.
+
+Two jobs that were not tuned to miss the aim of 0.95, in three pairs of 3 s on `clicks`: 0.928 (0.923 to 0.968) with 8 floats, and 0.930 (0.918 to 0.940) with 100 under Adam.
+They were not profiled. Both widths end in values that are rounded one by one, and Adam's state is copied out and back in each step.
