@@ -209,6 +209,7 @@ fuzz-%: .tools/bin/cargo-fuzz
 .PHONY: bench
 CASE ?= scoreboard
 NEEDS_scoreboard := .venv/torchrec.installed
+NEEDS_moves := .venv/torchrec.installed
 NEEDS_failover := .tools/bin/etcd
 NEEDS_detection := .tools/bin/etcd .tools/bin/nft
 NEEDS_rebuild := $(NEEDS_detection)
