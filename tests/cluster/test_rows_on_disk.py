@@ -126,7 +126,7 @@ def test_a_published_version_has_the_changed_rows_that_have_left_memory_since(tm
         fill(table := open_table(client))
         for step in 1, 2:
             train(table, step)
-            embank.serving.publish(url, [table], {}, step=step)
+            embank.serving.publish(url, [table], {}, step=step, dtype="f32")
         assert (embank.serving.Reader(url).lookup(IDS, table="t") == table.read(IDS)[0]).all()
 
 
