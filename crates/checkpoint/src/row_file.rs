@@ -32,8 +32,8 @@ const REMOVED: u32 = TableId::MAX.0 + 1;
 /// The size of the log entries that a restore or an import makes.
 pub const LOAD_BYTES: usize = 1 << 20;
 
-/// A load waits for two disks, so several must be on their way to keep those busy.
-const LOADS_IN_FLIGHT: usize = 8;
+/// A load waits for two disks, so several must be on their way to keep those busy. Each takes some megabytes on both holders.
+const LOADS_IN_FLIGHT: usize = 3;
 
 #[derive(FromBytes, IntoBytes, Immutable)]
 #[repr(C)]

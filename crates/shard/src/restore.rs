@@ -21,6 +21,9 @@ use crate::tier::fetching::FetchWait;
 
 /// The rows that one step looks at. That takes under a millisecond.
 const SLICE_ROWS: usize = 1 << 13;
+/// An undo's tombstones may take one part in this many of their table's memory, and so many bytes in any case.
+const TOMBSTONES_PART: u64 = 128;
+const MIN_TOMBSTONE_BYTES: u64 = 256 << 10;
 
 /// A walk over an heir, in search of the rows that have changed since a checkpoint.
 pub struct Undo {
@@ -104,14 +107,20 @@ impl Shard {
         let Some(table) = self.tables.get(&id).filter(|_| is_heir) else {
             return Ok(Some(LogEntry::Load { table: id, rows: block.clone() }));
         };
-        let (given, mut lacking) =
-            (block.rows(table.spec.row_floats()).map_err(invalid)?, RowBlockBuilder::default());
-        for (row, stored) in given.clone().zip(fetch_headers(given.map(|row| (table, row.header.id)))) {
-            if stored.is_none() {
-                lacking.add(row.header, row.floats);
-            }
-        }
+        let given = block.rows(table.spec.row_floats()).map_err(invalid)?;
+        let stored = fetch_headers(given.clone().map(|row| (table, row.header.id)));
+        let rows = Vec::from_iter(given.zip(stored).filter(|(_, stored)| stored.is_none()));
+        let mut lacking = RowBlockBuilder::new(rows.len() * RowBlock::row_bytes(table.spec.row_floats()));
+        rows.iter().for_each(|(row, _)| lacking.add(row.header, row.floats));
         Ok((lacking.bytes() > 0).then(|| LogEntry::Load { table: id, rows: lacking.finish() }))
+    }
+
+    /// Whether the tombstones of an undo take so much memory that a flush should free them.
+    pub fn has_undone_much(&self) -> bool {
+        let mut closed = self.tables.sparse().filter(|table| table.is_loading);
+        closed.any(|it| {
+            it.tombstone_bytes(self.applied) > MIN_TOMBSTONE_BYTES.max(it.bytes() / TOMBSTONES_PART)
+        })
     }
 
     /// Applies a removal that an [`Undo`] has made. It counts as part of the closing, so that one which comes late spares

@@ -335,7 +335,9 @@ impl AppliedState {
                 pacer.hurry();
             }
             // A flush frees the tombstones.
-            if !headroom.memory && !is_shrinking && shard.has_tombstones(shard.applied()) {
+            if !headroom.memory && !is_shrinking && shard.has_tombstones(shard.applied())
+                || shard.has_undone_much()
+            {
                 pacer.want_flush();
             }
             pacer.free_log_of_dropped_tables(shard, headroom, log, out);
