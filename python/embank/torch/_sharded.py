@@ -43,7 +43,7 @@ def local_parts(tensor: Any) -> list[tuple[Sequence[int], Tensor]]:
     if isinstance(tensor, ShardedTensor):
         return [(it.metadata.shard_offsets, it.tensor) for it in tensor.local_shards()]
     if is_sharded(tensor):
-        return list(zip(tensor.to_local().local_offsets(), tensor.to_local().local_shards(), strict=True))
+        return list(zip(tensor.to_local().local_offsets(), tensor.to_local().local_shards(), strict=False))
     return [] if tensor is None else [((0,) * tensor.dim(), tensor)]
 
 

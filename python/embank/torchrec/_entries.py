@@ -27,8 +27,8 @@ class Entries:
     def __init__(self) -> None:
         self.awaited: dict[Table, str] = {}
         self.was_loaded = False
-        self.is_imported = False
-        """Whether the tables have just got their rows from TorchRec, whose own state dict then loads."""
+        self.imported: set[Table] = set()
+        """Those that have just got their rows from TorchRec, whose own entries for them then load."""
         self.with_rows: Callable[[Moved], Tensor] | None = None
         """Makes the entries during an export."""
 
@@ -51,7 +51,7 @@ class Entries:
         source = given.source if isinstance(given, MomentTensor) else None
         if is_accepting():
             self.awaited.pop(table, None)
-        elif source is None and not self.is_imported:
+        elif source is None and table not in self.imported:
             raise _not_a_tensor(table)
         elif source is not None and getattr(source, "table", None) is not table:
             [self.awaited[table]] = source.moments.values()
@@ -109,7 +109,7 @@ class _Entry(MomentTensor):
 
     def __create_chunk_list__(self) -> list[ChunkStorageMetadata]:
         """What ``torch.distributed.checkpoint`` is to read."""
-        is_wanted = not (self.source.entries.is_imported or is_accepting())
+        is_wanted = not (self.source.table in self.source.entries.imported or is_accepting())
         return [ChunkStorageMetadata(torch.Size([0, 0]), self.shape)] * is_wanted
 
 

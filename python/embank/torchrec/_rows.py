@@ -113,6 +113,8 @@ class Rows(nn.Module):
         """
         self._steps.finish()
         self._entries.check()
+        if not self._remotes:
+            return None
         return embank.torch.save(_inside(folder), {"rows": self}, group=self._steps.ranks.group, **options)
 
     def restore(self, folder: str | os.PathLike[str], **options: Any) -> None:
@@ -122,9 +124,9 @@ class Rows(nn.Module):
         before the load. The ``options`` are those of :func:`embank.torch.resume`.
         """
         self._steps.abandon()
-        self._entries.is_imported = False
+        self._entries.imported.clear()
         options = {"tables": "roll back", "group": self._steps.ranks.group} | options
-        if embank.torch.resume(_inside(folder), {"rows": self}, **options) is None:
+        if self._remotes and embank.torch.resume(_inside(folder), {"rows": self}, **options) is None:
             self.import_from(folder)
         self._entries.was_loaded = True
 
@@ -167,7 +169,8 @@ class Rows(nn.Module):
                 self._entries.awaited.pop(table, None)
             for bank in banks:
                 bank.rows_changed()
-        self._entries.is_imported = self._entries.was_loaded = True
+        self._entries.imported.update(pieces)
+        self._entries.was_loaded = True
 
     def export_to(
         self, model: nn.Module, *, tables: Collection[str] | None = None, optimizer_state: bool = True
@@ -242,7 +245,7 @@ class Rows(nn.Module):
         if not is_training:
             return self._steps.drain()
         self._steps.finish()
-        self._entries.is_imported = False
+        self._entries.imported.clear()
         self._expect_gradients()
 
     def _expect_gradients(self) -> None:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import math
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from typing import Any
 
 import torch
@@ -52,7 +53,9 @@ class Steps:
 
     def finish(self) -> None:
         """After an error of the cluster's, the next call tries again."""
-        if self._unfinished is None or self.optimizer is None:
+        if (
+            self._unfinished in (None, backward_pass()) or self.optimizer is None
+        ):  # A pass may repeat lookups.
             return
         try:
             self.optimizer.step()
@@ -68,7 +71,9 @@ class Steps:
 
     def abandon(self) -> None:
         """For rows that are about to be replaced."""
-        self._unfinished, self._is_drained = None, True
+        with suppress(embank.Error, ValueError):
+            self.finish()
+        self._unfinished = None
         if self.optimizer and self.optimizer._early:
             self.optimizer._early.forget()
             self.optimizer.zero_grad()

@@ -7,7 +7,7 @@ import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
 from pair import CPU, TABLES, Job, Model, assert_alike, assert_close, batches, new_rows, on_ranks
-from torchrec.distributed import DistributedModelParallel
+from torchrec.distributed import DistributedModelParallel, ShardingEnv
 from torchrec.optim import RowWiseAdagrad
 
 import embank
@@ -74,6 +74,24 @@ def check_moves_through_checkpoints(client, folder):
         assert_alike(plain, back, lambda it: it.train(3))
 
 
+def check_moves_under_the_default_plan(client, folder):
+    """It replicates the small tables."""
+    tables, [batch] = TABLES | {"users": (300_000, 8, ["user"])}, batches(1, 1)
+    for has_dtensors in False, True:
+        env = ShardingEnv(2, dist.get_rank(), dist.group.WORLD, output_dtensor=has_dtensors)
+        rows, place = new_rows(client), folder / str(has_dtensors)
+        plain, ours = (
+            DistributedModelParallel(Model(tables), env, sharders=it) for it in (None, rows.sharders())
+        )
+        dcp.save({"model": plain}, checkpoint_id=place)
+        for source in plain, place:
+            rows.import_from(source)
+            dcp.load({"model": ours}, checkpoint_id=place)
+            with torch.no_grad():
+                assert_close(ours(batch)[0], plain(batch)[0])
+            ours(batch)[0].backward()
+
+
 def check_a_converted_collection_beside_sharded_ones(client, _folder):
     plain = Job()
     (model := Model(device=CPU)).load_state_dict(first := plain.weights())
@@ -107,6 +125,7 @@ def check_a_converted_collection_beside_sharded_ones(client, _folder):
         check_saves_and_loads_in_any_order,
         check_moves_between_models,
         check_moves_through_checkpoints,
+        check_moves_under_the_default_plan,
         check_a_converted_collection_beside_sharded_ones,
     ],
 )

@@ -24,6 +24,7 @@ from pair import (
     pair,
 )
 from torch import nn
+from torch.utils.checkpoint import checkpoint
 from torchrec.distributed import DistributedModelParallel, TrainPipelineSparseDist, comm_ops
 from torchrec.distributed.planner import EmbeddingShardingPlanner, Topology
 from torchrec.modules.feature_processor_ import PositionWeightedModule
@@ -172,6 +173,22 @@ def test_a_pipelines_batches_are_announced_two_steps_ahead_and_copied_once(
     Job(new_rows(client, include=None), device=device).train(1, 8)
     assert steps == [1] * 3 + [2] * 18
     assert embank.torch._device.is_host(device) or not any(copies), "ids came back from the device"
+
+
+def test_a_loop_without_a_pipeline_may_prefetch_and_recompute(alone, client, monkeypatch):
+    steps, announce = [], _packed.announce
+    monkeypatch.setattr(_packed, "announce", lambda *it: (steps.append(it[1]), announce(*it)))
+
+    def run(job):
+        model = partial(checkpoint, job.model.module, use_reentrant=False) if job.rows else job.model.module
+        for batch in embank.torch.prefetch(batches(1, 9), job.rows) if job.rows else batches(1, 9):
+            job.optimizer.zero_grad()
+            model(batch)[0].backward()
+            job.optimizer.step()
+
+    plain = Job()
+    assert_alike(plain, Job(new_rows(client, include=None)).set_weights(plain.weights()), run)
+    assert 2 in steps
 
 
 def one_table(client, rows=50, fused=None, options=None, **config):
