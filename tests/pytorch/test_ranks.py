@@ -145,7 +145,7 @@ def test_a_run_resumed_on_more_ranks_ends_as_if_it_had_not_stopped(table, tmp_pa
     for rows, dense in on_ranks(4, partial(resume_and_finish, folder), table, tmp_path):
         assert_close(rows, expected[0])
         assert_close(dense, expected[1])
-    with pytest.raises(embank.HistoryChanged):
+    with pytest.raises(embank.TableDropped):
         weight_of(table)
 
 

@@ -14,10 +14,11 @@ from torch import nn
 import embank.torch
 from embank import Client, Job, Staleness, Table
 from embank._config import Init, Storage
+from embank.torch._cut import between_jobs
 from embank.torch._errors import WeightError
 from embank.torch._moments import record_of
 from embank.torch._ranks import Ranks
-from embank.torch._table_checkpoint import banks_of, between_jobs
+from embank.torch._table_checkpoint import banks_of
 from embank.torchrec import _moving
 from embank.torchrec._creating import Maker
 from embank.torchrec._entries import Entries
