@@ -75,6 +75,7 @@ def _judge(options: argparse.Namespace) -> bool:
                     seed=seed,
                     scenarios=_scenarios(options, seed),
                     background_workers=options.background_workers,
+                    memory_mib=options.memory_mib,
                 )
                 for seed in range(options.seed, options.seed + options.runs)
             ]
@@ -125,6 +126,7 @@ def _parser() -> argparse.ArgumentParser:
     )
     runs.add_argument("--deal", action="store_true", help="deal the scenarios out among the runs")
     runs.add_argument("--background-workers", type=int, default=0, help="more workers, which record nothing")
+    runs.add_argument("--memory-mib", type=int, default=0, help="of each server, to leave rows on disk")
 
     planted = command("planted", "see that each bug of a planted build is caught", loaded=False)
     planted.add_argument("bugs", nargs="*")

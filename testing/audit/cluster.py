@@ -52,7 +52,8 @@ class Cluster:
         self.scale = 1 + plan.large_rows // 200_000
         """By how much a link that is slow for this cluster is faster than one for a small cluster."""
         self._disk_bytes = (2 << 30) + 1024 * plan.large_rows
-        os.environ["EMBANK_MEMORY"] = f"{1024 + plan.large_rows // 2048}MiB"  # A flag can override this.
+        memory_mib = plan.memory_mib or 1024 + plan.large_rows // 2048
+        os.environ["EMBANK_MEMORY"] = f"{memory_mib}MiB"  # A flag can override this.
         self._writers: Counter[str] = Counter()
         """How many columns of each table have been given out."""
         self._lives = 0

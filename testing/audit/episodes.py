@@ -24,6 +24,7 @@ from testing.audit.operations import CommandFailed
 _LONG_S = 3.0
 """Long enough for a failover to finish."""
 _SPARE_BYTES = 48 << 20
+_SMALL_BUDGET_BYTES = 12 << 20
 _TRIMMED_LOG_BYTES = 128 << 20
 
 
@@ -212,6 +213,20 @@ class Episode:
             with operator.filled_memory():
                 self._hold_long(self._harmless_fault(self._server))
             self._wait()
+
+    def fail_with_rows_on_disk(self) -> None:
+        """Rows that rest for a moment leave memory, through a failover, a checkpoint and a rebuild."""
+        cluster, operator = self._cluster, self._cluster.operator
+        budget = _SMALL_BUDGET_BYTES + operator.most_memory_used() // 4
+        with (
+            self._faults.limit_memory(cluster.servers, budget, min_in_memory=0.02),
+            operator.crowded_memory(),
+        ):
+            self._hold_long(self._harmless_fault(self._second))
+            self.fault_during_checkpoint()
+            operator.await_redundancy(cluster.supervise)
+            self.wipe_disk()
+            operator.await_redundancy(cluster.supervise)
 
     # Coordinators and etcd.
 

@@ -121,7 +121,7 @@ class Faults:
             disk.free_space()
 
     @contextmanager
-    def limit_memory(self, servers: Group, budget: int) -> Iterator[None]:
+    def limit_memory(self, servers: Group, budget: int, min_in_memory: float = 1) -> Iterator[None]:
         """A budget is a flag, so setting it and lifting it each take a restart."""
 
         def restart(*flags: str) -> None:
@@ -130,7 +130,7 @@ class Faults:
                     server.more_flags = list(flags)
 
         with self._recorded("limit memory", servers):
-            restart("--memory", f"{budget >> 20}MiB", "--min-in-memory", "1")
+            restart("--memory", f"{budget >> 20}MiB", "--min-in-memory", str(min_in_memory))
             yield
             restart()
 

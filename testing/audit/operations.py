@@ -1,9 +1,12 @@
 """What an operator does and sees, with every act recorded."""
 
+import itertools
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from typing import Any, TypeVar
 
@@ -139,6 +142,32 @@ class Operator:
         yield
         with embank.connect(self.address, timeout=_RECOVERY_S) as client:
             client.drop_table("filler")
+
+    @contextmanager
+    def crowded_memory(self) -> Iterator[None]:
+        """Reads a table of 68 MB round and round, which drives other rows out of a small memory."""
+        batches, done = np.arange(1 << 16).reshape(-1, 512), threading.Event()
+
+        def read_in_turn(table: embank.Table) -> None:
+            for ids in itertools.takewhile(lambda _: not done.wait(0.005), itertools.cycle(batches)):
+                if (table.read(ids)[0] != ids[:, None]).any():
+                    raise RuntimeError("a row has come back from the disk with other values")
+
+        with embank.connect(self.address, timeout=_RECOVERY_S, cache=_NO_CACHE) as client:
+            table = client.table("crowd", dim=256, optimizer=embank.Sgd(lr=1.0))
+            for ids in batches:
+                table.overwrite(ids, np.repeat(ids[:, None], 256, axis=1).astype(np.float32))
+            with ThreadPoolExecutor(1) as background:
+                reading = background.submit(read_in_turn, table)
+                try:
+                    yield
+                finally:
+                    done.set()
+                reading.result()
+            up = [it for it in self.status()["servers"] if it["state"] == "up"]
+            if sum(it["usage"]["rows_on_disk"] for it in up) < batches.size:
+                raise RuntimeError("too few rows have left memory")
+            client.drop_table("crowd")
 
     def lengthen_logs(self, size: float) -> None:
         """Pushes about `size` bytes of gradients to a few wide rows."""

@@ -28,6 +28,8 @@ class Plan:
     """Whether the table of `fleeting.py` is trained too, and the readers of `deltas.py` run."""
     large_rows: int = 0
     """The size of the table of `large.py`, if there is to be one."""
+    memory_mib: int = 0
+    """Each server's `--memory`, if it is to be too little for all rows."""
 
     @property
     def bounds(self) -> oracle.Bounds:
