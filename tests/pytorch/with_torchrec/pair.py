@@ -108,7 +108,7 @@ class Model(nn.Module):
             return found
 
         bag = torchrec.EmbeddingBagConfig
-        pooled = configs(bag, "more", "users", "hours", "ads", "days")
+        pooled = configs(bag, "more", "less", "users", "hours", "ads", "days")
         self.bags = torchrec.EmbeddingBagCollection(pooled, device=device)
         self.lists = torchrec.EmbeddingCollection(
             configs(torchrec.EmbeddingConfig, "history", "kinds"), device, True
@@ -124,7 +124,8 @@ class Model(nn.Module):
 
 class Join(nn.Module):
     def forward(self, bags, lists, tags):
-        parts = [bags[it] for it in POOLED] + [tags.values()]
+        keys = bags.keys()
+        parts = [bags[it if it in keys else f"{it}@days"] for it in POOLED] + [tags.values()]
         for jagged in (lists[it] for it in ("past", "kind@history", "kind@kinds")):
             rows = jagged.values().tanh() * (1 + jagged.weights().view(-1, 1) % 2)
             owners = torch.repeat_interleave(jagged.lengths().long())

@@ -6,13 +6,13 @@ import pytest
 import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
-from pair import CPU, TABLES, Job, Model, assert_alike, assert_close, batches, new_rows, on_ranks
+from pair import CPU, TABLES, Job, Model, assert_alike, assert_close, batches, is_large, new_rows, on_ranks
 from torchrec.distributed import DistributedModelParallel, ShardingEnv
 from torchrec.optim import RowWiseAdagrad
 
 import embank
 from embank.torch import RowsMismatch
-from embank.torchrec import _moving
+from embank.torchrec import Rows, _moving
 
 pytestmark = pytest.mark.filterwarnings("ignore", "error::RuntimeWarning")
 
@@ -151,6 +151,39 @@ def test_embanks_own_save_carries_torchrecs_shards_to_other_numbers_of_ranks(clu
         on_ranks(ranks, save_or_resume, cluster, tmp_path, name)
     for number in "01":
         assert_close(*(torch.load(tmp_path / number / f"{it}-0") for it in (True, False)))
+
+
+@pytest.mark.parametrize("change", ["gains", "loses", "moves"])
+def test_a_model_gains_loses_or_moves_a_table_between_a_save_and_a_restore(alone, client, tmp_path, change):
+    more = {"tables": TABLES | {"more": (150, 8, ["day"])}}
+    fewer = {"tables": TABLES | {"less": (30, 8, ["day"])}}
+    before, after = {"gains": (fewer, more), "loses": (more, fewer), "moves": (more, more)}[change]
+    first = Job(
+        Rows(client, lambda it: it.num_embeddings > (150 if change == "moves" else 100)), **before, **ROWWISE
+    )
+    first.train(1)
+    first.rows.save(tmp_path)
+    dcp.save(first.state, checkpoint_id=tmp_path)
+    saved = first.weights()
+    losses = first.train(2)
+    first.rows.drain()
+
+    second = Job(Rows(client, is_large), **after, **ROWWISE)
+    fresh = second.weights()
+    with pytest.raises(RowsMismatch):
+        second.rows.restore(tmp_path)
+    second.rows.restore(tmp_path, strict=False)
+    if change == "moves":
+        second.rows.import_from(tmp_path, tables=["more"])
+    dcp.load(
+        second.state,
+        checkpoint_id=tmp_path,
+        planner=dcp.DefaultLoadPlanner(allow_partial_load=change != "moves"),
+    )
+    assert_close(second.weights(), {key: saved.get(key, it) for key, it in fresh.items()})
+    found = second.train(2)
+    if change == "moves":
+        assert_close(found, losses)
 
 
 def test_a_load_without_its_rows_stops_the_next_lookup(alone, client):
