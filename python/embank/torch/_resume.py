@@ -45,6 +45,7 @@ def resume(
     *,
     tables: Literal["roll back", "skip ahead", "keep going"],
     trains: Collection[str] | None = None,
+    strict: bool = True,
     group: dist.ProcessGroup | None = None,
 ) -> Saved | None:
     """Loads what :func:`save` wrote, with any number of ranks. Every rank must call it.
@@ -65,6 +66,8 @@ def resume(
             reach the rows a second time. ``"keep going"`` also leaves them, but counts only the steps that
             all hosts had completed, and numbers the job's steps from the save's.
         trains: The names of the tables that this job trains, as for :func:`restore_tables`.
+        strict: Turn it off if the model has gained or lost tables since the save. Tables then go by their
+            names, those that the save lacks stay as they are, and modules load with ``strict=False``.
         group: The ranks that train together. By default, all of ``torch.distributed``.
 
     Returns:
@@ -96,7 +99,7 @@ def resume(
             if key not in saved["stateful"]:
                 raise ValueError(f"the save in {url} holds no {key!r}, only {list(saved['stateful'])}")
         plain = _take_own_part(saved, targets, ranks)
-        resuming = _Resuming(url, saved, targets, trains, ranks)
+        resuming = _Resuming(url, saved, targets, trains, strict, ranks)
         if tables == "roll back":
             resuming.roll_back()
         else:
@@ -124,12 +127,13 @@ class _Resuming:
         saved: dict[str, Any],
         targets: Mapping[str, Any],
         trains: Collection[str] | None,
+        strict: bool,
         ranks: Ranks,
     ) -> None:
         self._url, self._saved, self._targets = url, saved, targets
         self._trains, self._ranks = trains, ranks
         banks, present = find_banks(targets, ranks)
-        self._visit = Visit(is_resuming=True, banks=dict.fromkeys(banks))
+        self._visit = Visit(is_resuming=True, is_strict=strict, banks=dict.fromkeys(banks))
         self._reference = saved["tables"] | {"url": saved["tables"]["url"] or own_tables(url)}
         self._notes = Notes.read(self._reference, self._banks(), ranks)
         if "id" in saved:  # An earlier release's optimizers name their save by that.
@@ -148,7 +152,9 @@ class _Resuming:
 
     def roll_back(self) -> None:
         def plan() -> RollBack:
-            return RollBack(self._banks(), self._reference, self._notes, self._trains, self._ranks)
+            return RollBack(
+                self._banks(), self._reference, self._notes, self._trains, self._ranks, self._visit.is_strict
+            )
 
         roll_back, known = plan(), self._banks()
         self._ranks.on_all(lambda: self._load(self._targets))
@@ -190,7 +196,8 @@ class _Resuming:
         with visiting(self._visit) as visit:
             for key in list(keys):
                 visit.wants_rows = False
-                self._targets[key].load_state_dict(self._states[key])
+                is_lax = not visit.is_strict and isinstance(self._targets[key], nn.Module)
+                self._targets[key].load_state_dict(self._states[key], **({"strict": False} if is_lax else {}))
                 self._wanting_rows += [key] * visit.wants_rows
                 self._check_loaded()
 
@@ -214,7 +221,10 @@ class _Resuming:
         own, notes = set(self._banks()), self._notes
         known = {*notes.moments.values(), *notes.aliases}
         for bank, moments in self._visit.loaded.items():
-            for table, (name, moment) in zip(bank.tables, (moments or {}).items(), strict=False):
+            saved = moments or {}
+            by_name = ((it, (it.name, saved[it.name])) for it in bank.tables if it.name in saved)
+            by_place = zip(bank.tables, saved.items(), strict=False)
+            for table, (name, moment) in by_place if self._visit.is_strict else by_name:
                 if bank not in own:
                     self._check_guest(table, moment)
                 elif not self._ranks.is_first:  # It may have been given the first rank's state.
@@ -258,6 +268,8 @@ class _Resuming:
         own = self._notes.own(self._banks(), self._trains, self._ranks)
         names = on_any_rank((name for it in banks for name in it.names), self._ranks)
         names = [it for it in names if self._trains is None or it in own]
+        if saved and not self._visit.is_strict:
+            names = [it for it in names if it in saved]
         if skips and self._trains is None and not self._notes.trained:  # It had yet to take a step.
             trainable = (name for it in banks if it.weight().requires_grad for name in it.names)
             own.update(on_any_rank(trainable, self._ranks))
@@ -272,9 +284,7 @@ class _Resuming:
                 elif is_accepting() or (not saved and self._continues_old_save(client, name, now)):
                     continue
                 elif saved and name not in saved:
-                    raise RowsMismatch(
-                        f"the save lacks the table {name!r}. To take its rows as they are, {_ACCEPT}"
-                    )
+                    raise RowsMismatch(f"the save lacks the table {name!r}. If it is new, pass strict=False.")
                 else:
                     raise RowsMismatch(
                         f"the save belongs with {describe(saved.get(name, _migration.UNNAMED))} in the table "

@@ -144,7 +144,8 @@ class RowsState:
             state = hook(optimizer, state) or state
         saved = [group for group in state["param_groups"] if "table" in group]
         others = [group for group in state["param_groups"] if "table" not in group]
-        if len(saved) != len(optimizer.tables) or (optimizer.dense is None and others):
+        is_by_name = (visit := current_visit()) is not None and not visit.is_strict
+        if not (is_by_name or len(saved) == len(optimizer.tables)) or (optimizer.dense is None and others):
             raise ValueError(
                 "the state dict's parameter groups are not those of this optimizer of "
                 f"{len(optimizer.tables)} tables"
@@ -156,9 +157,12 @@ class RowsState:
             vars(optimizer.dense)[_HAD_STATE] = False
             if others:  # A scheduler's saved state goes by places.
                 optimizer._groups.first_table = place
-        for ours, theirs in zip(optimizer._groups.tables, saved, strict=True):
-            ours.update({key: value for key, value in theirs.items() if key not in ("params", "table")})
-        self._await(dict(zip(optimizer.tables, [it["table"] for it in saved], strict=True)))
+        by_name, labels = {it["table"].partition(" ")[0]: it for it in saved}, {}
+        for place, (table, ours) in enumerate(zip(optimizer.tables, optimizer._groups.tables, strict=True)):
+            if theirs := by_name.get(table.name) if is_by_name else saved[place]:
+                ours.update({key: value for key, value in theirs.items() if key not in ("params", "table")})
+                labels[table] = theirs["table"]
+        self._await(labels)
         for after in optimizer._optimizer_load_state_dict_post_hooks.values():
             after(optimizer)
 

@@ -111,6 +111,8 @@ class Visit:
     moment_of: Callable[[Table], str] | None = lambda _: UNKNOWN
     """What copies are to name. ``None`` once the rows are back, and can be copied."""
     is_resuming: bool = False
+    is_strict: bool = True
+    """If not, the model may have other tables than were saved."""
     may_be_ahead: bool = False
     """Whether the tables may have been trained on since the state dicts were saved."""
     banks: dict[Bank, None] = field(default_factory=dict)

@@ -135,6 +135,7 @@ class RollBack:
         notes: Notes,
         trains: Collection[str] | None,
         ranks: Ranks,
+        is_strict: bool = True,
     ) -> None:
         self._banks, self._saved, self._notes, self._trains, self._ranks = banks, saved, notes, trains, ranks
         tables = self._tables = tables_of(banks)
@@ -150,10 +151,11 @@ class RollBack:
 
         names = on_any_rank((it.name for it in tables), ranks)
         found, moments = ranks.on_first(lambda: find_checkpoint(saved)) or ({}, {})
+        names = [it for it in names if is_strict or it in found]
         if missing := [it for it in names if it not in found]:
             raise RowsMismatch(
                 f"checkpoint {saved['checkpoint']} in {saved['url']} lacks the tables {missing}. Open them "
-                f"as they were saved: it has {sorted(found)}."
+                f"as they were saved: it has {sorted(found)}. If they are new, resume with strict=False."
             )
         own, is_told = notes.own(banks, trains, ranks), trains is not None
         wanted = self._moments = {it: moments[it] for it in names}
@@ -194,7 +196,7 @@ class RollBack:
             ranks.on_all(keep_named_rates)
             go_on_from(self._banks, self._saved, self._notes, self._trains, ranks)
         for table in self._tables:
-            record_of(table).restored_at = self._moments[table.name]
+            record_of(table).restored_at = self._moments.get(table.name)
 
 
 def find_checkpoint(saved: Mapping[str, Any]) -> tuple[dict[str, TableInfo], dict[str, Moment]]:

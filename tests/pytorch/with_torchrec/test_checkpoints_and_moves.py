@@ -37,6 +37,17 @@ def check_saves_and_loads_in_any_order(client, folder):
         assert_close((job.train(2), job.weights()), expected)
 
 
+def check_a_save_that_does_not_wait(client, folder):
+    (job := Job(new_rows(client), **ROWWISE)).train(1)
+    saving = job.rows.save(folder, wait=False)
+    dcp.save(job.state, checkpoint_id=folder)
+    expected = job.train(2), job.weights()
+    saving.result()
+    job.rows.restore(folder)
+    dcp.load(job.state, checkpoint_id=folder)
+    assert_close((job.train(2), job.weights()), expected)
+
+
 def check_moves_between_models(client, _folder):
     _moving._PIECE_BYTES = 2000
     for options in {}, ROWWISE, BY_COLUMNS:
@@ -123,6 +134,7 @@ def check_a_converted_collection_beside_sharded_ones(client, _folder):
     "check",
     [
         check_saves_and_loads_in_any_order,
+        check_a_save_that_does_not_wait,
         check_moves_between_models,
         check_moves_through_checkpoints,
         check_moves_under_the_default_plan,
