@@ -261,7 +261,8 @@ fn describe(lane: &mut Common, shard: &Shard, rows: &mut [Answer]) {
         // A solo host's expired copy is known to be out of date.
         let is_reusable = match is_solo {
             true => entry.expires == u64::MAX && (!entry.is_kept() || has_state(copies, entry, shape)),
-            false => entry.copy.exists(),
+            // An urgent row nearly always has changed, and beside a compact row its version is large.
+            false => entry.copy.exists() && !(entry.is(Flags::URGENT) && shape.format == Format::Compact),
         };
         let (table, is_kept) = (tables[row.table].id, entry.is_kept());
         let (version, with_state) = (is_reusable.then_some(entry.version), is_state_cheap || is_kept);

@@ -1,7 +1,7 @@
 //! The rows that a read asks for, in [blocks](crate::block).
 //!
 //! ```text
-//! block  shape | usual flags | number of ids | runs | for each row its flags, and with a copy its version
+//! block  shape | usual flags | number of ids | runs | for each row with other flags those, and with a copy its version
 //! ```
 
 use bytes::Bytes;
@@ -16,6 +16,9 @@ use crate::malformed::Malformed;
 const WANTS_STATE: u8 = 1;
 const HOLDS_COPY: u8 = 2;
 const IS_KEPT: u8 = 4;
+/// Four more bits of a row's flags count the rows after it that have just the usual ones.
+const ONE_USUAL_ROW: u8 = 8;
+const USUAL_ROWS: u8 = 15 * ONE_USUAL_ROW;
 
 /// What a read says about one row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -142,6 +145,7 @@ impl<'a> WantedBlock<'a> {
     pub fn iter(&self) -> impl Iterator<Item = WantedRow> + Clone + use<'a> {
         let (mut runs, mut counts, usual_flags) = (self.runs(), self.counts, self.usual_flags);
         let (mut table, mut ids): (_, &[[u8; 8]]) = (TableId(0), &[]);
+        let mut usual_rows = 0;
         std::iter::from_fn(
             #[inline(always)]
             move || {
@@ -149,7 +153,12 @@ impl<'a> WantedBlock<'a> {
                     (table, ids) = runs.next().map(|run| (run.table, run.ids.as_chunks().0))?;
                 }
                 let id = RowId(u64::from_le_bytes(*ids.split_off_first()?));
-                let flags = counts.split_off_first().map_or(usual_flags, |&flags| flags);
+                let mut flags = usual_flags;
+                if usual_rows > 0 {
+                    usual_rows -= ONE_USUAL_ROW;
+                } else if let Some(&own) = counts.split_off_first() {
+                    (flags, usual_rows) = (own, own & USUAL_ROWS);
+                }
                 let held = if flags & HOLDS_COPY == 0 { None } else { take_version(&mut counts, flags) };
                 Some(WantedRow {
                     table,
@@ -174,6 +183,10 @@ pub struct WantedRowsBuilder {
     rows_in_block: usize,
     runs: RunsWriter,
     counts: Vec<u8>,
+    usual_flags: u8,
+    is_all_usual: bool,
+    /// Where the last flags are in `counts`.
+    last_flags: usize,
 }
 
 impl WantedRowsBuilder {
@@ -196,6 +209,19 @@ impl WantedRowsBuilder {
         self.rows_in_block += 1;
         self.ids.extend_from_slice(&id.0.to_le_bytes());
         let flags = (WANTS_STATE * u8::from(with_state)) | (IS_KEPT * u8::from(is_kept));
+        if self.counts.is_empty() {
+            (self.usual_flags, self.is_all_usual) = (flags, true);
+        }
+        let is_usual = flags == self.usual_flags && held.is_none();
+        self.is_all_usual &= is_usual;
+        if is_usual
+            && let Some(last) =
+                self.counts.get_mut(self.last_flags).filter(|it| **it & USUAL_ROWS != USUAL_ROWS)
+        {
+            *last += ONE_USUAL_ROW;
+            return;
+        }
+        self.last_flags = self.counts.len();
         self.counts.push(flags | held.map_or(0, |version| HOLDS_COPY | era_flag(version)));
         held.inspect(|&version| put_version(&mut self.counts, version));
     }
@@ -227,12 +253,13 @@ impl WantedRowsBuilder {
     }
 
     fn end_block(&mut self) {
-        let Some(usual_flags) = self.counts.first().map(|flags| flags & !HOLDS_COPY) else { return };
-        if self.counts.iter().all(|&flags| flags == usual_flags) {
+        if !self.is_in_block() {
+            return;
+        } else if self.is_all_usual {
             self.counts.clear();
         }
         self.shape.put(&mut self.blocks);
-        self.blocks.push(usual_flags);
+        self.blocks.push(self.usual_flags);
         columns::put(&mut self.blocks, std::mem::take(&mut self.rows_in_block) as u64);
         columns::put_column(&mut self.blocks, self.runs.column());
         columns::put_column(&mut self.blocks, &self.counts);
