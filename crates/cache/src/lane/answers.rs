@@ -175,20 +175,21 @@ impl Arrived {
         let (Common { tables, copies, reports, .. }, mut moved) = (lane, 0);
         let is_solo = shard.mode == Mode::Solo;
         for (wanted, found) in found.blocks(wanted) {
-            let (shape, mut reader, mut answers) =
-                (wanted.shape, found.reader(), wanted.iter().zip(found.iter()));
+            let (shape, mut reader) = (wanted.shape, found.reader());
+            let (mut questions, mut answers) = (wanted.iter(), found.iter());
             let sent = if shape.format == Format::F32 { Outcome::Exact } else { Outcome::Rounded };
             let rows = &mut self.rows[wanted.place..][..wanted.count()];
             for of_table in rows.chunk_by_mut(|a, b| a.table == b.table) {
                 let (table, known) = (of_table[0].table, &tables[of_table[0].table]);
                 if of_table[0].outcome == Outcome::Void || !known.is_readable() {
-                    answers.by_ref().take(of_table.len()).for_each(drop);
+                    _ = (questions.nth(of_table.len() - 1), answers.nth(of_table.len() - 1));
                     continue;
                 }
                 shard.news.note_read(table);
                 self.has_exact_rows |= known.is_exact;
                 let (spec, mut pulled, mut unwritten, mut checked) = (known.table.spec(), 0, 0, 0);
-                for (row, (asked, found)) in of_table.iter_mut().zip(&mut answers) {
+                for row in of_table {
+                    let (Some(asked), Some(found)) = (questions.next(), answers.next()) else { break };
                     let state_bytes = if asked.with_state { shape.state_bytes() } else { 0 };
                     let width = shape.dim + if asked.with_state && is_solo { shape.state_floats } else { 0 };
                     match found {

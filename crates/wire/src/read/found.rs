@@ -104,39 +104,55 @@ impl<'a> FoundBlock<'a> {
     /// Each row. Stops early where malformed, so count them against the rows wanted.
     #[inline]
     pub fn iter(&self) -> impl Iterator<Item = Found<'a>> + Clone + use<'a> {
-        let (block, dim, state_bytes) = (self.values, self.shape.dim, self.shape.state_bytes());
-        let (mut counts, mut rows) = (self.counts, 0..block.rows(dim));
-        std::iter::from_fn(
-            #[inline(always)]
-            move || {
-                let &flags = counts.split_off_first()?;
-                let (is_lasting, is_urgent) = (flags & IS_LASTING != 0, flags & IS_URGENT != 0);
-                let mut lease = RowLease { is_lasting, is_urgent, ..RowLease::default() };
-                if flags & IS_DUE_LATER != 0 {
-                    lease.due_in = columns::take(&mut counts)?.try_into().ok()?;
-                    lease.is_previewed = lease.due_in == 0;
-                    if lease.due_in > 0 {
-                        lease.max_occurrences = columns::take(&mut counts)?.try_into().ok()?;
-                    }
-                }
-                Some(match flags & KIND {
-                    UNWRITTEN if flags & HAS_VERSION == 0 => Found::Unwritten { version: Version(0), lease },
-                    UNWRITTEN => Found::Unwritten { version: take_version(&mut counts, flags)?, lease },
-                    DEFERRED => Found::Deferred,
-                    UNCHANGED => Found::Unchanged { lease },
-                    _ => Found::Row {
-                        version: take_version(&mut counts, flags)?,
-                        lease,
-                        values: {
-                            let row = rows.next()?;
-                            let is_corrected = block.is_correction(row + 1, dim) && rows.next().is_some();
-                            FoundValues { row, is_change: flags & IS_CHANGE != 0, is_corrected }
-                        },
-                        state: counts.split_off(..if flags & HAS_STATE == 0 { 0 } else { state_bytes })?,
-                    },
-                })
+        FoundIter {
+            block: *self,
+            rows: 0..self.values.rows(self.shape.dim),
+            state_bytes: self.shape.state_bytes(),
+        }
+    }
+}
+
+/// Its `next` is always inlined. A [`Found`] that passes through memory is read only when all earlier stores are done.
+#[derive(Clone)]
+struct FoundIter<'a> {
+    block: FoundBlock<'a>,
+    rows: std::ops::Range<usize>,
+    state_bytes: usize,
+}
+
+impl<'a> Iterator for FoundIter<'a> {
+    type Item = Found<'a>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Found<'a>> {
+        let (block, dim, state_bytes) = (self.block.values, self.block.shape.dim, self.state_bytes);
+        let (counts, rows) = (&mut self.block.counts, &mut self.rows);
+        let &flags = counts.split_off_first()?;
+        let (is_lasting, is_urgent) = (flags & IS_LASTING != 0, flags & IS_URGENT != 0);
+        let mut lease = RowLease { is_lasting, is_urgent, ..RowLease::default() };
+        if flags & IS_DUE_LATER != 0 {
+            lease.due_in = columns::take(counts)?.try_into().ok()?;
+            lease.is_previewed = lease.due_in == 0;
+            if lease.due_in > 0 {
+                lease.max_occurrences = columns::take(counts)?.try_into().ok()?;
+            }
+        }
+        Some(match flags & KIND {
+            UNWRITTEN if flags & HAS_VERSION == 0 => Found::Unwritten { version: Version(0), lease },
+            UNWRITTEN => Found::Unwritten { version: take_version(counts, flags)?, lease },
+            DEFERRED => Found::Deferred,
+            UNCHANGED => Found::Unchanged { lease },
+            _ => Found::Row {
+                version: take_version(counts, flags)?,
+                lease,
+                values: {
+                    let row = rows.next()?;
+                    let is_corrected = block.is_correction(row + 1, dim) && rows.next().is_some();
+                    FoundValues { row, is_change: flags & IS_CHANGE != 0, is_corrected }
+                },
+                state: counts.split_off(..if flags & HAS_STATE == 0 { 0 } else { state_bytes })?,
             },
-        )
+        })
     }
 }
 
