@@ -55,10 +55,6 @@ class Tables:
             self._opened = self.client._last_reopening, _native.OpenTables([it._open() for it in self.tables])
         return self._opened[1]
 
-    def _as_last_opened(self) -> _native.OpenTables:
-        """Opening them again after a restore is left to the lookup."""
-        return self._opened[1] if self._opened else self._open()
-
 
 def announce(packs: Sequence[Packed], steps_ahead: int) -> None:
     """`Client.prefetch_many`, on another thread. Any error is left to the lookup or the step."""

@@ -10,11 +10,6 @@ use crate::protocol::{Counters, RowsMoved};
 
 /// A parameter server as a worker uses it. Values and gradients hold the distinct rows, in order.
 pub trait Store {
-    /// What its batches are put [in order of](Batch::by_shard).
-    fn sharding(&self) -> (embank_rows::ShardSalt, u32) {
-        (embank_rows::ShardSalt(0), 1)
-    }
-
     /// Starts fetching the rows of a step that is so far ahead of the current one.
     fn prefetch(&mut self, batch: &Arc<Batch>, steps_ahead: u32) -> Result<()>;
     /// The rows of a step. Steps come in the order in which they were prefetched.

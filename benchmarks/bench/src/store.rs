@@ -7,7 +7,7 @@ use embank_admin::Operator;
 use embank_client::agent::AgentCommand;
 use embank_client::{Buffer, Client, Counts, Fetch, Options, Table, Update, Values, fetch_many};
 use embank_link::Security;
-use embank_rows::{Batch, ShardSalt, Version};
+use embank_rows::{Batch, Version};
 use embank_wire::transfer::TableStats;
 use serde_json::Value;
 
@@ -107,11 +107,6 @@ impl EmbankStore {
 }
 
 impl Store for EmbankStore {
-    /// As `embank.torch` does.
-    fn sharding(&self) -> (ShardSalt, u32) {
-        (self.table.description().shard_salt(), self.table.shards())
-    }
-
     fn prefetch(&mut self, batch: &Arc<Batch>, steps_ahead: u32) -> Result<()> {
         if steps_ahead > 0 {
             self.table.prefetch(batch, steps_ahead)?;

@@ -186,11 +186,11 @@ impl<'a> Worker<'a> {
     /// Draws the first steps and prefetches them, all but the newest: the first step does that.
     fn start_queue(&mut self, store: &mut impl Store) -> Result<()> {
         for steps_ahead in 0..self.job.cache.prefetch {
-            if let Some(batch) = self.draw(store.sharding())? {
+            if let Some(batch) = self.draw()? {
                 store.prefetch(&batch, steps_ahead as u32)?;
             }
         }
-        self.draw(store.sharding()).map(drop)
+        self.draw().map(drop)
     }
 
     /// The order is that of a training loop over a prefetching loader. `share_done` counts this step, and the
@@ -206,10 +206,9 @@ impl<'a> Worker<'a> {
         self.count_lookup(&samples, &batch);
         let mut lookup = Duration::ZERO;
         let mut gradients = store.buffer(batch.distinct().len() * self.job.table.dim)?;
-        let sharding = store.sharding();
         let values = timed(&mut lookup, || store.lookup(&batch))?;
         let handover = self.handed_over_at.map(|began| Handover { began, ended: machine_time() });
-        self.draw(sharding)?;
+        self.draw()?;
 
         let cpu_before = usage::thread_cpu_s();
         let loss = if self.stream.is_labelled() {
@@ -257,14 +256,14 @@ impl<'a> Worker<'a> {
     }
 
     /// Adds a batch to the queue, unless the run ends before it.
-    fn draw(&mut self, (salt, shards): (embank_rows::ShardSalt, u32)) -> Result<Option<Arc<Batch>>> {
+    fn draw(&mut self) -> Result<Option<Arc<Batch>>> {
         if !self.schedule.has_step(self.drawn) {
             return Ok(None);
         }
         let cpu_before = usage::thread_cpu_s();
         let samples = self.stream.take(self.job.training.batch as usize, self.schedule.clock(self.drawn))?;
         self.model_cpu_s += usage::thread_cpu_s() - cpu_before;
-        let batch = Arc::new(samples.batch().by_shard(salt, shards));
+        let batch = Arc::new(samples.batch());
         self.queue.push_back((samples, batch.clone()));
         self.drawn += 1;
         Ok(Some(batch))

@@ -4,7 +4,7 @@
 use std::sync::{Arc, OnceLock};
 
 use embank_client::Error;
-use embank_rows::{Batch, RowId, ShardSalt};
+use embank_rows::{Batch, RowId};
 
 pub(crate) struct Pack {
     /// One table's after another.
@@ -13,12 +13,8 @@ pub(crate) struct Pack {
     pub ends: Vec<usize>,
     /// An id that stands for no row.
     padding: Option<RowId>,
-    sharding: Sharding,
     distinct: OnceLock<Distinct>,
 }
-
-/// For each of some tables: its salt, and the number of shards.
-pub(crate) type Sharding = Arc<[(ShardSalt, u32)]>;
 
 pub(crate) struct Distinct {
     /// One for each table. A pack's rows are theirs, one batch's after another.
@@ -30,8 +26,8 @@ pub(crate) struct Distinct {
 
 impl Pack {
     /// There must be at most [`Batch::MAX_IDS`], and `ends` must rise to their number.
-    pub fn new(ids: Vec<RowId>, ends: Vec<usize>, padding: Option<RowId>, sharding: Sharding) -> Self {
-        Self { ids, ends, padding, sharding, distinct: OnceLock::new() }
+    pub fn new(ids: Vec<RowId>, ends: Vec<usize>, padding: Option<RowId>) -> Self {
+        Self { ids, ends, padding, distinct: OnceLock::new() }
     }
 
     /// One that has these rows, and no ids to pool.
@@ -39,7 +35,7 @@ impl Pack {
         let (rows, ends) = (batches.iter().map(|it| it.distinct().len()).sum(), vec![0; batches.len()]);
         Self {
             distinct: Distinct { batches, rows, indices: Vec::new() }.into(),
-            ..Self::new(Vec::new(), ends, None, Sharding::default())
+            ..Self::new(Vec::new(), ends, None)
         }
     }
 
@@ -79,7 +75,7 @@ impl Pack {
             let (mut batches, mut indices) =
                 (Vec::with_capacity(self.ends.len()), Vec::with_capacity(self.ids.len()));
             let (mut start, mut rows) = (0, 0);
-            for (&end, &(salt, shards)) in self.ends.iter().zip(&*self.sharding) {
+            for &end in &self.ends {
                 let ids = &self.ids[std::mem::replace(&mut start, end)..end];
                 let batch = match self.padding {
                     None => Batch::new(ids),
@@ -87,7 +83,6 @@ impl Pack {
                         Batch::new(&Vec::from_iter(ids.iter().copied().filter(|&id| id != padding)))
                     }
                 };
-                let batch = batch.by_shard(salt, shards);
                 let mut real = batch.inverse().iter().map(|row| rows + row);
                 match self.padding {
                     None => indices.extend(real),

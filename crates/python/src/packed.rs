@@ -13,7 +13,7 @@ use crate::arrays::{Array, find, show};
 use crate::batch::{Batch, check_size};
 use crate::errors::detached;
 use crate::named::{Named, helper};
-use crate::pack::{Pack, Sharding};
+use crate::pack::Pack;
 use crate::spread;
 use crate::table::Table;
 use crate::unforked::Unforked;
@@ -28,22 +28,19 @@ pub(crate) struct OpenTables {
     tables: Vec<Py<Table>>,
     shared: Unforked<Vec<Arc<embank_client::Table>>>,
     pub dim: usize,
-    sharding: Sharding,
 }
 
 #[pymethods]
 impl OpenTables {
     #[new]
     fn new(tables: Vec<Py<Table>>) -> PyResult<Self> {
-        let shared: Vec<_> =
-            tables.iter().map(|table| table.get().0.shared().cloned()).collect::<PyResult<_>>()?;
+        let shared = tables.iter().map(|table| table.get().0.shared().cloned()).collect::<PyResult<_>>()?;
         let dim = tables
             .first()
             .map(|it| it.get().1.dim)
             .filter(|&dim| tables.iter().all(|it| it.get().1.dim == dim));
         let dim = dim.ok_or_else(|| PyValueError::new_err("a pack needs tables of one width"))?;
-        let sharding = shared.iter().map(|it| (it.description().shard_salt(), it.shards())).collect();
-        Ok(Self { tables, shared: Unforked::new(shared), dim, sharding })
+        Ok(Self { tables, shared: Unforked::new(shared), dim })
     }
 
     /// An array of so many floats, from which the cache takes gradients without a copy.
@@ -154,9 +151,7 @@ pub(crate) fn pack(wanted: Vec<(Any<'_>, Any<'_>, Option<Any<'_>>, Option<i128>)
         if !ends.is_sorted() || ends.last() != Some(&ids.len()) {
             return Err(PyValueError::new_err("the tables' ends must rise to the number of ids"));
         }
-        let opened = tables.call_method0(intern!(tables.py(), "_as_last_opened"))?;
-        let sharding = opened.cast::<OpenTables>()?.get().sharding.clone();
-        Packed::new(tables, Pack::new(ids, ends, padding.map(|id| RowId(id as u64)), sharding))
+        Packed::new(tables, Pack::new(ids, ends, padding.map(|id| RowId(id as u64))))
     });
     packed.collect()
 }

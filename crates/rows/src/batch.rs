@@ -1,16 +1,14 @@
 //! One step's ids with duplicates removed, worked out once for prefetch, lookup and update.
 
-use crate::ids::{RowId, ShardSalt, mix};
+use crate::ids::{RowId, mix};
 use crate::simd::{accumulate, prefetch};
 
 /// The hash table for so many ids stays in the processor's nearest caches.
 const IDS_IN_CACHE: usize = 1 << 14;
 /// In a larger one, an id's slot is asked for so many ids ahead.
 const IDS_AHEAD: usize = 24;
-/// With fewer rows for each shard, putting them together gains nothing.
-const ROWS_WORTH_A_STRETCH: usize = 4;
 
-/// The distinct rows of a list of ids, in order of first occurrence unless they are put [by shard](Self::by_shard).
+/// The distinct rows of a list of ids, in order of first occurrence.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Batch {
     distinct: Vec<RowId>,
@@ -76,28 +74,6 @@ impl Batch {
         let is_sound =
             distinct.len() == counts.len() && !counts.contains(&0) && occurrences <= Self::MAX_IDS as u64;
         is_sound.then(|| Self { distinct, counts, occurrences, ..Self::default() })
-    }
-
-    /// The same with each shard's rows together and in their old order, for a table with this `salt` on so many `shards`.
-    ///
-    /// A cache works shard by shard. It then reads gradients and writes rows in one stretch of memory, and not on every page.
-    #[must_use]
-    pub fn by_shard(mut self, salt: ShardSalt, shards: u32) -> Self {
-        if self.distinct.len() < ROWS_WORTH_A_STRETCH * shards as usize || shards < 2 {
-            return self;
-        }
-        let mut places = Vec::from_iter(self.distinct.iter().map(|id| id.shard(salt, shards).0));
-        let mut next = vec![0u32; shards as usize];
-        places.iter().for_each(|&shard| next[shard as usize] += 1);
-        next.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
-        let (mut distinct, mut counts) = (vec![RowId(0); places.len()], vec![0; places.len()]);
-        for (place, (&id, &count)) in places.iter_mut().zip(self.distinct.iter().zip(&self.counts)) {
-            let next = &mut next[*place as usize];
-            (distinct[*next as usize], counts[*next as usize], *place) = (id, count, *next);
-            *next += 1;
-        }
-        self.inverse.iter_mut().for_each(|row| *row = places[*row as usize]);
-        Self { distinct, counts, ..self }
     }
 
     /// How many ids it was made from, duplicates included.
