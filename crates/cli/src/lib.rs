@@ -4,7 +4,6 @@
 
 mod accept_loss;
 mod agent;
-mod allocator;
 mod bench;
 mod checkpoint;
 mod checkpoints;
