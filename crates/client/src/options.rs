@@ -19,7 +19,7 @@ pub struct Options {
     /// Called now and then by a blocked call, on its own thread and with no lock held. If it
     /// returns true the call gives up with [`crate::Error::Interrupted`].
     pub interrupted: fn() -> bool,
-    /// How many lanes a cache has, each with a thread. By default a quarter of the host's cores, but six where there
+    /// How many lanes a cache has, each with a thread. By default a quarter of the host's cores, but four where there
     /// are eight, and no more than four for each trainer.
     pub cache_threads: Option<usize>,
 }

@@ -41,8 +41,6 @@ const CLOSE_WRITERS_TIMEOUT: Duration = Duration::from_millis(500);
 const FULL_TIMEOUT: Duration = Duration::from_secs(10);
 /// By default a lane has so many of the host's cores to itself and the trainers.
 const CORES_FOR_A_LANE: usize = 4;
-/// A host with few cores has so many all the same. Its trainers wait while the lanes work, so the cores are free then.
-const LANES_OF_A_SMALL_HOST: usize = 6;
 /// Even one trainer can have enough rows for so many. With one thread, a model of 400 tables took a third longer.
 const LANES_FOR_A_TRAINER: usize = 4;
 /// At this many unhandled events for the router, a coordinator's news waits.
@@ -141,7 +139,7 @@ impl Drop for RunningHost {
 /// A quarter of the cores, but a few even on a small host, as far as the trainers can keep them busy.
 fn usual_lanes(trainers: u32) -> usize {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let spare = (cores / CORES_FOR_A_LANE).max(LANES_OF_A_SMALL_HOST.min(cores * 3 / 4));
+    let spare = (cores / CORES_FOR_A_LANE).max(LANES_FOR_A_TRAINER.min(cores / 2));
     spare.min(LANES_FOR_A_TRAINER * trainers as usize).max(1)
 }
 
