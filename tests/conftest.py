@@ -1,3 +1,5 @@
+import os
+import socket
 import uuid
 from collections.abc import Iterator
 
@@ -5,6 +7,15 @@ import pytest
 
 from embank._closing import _open_connections
 from harness import Cluster
+
+# Without these, a test that names an S3 URL and sets up no store would ask the cloud for credentials.
+_NO_STORE = socket.socket()
+_NO_STORE.bind(("127.0.0.1", 0))
+os.environ.update(
+    AWS_ENDPOINT=f"http://127.0.0.1:{_NO_STORE.getsockname()[1]}",
+    AWS_ACCESS_KEY_ID="tester",
+    AWS_SECRET_ACCESS_KEY="not-a-secret",
+)
 
 
 @pytest.fixture(autouse=True)
