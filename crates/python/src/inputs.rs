@@ -11,6 +11,8 @@ use crate::arrays::{Array, Items};
 const VALUES_READ_IN_FULL: usize = 1 << 16;
 /// Of an array in a larger one, such as images or a whole graph. A loader that refills it changes most of it.
 const MOST_SAMPLES: usize = 4096;
+/// So many samples follow each other, since they share a cache miss.
+const RUN: u64 = 8;
 /// The golden ratio spreads the samples over all rows and columns.
 const GOLDEN: u64 = 0x9E37_79B9_7F4A_7C15;
 
@@ -49,11 +51,12 @@ pub(crate) fn fingerprint(arrays: Vec<Bound<'_, PyUntypedArray>>) -> u64 {
         if let Some(bytes) = items.in_order().filter(|_| is_whole) {
             return mix(hash ^ crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, bytes));
         }
-        let samples = if is_whole { items.count } else { MOST_SAMPLES.min(items.count / 64 + 16) };
+        let samples = if is_whole { items.count } else { MOST_SAMPLES.min(items.count / 64 + 32) };
         (0..samples as u64).fold(hash, |sum, sample| {
-            let spread = sample.wrapping_mul(GOLDEN);
+            let start = (u128::from((sample / RUN).wrapping_mul(GOLDEN)) * items.count as u128) >> 64;
             let place =
-                if is_whole { sample.into() } else { (u128::from(spread) * items.count as u128) >> 64 };
+                if is_whole { sample } else { (start as u64 + sample % RUN).min(items.count as u64 - 1) };
+            let spread = sample.wrapping_mul(GOLDEN);
             let (words, rest) = items.get(place as usize).as_chunks();
             let rest = rest.iter().fold(0, |word, &byte| word << 8 | u64::from(byte));
             sum.wrapping_add(mix(words
