@@ -18,6 +18,7 @@ CASES = {
         "thread": "The CPU of the trainer's own thread, on 26 modules and on a collection of 400 tables",
         "ordinary": "Converted models that are unlike DLRM, against PyTorch's sparse tables",
     },
+    "torchrec_moves": {"moves": "One rank and four import TorchRec's checkpoint, and write one again"},
     "on_gpu": {"gpu": "A step on a GPU: a model of 43 ms, DLRM and DCNv2, beside tables in its memory"},
     "step_cost": {"cost": "A step's CPU with up to 480 shards, 800 tables or 250 hosts"},
     "speed": {
@@ -57,11 +58,18 @@ CASES = {
         "elastic": "Ten kills under elastic torchrun: how soon survivors exit, and the loss",
     },
     "deltas": {"serving": "What a delta every 10 s costs training, and whether its reader ends exact"},
+    "whole_tables": {
+        "moving": "Importing 20 million rows with their state from one rank and from four, and reading them",
+        "rollback": "A roll-back in place at 80% of --memory: its memory and log, and 20 kills",
+    },
     "retention": {
         "bounded": "Memory, disk and speed under `max_rows` while ids drift, with a failover and a restore",
         "admission": "The rows that `min_count` saves, and the loss that it costs",
     },
     "tier": {"tier": "Training, checkpoints and rebuilds with a sixth of the memory that the rows need"},
+    "control_plane": {
+        "control": "An idle coordinator's CPU and etcd's growth, at 120 servers and 4,000 shards"
+    },
     "scale": {"scale": "Hot-row storms, waves of flushes and dead workers, at 500 workers"},
 }
 

@@ -60,6 +60,7 @@ from embank._errors import (
     Unavailable,
     UpdatesLost,
 )
+from embank._imports import Import, Receipt
 from embank._job import Job
 from embank._local import local
 from embank._moment import Moment
@@ -93,11 +94,13 @@ __all__ = [
     "Histogram",
     "HistoryChanged",
     "HostMissing",
+    "Import",
     "InternalError",
     "Job",
     "JobEnded",
     "Moment",
     "Normal",
+    "Receipt",
     "Refused",
     "Retention",
     "RowwiseAdagrad",
@@ -127,6 +130,6 @@ __all__ = [
 
 
 def __getattr__(name: str) -> ModuleType:
-    if name in ("serving", "torch"):
+    if name in ("serving", "torch", "torchrec"):
         return importlib.import_module(f"embank.{name}")
     raise AttributeError(f"module 'embank' has no attribute {name!r}")

@@ -219,7 +219,7 @@ def test_ctrl_c_leaves_no_part_of_a_checkpoint(tmp_path: Path) -> None:
         assert not [path for path in url.rglob("*") if path.is_file()]
 
 
-def test_a_restore_that_does_not_fit_leaves_the_live_table(tmp_path: Path) -> None:
+def test_a_restore_fits_where_an_import_does_not_and_leaves_the_live_table(tmp_path: Path) -> None:
     url = tmp_path / "saved"
     with Cluster(
         tmp_path, servers=2, shards=SHARDS, server_flags=["--memory", "180MB", "--min-in-memory", 1]
@@ -227,8 +227,10 @@ def test_a_restore_that_does_not_fit_leaves_the_live_table(tmp_path: Path) -> No
         fill(cluster.address)
         with embank.connect(cluster.address) as client:
             client.checkpoint(url)
+            client.restore(url, overwrite=True)
+            client.export("counts", tmp_path / "served")
             with pytest.raises(embank.Refused, match=r"full.*memory"):
-                client.restore(url, overwrite=True)
+                client.import_table("counts", tmp_path / "served", overwrite=True)
             table = client.table("counts")
             table.update(IDS[:1], np.ones((1, DIM), np.float32))
             table.flush()
@@ -236,14 +238,15 @@ def test_a_restore_that_does_not_fit_leaves_the_live_table(tmp_path: Path) -> No
             assert table.read(IDS)[1].sum() == ROWS + 1
 
 
-def test_what_a_killed_restore_leaves_is_hidden_and_can_be_removed(tmp_path: Path) -> None:
+def test_what_a_killed_import_leaves_is_hidden_and_can_be_removed(tmp_path: Path) -> None:
     url = tmp_path / "saved"
     with Cluster(tmp_path, servers=2, shards=SHARDS) as cluster, embank.connect(cluster.address) as client:
         fill(cluster.address)
         client.checkpoint(url)
+        client.export("counts", tmp_path / "served")
 
-        def kill_a_restore() -> bool:
-            command = start("restore", cluster.address, url, "--overwrite")
+        def kill_an_import() -> bool:
+            command = start("import", cluster.address, "counts", tmp_path / "served", "--overwrite")
             while not is_loading(client) and command.poll() is None:
                 time.sleep(0.001)
             command.kill()
@@ -255,7 +258,7 @@ def test_what_a_killed_restore_leaves_is_hidden_and_can_be_removed(tmp_path: Pat
             cluster.run("tables drop", hidden["name"])
 
         for remove in drop, lambda: client.restore(url, overwrite=True):
-            wait_until(kill_a_restore, "a restore is killed while it loads")
+            wait_until(kill_an_import, "an import is killed while it loads")
             assert [table.name for table in client.tables()] == ["counts"]
             remove()
             assert not is_loading(client)

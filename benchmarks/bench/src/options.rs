@@ -245,6 +245,7 @@ impl TableArgs {
                 weight_decay: 0.0,
                 corrects_eps: false,
                 decays_first: false,
+                skips_correction: false,
             },
         };
         let init = Init::Uniform { low: -SPREAD, high: SPREAD, seed };
