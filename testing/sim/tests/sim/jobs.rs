@@ -138,7 +138,7 @@ fn a_job_keeps_the_promises_while_its_members_change() {
 #[test]
 fn hosts_that_have_all_lost_their_connections_do_not_take_each_other_for_gone() {
     let adjust = |plan: &mut Plan| (plan.training, plan.has_launcher) = (Training::Synchronous, true);
-    let counters = stage(2, adjust, |world, primary, _| {
+    stage(2, adjust, |world, primary, _| {
         let links = |it| vec![(Server(primary), Worker(it)), (Worker(it), Server(primary))];
         world.inject(Fault::Cut((0..3).flat_map(links).collect()));
         world.run_for(seconds(12.0));
@@ -147,8 +147,9 @@ fn hosts_that_have_all_lost_their_connections_do_not_take_each_other_for_gone() 
             world.run_for(seconds(1.0));
         }
         assert!(trains(world, 5.0));
+        // As the run ends, the first host to leave may rightly be missed.
+        assert_eq!(world.counters().get("hosts missed"), None);
     });
-    assert_eq!(counters.get("hosts missed"), None);
 }
 
 #[test]
