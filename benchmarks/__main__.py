@@ -56,6 +56,7 @@ CASES = {
         "bounded": "Memory, disk and speed under `max_rows` while ids drift, with a failover and a restore",
         "admission": "The rows that `min_count` saves, and the loss that it costs",
     },
+    "many_machines": {"machines": "Native workers, the PyTorch job and lost machines, on real machines"},
     "scale": {"scale": "Hot-row storms, waves of flushes and dead workers, at 500 workers"},
 }
 

@@ -69,7 +69,7 @@ class AllToAll(nn.Module):
             self.hops, shard = [Hop(1, dist.new_group(), dist.new_group())], rank
         else:
             self.hops = list(map(Hop, (job.hosts, 1), host_and_rail(job.ranks), host_and_rail(job.ranks)))
-            shard = rank % job.ranks * job.hosts + rank // job.ranks
+            shard = shard_of(job, rank)
         self.weights = [torch.tensor(it.reshape(job.all_ranks, -1, it.shape[1])[shard]) for it in weights]
         self.squares = [torch.zeros(share) for share in self.shares]
         self.router, self.mover = ThreadPoolExecutor(1), ThreadPoolExecutor(1)
@@ -154,6 +154,11 @@ class AllToAll(nn.Module):
             self.squares[width][slots] = squares
             rates = -job.lr / samples / (squares.sqrt() + EPS)
             self.weights[width].index_copy_(0, slots, owned[width].addcmul_(sums, rates.unsqueeze(1)))
+
+
+def shard_of(job, rank):
+    """The shard that a rank holds if rows take two hops."""
+    return rank % job.ranks * job.hosts + rank // job.ranks
 
 
 def exchange(rows, sent, received, group):

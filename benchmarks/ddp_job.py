@@ -61,6 +61,7 @@ class Job:
     lr: float
     seed: int
     all_reduce: str  # "direct" or "ring" in 16 bits, or "direct-f32".
+    table: str = "clicks"
 
     @property
     def all_ranks(self):
@@ -311,7 +312,7 @@ def make_rows(job, contender, address, stack):
     if job.is_ragged:
         tables = zip(many_tables.NAMES, many_tables.WIDTHS, strict=True)
         return EmbankCollection([open_table(client, job, *it, contender.slack) for it in tables])
-    return EmbankRows(job, open_table(client, job, "clicks", job.dim, contender.slack))
+    return EmbankRows(job, open_table(client, job, job.table, job.dim, contender.slack))
 
 
 def distribute(job, model):

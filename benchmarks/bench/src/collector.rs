@@ -29,6 +29,7 @@ struct Member {
     is_warm: bool,
     is_stepping: bool,
     is_done: bool,
+    speaks_at_barrier: bool,
     /// The share of its part that the worker will have done once it is let through.
     waiting: Option<f64>,
 }
@@ -71,6 +72,7 @@ impl<'a> Collector<'a> {
                 is_warm: false,
                 is_stepping: true,
                 is_done: false,
+                speaks_at_barrier: job.speaks_at_barrier(index),
                 waiting: None,
             });
         }
@@ -178,7 +180,8 @@ impl<'a> Collector<'a> {
     async fn release_waiting(&mut self, speaker: usize) -> Result<()> {
         if self.job.meets_others(speaker as u32) {
             let meeting = self.in_step_with(speaker);
-            if meeting.iter().all(|it| it.is_done || it.share_done >= 1.0 || it.waiting.is_some()) {
+            let mut speakers = meeting.iter().filter(|it| it.speaks_at_barrier);
+            if speakers.all(|it| it.is_done || it.share_done >= 1.0 || it.waiting.is_some()) {
                 let by_clock = meeting.iter().filter_map(|worker| worker.waiting).fold(0.0, f64::max);
                 for worker in meeting {
                     if let Some(own) = worker.waiting.take() {

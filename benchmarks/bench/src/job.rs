@@ -8,6 +8,7 @@ use embank_client::{JobSpec, Rank};
 use embank_rows::{Format, TableSpec};
 use serde::{Deserialize, Serialize};
 
+use crate::host_barrier::HostBarrier;
 use crate::options::{CacheArgs, FaultArgs, OptimizerKind, Options, Peer, TableArgs, TrainingArgs, Warmup};
 use crate::wire::Wire;
 use crate::workload::{Reader, Workload};
@@ -33,6 +34,8 @@ pub struct Job {
     lr: f32,
     pub(crate) cache: CacheArgs,
     pub(crate) faults: FaultArgs,
+    /// Whether a host's workers meet each other before they meet the other hosts.
+    meets_by_host: bool,
 }
 
 /// The fault that a worker is to suffer. Only healthy workers' waits are reported.
@@ -72,6 +75,9 @@ impl Job {
             lr: options.table.lr.unwrap_or_else(|| default_rate(options, width)),
             cache: options.cache.clone(),
             faults: options.faults.clone(),
+            meets_by_host: options.machines.listen.is_some()
+                && options.training.barrier
+                && options.training.steps.is_some(),
         };
         job.spec().check()?;
         job.table.staleness().check()?;
@@ -148,6 +154,19 @@ impl Job {
     /// the run, that is how they agree on their last.
     pub(crate) fn meets_others(&self, worker: u32) -> bool {
         self.training.barrier || (self.training.seconds.is_some() && self.in_step_with(worker).len() > 1)
+    }
+
+    /// Whether the collector hears from this worker at a barrier, or only from the first of its host.
+    pub(crate) fn speaks_at_barrier(&self, worker: u32) -> bool {
+        !self.meets_by_host || self.cache_of(worker).1.start == worker
+    }
+
+    pub(crate) fn host_barrier(&self, worker: u32) -> Result<Option<HostBarrier>> {
+        let (host, workers) = self.cache_of(worker);
+        let name = format!("{}-barrier-{host}", self.name);
+        self.meets_by_host
+            .then(|| HostBarrier::new(&name, self.speaks_at_barrier(worker), workers.len()))
+            .transpose()
     }
 
     /// What a worker declares to its client.

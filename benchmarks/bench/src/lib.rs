@@ -8,6 +8,7 @@ mod cluster;
 mod collector;
 mod collector_link;
 mod handover;
+mod host_barrier;
 mod interface;
 mod job;
 mod local_table;

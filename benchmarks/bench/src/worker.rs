@@ -14,6 +14,7 @@ use rustix::process::{Signal, getpid, kill_process};
 
 use crate::collector_link::CollectorLink;
 use crate::handover::{Handover, machine_time};
+use crate::host_barrier::HostBarrier;
 use crate::interface::Store;
 use crate::job::{Job, Schedule, WorkerFault};
 use crate::model::{Input, Model};
@@ -60,6 +61,7 @@ struct Worker<'a> {
     index: u32,
     schedule: Schedule,
     link: &'a mut CollectorLink,
+    host_barrier: Option<HostBarrier>,
     stream: Box<dyn Stream>,
     model: Model,
     /// The step under way, and those that have been prefetched.
@@ -84,6 +86,7 @@ impl<'a> Worker<'a> {
             index,
             schedule: job.schedule(index, stream.length()),
             link,
+            host_barrier: job.host_barrier(index)?,
             stream,
             model: Model::new(job.table.dim, index.into()),
             queue: VecDeque::new(),
@@ -235,9 +238,7 @@ impl<'a> Worker<'a> {
         }
         std::thread::sleep(training.step_ms);
         if self.job.meets_others(self.index) || self.schedule.fault == WorkerFault::Slow {
-            let answer = timed(&mut wait, || self.link.ask(&FromWorker::Waiting(*share_done)))?;
-            let ToWorker::Go { share_done: agreed } = answer else { bail!("the collector said {answer:?}") };
-            *share_done = agreed;
+            timed(&mut wait, || self.meet_others(share_done))?;
         }
         self.handed_over_at = Some(machine_time());
         timed(&mut wait, || store.update_in_place(&batch, gradients, lr))?;
@@ -253,6 +254,19 @@ impl<'a> Worker<'a> {
             is_measured: false,
             moved: moved_before.map(|before| store.moved().combine(&before, u64::saturating_sub)),
         })
+    }
+
+    fn meet_others(&mut self, share_done: &mut f64) -> Result<()> {
+        let mut ask_collector = || {
+            let answer = self.link.ask(&FromWorker::Waiting(*share_done))?;
+            let ToWorker::Go { share_done: agreed } = answer else { bail!("the collector said {answer:?}") };
+            *share_done = agreed;
+            Ok(())
+        };
+        match &mut self.host_barrier {
+            Some(barrier) => barrier.meet(ask_collector),
+            None => ask_collector(),
+        }
     }
 
     /// Adds a batch to the queue, unless the run ends before it.
