@@ -7,11 +7,13 @@
 //! Rows come in through the log, into hidden tables that one change of the map then makes visible. So a
 //! restore or an import that fails leaves the cluster as it was.
 
+mod closed_tables;
 mod export;
 mod generations;
 mod import;
 mod maintenance;
 mod operator;
+mod publish;
 mod repeated_restore;
 mod restore;
 mod save;
@@ -28,6 +30,7 @@ pub use generations::TableState;
 pub use import::{ImportOptions, ImportSummary, Matrix};
 pub use maintenance::{PruneSummary, list, prune, prune_after, verify, verify_added};
 pub use operator::Operator;
+pub use publish::PublishOptions;
 pub use restore::RestoreOptions;
 pub use save::{Needed, SaveOptions};
 pub use task_pool::{TaskPool, advances};

@@ -1,17 +1,19 @@
 //! Checkpoints, restores, exports and imports. What they report crosses as JSON.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use embank_admin::{
-    Checkpoint, ExportOptions, IdSource, ImportOptions, Location, Needed, Operator, RestoreOptions,
-    SaveOptions, TaskPool,
+    Checkpoint, ExportOptions, IdSource, ImportOptions, Location, Needed, Operator, PublishOptions,
+    RestoreOptions, SaveOptions, TaskPool,
 };
 use embank_client::Error;
 use embank_rows::{RowId, TableId};
 use embank_wire::History;
 use numpy::{PyReadonlyArray1, PyReadonlyArray2, PyUntypedArrayMethods};
 use pyo3::prelude::*;
+use pyo3::pybacked::PyBackedBytes;
 use serde_json::json;
 
 use crate::client::Client;
@@ -56,11 +58,17 @@ impl Transfers {
         url: &str,
         checkpoint: Option<u64>,
         tables: Option<Vec<String>>,
-        overwrite: bool,
-        is_roll_back: bool,
+        flags: (bool, bool),
+        storages: (Option<String>, BTreeMap<String, String>),
     ) -> PyResult<(String, u64)> {
-        let (transfers, options) =
-            (self.0.get()?, RestoreOptions { checkpoint, tables, overwrite, relay: false, is_roll_back });
+        let ((overwrite, is_roll_back), (storage, storage_of)) = (flags, storages);
+        let storage = storage.as_deref().map(config::storage).transpose()?;
+        let storage_of = storage_of.into_iter().map(|(table, it)| Ok((table, config::storage(&it)?)));
+        let storage_of = storage_of.collect::<PyResult<_>>()?;
+        let (transfers, options) = (
+            self.0.get()?,
+            RestoreOptions { checkpoint, tables, overwrite, relay: false, is_roll_back, storage, storage_of },
+        );
         let restored = with_warnings(py, || transfers.restore(&open(url)?, options))?;
         Ok((json!(restored.summary()).to_string(), restored.identity()))
     }
@@ -78,6 +86,27 @@ impl Transfers {
             let options =
                 ExportOptions { since, dtype: dtype.map(str::parse).transpose().map_err(Error::Invalid)? };
             Ok(transfers.export(name, &open(url)?, &options)?.rows)
+        })
+    }
+
+    /// Returns the version's number.
+    fn publish(
+        &self,
+        py: Python<'_>,
+        url: &str,
+        needed: Vec<(String, u32, u64)>,
+        dense: Option<PyBackedBytes>,
+        options: (String, u64, bool, Option<u64>),
+    ) -> PyResult<u64> {
+        let (transfers, (dtype, keep, full, step)) = (self.0.get()?, options);
+        let needed = Needed(
+            needed.into_iter().map(|(name, id, history)| (name, TableId(id), History(history))).collect(),
+        );
+        with_warnings(py, || {
+            let (dtype, dense) = (dtype.parse().map_err(Error::Invalid)?, dense.map(|it| it.to_vec().into()));
+            Ok(transfers
+                .publish(&open(url)?, &needed, PublishOptions { dtype, keep, full, step, dense })?
+                .number)
         })
     }
 
@@ -142,17 +171,18 @@ fn open(url: &str) -> Result<Location, Error> {
     Ok(Location::open(url)?.interrupted_by(interrupted))
 }
 
-/// The optimizer, the initialiser, the tensor's name, and whether to overwrite.
-type ImportArguments<'py> = (Option<Any<'py>>, Option<Any<'py>>, Option<String>, bool);
+/// The optimizer, the initialiser, the storage, the tensor's name, and whether to overwrite.
+type ImportArguments<'py> = (Option<Any<'py>>, Option<Any<'py>>, Option<String>, Option<String>, bool);
 
 fn import_options(
     name: &str,
-    (optimizer, init, tensor, overwrite): ImportArguments<'_>,
+    (optimizer, init, storage, tensor, overwrite): ImportArguments<'_>,
 ) -> PyResult<ImportOptions> {
     let optimizer = optimizer.as_ref().map(config::optimizer).transpose()?;
     Ok(ImportOptions {
         optimizer,
         init: init.as_ref().map(|init| config::init(init, name)).transpose()?,
+        storage: storage.as_deref().map(config::storage).transpose()?,
         tensor,
         ids: IdSource::Usual,
         overwrite,

@@ -10,6 +10,7 @@ mod block;
 mod compact;
 mod decay;
 mod describe;
+mod dtype;
 mod format;
 mod ids;
 mod init;
@@ -19,12 +20,14 @@ mod local_steps;
 mod optimizer;
 mod precision;
 mod simd;
+mod storage;
 mod table;
 
 pub use batch::Batch;
 pub use block::{Block, BlockBuilder, BlockReader};
 pub use compact::{Basis, Precision};
 pub use decay::Uses;
+pub use dtype::{Dtype, StoredRow};
 pub use format::{Format, decode_int8, encode_int8};
 pub use ids::{RowId, ShardId, ShardSalt, TableId, Version, mix};
 pub use init::Init;
@@ -39,4 +42,5 @@ pub use precision::{PullPrecision, TypicalGradient};
 pub use simd::{
     accumulate, accumulate_within, lanes_holding, largest_magnitude, mean_square, prefetch, prefetch_at,
 };
+pub use storage::{Rounding, Storage, round_to_bits};
 pub use table::{MAX_DIM, TableSpec};

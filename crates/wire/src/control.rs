@@ -15,7 +15,6 @@ use crate::cluster::{
 };
 use crate::error::{Cause, Error};
 use crate::generation::{Fence, Generation};
-use crate::hello::Role;
 use crate::status::Status;
 pub use crate::transfer::TableStats;
 use crate::transfer::{TransferReply, TransferRequest};
@@ -66,16 +65,10 @@ pub enum Call {
     FindTable { name: String },
     /// Places the shards of a new cluster. It names the cluster, so that a late copy cannot create another.
     Init { cluster: ClusterId },
-}
-
-impl Call {
-    /// Whether a worker's token is enough for this call.
-    pub fn is_open_to_workers(&self) -> bool {
-        matches!(
-            self,
-            Self::Watch | Self::OpenTable { .. } | Self::FindTable { .. } | Self::Status | Self::Workers
-        )
-    }
+    /// Does nothing but need the operator's token: [`Answer::Done`].
+    ProveOperator,
+    /// For [`Answer::Listing`].
+    ListTables,
 }
 
 /// From a coordinator.
@@ -109,6 +102,26 @@ pub enum Answer {
     OldTable(#[serde(deserialize_with = "crate::strict")] Box<TableInfo>, Routes),
     /// The change is not made until it is asked for once more, which shows that its caller is still waiting.
     AskAgain,
+    /// The tables that can be opened without another call.
+    Listing(Listing),
+}
+
+/// Tables as [`Call::OpenTable`] would have confirmed them at once, given the settings that they have. One that is missing
+/// may still exist: a coordinator lists none while it is unsure of its map, or a change of settings is under way.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Listing {
+    /// In order of name.
+    #[serde(deserialize_with = "crate::strict")]
+    pub tables: Vec<TableInfo>,
+    /// From the same map.
+    pub routes: Routes,
+}
+
+impl Listing {
+    /// Where it has the table of this `name`.
+    pub fn place_of(&self, name: &str) -> Option<usize> {
+        self.tables.binary_search_by_key(&name, |table| &table.name).ok()
+    }
 }
 
 /// What a lost shard starts again from.
@@ -159,15 +172,6 @@ impl ServerCall {
     pub const MAX_DELETED_IDS: usize = 1 << 14;
     /// The most abandoned deletions that one names.
     pub const MAX_ABANDONED: usize = 256;
-
-    /// The least role that may make this call.
-    pub fn role(&self) -> Role {
-        match self {
-            Self::TableStats { .. } | Self::IsHeld { .. } => Role::Counter,
-            Self::Fence { .. } | Self::Draw { .. } | Self::IsTrained { .. } => Role::Counter,
-            _ => Role::Operator,
-        }
-    }
 }
 
 number! {

@@ -49,13 +49,16 @@ pub fn catalog() -> Catalog {
     let tables = (0..).zip(optimizers).map(|(id, optimizer)| TableInfo {
         id: TableId(id),
         name: format!("table-{id}"),
-        spec: TableSpec { dim: 1, optimizer, init: Init::Zeros },
+        spec: TableSpec::new(1, optimizer, Init::Zeros),
         staleness: Staleness { read_bound: 8, write_bound: 6, adaptive: id != 1, ..Staleness::default() },
         revision: 0,
         loading: id == 4,
         retention: if id < 3 { Retention::default() } else { bounded },
         is_imported: false,
         starts_with_short_leases: false,
+        inherits: None,
+        salt: None,
+        closed_by: 0,
     });
     Catalog { revision: 1, last_table: TableId(4), tables: tables.collect(), ..Catalog::default() }
 }

@@ -129,7 +129,7 @@ pub fn tally(worker: usize, batch: &Batch) -> Vec<f32> {
 
 impl Rig {
     pub fn new(optimizer: Optimizer, staleness: Staleness, workers: &[CacheConfig]) -> Self {
-        let spec = TableSpec { dim: DIM, optimizer, init: Init::Zeros };
+        let spec = TableSpec::new(DIM, optimizer, Init::Zeros);
         let table = TableInfo {
             id: TableId(1),
             name: TABLE_NAME.into(),
@@ -140,6 +140,9 @@ impl Rig {
             retention: Default::default(),
             is_imported: false,
             starts_with_short_leases: false,
+            inherits: None,
+            salt: None,
+            closed_by: 0,
         };
         let catalog =
             Catalog { revision: 1, last_table: table.id, tables: vec![table.clone()], ..Catalog::default() };

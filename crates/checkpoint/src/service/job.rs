@@ -9,6 +9,7 @@ use embank_wire::LogIndex;
 use embank_wire::transfer::{Pace, Progress, RowChunk, SnapshotInfo, TableBlock, TransferReply};
 use parking_lot::{Condvar, Mutex};
 
+use super::weights::WeightsOnly;
 use super::{PrimaryReplica, snapshot_error, visit};
 use crate::row_file::OnProgress;
 use crate::{Error, Result};
@@ -35,6 +36,7 @@ pub(super) struct Job {
     pub info: Option<SnapshotInfo>,
     /// Gone once the job has ended, or if it never had one.
     reader: Mutex<Option<SnapshotReader>>,
+    weights: Option<WeightsOnly>,
     /// The latest call for rows and its answer, in case that is lost.
     last_chunk: Mutex<Option<(u64, RowChunk)>>,
     state: Mutex<JobState>,
@@ -96,19 +98,27 @@ impl Job {
         Self {
             info,
             reader: Mutex::new(reader),
+            weights: None,
             last_chunk: Mutex::default(),
             state,
             finished: Condvar::new(),
         }
     }
 
+    /// Gives only the `weights` of its rows, if that is what is wanted.
+    pub fn of_weights(self, weights: Option<WeightsOnly>) -> Self {
+        Self { weights, ..self }
+    }
+
     /// The snapshot's next rows.
     pub fn take(&self, primary: &dyn PrimaryReplica) -> Result<RowChunk> {
         self.rest();
         let dropped = "the destination stalled, and the snapshot was dropped so that training could go on";
-        visit(primary, |shard| {
+        let mut chunk = visit(primary, |shard| {
             self.reader.lock().as_mut().ok_or_else(|| Error::unavailable(dropped))?.take(shard)
-        })
+        })?;
+        self.weights.iter().try_for_each(|weights| weights.convert(&mut chunk))?;
+        Ok(chunk)
     }
 
     /// As [`Self::take`], but a repeat of the latest `call` gets the same rows again.

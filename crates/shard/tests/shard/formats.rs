@@ -25,7 +25,7 @@ fn entries() -> Vec<LogEntry> {
         corrects_eps: false,
         decays_first: false,
     };
-    let spec = TableSpec { dim: 2, optimizer, init: Init::Normal { mean: 2.0, std: 4.0, seed: 3 } };
+    let spec = TableSpec::new(2, optimizer, Init::Normal { mean: 2.0, std: 4.0, seed: 3 });
     let staleness = Staleness { slack: Some(8.0), read_bound: 4, write_bound: 5, adaptive: true };
     let tables = vec![TableInfo {
         id: TableId(6),
@@ -37,6 +37,9 @@ fn entries() -> Vec<LogEntry> {
         retention: Default::default(),
         is_imported: false,
         starts_with_short_leases: false,
+        inherits: None,
+        salt: None,
+        closed_by: 0,
     }];
     let catalog =
         Catalog { revision: 8, history: History(9), last_table: TableId(10), tables, last_loss: History(0) };
