@@ -14,9 +14,9 @@ mod writers;
 use std::collections::VecDeque;
 
 use embank_planted::planted;
-use embank_shard::{Admission, Growth, LogEntry, Shard, WriterState, is_repeated_push};
+use embank_shard::{Admission, FetchWait, Growth, LogEntry, Shard, WriterState, is_repeated_push};
 use embank_wire::{
-    Claim, Full, LogIndex, PerTable, Progress, Push, Refusal, Sequence, Subject, Time, WriterId,
+    Claim, Full, JobId, LogIndex, PerTable, Progress, Push, Refusal, Sequence, Subject, Time, WriterId,
 };
 
 use crate::interface::{ConnectionId, Outbox, ReplicaConfig};
@@ -39,6 +39,8 @@ use crate::{Core, MIN_QUEUE_BYTES};
 #[derive(Default)]
 pub(crate) struct Writes {
     pub held: WriteQueue,
+    /// For the rows of its first write.
+    rows_wait: FetchWait,
     /// Since when writes have been held and none has got through.
     stuck_since: Option<Time>,
     /// Parts of rounds that have not been looked at. They stay only while the shard is not open.
@@ -82,6 +84,7 @@ impl Writes {
 
     pub fn hold(&mut self, write: Write, core: &mut Core) {
         let caller = write.caller;
+        core.fetch_early(|shard, wait| shard.fetch_entry(&write.entry, wait));
         if let Err(refusal) = self.held.push(write, core.queue_limit(core.config.held_bytes)) {
             caller.refuse(refusal, &mut core.out);
         }
@@ -254,7 +257,9 @@ impl Writes {
             if !self.rounds.is_due(job, core) || !self.may_log(Offer::Round(job), primary, core) {
                 continue;
             }
-            let Some(shard) = core.state.shard() else { continue };
+            let Some(shard) = core.state.shard().filter(|shard| self.rounds.fetch(job, shard)) else {
+                continue;
+            };
             let budget = Budget { shard, admission: &self.admission, tip: core.log.tip(), spare_bytes };
             let growth = self.rounds.growth_bytes(job, budget);
             if let Some(refusals) = self.rounds.refusals(job, shard) {
@@ -266,24 +271,30 @@ impl Writes {
                     .callers()
                     .for_each(|it| it.refuse(full.clone(), &mut core.out));
             } else if !self.scheduler.growth.delays(growth, spare_bytes) {
-                let (round, index) = (self.rounds.take_to_log(job, core.now), core.log.tip().next());
-                // One acknowledgement covers all of a host's parts.
-                let share = round.bytes.div_ceil(round.members().len());
-                round
-                    .members()
-                    .values()
-                    .for_each(|it| self.waiters.add(round.caller(it, it.staged), share, index));
-                match round.step {
-                    Some(_) => self.commit_timer.start(index, round.stopwatch, core),
-                    None => self.rounds.last_free_round = index,
-                }
-                let shard = core.state.shard().expect("the round was checked against it");
-                self.log(round.close(shard), primary, core);
-                self.scheduler.overflow.end_turn(Some(job));
-                self.scheduler.growth.add(index, growth);
-                core.out.stats.rounds += 1;
+                self.log_round(job, growth, primary, core);
             }
         }
+    }
+
+    fn log_round(&mut self, job: JobId, growth_bytes: u64, primary: &mut Primary, core: &mut Core) {
+        let mut round = self.rounds.take_to_log(job, core.now);
+        let rest = round.split_off_early_parts(core.now);
+        // One acknowledgement covers all of a host's parts.
+        let callers = Vec::from_iter(round.members().values().map(|it| round.caller(it, it.staged)));
+        let (share, step, stopwatch) = (round.bytes.div_ceil(callers.len()), round.step, round.stopwatch);
+        for entry in round.close(core.state.shard().expect("the round was checked against it")) {
+            self.log(entry, primary, core);
+            core.out.stats.rounds += 1;
+        }
+        let index = core.log.tip();
+        callers.into_iter().for_each(|caller| self.waiters.add(caller, share, index));
+        match step {
+            Some(_) => self.commit_timer.start(index, stopwatch, core),
+            None => self.rounds.last_free_round = index,
+        }
+        self.scheduler.overflow.end_turn(Some(job));
+        self.scheduler.growth.add(index, growth_bytes);
+        rest.into_iter().for_each(|rest| self.rounds.put_back(job, rest));
     }
 
     fn may_log(&self, offer: Offer<'_>, primary: &Primary, core: &Core) -> bool {
@@ -302,6 +313,10 @@ impl Writes {
             let growth = core.state.shard().map_or(0, |shard| shard.max_growth_bytes(&next.entry));
             if !self.may_log(Offer::Queued(&next.entry), primary, core)
                 || self.scheduler.growth.delays(growth, spare_bytes)
+                || core
+                    .state
+                    .shard()
+                    .is_some_and(|shard| !shard.fetch_entry(&next.entry, &mut self.rows_wait))
             {
                 break;
             }
