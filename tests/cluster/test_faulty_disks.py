@@ -84,3 +84,4 @@ def test_a_slow_disk_is_named_in_the_status_and_relieved_of_its_shards(
         cluster.wait_until_redundant(without=[slow])
         load.advance()
         assert slow.running and is_emptied()
+        assert "much slower than its peers" in cluster.coordinators[0].log.read_text()

@@ -24,6 +24,7 @@ def training(
     cluster: Cluster,
     compute: Callable[[int], object] = lambda host: None,
     load: Callable[[int], object] = lambda host: None,
+    regroups: bool = False,
 ) -> Iterator[None]:
     """Runs a synchronous job, whose hosts call `load` before each lookup, and `compute` after it."""
     ids, is_over, goes_on = np.arange(1000), threading.Event(), []
@@ -40,7 +41,10 @@ def training(
     def train(host: int) -> None:
         with embank.connect(cluster.address) as client:
             table = client.table("t", dim=4, optimizer=embank.Sgd(lr=0.1), init=embank.Zeros())
-            job, number = client.job("job", [table], host=host, hosts=HOSTS), 0
+            place, number = {"host": host, "hosts": HOSTS}, 0
+            job = client.job("job", [table], **{"term": 1, "host": 0, "hosts": 1} if regroups else place)
+            if regroups:
+                job.regroup(term=2, first_step=0, **place)
             while takes_step(number):
                 load(host)
                 rows = table.lookup(ids)
@@ -74,6 +78,12 @@ def largest(cluster: Cluster, metric: str) -> int:
     pages = "".join(cluster.get(server, "/metrics")[1] for server in cluster.servers)
     labels, values = zip(*re.findall(rf'^{metric}_total{{\w+="(\d+)"}} (\S+)', pages, re.M), strict=True)
     return int(np.bincount(list(map(int, labels)), list(map(float, values))).argmax())
+
+
+def test_hosts_are_counted_by_their_places_in_the_present_term(tmp_path):
+    with Cluster(tmp_path) as cluster, training(cluster, regroups=True):
+        screen = cluster.run("top", "--once", "--interval", 3)
+    assert re.search(rf"^job +{HOSTS} ", screen, re.M), screen
 
 
 @pytest.mark.parametrize("slow", [0, 2])

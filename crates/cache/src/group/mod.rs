@@ -278,6 +278,11 @@ impl Group {
         self.tables.stats_of(table)
     }
 
+    /// The host's job, with its place in the present term.
+    pub fn job(&self) -> Option<&crate::JobSpec> {
+        self.config.job.as_ref()
+    }
+
     /// See [`Stats::rows_moved`], which the tables' own counts leave empty.
     pub fn rows_moved(&self) -> &[u64] {
         &self.tables.rows_moved

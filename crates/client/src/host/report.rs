@@ -36,8 +36,8 @@ impl Reporter {
         let rows_moved = shared.state.lock().group.rows_moved().to_vec();
         let mut total = Activity { step_wait_us, rows_moved, ..Activity::default() };
         shared.traffic.lock().add_to(&mut total);
-        let job = shared.config.job.as_ref();
-        let workers = job.map_or(1, |job| job.trainers.into());
+        let job = shared.state.lock().group.job().cloned();
+        let workers = job.as_ref().map_or(1, |job| job.trainers.into());
         let mut held = Holdings { workers, caches: 1, ..Holdings::default() };
         let mut tables = BTreeMap::<TableId, TableTraffic>::new();
         for (table, stats) in shared.state.lock().group.stats_by_table() {

@@ -8,7 +8,7 @@ use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use embank_placement::{Change, ClusterMap, Decision, MapPace};
+use embank_placement::{Change, ClusterMap, Decision, MapPace, Standing};
 use embank_rows::ShardId;
 use embank_wire::control::AcceptedLoss;
 use embank_wire::{Cause, Error, Routes, ServerId, Time};
@@ -106,12 +106,22 @@ pub(super) struct MapSync {
     /// When a write was last made only to see whether it succeeds.
     last_trial: Option<Instant>,
     last_room_check: Instant,
+    /// The slow servers that are giving up their shards, as last logged.
+    relieved: Vec<ServerId>,
 }
 
 pub(super) fn start(coordinator: Arc<Coordinator>, store: MapStore, queue: Receiver<Job>) -> Result<()> {
     std::thread::Builder::new().name("map-sync".into()).spawn(|| {
         let pace = MapPace::new(store.map().clone());
-        MapSync { coordinator, store, pace, last_trial: None, last_room_check: Instant::now() }.run(queue)
+        MapSync {
+            coordinator,
+            store,
+            pace,
+            last_trial: None,
+            last_room_check: Instant::now(),
+            relieved: Vec::new(),
+        }
+        .run(queue)
     })?;
     Ok(())
 }
@@ -149,6 +159,7 @@ impl MapSync {
 
     fn decide(&mut self) -> Result<bool, Error> {
         let next = self.coordinator.placement.lock().decide(host::now());
+        self.log_slow_servers();
         match next {
             Some(next) => self.write(|store| store.replace(next)),
             None if self.doubts_writes() => {
@@ -156,6 +167,23 @@ impl MapSync {
                 self.write(MapStore::touch)
             }
             None => Ok(false),
+        }
+    }
+
+    /// The map does not say why their shards move.
+    fn log_slow_servers(&mut self) {
+        let before = std::mem::take(&mut self.relieved);
+        let slow = self.coordinator.placement.lock().slow_servers();
+        for (server, standing) in slow {
+            let Standing::Relieved(culprit, _) = standing else { continue };
+            if !before.contains(&server) {
+                tracing::warn!(
+                    server = server.0,
+                    ?culprit,
+                    "a server is much slower than its peers, and gives up its shards"
+                );
+            }
+            self.relieved.push(server);
         }
     }
 

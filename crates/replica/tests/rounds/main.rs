@@ -37,6 +37,8 @@ const EXPIRY: Duration = Duration::from_secs(8);
 struct Cluster {
     replicas: [(Replica, Disk<SimFs>); 2],
     links: [(PeerShortener, PeerExpander); 2],
+    /// What the two have sent each other.
+    peer_bytes: usize,
     map: ClusterMap,
     primary: usize,
     now: Time,
@@ -130,6 +132,7 @@ impl Cluster {
             submitted,
             is_cut,
             backed_up: None,
+            peer_bytes: 0,
             stalled_disk,
         };
         cluster.fail_over();
@@ -193,7 +196,9 @@ impl Cluster {
                 Output::Peer(..) if self.is_cut => {}
                 Output::Peer(_, mut message) => {
                     self.links[at].0.shorten(&mut message);
-                    frame::encode(&message, &mut Vec::new()).expect("it fits in a frame");
+                    let mut sent = Vec::new();
+                    frame::encode(&message, &mut sent).expect("it fits in a frame");
+                    self.peer_bytes += sent.len();
                     self.links[at].1.expand(&mut message).unwrap();
                     self.replicas[1 - at].0.handle_peer(self.now, member(at).server, message)
                 }
