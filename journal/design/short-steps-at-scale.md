@@ -11,3 +11,8 @@ all at once, and its links have no delay. That leaves three questions, which `py
 3. **What does a lost machine cost at peak?** The stall, the updates abandoned, and the time to regain two copies.
 
 The first needs 93 machines and 620 cores. The others fit in that cluster.
+
+The first runs left two more, since they showed one chain of stages that all wait for real links.
+
+4. **Does the chain shorten** if a round's rows go to the backup early, or with more lanes or shards?
+5. **What is the step at the target's two servers for each host?** That takes 120 servers for a few minutes.
