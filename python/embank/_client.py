@@ -5,6 +5,7 @@ import operator
 import os
 import sys
 import threading
+import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import replace
@@ -14,8 +15,8 @@ from typing import Any, Literal
 
 from numpy.typing import ArrayLike
 
-from embank import _checkpoints, _native
-from embank._batch import Ids, Values, Versions, as_ids, as_weights
+from embank import _checkpoints, _imports, _native, _tuning
+from embank._batch import Ids, Values, Versions, as_weights
 from embank._checkpoints import Checkpoint, Url
 from embank._closing import Connection
 from embank._config import (
@@ -34,6 +35,7 @@ from embank._config import (
 from embank._errors import Error, TableNotFound
 from embank._generations import AnnouncedLoad
 from embank._harms import Harms
+from embank._imports import Import
 from embank._job import Job, Updates
 from embank._moment import Moment
 from embank._restores import Restores
@@ -148,10 +150,10 @@ class Client:
     ) -> Table:
         """Open a table, creating it if need be. Every worker may make the same call.
 
-        If the table exists, the arguments that are left out keep their values. `dim`, `optimizer`, `init` and
-        `storage` cannot change, except that another `lr` becomes the default rate of this handle's updates.
-        `staleness` can change between training runs, and `retention` at any time. Opening a table again on
-        the same client gives the same cache.
+        If the table exists, the arguments that are left out keep their values. `staleness`, and the
+        optimizer's `eps` and `weight_decay`, can change between training runs, and `retention` at any time.
+        Another `lr` becomes the default rate of this handle's updates. Nothing else can change. Opening a
+        table again on the same client gives the same cache.
 
         Args:
             name: Letters, digits, `_`, `-` and `.`.
@@ -236,11 +238,8 @@ class Client:
             self._named.get(name, {}).clear()
         if info and isinstance(optimizer, Adam) and getattr(info.optimizer, "corrects_eps", False):
             optimizer = replace(optimizer, corrects_eps=True)  # `convert` has set it, and not the caller.
-        if (
-            info
-            and isinstance(optimizer, type(info.optimizer))
-            and replace(optimizer, lr=info.optimizer.lr) == info.optimizer
-        ):
+        wanted = optimizer
+        if info and optimizer and _tuning.can_become(info.optimizer, optimizer):
             optimizer, lr = info.optimizer, optimizer.lr
             _native.check_lr(lr)
         if info is None:
@@ -260,6 +259,8 @@ class Client:
         )
         table = Table(self, opened.info(), lr, {key: it for key, it in named.items() if it is not None})
         table._opened = opened
+        if wanted and lr is not None:
+            _tuning.tune(table, wanted)
         return table
 
     def job(
@@ -343,8 +344,14 @@ class Client:
 
     def moments(self, names: Sequence[str]) -> list[Moment]:
         """Return the moment that each of these tables is at. Buffered updates do not count."""
-        found = self._connect().moments(names)
-        return [replace(Moment.parse(text), _restored_from=past) for text, past in found]
+        deadline = time.monotonic() + self._options["timeout"]
+        while True:
+            found = self._connect().moments(names)
+            # Another rank may be repeating this client's restore.
+            closed = [name for name, it in zip(names, found, strict=True) if it[2]]
+            if not any(map(self._restores.latest, closed)) or time.monotonic() > deadline:
+                return [replace(Moment.parse(text), _restored_from=past) for text, past, _ in found]
+            time.sleep(0.05)
 
     def drop_table(self, name: str) -> None:
         """Delete a table and all its rows. This needs the operator's token.
@@ -389,9 +396,10 @@ class Client:
         url: Url,
         *,
         checkpoint: int | None = None,
-        # This and `overwrite` are off by default: see `RestoreOptions` in crates/admin/src/restore.rs.
-        tables: Sequence[str] | None = None,
+        # These three are off by default: see `RestoreOptions` in crates/admin/src/restore.rs.
+        tables: Sequence[str] | Mapping[str, str] | None = None,
         overwrite: bool = False,
+        min_updates: int = 0,
         storage: Storage | None = None,
         progress: bool = True,
     ) -> Checkpoint:
@@ -402,40 +410,44 @@ class Client:
 
         Given the names of some `tables`, it loads only those and starts no new history. Their old handles
         raise `TableDropped`, as after an import, and the workers of other tables notice nothing.
-        Every rank of a job may make the same call.
+        Every rank of a job may make the same call. With `tables={"ads": "trial.ads"}` a table gets another
+        name. `min_updates` leaves out the rows that have taken fewer optimizer steps.
+
+        With `overwrite`, live tables go back in place, and need no more memory. They are closed meanwhile.
 
         Until this client trains a table that it has restored, it follows another's restore of the same
         checkpoint by itself. The tables get the `storage` given here, or else keep the one that they had.
 
         Raises:
             Refused: A file is missing or damaged, or one of the tables exists and `overwrite` is false.
-                The cluster is as it was.
+                The cluster is as it was. But if any error says that a table is closed, or the process is
+                interrupted or killed, the tables stay closed until you repeat the call.
         """
-        return self._restore(url, checkpoint, tables, overwrite=overwrite, progress=progress, storage=storage)
+        if not 0 <= operator.index(min_updates) < 2**64:
+            raise ValueError(f"min_updates is negative or too large: {min_updates}")
+        return self._restore(url, checkpoint, tables, (overwrite, min_updates), (storage, {}), progress)
 
     def _roll_back(
         self, url: str, checkpoint: int, tables: Sequence[str], storage_of: dict[str, Storage] | None = None
     ) -> None:
         """Restore these tables. All ranks must then `reopen` them."""
-        self._restore(
-            url, checkpoint, tables, overwrite=True, progress=True, is_roll_back=True, storage_of=storage_of
-        )
+        self._restore(url, checkpoint, tables, (True, 0), (None, storage_of or {}), progress=True)
 
     def _restore(
         self,
         url: Url,
         checkpoint: int | None,
-        tables: Sequence[str] | None,
-        *,
-        overwrite: bool,
+        tables: Sequence[str] | Mapping[str, str] | None,
+        extent: tuple[bool, int],
+        storages: tuple[Storage | None, dict[str, Storage]],
         progress: bool,
-        is_roll_back: bool = False,
-        storage: Storage | None = None,
-        storage_of: dict[str, Storage] | None = None,
     ) -> Checkpoint:
-        checkpoint = _checkpoints.check_id(checkpoint)
+        if isinstance(tables, str):
+            raise TypeError(f"tables must be a list of names, such as [{tables!r}]")
+        names = tables if tables is None or isinstance(tables, Mapping) else {it: it for it in tables}
+        pairs = None if names is None else list(names.items())
         summary, identity = self._transfers(progress).restore(
-            os.fspath(url), checkpoint, tables, (overwrite, is_roll_back), (storage, storage_of or {})
+            os.fspath(url), _checkpoints.check_id(checkpoint), pairs, extent, storages
         )
         restored = _checkpoints.parse(summary)
         self._restores.note(restored.tables, identity)
@@ -468,17 +480,47 @@ class Client:
         cursor = None if since is None else os.fspath(since)
         return self._transfers(progress).export(name, os.fspath(url), cursor, dtype)
 
+    def export_parts(
+        self, name: str, url: Url, *, part: tuple[int, int] = (0, 1), progress: bool = True
+    ) -> int:
+        """Flush this client, write a table with its optimizer's state as safetensors, and count the rows.
+
+        The files have the tensors `ids`, `weights` and `state.NAME`. `import_table` reads their folder. With
+        `part=(rank, ranks)` all ranks write at once, each its own shards' rows. Drain the job first.
+        """
+        self.flush()
+        return self._transfers(progress).export_part(name, os.fspath(url), _imports.as_part(part))
+
+    def read_rows(self, name: str, ids: ArrayLike) -> tuple[Values, dict[str, Values]]:
+        """Return the weights and the optimizer's state of these rows, as `import_table` takes them.
+
+        An id that was never updated has a new row's. Updates that any worker still buffers are not included.
+        """
+        return self._transfers(progress=False).read_rows(name, _imports.as_row_ids(ids).reshape(-1))
+
+    def begin_import(self, tables: Sequence[TableInfo], *, overwrite: bool = False) -> Import:
+        """Start an import of these tables, for any number of processes. See `docs/guide/moving.md`.
+
+        With `overwrite` they replace live tables at the end. Until then the servers hold both.
+        """
+        return Import(_native.Import.begin(self._transfers(progress=False), tables, overwrite, False))
+
+    def join_import(self, ticket: str) -> Import:
+        """Take part in the import that has this `Import.ticket`. That needs the operator's token too."""
+        return Import(_native.Import.join(self._transfers(progress=False), ticket))
+
     def import_table(
         self,
         name: str,
         source: Url | ArrayLike,
         *,
         ids: ArrayLike | str | Literal[False] | None = None,
+        state: Mapping[str, ArrayLike] | Literal[False] | None = None,
         tensor: str | None = None,
         optimizer: Optimizer | None = None,
         init: Init | None = None,
         storage: Storage | None = None,
-        # Off by default: see `ImportOptions` in crates/admin/src/import.rs.
+        # Off by default: see `ImportOptions` in crates/admin/src/import/files.rs.
         overwrite: bool = False,
         progress: bool = True,
     ) -> int:
@@ -486,11 +528,14 @@ class Client:
 
         Args:
             name: The new table's name.
-            source: The URL of an export or of a `.safetensors` file, or a matrix such as the `weight`
-                of an `nn.Embedding`.
+            source: The URL of an export, of a `.safetensors` file or of a folder of such parts. Or a matrix,
+                such as the `weight` of an `nn.Embedding`.
             ids: One for each row of a matrix, or the name of a file's tensor of ids, or `False` for 0, 1, 2
                 and so on. That is the default too, unless a file has a tensor `ids`. If another of its
                 tensors could hold the ids, you have to say which you mean.
+            state: A matrix's optimizer state: `sum` for both Adagrads, or `exp_avg`, `exp_avg_sq` and `step`
+                for Adam. Files have theirs in tensors such as `state.sum`, which `False` leaves out. Without
+                one the optimizer starts afresh.
             tensor: Which tensor of a file holds the weights. By default `weights`, or the only matrix
                 if no other tensor is larger or of its shape.
             optimizer: How the table will be trained. Needed unless the source is an export.
@@ -498,18 +543,20 @@ class Client:
             storage: As for `table`. By default as in the export, or `"f32"`.
             overwrite: Replace a table of this name.
         """
-        options = optimizer, init, storage, tensor, overwrite
-        if not isinstance(source, str | os.PathLike):
-            if isinstance(ids, str):
-                raise ValueError(f"only a file has a tensor {ids!r}; give a matrix one id for each row")
-            row_ids = None if ids is None or ids is False else as_ids(ids).reshape(-1)
-            return self._transfers(progress).import_rows(name, row_ids, as_weights(source), options)
-        if not (ids is None or ids is False or isinstance(ids, str)):
-            raise ValueError("ids go with a matrix; a file has its own, so give the name of their tensor")
-        ids_tensor = ids if isinstance(ids, str) else None
-        return self._transfers(progress).import_file(
-            name, os.fspath(source), ids_tensor, ids is False, options
-        )
+        if _imports.is_url(source):
+            choice, settings = (
+                _imports.choose_tensors(tensor, ids, state),
+                (optimizer, init, storage, overwrite),
+            )
+            return self._transfers(progress).import_files(name, os.fspath(source), choice, settings)
+        weights = as_weights(source)
+        if optimizer is None:
+            raise ValueError("name an optimizer: the weights do not say how they are trained")
+        table = _imports.new_table(name, weights.shape[1], optimizer=optimizer, init=init, storage=storage)
+        with Import(_native.Import.begin(self._transfers(progress), [table], overwrite, False)) as importing:
+            importing.add(name, weights, ids=ids, state=state)
+            receipt = importing.flush()
+        return importing.finish([receipt])[name]
 
     # `out`, here and in `read_many`, is off by default: see `Table.lookup` in _table.py.
     def lookup_many(

@@ -80,7 +80,7 @@ pub enum Cause {
     /// A server no longer knows the name of a table that was dropped, so only its caller can give one.
     #[error("{} was dropped", describe_table(.table))]
     TableDropped { table: Option<String> },
-    #[error("the bounds of {} were changed: open it again", describe_table(.table))]
+    #[error("the bounds, eps or weight decay of {} were changed: open it again", describe_table(.table))]
     StalenessChanged { table: Option<String> },
     #[error("the cluster is full: {0}")]
     Full(#[from] Full),
@@ -157,7 +157,7 @@ pub enum Full {
     Writers,
     /// The tables that the map can hold.
     #[error(
-        "the cluster has as many tables as it can hold: drop one first. A restore needs room beside the tables that it replaces, so drop those, or restore a few at a time"
+        "the cluster has as many tables as it can hold: drop one first. An import needs room beside the tables that it replaces, so drop those, or import a few at a time"
     )]
     Tables,
 }

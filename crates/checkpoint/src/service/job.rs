@@ -27,7 +27,7 @@ const URGENT_BACKLOG: f32 = 0.5;
 const BACKLOG_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 
 /// How often a snapshot that waits for cold rows looks whether they have come.
-const DISK_POLL_INTERVAL: Duration = Duration::from_micros(200);
+pub(super) const DISK_POLL_INTERVAL: Duration = Duration::from_micros(200);
 /// How long a call waits for its job to finish before it reports progress instead.
 const LONG_POLL: Duration = Duration::from_millis(100);
 /// A snapshot that holds up pushes is dropped when no rows have been taken from it for this long.
