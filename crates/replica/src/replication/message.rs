@@ -12,7 +12,6 @@ use embank_store::Record;
 use embank_wire::{Epoch, LogIndex, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::replication::early_rows::{EarlyRows, PartId};
 use crate::replication::outline::LogOutline;
 
 /// From one replica of a shard to another.
@@ -31,7 +30,6 @@ impl PeerMessage {
         match &self.message {
             Message::Append(append) => append.records.iter().map(|record| record.payload.len()).sum(),
             Message::Chunk(chunk) => chunk.block.len(),
-            Message::EarlyRows(parts) => parts.iter().map(EarlyRows::bytes).sum(),
             _ => 0,
         }
     }
@@ -47,8 +45,6 @@ pub(crate) enum Message {
     Lost(u64),
     /// From a primary that has left this epoch: its lease need not be waited out.
     Release,
-    /// Only the connection keeps these.
-    EarlyRows(Vec<EarlyRows>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -72,25 +68,18 @@ pub(crate) struct Append {
     /// The result of a recent entry on the primary.
     pub digest: Option<(LogIndex, u64)>,
     /// Empty but on a connection.
-    pub cuts: Vec<Cut>,
+    pub cut_ids: Vec<CutIds>,
     /// For a follower that does not keep up: the least memory of the primary's rows, which its own will come to. Otherwise 0.
     pub memory_bytes: u64,
 }
 
-/// What belongs at this `offset` of what is left of one of an [`Append`]'s records.
+/// The short names of the ids that belong at this `offset` of what is left of one of an [`Append`]'s records.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Cut {
+pub(crate) struct CutIds {
     pub record: u32,
     pub offset: u32,
-    pub missing: Missing,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Missing {
-    /// Ids, by their short names.
-    Ids(#[serde(with = "embank_wire::zero_copy")] Bytes),
-    /// The ids of a part that came early, and `gap` bytes further on, its blocks.
-    EarlyRows { part: PartId, gap: u32 },
+    #[serde(with = "embank_wire::zero_copy")]
+    pub short: Bytes,
 }
 
 /// Echoed by the backup, which thereby says that it was still in the epoch after this moment.

@@ -2,7 +2,6 @@
 
 pub(crate) mod copy;
 pub(crate) mod copy_pace;
-pub(crate) mod early_rows;
 pub(crate) mod estimate;
 pub(crate) mod follower;
 pub(crate) mod lag;

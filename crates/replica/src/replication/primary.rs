@@ -16,7 +16,6 @@ use embank_wire::{Epoch, Full, LogIndex, Mark, Refusal, ServerId, Time};
 
 use crate::Core;
 use crate::interface::time_for;
-use crate::replication::early_rows::EarlyRows;
 use crate::replication::message::Headroom;
 use crate::replication::message::Message;
 use crate::replication::progress::Progress;
@@ -180,14 +179,6 @@ impl Primary {
         }
         if let Some(learner) = &mut self.learner {
             learner.advance(self.is_active, if self.awaits_learner { reads_waiting } else { 0 }, core);
-        }
-    }
-
-    /// Sends rows that are about to be logged to the backup, unless it has other things to catch up with.
-    pub fn send_early(&self, rows: Vec<EarlyRows>, core: &mut Core) {
-        let is_level = |it: &&Progress| it.sent() == Some(core.log.tip()) && !it.is_silent(core);
-        if let Some(backup) = self.backup.as_ref().filter(is_level) {
-            core.out.send(backup.member.server, self.epoch, Message::EarlyRows(rows));
         }
     }
 

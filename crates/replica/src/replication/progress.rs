@@ -222,7 +222,7 @@ impl Progress {
                 committed,
                 has_rows,
                 digest,
-                cuts: Vec::new(),
+                cut_ids: Vec::new(),
                 memory_bytes: if self.keeps_up() { 0 } else { core.least_memory_bytes() },
             };
             self.send(Message::Append(append), core);

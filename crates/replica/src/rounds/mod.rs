@@ -157,12 +157,6 @@ impl Rounds {
         if ends_first_parts || (may_complete && round.is_complete()) {
             round.stopwatch.count_wait_for(host, ends_first_parts, core);
         }
-        // Any sooner, they would share the link with the answers to peeks.
-        if part == Part::Last
-            && let Some(rows) = round.take_early_rows()
-        {
-            primary.send_early(rows, core);
-        }
         Ok(())
     }
 

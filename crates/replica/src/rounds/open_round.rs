@@ -11,7 +11,6 @@ use embank_wire::{
 };
 
 use crate::interface::{ConnectionId, ReplicaStats};
-use crate::replication::early_rows::{EarlyRows, WORTH_SENDING_BYTES};
 use crate::rounds::claims;
 use crate::rounds::timing::Stopwatch;
 use crate::service::caller::Caller;
@@ -42,8 +41,6 @@ pub(crate) struct OpenRound {
     rates: RoundRates,
     pub bytes: usize,
     claims_bytes: usize,
-    /// How many of the parts have gone to the backup, and their bytes.
-    sent_early: (usize, usize),
     /// The most memory that it can come to, if no two parts have a row in common and all rows are new.
     pub max_growth_bytes: u64,
     counted_growth: Option<CountedGrowth>,
@@ -123,7 +120,6 @@ impl OpenRound {
             rates: RoundRates::new(step),
             bytes: 0,
             claims_bytes: 0,
-            sent_early: (0, 0),
             max_growth_bytes: 0,
             counted_growth: None,
             rows_wait: FetchWait::default(),
@@ -255,16 +251,6 @@ impl OpenRound {
         self.max_growth_bytes += growth_bytes;
         self.step_time += *step_time;
         self.parts.push(part);
-    }
-
-    /// The rows that have come since the last time, if they are worth sending before the round is complete.
-    pub fn take_early_rows(&mut self) -> Option<Vec<EarlyRows>> {
-        if self.bytes - self.sent_early.1 < WORTH_SENDING_BYTES || self.is_complete() {
-            return None;
-        }
-        let (sent, _) = std::mem::replace(&mut self.sent_early, (self.parts.len(), self.bytes));
-        let with_rows = self.parts[sent..].iter().filter(|part| part.push.rows.count() > 0);
-        Some(with_rows.map(|part| EarlyRows::of(&part.push)).collect())
     }
 
     /// The most memory that it can come to, counted no further than is needed to exceed the spare memory.

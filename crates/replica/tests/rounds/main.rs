@@ -37,8 +37,6 @@ const EXPIRY: Duration = Duration::from_secs(8);
 struct Cluster {
     replicas: [(Replica, Disk<SimFs>); 2],
     links: [(PeerShortener, PeerExpander); 2],
-    /// What the two have sent each other.
-    peer_bytes: usize,
     map: ClusterMap,
     primary: usize,
     now: Time,
@@ -132,7 +130,6 @@ impl Cluster {
             submitted,
             is_cut,
             backed_up: None,
-            peer_bytes: 0,
             stalled_disk,
         };
         cluster.fail_over();
@@ -196,9 +193,7 @@ impl Cluster {
                 Output::Peer(..) if self.is_cut => {}
                 Output::Peer(_, mut message) => {
                     self.links[at].0.shorten(&mut message);
-                    let mut sent = Vec::new();
-                    frame::encode(&message, &mut sent).expect("it fits in a frame");
-                    self.peer_bytes += sent.len();
+                    frame::encode(&message, &mut Vec::new()).expect("it fits in a frame");
                     self.links[at].1.expand(&mut message).unwrap();
                     self.replicas[1 - at].0.handle_peer(self.now, member(at).server, message)
                 }

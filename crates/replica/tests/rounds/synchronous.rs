@@ -420,24 +420,3 @@ fn the_largest_round_reaches_the_backup_and_one_that_would_not_is_refused() {
         matches!(&told.concat()[..], [Refusal::Invalid(why)] if why.contains("host 3 takes step 500 past"))
     );
 }
-
-#[test]
-fn large_parts_reach_the_backup_before_their_round_is_complete_but_count_only_with_it() {
-    const ROWS: usize = 10_000;
-    let mut cluster = Cluster::new();
-    let [a, b] = cluster.job(1);
-    let mut rows = gradients(&SPEC);
-    (0..ROWS as u64)
-        .for_each(|id| rows.add(PushedRow { id: RowId(id), updates: 1, occurrences: 1 }, &[10.0], 0));
-    let large = Push { rows: rows.finish(), ..last(a) };
-    let (part_bytes, before) = (large.rows.bytes(), cluster.peer_bytes);
-    cluster.push(a, first(a));
-    cluster.push(a, large);
-    assert!(cluster.peer_bytes - before >= part_bytes);
-    assert_eq!(cluster.updates(), 0);
-
-    send_both(&mut cluster, b);
-    assert!(cluster.peer_bytes - before < part_bytes + 2000, "they travel once");
-    cluster.fail_over();
-    assert_eq!((cluster.updates(), cluster.row()), (ROWS as u64 + 3, (1, -22.0)));
-}

@@ -103,11 +103,6 @@ impl PushedRows {
         self.blocks().flat_map(|block| block.runs())
     }
 
-    /// The ids and the blocks, as they lie in an encoded push.
-    pub fn columns(&self) -> [&Bytes; 2] {
-        [&self.ids, &self.blocks]
-    }
-
     /// The ids as they lie in an encoded push, if any block is compact.
     pub fn compact_ids(&self) -> Option<&[u8]> {
         self.blocks().any(|block| block.shape.format == Format::Compact).then_some(&self.ids)
