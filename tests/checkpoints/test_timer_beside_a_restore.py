@@ -309,6 +309,9 @@ def test_checkpoints_do_not_pile_up_while_a_table_is_replaced_again_and_again(
             client.checkpoint(tmp_path / "tables")
             embank.prune_checkpoints(tmp_path / "tables", keep=1)
     assert len(embank.list_checkpoints(tmp_path / "tables")) == kept
+    if way == "save":  # It has only the model's own table.
+        client.checkpoint(tmp_path / "tables")
+        embank.prune_checkpoints(tmp_path / "tables", keep=1)
     client.drop_table("other")
     client.checkpoint(tmp_path / "tables")
     assert embank.prune_checkpoints(tmp_path / "tables", keep=1) == []

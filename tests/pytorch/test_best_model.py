@@ -139,7 +139,7 @@ def test_a_larger_table_warns_at_the_first_copy_of_its_state_dict_but_not_in_a_s
 
 def test_a_save_does_not_hold_the_rows_twice(model, tmp_path):
     embank.torch.save(tmp_path, {"model": model})
-    assert model.users.weight.detach().numpy().tobytes() not in (tmp_path / "dense.pt").read_bytes()
+    assert model.users.weight.detach().numpy().tobytes() not in (tmp_path / "save-000001.pt").read_bytes()
 
 
 def exactly(table, rank):

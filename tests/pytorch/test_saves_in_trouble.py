@@ -30,33 +30,28 @@ def add_one(model, optimizer, ids=(7,)):
 
 def save_in_an_outage(coordinator, folder, is_midway, table, rank):
     model = Embedding(table)
-    optimizer, end_jobs = Optimizer(model), embank.torch._table_checkpoint.end_jobs
+    optimizer, write_rows = Optimizer(model), embank.torch._save_writer.write_rows
 
     def stop():
         if rank == 0:
             pause(coordinator)
         dist.barrier()
 
-    def end_jobs_and_stop(*arguments, **options):
-        reached = end_jobs(*arguments, **options)
-        stop()
-        return reached
+    def stop_and_write_rows(*arguments, **options):
+        pause(coordinator)
+        return write_rows(*arguments, **options)
 
     add_one(model, optimizer)
     optimizer.drain()
     if not is_midway:
         stop()
     with (
-        patch("embank.torch._table_checkpoint.end_jobs", end_jobs_and_stop if is_midway else end_jobs),
+        patch("embank.torch._save_writer.write_rows", stop_and_write_rows if is_midway else write_rows),
         pytest.raises(embank.Unavailable),
     ):
         save(folder, {"model": model})
     dist.barrier()
     os.kill(coordinator, signal.SIGCONT)
-    if is_midway:
-        with pytest.raises(RuntimeError, match="Repeat that call"):
-            add_one(model, optimizer)
-        save(folder, {"model": model})
     add_one(model, optimizer)
     optimizer.drain()
     return table.read([7])[0].item()

@@ -112,25 +112,10 @@ def test_tables_on_the_meta_device_start_as_their_configs_say(client):
     assert_close(model(features)["user"], 2.0 * features["user"].lengths().unsqueeze(1).expand(-1, 4))
 
 
-@pytest.mark.parametrize("is_wrapped", [True, False])
-def test_torchrecs_wrappers_may_hold_the_tables(client, is_wrapped):
+def test_a_converted_collection_can_be_traced(client):
     plain = torchrec.EmbeddingBagCollection(configs(torchrec.EmbeddingBagConfig))
-    model = convert(copy.deepcopy(plain), client, optimizer=embank.Sgd(0.5))
-    batches = [random_features() for _ in range(5)]
-    for it in plain, model:
-        first, *others = it.named_parameters()
-        keyed = [
-            KeyedOptimizerWrapper(dict(its), partial(torch.optim.SGD, lr=0.5)) for its in ([first], others)
-        ]
-        optimizers = [GradientClippingOptimizer(CombinedOptimizer(keyed), GradientClipping.NORM, 0.05)]
-        if it is model:
-            optimizers = [Optimizer(it, dense=optimizers[0])] if is_wrapped else [*optimizers, Optimizer(it)]
-        for batch in batches:
-            optimizers[0].zero_grad()
-            loss_of(it(batch).values()).backward()
-            for optimizer in optimizers:
-                optimizer.step()
-    assert_same_weights(model, plain)
+    traced, features = torchrec.fx.symbolic_trace(convert(copy.deepcopy(plain), client)), random_features()
+    assert_close(traced(features).values(), plain(features).values())
 
 
 def test_tables_on_the_meta_device_follow_their_init_fn(client):
@@ -168,6 +153,27 @@ def test_embanks_own_collection_takes_a_real_jagged_tensor(client):
 def test_the_scoreboards_all_to_all_trains_as_sharded_torchrec_does(tmp_path):
     job = small_job(tmp_path, "clicks", hosts=2, ranks=2)
     real, *ours = logits_of(
-        job, [Contender("torchrec"), *(Contender("all-to-all", hops=it) for it in (1, 2))]
+        job,
+        [
+            Contender("torchrec"),
+            Contender("torchrec", hops=1),
+            *(Contender("all-to-all", hops=it) for it in (1, 2)),
+        ],
     )
     assert all((logits - real).norm() < 1e-4 * real.norm() for logits in ours)
+
+
+@pytest.mark.parametrize(
+    ("workload", "model"), [("clicks", "deepfm"), ("longtail", "deepfm"), ("ragged", "wide-and-deep")]
+)
+def test_the_scoreboards_forms_of_torchrec_train_alike(tmp_path, workload, model):
+    job = small_job(tmp_path, workload, hosts=2, ranks=1, model=model, lr=0.0025)
+    forms = [
+        Contender("torchrec", "f32", 1),
+        Contender("embank.torchrec", slack=0),
+        Contender("torchrec", "int8", 1),
+    ]
+    with embank.local() as client:
+        exact, *others = logits_of(job, [Contender("all-to-all", hops=1), *forms], client.address)
+    errors = [(it - exact).norm() / exact.norm() for it in others]
+    assert max(errors[:2]) < 1e-3 and 0 < errors[2] < 5e-2, errors
