@@ -69,6 +69,7 @@ CASES = {
         "bounded": "Memory, disk and speed under `max_rows` while ids drift, with a failover and a restore",
         "admission": "The rows that `min_count` saves, and the loss that it costs",
     },
+    "many_machines": {"machines": "Native workers, the PyTorch job and lost machines, on real machines"},
     "tier": {"tier": "Training, checkpoints and rebuilds with a sixth of the memory that the rows need"},
     "control_plane": {
         "control": "An idle coordinator's CPU and etcd's growth, at 120 servers and 4,000 shards"
