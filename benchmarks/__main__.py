@@ -57,6 +57,9 @@ CASES = {
         "regroup": "What a regroup costs 64 native hosts, on a young table and on a mature one",
         "elastic": "Ten kills under elastic torchrun: how soon survivors exit, and the loss",
     },
+    "saving": {
+        "saves": "How long a save in the background stalls a job on 480 shards, and what its upload costs"
+    },
     "deltas": {"serving": "What a delta every 10 s costs training, and whether its reader ends exact"},
     "whole_tables": {
         "moving": "Importing 20 million rows with their state from one rank and from four, and reading them",
@@ -66,6 +69,7 @@ CASES = {
         "bounded": "Memory, disk and speed under `max_rows` while ids drift, with a failover and a restore",
         "admission": "The rows that `min_count` saves, and the loss that it costs",
     },
+    "many_machines": {"machines": "Native workers, the PyTorch job and lost machines, on real machines"},
     "tier": {"tier": "Training, checkpoints and rebuilds with a sixth of the memory that the rows need"},
     "control_plane": {
         "control": "An idle coordinator's CPU and etcd's growth, at 120 servers and 4,000 shards"

@@ -419,7 +419,7 @@ def test_but_not_the_optimizer_of_another_save(client, tmp_path, tables):
         train(model, optimizer)
         save(tmp_path / name, {"model": model, "optimizer": optimizer})
     resume(tmp_path / "late", {"model": model}, tables=tables)
-    optimizer.load_state_dict(torch.load(tmp_path / "early/dense.pt")["stateful"]["optimizer"])
+    optimizer.load_state_dict(torch.load(tmp_path / "early/save-000001.pt")["stateful"]["optimizer"])
     with pytest.raises(RowsMismatch, match="Adagrad state"):
         train(model, optimizer)
 

@@ -32,8 +32,8 @@ const REMOVED: u32 = TableId::MAX.0 + 1;
 /// The size of the log entries that a restore or an import makes.
 pub const LOAD_BYTES: usize = 1 << 20;
 
-/// A load waits for two disks, so several must be on their way to keep those busy.
-const LOADS_IN_FLIGHT: usize = 8;
+/// A load waits for two disks, so several must be on their way to keep those busy. Each takes some megabytes on both holders.
+const LOADS_IN_FLIGHT: usize = 3;
 
 #[derive(FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
@@ -50,10 +50,11 @@ pub type OnProgress<'a> = &'a dyn Fn(Progress) -> Result<()>;
 pub fn write(
     location: &Location,
     name: &str,
+    most_bytes: u64,
     mut take: impl FnMut() -> Result<RowChunk>,
     on_progress: OnProgress<'_>,
 ) -> Result<(RowFile, Vec<TableId>)> {
-    let mut upload = location.create(name)?;
+    let mut upload = location.create_large(name, most_bytes)?;
     upload.write(MAGIC)?;
     let mut file = RowFile { name: name.into(), bytes: MAGIC.len() as u64, checksum: 0 };
     let mut incomplete = Vec::new();
@@ -277,7 +278,7 @@ mod tests {
         let location = Location::open(folder.path().to_str().unwrap()).unwrap();
         let removed = || vec![(TableId(1), vec![RowId(7); MAX_ROUND_BYTES / size_of::<RowId>()])];
         let take = || Ok(RowChunk { removed: removed(), is_last: true, ..RowChunk::default() });
-        let (file, _) = write(&location, "changes.rows", take, &|_| Ok(())).unwrap();
+        let (file, _) = write(&location, "changes.rows", 0, take, &|_| Ok(())).unwrap();
         assert_eq!(verify(&location, &[file], &|_| Ok(())), Ok(()));
     }
 }

@@ -253,6 +253,7 @@ impl Group {
                 self.absences.handle_waiting(now, shard, wait);
             }
             Report::Link(is_connected) => self.absences.handle_link(now, shard, is_connected),
+            Report::Reached => self.absences.reached_at = now,
             Report::Full(full) => self.steps.handle_full(shard, full),
             Report::Broken(why) => self.end_job(now, why),
         }
@@ -276,6 +277,11 @@ impl Group {
     /// The counts of one table.
     pub fn stats(&self, table: Handle) -> Option<Stats> {
         self.tables.stats_of(table)
+    }
+
+    /// The host's job, with its place in the present term.
+    pub fn job(&self) -> Option<&crate::JobSpec> {
+        self.config.job.as_ref()
     }
 
     /// See [`Stats::rows_moved`], which the tables' own counts leave empty.
