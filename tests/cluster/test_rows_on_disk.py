@@ -3,6 +3,7 @@
 import hashlib
 import re
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -11,6 +12,7 @@ import pytest
 import embank
 import embank.serving
 from harness import NO_CACHE, Cluster, Load, Node, wait_until
+from harness.disk import FaultyDisk
 from harness.power import PowerDisk
 from harness.process import PATIENCE_S
 
@@ -222,3 +224,69 @@ def test_many_tables_of_many_widths_share_the_memory(tmp_path: Path) -> None:
         wait_until(
             lambda: metric(cluster, cluster.servers[0], "memory_bytes") < budget, "it is within its budget"
         )
+
+
+@pytest.mark.parametrize("hosts", [0, 4], ids=["pushes", "rounds"])
+def test_rows_leave_memory_for_a_write_that_is_larger_than_what_is_free(tmp_path: Path, hosts: int) -> None:
+    """Each write adds 80 MB."""
+    steps = np.arange(400_000).reshape(4, hosts or 1, -1)
+    cluster = Cluster(tmp_path, servers=2, shards=1, server_flags=["--memory", "256MiB"])
+
+    def write(host: int) -> None:
+        cache = embank.CacheConfig(wire="int8")
+        with embank.connect(cluster.address, cache=cache, timeout=PATIENCE_S) as client:
+            table = client.table("t", dim=64, optimizer=embank.Adam())
+            job = client.job("j", [table], host=host, hosts=hosts) if hosts else None
+            for ids in steps[:, host]:
+                table.update(ids, np.ones((len(ids), 64), np.float32))
+                job.step() if job else table.flush()
+            if job:
+                job.drain()
+
+    with cluster, ThreadPoolExecutor(4) as pool, connect(cluster) as client:
+        list(pool.map(write, range(hosts or 1)))
+        assert client.table_stats("t") == (steps.size, steps.size)
+
+
+def test_without_a_queue_for_reads_rows_come_one_at_a_time(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path, servers=1, shards=1, server_flags=memory_for(0.1))
+    FaultyDisk(server := cluster.servers[0], queues_reads=False)
+    with cluster, connect(cluster) as client:
+        table = open_table(client)
+        for number, ids in enumerate(IDS.reshape(-1, BATCH)):
+            table.overwrite(ids, np.full((BATCH, DIM), number, np.float32))
+        assert (table.read(IDS[::50])[0].T == np.arange(0, ROWS, 50) // BATCH).all()
+        assert "one at a time" in server.log.read_text()
+
+
+@pytest.mark.parametrize("accepts_loss", [False, True], ids=["the drive recovers", "the loss is accepted"])
+def test_an_only_copy_with_an_unreadable_row_keeps_its_files(tmp_path: Path, accepts_loss: bool) -> None:
+    def flip_a_bit() -> None:
+        content = bytearray(damaged.read_bytes())
+        content[len(content) // 2] ^= 1
+        with damaged.open("r+b") as file:
+            file.write(content)
+
+    cluster = Cluster(tmp_path, servers=1, shards=1, server_flags=[*memory_for(0.1), "--max-replay", 1])
+    [server] = cluster.servers
+    with cluster, connect(cluster) as client:
+        fill(table := open_table(client))
+        fill(table)
+        expected = digest(table)
+        server.stop()
+        extents = sorted(server.data.glob("shard-0/extent-*"))
+        damaged = extents[0]
+        flip_a_bit()
+        server.start()
+        wait_until(lambda: cluster.status()["shards"][0]["state"] == "lost", "the operator is told")
+        assert f'damage="{damaged.name}' in server.log.read_text()
+        if accepts_loss:
+            listed = {it.name: it.read_bytes() for it in extents if it.exists()}
+            cluster.run("accept-loss", 0)
+            assert damaged.name in listed
+            assert all((server.data / "orphan-0" / name).read_bytes() == it for name, it in listed.items())
+        else:
+            server.stop()
+            flip_a_bit()
+            server.start()
+            assert digest(table) == expected

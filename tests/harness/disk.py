@@ -9,12 +9,27 @@ _SOURCE = r"""
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <stdarg.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
+
+__attribute__((constructor)) static void forbid_queues(void) {
+    struct sock_filter rules[] = {
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_io_setup, 0, 1),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | ENOSYS),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+    };
+    if (!getenv("NO_QUEUES")) return;
+    prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+    prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){4, rules});
+}
 
 ssize_t read(int fd, void *to, size_t bytes) {
     struct stat file, bad;
@@ -64,7 +79,7 @@ int open64(const char *path, int flags, ...) {
 class FaultyDisk:
     """The disk of `server` from its next start on. It is sound until it is told otherwise."""
 
-    def __init__(self, server: Node, slow_sync_ms: int = 2000) -> None:
+    def __init__(self, server: Node, slow_sync_ms: int = 2000, queues_reads: bool = True) -> None:
         library, self._unreadable, self._slow = map(server.data.with_suffix, [".so", ".unreadable", ".slow"])
         compiler = ["cc", "-shared", "-fPIC", "-x", "c", "-", "-o", str(library)]
         subprocess.run(compiler, input=_SOURCE, text=True, check=True)
@@ -73,7 +88,7 @@ class FaultyDisk:
         self._no_room, self._refused = map(server.data.with_suffix, [".no-room", ".refused"])
         server.env |= {"NO_ROOM_FOR": str(self._no_room), "REFUSED_FLAG": str(self._refused)}
         self._stuck = server.data.with_suffix(".stuck")
-        server.env |= {"STUCK_FILE": str(self._stuck)}
+        server.env |= {"STUCK_FILE": str(self._stuck)} | ({} if queues_reads else {"NO_QUEUES": "1"})
 
     def lose_sectors_of(self, file: Path) -> None:
         """Fail every read of `file` with EIO. A new file of the same name is sound."""

@@ -608,10 +608,19 @@ impl Core {
         self.log.flush(self.now, self.settings.durability, &mut self.out);
     }
 
-    /// How much more the rows may take. With a small share, a large write may also count on those that can leave right after it.
+    /// The most that one write may take. Rows leave memory for it before it is applied, if they have to.
     fn spare_bytes(&self) -> u64 {
+        self.bytes_after_spilling((self.config.held_bytes as u64).max(self.share.rows_bytes / 2))
+    }
+
+    /// How much several writes may take together. With a small share, they also count on rows that can leave right after them.
+    fn ready_bytes(&self) -> u64 {
+        self.bytes_after_spilling(self.config.held_bytes as u64)
+    }
+
+    fn bytes_after_spilling(&self, most_bytes: u64) -> u64 {
         let left = |bytes: u64| self.share.rows_bytes.saturating_sub(bytes + self.owed_bytes());
-        let after_spilling = left(self.least_memory_bytes()).min(self.config.held_bytes as u64);
+        let after_spilling = left(self.least_memory_bytes()).min(most_bytes);
         left(self.state.memory_bytes()).max(after_spilling).saturating_add(GROWTH_MARGIN_BYTES)
     }
 

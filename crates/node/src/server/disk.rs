@@ -143,6 +143,15 @@ fn run_requests(
         if completions.iter().any(|completion| matches!(completion, Completion::Synced { .. })) {
             server.metrics.sync_seconds.observe(began.elapsed().as_secs_f64());
         }
+        for completion in &completions {
+            if let Completion::ExtentDamaged(damage) = completion {
+                tracing::error!(
+                    shard = hosted.shard.0,
+                    damage,
+                    "a file is damaged, so the rows must come from another copy"
+                );
+            }
+        }
         if sets_aside {
             let orphan = server.data_dir.set_aside(hosted.shard)?;
             tracing::error!(

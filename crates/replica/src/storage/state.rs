@@ -19,7 +19,7 @@ use crate::replication::message::Headroom;
 use crate::storage::saving::{LastFlush, Pacer, SaveQueue};
 use crate::storage::scrubbing::ScrubTimer;
 use crate::storage::spilling::Spiller;
-use crate::storage::upcoming::Upcoming;
+use crate::storage::upcoming::{Room, Upcoming};
 
 const SHORT_TURN_BYTES: usize = 256 << 10;
 /// A replica that takes the log while it loads gets one turn at its disk for each sync, so the turn is long.
@@ -273,8 +273,7 @@ impl AppliedState {
                 return true;
             }
             let read = |index| self.cursor.read(log, index, config, out);
-            let Some((entry, payload)) = self.upcoming.take_next(shard, last, share.fetching_bytes(), read)
-            else {
+            let Some((entry, payload)) = self.upcoming.take_next(shard, last, share, config, read) else {
                 is_stopped = true;
                 break;
             };
@@ -354,7 +353,13 @@ impl AppliedState {
     fn free_memory(&mut self, config: &ReplicaConfig, headroom: Headroom, share: MemoryShare) -> bool {
         planted!(Bug::ReplayKeepsAllRows if matches!(self.rows, Rows::Present { caught_up: false, .. }), return false);
         let Some((shard, saver)) = self.rows.shard_and_saver() else { return false };
-        let is_spilling = self.spiller.advance((shard, saver), &mut self.queue, share, config);
+        let goal = if let Room::Wanted(smaller) = self.upcoming.room { smaller } else { share };
+        let is_spilling = self.spiller.advance((shard, saver), &mut self.queue, goal, config);
+        let has_made_room = matches!(self.upcoming.room, Room::Wanted(_))
+            && (self.queue.lacks_room || !goal.is_pressed(shard, config));
+        if has_made_room {
+            self.upcoming.room = Room::Enough;
+        }
         let is_memory_short = match shard.cold_rows() {
             0 => share.rows_bytes < shard.memory_bytes() + shard.memory_bytes() / SHORT_MEMORY_PART,
             _ => share.has_idle_slots(shard),
@@ -364,7 +369,7 @@ impl AppliedState {
         } else {
             shard.cold_rows() == 0 && shard.shrink()
         };
-        is_shrinking || is_spilling
+        is_shrinking || is_spilling || has_made_room
     }
 
     pub fn set_spare_disk(&mut self, bytes: u64) {

@@ -7,9 +7,11 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use embank_planted::planted;
-use embank_shard::{FetchWait, LogEntry, Shard};
+use embank_shard::{Admission, FetchWait, Growth, LogEntry, Shard};
 use embank_store::Record;
 use embank_wire::LogIndex;
+
+use crate::interface::{MemoryShare, ReplicaConfig};
 
 /// It looks no further ahead than this.
 const MAX_ENTRIES: usize = 256;
@@ -23,6 +25,37 @@ pub(crate) struct Upcoming {
     wait: FetchWait,
     /// The first entry has had to wait for its rows.
     pub is_waiting: bool,
+    pub room: Room,
+}
+
+/// The memory for what the first entry adds.
+#[derive(Clone, Copy, Default)]
+pub(crate) enum Room {
+    #[default]
+    Unmeasured,
+    /// The entry waits until the rows fit in this smaller share.
+    Wanted(MemoryShare),
+    Enough,
+}
+
+impl Room {
+    /// The entry's rows must be resident. It may pass the `share` by `slack_bytes`, since rows leave right after it.
+    fn measure(entry: &LogEntry, shard: &Shard, share: MemoryShare, slack_bytes: u64) -> Self {
+        let fits = |bytes: u64| {
+            (shard.memory_bytes() + bytes).saturating_sub(share.rows_bytes).min(bytes) <= slack_bytes
+        };
+        if fits(shard.max_growth_bytes(entry)) {
+            return Self::Enough;
+        }
+        let mut growth = Growth::new(shard);
+        entry.pushes().iter().for_each(|push| _ = growth.add(shard, &Admission::default(), push));
+        match growth.bytes() {
+            bytes if fits(bytes) => Self::Enough,
+            bytes => {
+                Self::Wanted(MemoryShare { rows_bytes: share.rows_bytes.saturating_sub(bytes), ..share })
+            }
+        }
+    }
 }
 
 impl Upcoming {
@@ -31,7 +64,8 @@ impl Upcoming {
         &mut self,
         shard: &Shard,
         last: LogIndex,
-        max_fetching_bytes: u64,
+        share: MemoryShare,
+        config: &ReplicaConfig,
         mut read: impl FnMut(LogIndex) -> Option<Record>,
     ) -> Option<(LogEntry, Bytes)> {
         let looks_ahead = shard.cold_rows() > 0;
@@ -40,7 +74,7 @@ impl Upcoming {
             || (looks_ahead
                 && self.entries.len() < MAX_ENTRIES
                 && self.bytes < MAX_BYTES
-                && shard.fetching_bytes() <= max_fetching_bytes)
+                && shard.fetching_bytes() <= share.fetching_bytes())
         {
             let index = LogIndex(shard.applied().0 + 1 + self.entries.len() as u64);
             let Some(Record { payload, .. }) = (index <= last).then(|| read(index)).flatten() else { break };
@@ -52,9 +86,14 @@ impl Upcoming {
             self.bytes += payload.len();
             self.entries.push_back((entry, payload));
         }
-        let (entry, _) = self.entries.front()?;
+        let (entry, _) = self.entries.front().filter(|_| !matches!(self.room, Room::Wanted(_)))?;
         self.is_waiting = !shard.fetch_entry(entry, &mut self.wait);
-        let is_ready = !self.is_waiting && shard.make_room_for(entry);
-        self.entries.pop_front_if(|_| is_ready).inspect(|(_, payload)| self.bytes -= payload.len())
+        if !self.is_waiting && matches!(self.room, Room::Unmeasured) {
+            self.room = Room::measure(entry, shard, share, config.held_bytes as u64);
+        }
+        let is_ready = !self.is_waiting && matches!(self.room, Room::Enough) && shard.make_room_for(entry);
+        let (entry, payload) = self.entries.pop_front_if(|_| is_ready)?;
+        (self.bytes, self.room) = (self.bytes - payload.len(), Room::Unmeasured);
+        Some((entry, payload))
     }
 }

@@ -260,7 +260,9 @@ impl Writes {
             let Some(shard) = core.state.shard().filter(|shard| self.rounds.fetch(job, shard)) else {
                 continue;
             };
-            let budget = Budget { shard, admission: &self.admission, tip: core.log.tip(), spare_bytes };
+            let ready_bytes = spare_bytes.min(core.ready_bytes());
+            let budget =
+                Budget { shard, admission: &self.admission, tip: core.log.tip(), spare_bytes: ready_bytes };
             let growth = self.rounds.growth_bytes(job, budget);
             if let Some(refusals) = self.rounds.refusals(job, shard) {
                 let round = self.rounds.take(job, core.now);
@@ -270,7 +272,7 @@ impl Writes {
                     .take(job, core.now)
                     .callers()
                     .for_each(|it| it.refuse(full.clone(), &mut core.out));
-            } else if !self.scheduler.growth.delays(growth, spare_bytes) {
+            } else if !self.scheduler.growth.delays(growth, ready_bytes) {
                 self.log_round(job, growth, primary, core);
             }
         }
@@ -309,10 +311,11 @@ impl Writes {
     /// Logs the held writes, as far as it is their turn, and closes the writers that have fallen silent.
     pub fn admit(&mut self, primary: &mut Primary, core: &mut Core) {
         let (spare_bytes, fullest) = primary.least_spare_memory(core);
+        let ready_bytes = spare_bytes.min(core.ready_bytes());
         while let Some(next) = self.held.peek() {
             let growth = core.state.shard().map_or(0, |shard| shard.max_growth_bytes(&next.entry));
             if !self.may_log(Offer::Queued(&next.entry), primary, core)
-                || self.scheduler.growth.delays(growth, spare_bytes)
+                || self.scheduler.growth.delays(growth, ready_bytes)
                 || core
                     .state
                     .shard()
@@ -323,7 +326,7 @@ impl Writes {
             let write = self.held.pop().expect("it was just seen");
             self.stuck_since = None;
             let growth = match (&write.entry, core.state.shard()) {
-                (LogEntry::Push(push), Some(shard)) if growth > spare_bytes => {
+                (LogEntry::Push(push), Some(shard)) if growth > ready_bytes => {
                     Growth::new(shard).add(shard, &self.admission, push)
                 }
                 _ => growth,
@@ -489,7 +492,7 @@ impl Writes {
 
 /// How large the parts of all open rounds may be. A part may keep more of its frame in memory than it counts for.
 fn max_staged_bytes(spare_bytes: u64, core: &Core) -> usize {
-    (spare_bytes as usize / 4).max(MIN_QUEUE_BYTES).min(core.config.open_rounds_bytes)
+    (spare_bytes.min(core.ready_bytes()) as usize / 4).max(MIN_QUEUE_BYTES).min(core.config.open_rounds_bytes)
 }
 
 /// The applied state, if `caller` may write to it.

@@ -137,8 +137,8 @@ pub enum Completion {
     NoRoom,
     /// The next blocks of the extents, newest first, or none once all have been read.
     Loaded(Vec<(ExtentPlace, Bytes)>),
-    /// An extent is corrupt, so the rows must come from a peer. The log is intact.
-    ExtentDamaged,
+    /// An extent is corrupt, so the rows must come from a peer. The log is intact. It says which file, and how.
+    ExtentDamaged(String),
     /// So many bytes were found sound, or a file was not.
     Scrubbed(Result<usize, Damaged>),
 }
@@ -399,7 +399,7 @@ impl<F: Fs> Disk<F> {
 
     fn load(&mut self, bytes: usize) -> io::Result<Completion> {
         match self.extents.next_blocks(&mut self.fs, bytes) {
-            Err(error) if is_damage(&error) => Ok(Completion::ExtentDamaged),
+            Err(error) if is_damage(&error) => Ok(Completion::ExtentDamaged(error.to_string())),
             result => result.map(Completion::Loaded),
         }
     }
