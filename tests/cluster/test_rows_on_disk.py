@@ -62,6 +62,13 @@ def metric(cluster: Cluster, server: Node, name: str) -> float:
     return sum(map(float, re.findall(rf"^embank_{name}(?:_total)?(?:{{.*}})? (\S+)$", page, re.MULTILINE)))
 
 
+def damage_extents(server: Node) -> None:
+    for extent in server.data.glob("shard-0/extent-*"):
+        with extent.open("r+b") as file:
+            file.seek(extent.stat().st_size // 2)
+            file.write(bytes(100))
+
+
 def test_one_digest_with_any_share_in_memory_through_kills_and_power_cuts(tmp_path: Path) -> None:
     def run(cluster: Cluster, faults: list[Callable[[], object]]) -> str:
         with connect(cluster) as client:
@@ -151,10 +158,7 @@ def test_a_row_that_cannot_be_read_comes_from_the_other_copy(tmp_path: Path) -> 
     ):
         fill(table := open_table(client))
         expected, (primary, backup) = digest(table), cluster.holders()
-        for extent in primary.data.glob("shard-0/extent-*"):
-            with extent.open("r+b") as file:
-                file.seek(extent.stat().st_size // 2)
-                file.write(bytes(100))
+        damage_extents(primary)
         assert digest(table) == expected
         assert metric(cluster, primary, "unreadable_rows") == 1
         assert "a row cannot be read" in primary.log.read_text()
@@ -162,6 +166,22 @@ def test_a_row_that_cannot_be_read_comes_from_the_other_copy(tmp_path: Path) -> 
         backup.kill()
         backup.start()
         assert digest(table) == expected
+
+
+def test_the_status_tells_of_a_row_with_no_readable_copy_and_a_checkpoint_mends_it(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path, servers=1, shards=1, server_flags=memory_for(0.1))
+    with cluster, connect(cluster) as client, ThreadPoolExecutor(1) as pool:
+        fill(table := open_table(client))
+        expected = digest(table)
+        client.checkpoint(tmp_path / "checkpoints")
+        damage_extents(cluster.servers[0])
+        reading = pool.submit(digest, table)
+        wait_until(lambda: "cannot read a row" in cluster.run("status"), "the operator is told")
+        cluster.run("tables drop", "t")
+        assert isinstance(reading.exception(), embank.TableDropped)
+        client.restore(tmp_path / "checkpoints")
+        assert digest(open_table(client)) == expected
+        wait_until(lambda: "cannot read a row" not in cluster.run("status"), "the warning has gone")
 
 
 def test_writes_are_refused_once_too_few_rows_would_be_in_memory(tmp_path: Path) -> None:
@@ -283,6 +303,7 @@ def test_an_only_copy_with_an_unreadable_row_keeps_its_files(tmp_path: Path, acc
         if accepts_loss:
             listed = {it.name: it.read_bytes() for it in extents if it.exists()}
             cluster.run("accept-loss", 0)
+            cluster.wait_until_redundant()
             assert damaged.name in listed
             assert all((server.data / "orphan-0" / name).read_bytes() == it for name, it in listed.items())
         else:

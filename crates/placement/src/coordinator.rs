@@ -512,6 +512,11 @@ impl Coordinator {
         self.monitor.report(member).is_some_and(|report| report.hung)
     }
 
+    /// Whether `member` has lately failed to read a row of which it can get no other copy.
+    pub fn has_unreadable_rows(&self, member: Member) -> bool {
+        self.monitor.report(member).is_some_and(|it| it.replicas.iter().any(|it| it.has_unreadable_rows))
+    }
+
     /// What the servers that have reported lately say about their replicas of `shard`.
     pub fn shard_reports(&self, shard: ShardId) -> Vec<(ServerId, ReplicaReport)> {
         let of = |report: &Report| Some((report.member.server, *self.monitor.replica(report.member, shard)?));

@@ -58,6 +58,7 @@ impl Coordinator {
                 Vec::from_iter(self.files_warning()),
                 self.slow_warnings(),
                 self.hang_warnings(&map),
+                self.unreadable_row_warnings(&map),
                 self.dial_warnings(&map),
                 missed.collect(),
             ]
@@ -141,6 +142,18 @@ impl Coordinator {
             )
         };
         runs.filter(|&run| placement.is_hung(run)).map(warning).collect()
+    }
+
+    fn unreadable_row_warnings(&self, map: &ClusterMap) -> Vec<String> {
+        let placement = self.placement.lock();
+        let runs = map.servers.iter().map(|(&server, it)| Member { server, incarnation: it.incarnation });
+        let warning = |Member { server, .. }| {
+            format!(
+                "Server {server} cannot read a row from its disk, and no other server is ready to give it one. Do not \
+                 restart it: see the runbook."
+            )
+        };
+        runs.filter(|&run| placement.has_unreadable_rows(run)).map(warning).collect()
     }
 
     fn dial_warnings(&self, map: &ClusterMap) -> Vec<String> {

@@ -93,10 +93,8 @@ impl ExtentSet {
         let (mut blocks, mut read_bytes) = (Vec::new(), 0);
         while let Some(&(id, file)) = self.listed.iter().nth_back(self.loaded).filter(|_| read_bytes < bytes)
         {
-            let named = |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", file.name()));
-            let mut reader =
-                self.reader.take().map_or_else(|| ExtentReader::open(fs, file), Ok).map_err(named)?;
-            match reader.next_block(fs).map_err(named)? {
+            let mut reader = self.reader.take().map_or_else(|| ExtentReader::open(fs, file), Ok)?;
+            match reader.next_block(fs)? {
                 Some((file, block)) => {
                     read_bytes += block.len();
                     blocks.push((self.list_last_block(id, file, &block), block));
