@@ -60,6 +60,7 @@ LINES = {
     "uncapped": Line(0, 0),
     "equal-250": Line(250, None, ranks=2),
     "equal-1000": Line(1000, None, ranks=2),
+    "equal-uncapped": Line(0, None, ranks=2),
     "exact": Line(1000, 1000, ours=Contender("embank", "f32", slack=0), rival_wire="f32"),
     "many-tables": Line(1000, None, ranks=2, job="many-tables"),
     "gpu-pace": Line(1000, None, ranks=2, job="gpu-pace"),
@@ -88,6 +89,7 @@ def scoreboard():
     slow-servers         Hosts' links of 1 Gbit/s, and servers' links of 250 Mbit/s
     250, 1000, uncapped  All links of so many Mbit/s
     equal-250, -1000     Equal hardware: the servers run on the hosts, which have two ranks each
+    equal-uncapped       The same with no cap
     exact                slack=0 against all-to-all, both with 32-bit rows, at 1 Gbit/s
     many-tables          As equal-1000, with 200 ids in the ragged bags of 150 tables of four widths
     gpu-pace             As equal-1000, at batch 2,048 and with a sleep of 10 ms in place of the dense layers

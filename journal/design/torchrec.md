@@ -50,3 +50,31 @@ Plain SGD and Adagrad from `apply_optimizer_in_backward` become the table's rule
 We had judged a subclass by whether its code named `step`. That refused one that calls the inherited step by another name, and accepted one with a rule of
 its own that steps a scheduler. Now, until a step has reached PyTorch's rule, we keep a copy of the dense weights. A step that moves them without reaching it is undone and raises.
 One case is less tidy than before: a separate optimizer whose own rule writes to a table raises there, and the weights that it moved first stay moved.
+
+## What a second reader found
+
+About 75 scripts, run beside plain TorchRec, showed four silent differences.
+
+| What | Now |
+|---|---|
+| A sharded collection applies an input's weights even if it is not `is_weighted`. We had followed the unsharded one | We apply them |
+| A warm start that loads only the model kept the rows' Adagrad sums | It raises unless the fused optimizer was loaded, or `restore` was told |
+| An initialiser over `named_parameters()`, and `reset_parameters()`, passed our tables by | Each has an empty parameter, and a write raises |
+| After an import and an evaluation, another of TorchRec's checkpoints loaded without its rows | An import vouches for a load only until the next use |
+
+## TorchRec as a rival
+
+In its usual form TorchRec sends a pooled vector for each sample and field, and on CPUs it cannot remove duplicates. Beating that proves little. So the scoreboard's
+form merges the tables of a width, shards them by row, asks for distinct ids a batch ahead, and moves gradients and the next rows during the all-reduce. Both forms
+have a codec of 8 bits with a scale for each row. Tests hold both equal to our own all-to-all. Neither shares rows within a host, which that one does.
+
+Milliseconds a step at `776f4a10`, one run each on the quiet machine, with 8 ranks and 140 steps:
+
+| Line | Usual TorchRec | With the tricks | `embank.torchrec` | `embank.torch` |
+|---|--:|--:|--:|--:|
+| `equal-250` | 155.8 | 61.2 | 33.8 | 32.6 |
+| `equal-1000` | 64.5 | 37.1 | 27.4 | 26.4 |
+| `uncapped`, with servers apart | 43.4 | 36.4 | 26.2 | 25.6 |
+
+The sharder costs the trainer's thread 0.3 ms a step more than `embank.torch` (1.80 against 1.49 ms of CPU, on a busy machine). A profile spreads that over reading
+the jagged tensor and TorchRec's own awaitables and optimizers, so we left it.

@@ -12,9 +12,11 @@ from typing import TYPE_CHECKING, Any, NoReturn
 import torch
 from torch import Tensor
 from torch.distributed.checkpoint.metadata import ChunkStorageMetadata
+from torchrec.optim.fused import EmptyFusedOptimizer
 
 from embank import Table
-from embank.torch._errors import RowsMismatch, is_accepting
+from embank.torch._errors import RowsMismatch, WeightError, is_accepting
+from embank.torch._hollow import Hollow
 from embank.torch._moments import describe, is_at, moments_of, record_of
 from embank.torch._state_dict import MomentTensor, Named, current_visit, moments_to_save
 from embank.torchrec._tables import Moved
@@ -111,6 +113,24 @@ class _Entry(MomentTensor):
         """What ``torch.distributed.checkpoint`` is to read."""
         is_wanted = not (self.source.table in self.source.entries.imported or is_accepting())
         return [ChunkStorageMetadata(torch.Size([0, 0]), self.shape)] * is_wanted
+
+
+def absent_parameter(table: Table) -> Tensor:
+    """It is empty, as TorchRec's is on a rank that has no shard. A write raises, since it would be lost."""
+    parameter = Hollow.of(_Absent({table.name: ""}), (0, table.dim), torch.float32)
+    vars(parameter).update(_is_param=True, _in_backward_optimizers=[EmptyFusedOptimizer()])
+    return parameter
+
+
+class _Absent(Named):
+    def whole(self, like: Tensor, *_args: Any) -> Any:
+        return torch.empty(like.shape)
+
+    def before_write(self, *_args: Any) -> NoReturn:
+        raise WeightError(
+            f"the rows of {self.names} are on the cluster, and cannot be set through this parameter. Give "
+            "their config an init_fn, and leave them out with in_backward_optimizer_filter."
+        )
 
 
 def _not_a_tensor(table: Table) -> RowsMismatch:

@@ -15,7 +15,7 @@ import embank.torch
 from embank import Client, Job, Staleness, Table
 from embank._config import Init, Storage
 from embank.torch._cut import between_jobs
-from embank.torch._errors import WeightError
+from embank.torch._errors import RowsMismatch, WeightError
 from embank.torch._moments import record_of
 from embank.torch._ranks import Ranks
 from embank.torch._table_checkpoint import banks_of
@@ -78,6 +78,7 @@ class Rows(nn.Module):
         self._include = include or (lambda _: True)
         self._maker = Maker(client, self._include, prefix, init, staleness, storage, if_exists, unbounded)
         self.collections = nn.ModuleDict()
+        self._awaits_optimizer = False
         self._remotes: dict[str, Remote] = {}
         self._steps, self._entries = Steps(self.collections), Entries()
 
@@ -118,18 +119,32 @@ class Rows(nn.Module):
             return None
         return embank.torch.save(_inside(folder), {"rows": self}, group=self._steps.ranks.group, **options)
 
-    def restore(self, folder: str | os.PathLike[str], **options: Any) -> None:
+    def restore(
+        self, folder: str | os.PathLike[str], *, optimizer_state: bool | None = None, **options: Any
+    ) -> None:
         """Rolls the rows back to what :meth:`save` wrote, before or after the script's own load.
 
         If ``folder`` holds a checkpoint of plain TorchRec, it imports the rows from there, and must come
         before the load. The ``options`` are those of :func:`embank.torch.resume`.
+
+        The rows get their ``optimizer_state`` back if the script calls the fused optimizer's
+        ``load_state_dict``. If it trains on without that, it must say here whether it wants that state.
         """
         self._steps.abandon()
         self._entries.imported.clear()
+        if not self._remotes:
+            return
         options = {"tables": "roll back", "group": self._steps.ranks.group} | options
-        if self._remotes and embank.torch.resume(_inside(folder), {"rows": self}, **options) is None:
-            self.import_from(folder)
+        with_state = [it for it in self.tables if not isinstance(it.optimizer, embank.Sgd)]
+        if embank.torch.resume(_inside(folder), {"rows": self}, **options) is None:
+            self.import_from(folder, optimizer_state=optimizer_state is not False)
+        elif optimizer_state is False:
+            with between_jobs(banks_of(self)):
+                self._steps.ranks.on_first(lambda: list(map(Table.reset_state, with_state)))
+                for table in with_state:
+                    table.reopen()
         self._entries.was_loaded = True
+        self._awaits_optimizer = optimizer_state is None and bool(with_state)
 
     def import_from(
         self,
@@ -243,10 +258,16 @@ class Rows(nn.Module):
     def _before_use(self, is_training: bool) -> None:
         if self._entries.awaited:
             self._entries.check()
+        self._entries.imported.clear()
         if not is_training:
             return self._steps.drain()
         self._steps.finish()
-        self._entries.imported.clear()
+        if self._awaits_optimizer and not any(it.rates.was_loaded for it in self._remotes.values()):
+            raise RowsMismatch(
+                "restore() has brought back the rows' optimizer state, but the fused optimizer has loaded "
+                "none. Give it optimizer_state=False to start afresh, or optimizer_state=True to keep that."
+            )
+        self._awaits_optimizer = False
         self._expect_gradients()
 
     def _expect_gradients(self) -> None:

@@ -21,6 +21,7 @@ from torchrec.optim import CombinedOptimizer
 from torchrec.optim.fused import FusedOptimizerModule
 from torchrec.sparse.tensor_dict import maybe_td_to_kjt
 
+from embank.torchrec._entries import absent_parameter
 from embank.torchrec._inputs import Upcoming, versions_of
 from embank.torchrec._steps import Rates
 from embank.torchrec._tables import Moved, Parsed, Tables, contents
@@ -37,6 +38,7 @@ class Remote:
         self._is_pooled = isinstance(collection, EmbeddingBagCollection)
         self._needs_ids = not self._is_pooled and collection.need_indices()
         self.tables = Tables(moved, self._is_pooled and collection.is_weighted(), device)
+        self.parameters = {it.key: absent_parameter(it.table) for it in moved}
         self.rates = Rates(moved, self._steps.finish)
         self._dtype = convert_to_fbgemm_types(dict(moved[0].settings))["output_dtype"].as_dtype()
 
@@ -153,6 +155,22 @@ class _WithRemote(ShardedModule):  # type: ignore[misc]
 
     def compute_and_output_dist(self, ctx: Any, input: Any) -> Any:
         return self._merged(ctx, super().compute_and_output_dist(ctx, input))
+
+    def named_parameters(self, prefix: str = "", recurse: bool = True, remove_duplicate: bool = True) -> Any:
+        yield from super().named_parameters(prefix, recurse, remove_duplicate)
+        for key, it in self._remote.parameters.items() if recurse else ():
+            yield f"{prefix}.{key}".lstrip("."), it
+
+    def sharded_parameter_names(self, prefix: str = "") -> Any:
+        yield from super().sharded_parameter_names(prefix)
+        yield from (f"{prefix}.{key}".lstrip(".") for key in self._remote.parameters)
+
+    def reset_parameters(self) -> None:
+        """Does nothing to rows that still have their first values, or else raises."""
+        rows = self._remote._rows
+        if rows._entries.was_loaded or rows._steps.optimizer:
+            next(iter(self._remote.parameters.values())).zero_()
+        getattr(super(), "reset_parameters", lambda: None)()
 
     def train(self, mode: bool = True) -> Any:
         self._remote.tables.train(mode)

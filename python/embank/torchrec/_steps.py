@@ -95,6 +95,8 @@ class Rates(FusedOptimizer):  # type: ignore[misc]
         self._tables, self._finish = list(by_rule.values()), finish
         self._rates = [float(its[0].settings["learning_rate"]) for its in self._tables]
         self._passes, self._latest_pass = 0, object()
+        self.was_loaded = False
+        """Since the last backward pass."""
         stand_ins = {it.key: torch.empty(0) for it in moved}
         groups = zip(self._tables, self._rates, strict=True)
         super().__init__(
@@ -108,6 +110,9 @@ class Rates(FusedOptimizer):  # type: ignore[misc]
     def zero_grad(self, set_to_none: bool = False) -> None:
         self._rates = [float(it["lr"]) for it in self.param_groups]
 
+    def post_load_state_dict(self) -> None:
+        self.was_loaded = True
+
     def set_optimizer_step(self, step: int) -> None:
         self._passes = step
 
@@ -119,7 +124,7 @@ class Rates(FusedOptimizer):  # type: ignore[misc]
     def for_pass(self, number: object) -> list[tuple[str, float]]:
         """Each table's name and rate."""
         self._passes, self._latest_pass = self._passes + (number != self._latest_pass), number
-        rates = []
+        rates, self.was_loaded = [], False
         for its, rate in zip(self._tables, self._rates, strict=True):
             if isinstance(rule := its[0].table.optimizer, embank.Adam):
                 first, second = (1 - beta**self._passes for beta in rule.betas)

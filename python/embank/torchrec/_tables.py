@@ -87,13 +87,24 @@ class Tables(embank.torch.EmbeddingBagCollection):
 class _Features(Features):
     def __init__(self, by_bank: list[list[Moved]], is_weighted: bool) -> None:
         super().__init__([[it.config.feature_names for it in moved] for moved in by_bank], is_weighted)
-        self._moved = by_bank
+        self._moved, self._needs_weights = by_bank, is_weighted
+        configs = (it.config for moved in by_bank for it in moved)
+        self._modes = {it.pooling.name for it in configs if hasattr(it, "pooling")}
         self._heights = [np.array([it.config.num_embeddings for it in moved], np.uint64) for moved in by_bank]
 
     def parse(self, features: Any) -> tuple[int, list[Bags]]:
         if isinstance(features, Parsed):
             return features.samples, features.bags
-        samples, bags = super().parse(on_host(features))
+        weights = (features := on_host(features)).weights_or_none()
+        # A sharded collection applies an input's weights, whatever its `is_weighted` says.
+        has_weights = bool(self._modes) and weights is not None and weights.is_floating_point()
+        if has_weights and "MEAN" in self._modes:
+            raise ValueError(
+                "these features have weights, but a table on the cluster takes a mean, which FBGEMM weights "
+                "differently on CPUs and GPUs. Give that collection features without weights."
+            )
+        self._is_weighted = has_weights or self._needs_weights
+        samples, bags = super().parse(features)
         return samples, list(map(_within_bounds, bags, self._heights, self._moved))
 
 

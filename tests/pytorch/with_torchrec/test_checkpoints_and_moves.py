@@ -33,7 +33,9 @@ def check_saves_and_loads_in_any_order(client, folder):
         with pytest.raises(RowsMismatch, match=r"rows\.restore"):
             job.rows.save(folder / "other")
         for call in ["rows", "others"][::order]:
-            job.rows.restore(place) if call == "rows" else dcp.load(state, checkpoint_id=place)
+            job.rows.restore(place, optimizer_state=state is kept or None) if call == "rows" else dcp.load(
+                state, checkpoint_id=place
+            )
         assert_close((job.train(2), job.weights()), expected)
 
 
@@ -46,6 +48,27 @@ def check_a_save_that_does_not_wait(client, folder):
     job.rows.restore(folder)
     dcp.load(job.state, checkpoint_id=folder)
     assert_close((job.train(2), job.weights()), expected)
+
+
+def check_a_warm_start_of_the_model_alone(client, folder):
+    for number, first in enumerate([Job(**ROWWISE), Job(rows := new_rows(client), **ROWWISE)]):
+        first.train(1)
+        dcp.save(first.state, checkpoint_id=(place := folder / str(number)))
+        if first.rows:
+            rows.save(place)
+        plain, ours = (
+            Job(**ROWWISE).set_weights(first.weights()),
+            first if number else Job(new_rows(client), **ROWWISE),
+        )
+        ours.rows.restore(place)
+        with pytest.raises(RowsMismatch, match="optimizer_state=False"):
+            ours.model.module.tags(next(batches(1, 1)).weighted)
+        ours.rows.restore(place, optimizer_state=False)
+        dcp.load({"model": ours.model}, checkpoint_id=place)
+        for state in ours.model.fused_optimizer.state.values():
+            for shard in (it for sums in state.values() for it in sums.local_shards()):
+                shard.tensor.zero_()
+        assert_alike(plain, ours, lambda it: it.train(2))
 
 
 def check_moves_between_models(client, _folder):
@@ -135,6 +158,7 @@ def check_a_converted_collection_beside_sharded_ones(client, _folder):
     [
         check_saves_and_loads_in_any_order,
         check_a_save_that_does_not_wait,
+        check_a_warm_start_of_the_model_alone,
         check_moves_between_models,
         check_moves_through_checkpoints,
         check_moves_under_the_default_plan,
@@ -216,6 +240,9 @@ def test_a_load_without_its_rows_stops_the_next_lookup(alone, client):
 def test_torchrecs_own_state_does_not_load_without_an_import(alone, client, tmp_path):
     plain, ours = Job(), Job(new_rows(client))
     dcp.save(plain.state, checkpoint_id=tmp_path / "plain")
+    ours.rows.import_from(plain.model)
+    with torch.no_grad():  # An import vouches for a load only until the rows are used.
+        ours.model(next(batches(1, 1)))
     with pytest.raises(RowsMismatch, match="import_from"):
         ours.model.load_state_dict(plain.model.state_dict())
     with pytest.raises(dcp.CheckpointException, match="import_from"):

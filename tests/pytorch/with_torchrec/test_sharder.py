@@ -191,6 +191,29 @@ def test_a_loop_without_a_pipeline_may_prefetch_and_recompute(alone, client, mon
     assert 2 in steps
 
 
+def test_an_inputs_weights_count_as_in_a_sharded_collection_that_is_not_weighted(alone, client):
+    plain, [batch] = Job(), batches(1, 1)
+    ours = Job(new_rows(client, lambda it: it.name == "users")).set_weights(plain.weights())
+    for features in batch.weighted, batch.features:
+        assert_close(*(it.model.module.bags(features).to_dict() for it in (ours, plain)))
+    with pytest.raises(ValueError, match="takes a mean"):
+        Job(new_rows(client)).model.module.bags(batch.weighted)
+
+
+def test_a_table_has_torchrecs_parameter_which_cannot_be_set(alone, client):
+    plain, ours = pair(client)
+    named = dict(ours.model.named_parameters())
+    assert named.keys() == dict(plain.model.named_parameters()).keys()
+    ours.train(1)
+    nn.utils.clip_grad_norm_(ours.model.parameters(), 1)
+    torch.optim.Adagrad(ours.model.parameters()).step()
+    ours.model.zero_grad()
+    with pytest.raises(embank.torch.WeightError, match="init_fn"):
+        nn.init.xavier_uniform_(named["bags.embedding_bags.users.weight"])
+    with pytest.raises(embank.torch.WeightError, match="init_fn"):
+        ours.model.module.bags.reset_parameters()
+
+
 def one_table(client, rows=50, fused=None, options=None, **config):
     tables = [torchrec.EmbeddingBagConfig(rows, 4, "ads", feature_names=["ad"], **config)]
     sharders = (ours := Rows(client, **options or {})).sharders(fused_params=fused)
