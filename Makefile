@@ -212,6 +212,7 @@ NEEDS_scoreboard := .venv/torchrec.installed
 NEEDS_failover := .tools/bin/etcd
 NEEDS_detection := .tools/bin/etcd .tools/bin/nft
 NEEDS_rebuild := $(NEEDS_detection)
+NEEDS_versions := .venv/test.installed
 NEEDS_scale := planted-bench
 bench: setup $(NEEDS_$(CASE)) ## Measure the scoreboard (32 cores), or another CASE; CASE=help lists them
 	$(PY) benchmarks $(CASE) $(ARGS)

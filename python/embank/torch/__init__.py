@@ -48,3 +48,4 @@ __all__ = [
     "save",
     "save_tables",
 ]
+from embank.torch._publish import publish
