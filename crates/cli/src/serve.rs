@@ -67,6 +67,7 @@ pub(crate) fn run(
     let most_files = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: most_files, maximum: most_files });
     let threads = threads.map_or_else(std::thread::available_parallelism, Ok)?;
+    host::keep_freed_buffers(u64::MAX, 2 * threads.get());
     let callers =
         tokio::runtime::Builder::new_multi_thread().worker_threads(threads.get()).enable_all().build()?;
     let outcome = shutdown.run(async |mut run_state| {

@@ -89,7 +89,7 @@ pub(crate) fn free_inodes(path: &Path) -> Option<u64> {
 ///
 /// Only the `threads` that start next get heaps of their own, and later ones share those. Otherwise each of the dozens
 /// of threads of a checkpoint or a restore would leave a heap behind, full of buffers that nobody uses again.
-pub(crate) fn keep_freed_buffers(_bytes: u64, _threads: usize) {
+pub fn keep_freed_buffers(_bytes: u64, _threads: usize) {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     #[allow(unsafe_code, reason = "no safe wrapper has these settings")]
     // SAFETY: `mallopt` takes the allocator's lock, and ignores a value that it does not support.

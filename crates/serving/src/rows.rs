@@ -215,9 +215,17 @@ impl Rows {
     fn find_all(&self, ids: impl Iterator<Item = RowId>, as_of: Layer) -> [Option<StoredRow<'_>>; BURST] {
         let mut places = [None; BURST];
         ids.zip(&mut places).for_each(|(id, place)| *place = self.find(id, as_of));
+        // A copy's scale is read as soon as its row is made.
+        let copies = places.iter().flatten().filter(|(_, place)| place.part == Place::COPIES);
+        copies.for_each(|&(stripe, place)| prefetch(self.copy(stripe, place.number)));
         places.map(|found| {
             found.map(|(stripe, place)| self.row(stripe, place)).inspect(|row| prefetch(row.weights))
         })
+    }
+
+    #[inline]
+    fn copy<'a>(&self, stripe: &'a Stripe, number: u32) -> &'a [u8] {
+        &stripe.copies[number as usize * self.shape.copy_bytes()..][..self.shape.copy_bytes()]
     }
 
     #[inline]
@@ -225,8 +233,8 @@ impl Rows {
         if part != Place::COPIES {
             return self.exported[part as usize].row(number as usize);
         }
-        let copy = &stripe.copies[number as usize * self.shape.copy_bytes()..][..self.shape.copy_bytes()];
-        let (scale, weights) = copy.split_first_chunk().expect("a copy starts with its scale");
+        let (scale, weights) =
+            self.copy(stripe, number).split_first_chunk().expect("a copy starts with its scale");
         StoredRow { weights, scale: f32::from_le_bytes(*scale) }
     }
 
