@@ -23,27 +23,35 @@ except elastic.multiprocessing.SignalException:
 
 
 @contextmanager
-def cluster(servers: int, shards: int) -> Iterator[str]:
+def cluster(servers: int, shards: int, *flags: str) -> Iterator[str]:
     """Runs `embank up` in a temporary folder, and gives its address."""
-    with tempfile.TemporaryDirectory(prefix="embank-") as data:
-        command = [*EMBANK, "up", "--servers", str(servers), "--shards", str(shards), "--data", data]
-        # With this flag it ends when we do, even if we are killed. In a session of its own it
-        # does not hear Ctrl-C, so the workers can still flush.
-        with subprocess.Popen(
-            [*command, "--log-level", "error", "--until-stdin-closes"],
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            text=True,
-            start_new_session=True,
-        ) as process:
-            assert process.stdout is not None
-            ready = process.stdout.readline()
-            if not ready.startswith("ready "):
-                sys.exit("the cluster did not start")
-            try:
-                yield ready.split()[1]
-            finally:
-                process.terminate()
+    with (
+        tempfile.TemporaryDirectory(prefix="embank-") as data,
+        running("up", "--servers", servers, "--shards", shards, "--data", data, *flags) as address,
+    ):
+        yield address
+
+
+@contextmanager
+def running(*arguments: object) -> Iterator[str]:
+    """Runs one of the commands that listen, and gives its address."""
+    # With the last flag it ends when we do, even if we are killed. In a session of its own it
+    # does not hear Ctrl-C, so the workers can still flush.
+    with subprocess.Popen(
+        [*EMBANK, *map(str, arguments), "--log-level", "error", "--until-stdin-closes"],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        text=True,
+        start_new_session=True,
+    ) as process:
+        assert process.stdout is not None
+        ready = process.stdout.readline()
+        if not ready.startswith("ready "):
+            sys.exit(f"embank {arguments[0]} did not start")
+        try:
+            yield ready.split()[1]
+        finally:
+            process.terminate()
 
 
 class Job:
