@@ -60,6 +60,7 @@ from embank._errors import (
     Unavailable,
     UpdatesLost,
 )
+from embank._imports import Import, Receipt
 from embank._job import Job
 from embank._local import local
 from embank._moment import Moment
@@ -93,11 +94,13 @@ __all__ = [
     "Histogram",
     "HistoryChanged",
     "HostMissing",
+    "Import",
     "InternalError",
     "Job",
     "JobEnded",
     "Moment",
     "Normal",
+    "Receipt",
     "Refused",
     "Retention",
     "RowwiseAdagrad",

@@ -78,6 +78,8 @@ pub(crate) enum Input {
     Wake,
     /// A shard's disk has got round to its queue.
     Disk(ShardId),
+    /// It gets round to a read of cold rows, which has been held up by a fault or not.
+    Fetch(ShardId, embank_store::Fetch, bool),
     /// That run of a server has this map on its disk.
     MapSaved(Member, Arc<ClusterMap>),
     /// A worker notices that its connection to this server broke.
@@ -96,6 +98,7 @@ pub(crate) struct Env {
     pub connections: Connections,
     pub loaders: Loaders,
     pub removals: Option<Removals>,
+    pub roll_backs: Option<crate::roll_backs::RollBacks>,
     pub retention: Option<RetentionWatch>,
     pub rival: Option<Rival>,
     pub launcher: Option<Launcher>,
@@ -169,6 +172,7 @@ impl Env {
             undiallable: BTreeSet::new(),
             calls_init: true,
             removals: None,
+            roll_backs: None,
             retention: None,
             rival: None,
             launcher: plan.has_launcher.then(|| Launcher::new(&plan)),

@@ -17,6 +17,8 @@ use rustix::time::{ClockId, clock_gettime};
 /// Two huge pages, and room for several of the widest slots.
 pub(super) const CHUNK_BYTES: usize = 4 << 20;
 pub(super) const SMALL_PAGE_BYTES: usize = 4096;
+/// On any system.
+const LARGEST_SMALL_PAGE_BYTES: usize = 64 << 10;
 
 /// The most chunks that are made ready before they are needed.
 const MAX_CHUNKS_AHEAD: usize = 4;
@@ -60,7 +62,7 @@ impl Drop for Chunk {
     fn drop(&mut self) {
         // SAFETY: the field is not used again.
         let mut mapping = unsafe { ManuallyDrop::take(&mut self.0) };
-        if give_back_pages(&mut mapping)
+        if give_back_pages(&mut mapping, 0)
             && let Ok(mut unused) = UNUSED.lock()
         {
             unused.push(mapping);
@@ -79,6 +81,8 @@ enum Pages {
 pub(super) struct ChunkAllocator {
     ahead: VecDeque<JoinHandle<Chunk>>,
     is_last_touched: bool,
+    /// It makes no chunk ready ahead.
+    is_frugal: bool,
 }
 
 impl ChunkAllocator {
@@ -94,7 +98,11 @@ impl ChunkAllocator {
         let is_late = self.ahead.front().is_some_and(|next| !next.is_finished());
         let lead = if is_late { self.ahead.len() + 2 } else { self.ahead.len().saturating_sub(1) };
         let next = self.ahead.pop_front();
-        for _ in self.ahead.len()..lead.clamp(1, MAX_CHUNKS_AHEAD).min(chunks.len() / 4) {
+        for _ in self.ahead.len()..lead.clamp(1, MAX_CHUNKS_AHEAD).min(if self.is_frugal {
+            0
+        } else {
+            chunks.len() / 4
+        }) {
             // Mapped here, one after the other, so that the kernel can merge the mappings.
             let pages = choose();
             let chunk = map(pages);
@@ -104,6 +112,13 @@ impl ChunkAllocator {
         }
         self.is_last_touched = next.is_some();
         next.and_then(|next| next.join().ok()).unwrap_or_else(|| map(Pages::Small))
+    }
+
+    /// Gives back the chunks that are ready, and all but the first `used_bytes` of the `last`. From now on it takes only the
+    /// pages that are needed.
+    pub fn give_back_spare(&mut self, last: Option<&mut Chunk>, used_bytes: usize) {
+        *self = Self { is_frugal: true, ..Self::default() };
+        last.map(|last| give_back_pages(last, used_bytes.next_multiple_of(LARGEST_SMALL_PAGE_BYTES)));
     }
 
     /// The memory that holds no slots yet but is taken already, if the last chunk has `unused_bytes`.
@@ -137,17 +152,18 @@ fn map(_pages: Pages) -> Chunk {
     Chunk(ManuallyDrop::new(chunk))
 }
 
-/// Frees a mapping's memory, and returns whether it now reads as zeroes.
+/// Frees a mapping's memory from a page's `start` on, and returns whether that now reads as zeroes.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code, reason = "this advice changes the mapping's bytes")]
-fn give_back_pages(mapping: &mut MmapMut) -> bool {
+fn give_back_pages(mapping: &mut MmapMut, start: usize) -> bool {
     let _ = mapping.advise(memmap2::Advice::NoHugePage);
     // SAFETY: the mapping is private and anonymous, and nothing else borrows it.
-    unsafe { mapping.unchecked_advise(memmap2::UncheckedAdvice::DontNeed) }.is_ok()
+    unsafe { mapping.unchecked_advise_range(memmap2::UncheckedAdvice::DontNeed, start, CHUNK_BYTES - start) }
+        .is_ok()
 }
 
 #[cfg(not(target_os = "linux"))]
-fn give_back_pages(_mapping: &mut MmapMut) -> bool {
+fn give_back_pages(_mapping: &mut MmapMut, _start: usize) -> bool {
     false
 }
 
