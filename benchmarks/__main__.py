@@ -57,7 +57,9 @@ CASES = {
         "elastic": "Ten kills under elastic torchrun: how soon survivors exit, and the loss",
     },
     "deltas": {"serving": "What a delta every 10 s costs training, and whether its reader ends exact"},
-    "versions": {"versions": "Four readers that follow two tables at a version a second, under Triton's client"},
+    "versions": {
+        "versions": "Four readers that follow two tables at a version a second, under Triton's client"
+    },
     "retention": {
         "bounded": "Memory, disk and speed under `max_rows` while ids drift, with a failover and a restore",
         "admission": "The rows that `min_count` saves, and the loss that it costs",

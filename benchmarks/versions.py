@@ -29,10 +29,11 @@ WARM_UP_S = 2
 def versions():
     """Trains two filled tables in PyTorch and publishes them, while Triton's client calls `embank serve`.
 
-    Ids follow Zipf's law. Each caller sends at a fixed rate, and a call's time counts from when it was due. Every call
-    also asks for the hottest rows, which change in each step: all answers of one version must have the same bits there.
-    In the end the rows that are served are compared with the cluster's. Training has half of the cores, and the
-    readers and the callers a quarter each. It needs `tritonclient[grpc]`. The exit status is 1 if a mark is missed.
+    Ids follow Zipf's law. Each caller sends at a fixed rate, and a call's time counts from when it was due.
+    Every call also asks for the hottest rows, which change in each step: all answers of one version must have
+    the same bits there. In the end the rows that are served are compared with the cluster's. The readers
+    divide half of the cores among them, in place of machines, and the callers have an eighth. It needs
+    `tritonclient[grpc]`. The exit status is 1 if a mark is missed.
     """
     parser = Options(versions)
     parser.add("--rows", 10_000_000)
@@ -48,38 +49,54 @@ def versions():
     parser.add("--versions-in", None, "where they are written, such as /dev/shm in place of another machine")
     args = parser.parse()
     cores, context = sorted(os.sched_getaffinity(0)), multiprocessing.get_context("spawn")
-    half, quarter = len(cores) // 2, len(cores) // 4
-    os.sched_setaffinity(0, cores[:half])
+    training, serving, calling = np.split(cores, [len(cores) * 3 // 8, len(cores) * 7 // 8])
+    os.sched_setaffinity(0, training.tolist())
     with contextlib.ExitStack() as stack:
-        folder, url = (stack.enter_context(tempfile.TemporaryDirectory(dir=it)) for it in (None, args.versions_in))
-        cluster = stack.enter_context(Cluster(Path(folder), 4, args.shards, server_flags=["--checkpoint-root", url]))
+        folder, url = (
+            stack.enter_context(tempfile.TemporaryDirectory(dir=it)) for it in (None, args.versions_in)
+        )
+        cluster = stack.enter_context(
+            Cluster(Path(folder), 4, args.shards, server_flags=["--checkpoint-root", url])
+        )
         client, rng = stack.enter_context(embank.connect(cluster.address)), np.random.default_rng(0)
         for name, (share, _) in TABLES.items():
-            weights = rng.standard_normal((int(share * args.rows), 1), np.float32) * rng.random(args.dim, np.float32)
+            weights = rng.standard_normal((int(share * args.rows), 1), np.float32) * rng.random(
+                args.dim, np.float32
+            )
             client.import_table(name, weights, optimizer=embank.RowwiseAdagrad(lr=0.05))
         ours, theirs = context.Pipe()
         context.Process(target=train, args=(args, cluster.address, url, theirs), daemon=True).start()
         theirs.close()
         row = ours.recv()
 
-        os.sched_setaffinity(0, cores[half:-quarter])
         began, peers = time.monotonic(), ",".join(f"127.0.0.1:{free_port()}" for _ in range(args.readers))
-        command = ["serve", url, "--peers", peers, "--threads", 2, "--part"]
-        readers = [Node(Path(folder, f"reader-{it}"), [*command, f"{it}/{args.readers}"]) for it in range(args.readers)]
-        for reader in [it.spawn() for it in readers]:
-            stack.callback(reader.wait_until_ready().kill)
+        command = ["serve", url, "--peers", peers, "--part"]
+        readers = [
+            Node(Path(folder, f"reader-{it}"), [*command, f"{it}/{args.readers}"])
+            for it in range(args.readers)
+        ]
+        for reader, own in zip(readers, np.array_split(serving, args.readers), strict=True):
+            os.sched_setaffinity(0, own.tolist() or serving.tolist())
+            stack.callback(reader.spawn().kill)
+        for reader in readers:
+            reader.wait_until_ready()
         row["start_s"] = time.monotonic() - began
         held = [int(re.search(r"rows=(\d+)", it.log.read_text())[1]) for it in readers]
         row["largest_share"] = max(held) / sum(held)
 
         ours.send("go")
-        os.sched_setaffinity(0, cores[-quarter:])
+        os.sched_setaffinity(0, calling.tolist())
         addresses = [readers[it % len(readers)].address for it in range(args.callers)]
         with context.Pool(args.callers) as pool:
-            sizes = [summary(args, it, pool.starmap(call, [(args, it, at) for at in addresses])) for it in args.samples]
+            sizes = [
+                summary(args, it, pool.starmap(call, [(args, it, at) for at in addresses]))
+                for it in args.samples
+            ]
         ours.send("stop")
         row |= ours.recv()
-        row["reader_bytes_a_row"] = max(peak_bytes(it.pid) / rows for it, rows in zip(readers, held, strict=True))
+        row["reader_bytes_a_row"] = max(
+            peak_bytes(it.pid) / rows for it, rows in zip(readers, held, strict=True)
+        )
         check_rows(args, client, readers[0].address, row.pop("latest"))
     for size in sizes:
         save("versions", {"rows": args.rows, "dim": args.dim, "shards": args.shards} | size | row)
@@ -136,9 +153,13 @@ def train(args, address, url, pipe):
         latest.add_done_callback(lambda _, cut=cut: writes.append(time.monotonic() - cut))
     took = time.monotonic() - began
     latest.result()
-    row = {"every_s": took / len(stalls), "stall_ms": 1000 * np.median(stalls), "write_ms": 1000 * np.median(writes)}
+    row = {
+        "every_s": took / len(stalls),
+        "stall_ms": 1000 * np.median(stalls),
+        "write_ms": 1000 * np.median(writes),
+    }
     row |= {"longest_write_ms": 1000 * max(writes), "speed_kept": 2 * steps / took / (before + speed_alone())}
-    pipe.send(row | {"latest": embank.torch.publish(url, model).result()})
+    pipe.send(row | {"latest": embank.torch.publish(url, model)})
     client.close()
 
 
@@ -149,7 +170,9 @@ def connect(address):
     caller = triton.InferenceServerClient(address, channel_args=settings)
 
     def look_up(ids, version=""):
-        inputs = [triton.InferInput(name, it.shape, "INT64").set_data_from_numpy(it) for name, it in ids.items()]
+        inputs = [
+            triton.InferInput(name, it.shape, "INT64").set_data_from_numpy(it) for name, it in ids.items()
+        ]
         answer = caller.infer("rows", inputs, version)
         return answer.get_response(), {name: answer.as_numpy(name) for name in ids}
 
@@ -174,7 +197,9 @@ def call(args, samples, address):
             errors += 1
             continue
         if due > began + WARM_UP_S:
-            calls.append((time.monotonic() - due, time.time() - answer.parameters["created_ms"].int64_param / 1000))
+            calls.append(
+                (time.monotonic() - due, time.time() - answer.parameters["created_ms"].int64_param / 1000)
+            )
         hottest.add((answer.model_version, hashlib.sha1(np.vstack([it[0] for it in rows.values()])).digest()))
     return calls, errors, hottest
 
@@ -193,7 +218,9 @@ def check_rows(args, client, address, version):
     ids = draw(np.random.default_rng(2), args, 10_000)
     for name, served in connect(address)(ids, str(version))[1].items():
         exact = client.table(name).read(ids[name])[0]
-        assert (abs(served - exact) <= 0.004 * abs(exact).max(-1, keepdims=True)).all(), "wrong rows were served"
+        assert (abs(served - exact) <= 0.004 * abs(exact).max(-1, keepdims=True)).all(), (
+            "wrong rows were served"
+        )
 
 
 def peak_bytes(pid):

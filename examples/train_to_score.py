@@ -56,8 +56,12 @@ def train(client: embank.Client, folder: str, versions: int, every: float) -> tu
     import torch
     from demo import kill_a_server
 
-    model = torch.nn.ModuleDict({name: embank.torch.EmbeddingBag(client.table(name, DIM), mode="sum") for name in ("users", "ads")})
-    model["tower"] = torch.nn.Sequential(torch.nn.Linear(2 * DIM, 32), torch.nn.ReLU(), torch.nn.Linear(32, 1))
+    model = torch.nn.ModuleDict(
+        {name: embank.torch.EmbeddingBag(client.table(name, DIM), mode="sum") for name in ("users", "ads")}
+    )
+    model["tower"] = torch.nn.Sequential(
+        torch.nn.Linear(2 * DIM, 32), torch.nn.ReLU(), torch.nn.Linear(32, 1)
+    )
     optimizer = embank.torch.Optimizer(model, dense=torch.optim.Adam(model["tower"].parameters()))
 
     def logits_of(ids: np.ndarray) -> torch.Tensor:
@@ -70,12 +74,14 @@ def train(client: embank.Client, folder: str, versions: int, every: float) -> tu
         embank.torch.publish(folder, model, wait=False)
         while time.monotonic() < end:
             ids, labels = stream.take(BATCH)
-            torch.nn.functional.binary_cross_entropy_with_logits(logits_of(ids), torch.from_numpy(labels)).backward()
+            torch.nn.functional.binary_cross_entropy_with_logits(
+                logits_of(ids), torch.from_numpy(labels)
+            ).backward()
             optimizer.step()
             optimizer.zero_grad()
         if version == versions // 2:
             kill_a_server(client.address)
-    last = embank.torch.publish(folder, model).result()
+    last = embank.torch.publish(folder, model)
     model.eval()
     return last, logits_of(Stream("clicks", worker=None).take(HELDOUT)[0]).detach().numpy()
 
@@ -86,7 +92,10 @@ def score(reader: str, last_version: Any, results: Any) -> None:
 
     client = triton.InferenceServerClient(reader)
     ids, labels = Stream("clicks", worker=None).take(HELDOUT)
-    inputs = [triton.InferInput(name, it.shape, "INT64").set_data_from_numpy(it) for name, it in by_table(ids).items()]
+    inputs = [
+        triton.InferInput(name, it.shape, "INT64").set_data_from_numpy(it)
+        for name, it in by_table(ids).items()
+    ]
     version, logits = "", None
     while version != str(last_version.value):
         time.sleep(0.1)

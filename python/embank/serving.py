@@ -4,6 +4,7 @@
 """
 
 import os
+import re
 from collections.abc import Mapping
 from datetime import datetime, timezone
 from typing import Any
@@ -14,6 +15,7 @@ from numpy.typing import ArrayLike, NDArray
 from embank import _native
 from embank._batch import Values, as_ids
 from embank._checkpoints import Url
+from embank._saves import Save, saves
 from embank._versions import from_tensor, publish
 
 __all__ = ["Reader", "publish"]
@@ -50,7 +52,7 @@ class Reader:
 
     def __init__(
         self,
-        url: Url,
+        url: Url | Save,
         *,
         table: str | None = None,
         ids: ArrayLike | Mapping[str, ArrayLike] | None = None,
@@ -62,7 +64,7 @@ class Reader:
             if table is not None:
                 raise ValueError("give `table`, or `ids` by table, but not both")
             tables, ids = {name: as_ids(it).reshape(-1) for name, it in ids.items()}, None
-        location, checkpoint, self._saved_step = os.fspath(url), None, None
+        location, checkpoint = url._rows() if isinstance(url, Save) else _find_rows(os.fspath(url))
         number, parts = (0, 1) if part is None else part
         self._reader = _native.Reader(
             location,
@@ -108,8 +110,8 @@ class Reader:
 
     @property
     def step(self) -> int | None:
-        """The step of its newest version or of its save, if that has one."""
-        return self._reader.latest()[2] if self._saved_step is None else self._saved_step
+        """The step of its newest version, if that has one."""
+        return self._reader.latest()[2]
 
     @property
     def versions(self) -> list[int]:
@@ -163,3 +165,10 @@ class Reader:
             FileError: One of its files is missing or damaged.
         """
         self._reader.apply(os.fspath(index))
+
+
+def _find_rows(url: str) -> tuple[str, int | None]:
+    """Where the rows of `url`'s latest save are, unless it has versions or an export too, or no save."""
+    is_served = any(re.fullmatch(r"(index|version-\d+)\.json", it) for it in _native.Files(url).names())
+    with_rows = [] if is_served else [it for it in saves(url) if it.checkpoint]
+    return with_rows[-1]._rows() if with_rows else (url, None)

@@ -3,6 +3,7 @@
 //! A [`Table`] holds the rows that a [`Selection`] has chosen. They come from one of three kinds of files: an [`Export`]
 //! and its deltas, a model's [`Versions`], or a [checkpoint](read_checkpoint). [`grpc`] serves versions to other processes.
 
+mod copies;
 mod exports;
 pub mod grpc;
 mod rows;
@@ -10,6 +11,7 @@ mod saves;
 mod selection;
 mod table;
 mod threads;
+mod turns;
 mod versions;
 
 pub use exports::{Export, Latest};

@@ -14,6 +14,8 @@ use embank_rows::{Init, RowId, prefetch};
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
 
+use crate::copies::Copies;
+
 /// This many rows are found before any is read or written, so that their cache misses overlap.
 const BURST: usize = 32;
 /// About what an entry of a hash table takes.
@@ -50,22 +52,16 @@ impl Shape {
 pub(crate) struct Rows {
     shape: Shape,
     exported: Vec<Part>,
-    stripes: Vec<Stripe>,
+    /// Each is a row's scale and then its weights.
+    copies: Copies,
+    stripes: Vec<HashMap<RowId, Place>>,
     /// For each layer that has changes, oldest first, and for each stripe: what those changes replaced.
     replaced: VecDeque<(Layer, Vec<Replaced>)>,
 }
 
 type Replaced = HashMap<RowId, Option<Place>>;
 
-#[derive(Default)]
-struct Stripe {
-    places: HashMap<RowId, Place>,
-    /// For each copy, its scale and then its weights.
-    copies: Vec<u8>,
-    free_copies: Vec<u32>,
-}
-
-/// A row of one of the export's parts, or one of its stripe's copies.
+/// A row of one of the export's parts, or one of the copies.
 #[derive(Clone, Copy)]
 struct Place {
     part: u32,
@@ -79,10 +75,11 @@ impl Place {
 impl Rows {
     /// No rows yet, and room for so many. The number of `stripes` is a power of two.
     pub fn new(shape: Shape, stripes: usize, room: usize) -> Self {
-        let stripe = |_| Stripe { places: HashMap::with_capacity(room / stripes), ..Stripe::default() };
+        let stripe = |_| HashMap::with_capacity(room / stripes);
         Self {
             shape,
             exported: Vec::new(),
+            copies: Copies::new(shape.copy_bytes()),
             stripes: (0..stripes).map(stripe).collect(),
             replaced: VecDeque::new(),
         }
@@ -93,13 +90,13 @@ impl Rows {
         let part = self.exported.len() as u32;
         for (id, number) in rows.ids().zip(0..).filter(|&(id, _)| wanted(id)) {
             let stripe = self.stripe_of(id);
-            self.stripes[stripe].places.insert(id, Place { part, number });
+            self.stripes[stripe].insert(id, Place { part, number });
         }
         self.exported.push(rows);
     }
 
     pub fn count(&self) -> u64 {
-        self.stripes.iter().map(|stripe| stripe.places.len() as u64).sum()
+        self.stripes.iter().map(|stripe| stripe.len() as u64).sum()
     }
 
     /// How many rows its layers keep.
@@ -108,7 +105,7 @@ impl Rows {
     }
 
     pub fn ids(&self) -> impl Iterator<Item = RowId> {
-        self.stripes.iter().flat_map(|stripe| stripe.places.keys().copied())
+        self.stripes.iter().flat_map(|stripe| stripe.keys().copied())
     }
 
     pub fn contains(&self, id: RowId, as_of: Layer) -> bool {
@@ -130,19 +127,25 @@ impl Rows {
         }
     }
 
+    /// Leaves out the `changes` that would change nothing, as most in a file of all rows do. That also loads what the
+    /// others will touch, at a time when no lookup has to wait.
+    pub fn drop_needless(&self, changes: &mut Vec<(RowId, Option<StoredRow<'_>>)>) {
+        let bursts = changes.chunks(BURST).map(|burst| burst.iter().map(|&(id, _)| id));
+        let mut present =
+            Vec::from_iter(bursts.flat_map(|ids| self.find_all(ids, Layer::PRESENT))).into_iter();
+        let bits = |row: StoredRow<'_>| row.scale.to_bits();
+        changes.retain(|&(_, new)| match (present.next().flatten(), new) {
+            (Some(old), Some(new)) => bits(old) != bits(new) || old.weights != new.weights,
+            (old, new) => old.is_some() || new.is_some(),
+        });
+    }
+
     /// Sets each id's row, or removes it. Returns how many rows that has added to the layer to `keep_in`.
     pub fn change(&mut self, changes: &[(RowId, Option<StoredRow<'_>>)], keep_in: Option<Layer>) -> u64 {
         if let Some(layer) = keep_in.filter(|&it| self.replaced.back().is_none_or(|&(last, _)| last < it)) {
             self.replaced.push_back((layer, vec![Replaced::new(); self.stripes.len()]));
         }
-        let mut kept = 0;
-        for burst in changes.chunks(BURST) {
-            self.find_all(burst.iter().map(|&(id, _)| id), Layer::PRESENT);
-            burst
-                .iter()
-                .for_each(|&(id, row)| kept += u64::from(self.change_one(id, row, keep_in.is_some())));
-        }
-        kept
+        changes.iter().map(|&(id, row)| u64::from(self.change_one(id, row, keep_in.is_some()))).sum()
     }
 
     /// Frees some of what the layers before the `oldest` keep. Returns whether there was any.
@@ -154,7 +157,7 @@ impl Rows {
             Some(stripe) => {
                 let places = std::mem::take(&mut stripes[stripe]).into_values().flatten();
                 let copies = places.filter(|it| it.part == Place::COPIES).map(|it| it.number);
-                self.stripes[stripe].free_copies.extend(copies);
+                self.copies.free(copies);
             }
             None => drop(self.replaced.pop_front()),
         }
@@ -163,18 +166,8 @@ impl Rows {
 
     /// Returns whether the last layer has taken the row that was there.
     fn change_one(&mut self, id: RowId, row: Option<StoredRow<'_>>, must_keep: bool) -> bool {
-        let (stripe, copy_bytes) = (self.stripe_of(id), self.shape.copy_bytes());
-        let old = self.stripes[stripe].places.get(&id).copied();
-        // A file of all rows has many that are as they were.
-        let is_same = match (old.map(|old| self.row(&self.stripes[stripe], old)), row) {
-            (Some(old), Some(new)) => {
-                old.scale.to_bits() == new.scale.to_bits() && old.weights == new.weights
-            }
-            (old, new) => old.is_none() && new.is_none(),
-        };
-        if is_same {
-            return false;
-        }
+        let stripe = self.stripe_of(id);
+        let old = self.stripes[stripe].get(&id).copied();
         let layer = self.replaced.back_mut().filter(|_| must_keep);
         let is_kept = layer.is_some_and(|(_, stripes)| match stripes[stripe].entry(id) {
             Entry::Vacant(entry) => {
@@ -183,31 +176,27 @@ impl Rows {
             }
             Entry::Occupied(_) => false,
         });
-        let Stripe { places, copies, free_copies } = &mut self.stripes[stripe];
-        free_copies.extend(old.filter(|it| it.part == Place::COPIES && !is_kept).map(|it| it.number));
-        let Some(row) = row else {
-            places.remove(&id);
-            return is_kept;
-        };
-        let number = free_copies.pop().unwrap_or_else(|| {
-            copies.resize(copies.len() + copy_bytes, 0);
-            (copies.len() / copy_bytes - 1) as u32
-        });
-        places.insert(id, Place { part: Place::COPIES, number });
-        let (scale, weights) = copies[number as usize * copy_bytes..][..copy_bytes].split_at_mut(4);
-        scale.copy_from_slice(&row.scale.to_le_bytes());
-        weights.copy_from_slice(row.weights);
+        self.copies.free(old.filter(|it| it.part == Place::COPIES && !is_kept).map(|it| it.number));
+        if let Some(row) = row {
+            let (number, copy) = self.copies.take();
+            copy[..4].copy_from_slice(&row.scale.to_le_bytes());
+            copy[4..].copy_from_slice(row.weights);
+            self.stripes[stripe].insert(id, Place { part: Place::COPIES, number });
+        } else {
+            self.stripes[stripe].remove(&id);
+        }
         is_kept
     }
 
-    #[inline]
-    fn find(&self, id: RowId, as_of: Layer) -> Option<(&Stripe, Place)> {
+    #[inline(always)]
+    fn find(&self, id: RowId, as_of: Layer) -> Option<Place> {
         planted!(Bug::ReaderMixesVersions, let as_of = Layer::PRESENT);
-        let number = self.stripe_of(id);
+        let stripe = self.stripe_of(id);
         let mut since = self.replaced.iter().filter(|(layer, _)| *layer >= as_of);
-        let (replaced, stripe) =
-            (since.find_map(|(_, stripes)| stripes[number].get(&id)), &self.stripes[number]);
-        Some((stripe, replaced.map_or_else(|| stripe.places.get(&id).copied(), |&place| place)?))
+        match since.find_map(|(_, stripes)| stripes[stripe].get(&id)) {
+            Some(&replaced) => replaced,
+            None => self.stripes[stripe].get(&id).copied(),
+        }
     }
 
     /// Finds the rows of a burst of `ids`, and starts to load them.
@@ -215,26 +204,22 @@ impl Rows {
     fn find_all(&self, ids: impl Iterator<Item = RowId>, as_of: Layer) -> [Option<StoredRow<'_>>; BURST] {
         let mut places = [None; BURST];
         ids.zip(&mut places).for_each(|(id, place)| *place = self.find(id, as_of));
-        // A copy's scale is read as soon as its row is made.
-        let copies = places.iter().flatten().filter(|(_, place)| place.part == Place::COPIES);
-        copies.for_each(|&(stripe, place)| prefetch(self.copy(stripe, place.number)));
-        places.map(|found| {
-            found.map(|(stripe, place)| self.row(stripe, place)).inspect(|row| prefetch(row.weights))
-        })
+        for &Place { part, number } in places.iter().flatten() {
+            match part {
+                Place::COPIES => prefetch(self.copies.get(number)),
+                _ => prefetch(self.exported[part as usize].row(number as usize).weights),
+            }
+        }
+        places.map(|place| place.map(|place| self.row(place)))
     }
 
     #[inline]
-    fn copy<'a>(&self, stripe: &'a Stripe, number: u32) -> &'a [u8] {
-        &stripe.copies[number as usize * self.shape.copy_bytes()..][..self.shape.copy_bytes()]
-    }
-
-    #[inline]
-    fn row<'a>(&'a self, stripe: &'a Stripe, Place { part, number }: Place) -> StoredRow<'a> {
+    fn row(&self, Place { part, number }: Place) -> StoredRow<'_> {
         if part != Place::COPIES {
             return self.exported[part as usize].row(number as usize);
         }
         let (scale, weights) =
-            self.copy(stripe, number).split_first_chunk().expect("a copy starts with its scale");
+            self.copies.get(number).split_first_chunk().expect("a copy starts with its scale");
         StoredRow { weights, scale: f32::from_le_bytes(*scale) }
     }
 
@@ -260,7 +245,7 @@ mod tests {
     }
 
     fn copies(rows: &Rows) -> u64 {
-        rows.stripes.iter().map(|it| it.copies.len() / SHAPE.copy_bytes()).sum::<usize>() as u64
+        rows.copies.slots()
     }
 
     #[test]

@@ -10,13 +10,13 @@ use embank_planted::planted;
 use embank_rows::{RowId, ShardSalt};
 use embank_wire::{Error, Result};
 use hashbrown::HashSet;
-use parking_lot::{RwLock, RwLockWriteGuard};
 
 use crate::rows::{Layer, Rows, Shape};
 use crate::selection::{Ids, Selection, TablePart, some_of};
+use crate::turns::Turns;
 
-/// A change lets the lookups that wait go first after this many rows, which take about 0.1 ms.
-const ROWS_PER_TURN: usize = 512;
+/// A change lets the lookups that wait go first after this many rows, which take about 20 microseconds.
+const ROWS_PER_TURN: usize = 256;
 /// Lookups wait while a hash table grows, so a reader's tables and shards have at least this many small ones between them.
 const STRIPES: usize = 1024;
 const ROWS_PER_STRIPE: usize = 1 << 13;
@@ -33,7 +33,7 @@ pub struct Table {
     /// How many shards the whole table has.
     shard_count: usize,
     /// Those of its part.
-    shards: Vec<RwLock<Rows>>,
+    shards: Vec<Turns<Rows>>,
 }
 
 impl Table {
@@ -51,7 +51,7 @@ impl Table {
         let rows = table.rows.min(ids.as_ref().map_or(u64::MAX, |ids| ids.len() as u64));
         let room = (rows / u64::from(part.count) / shards as u64).min(MAX_EXPECTED_ROWS) as usize;
         let stripes = STRIPES.div_ceil(shards * tables).max(room / ROWS_PER_STRIPE).next_power_of_two();
-        let shards = (0..shards).map(|_| RwLock::new(Rows::new(shape, stripes, room))).collect();
+        let shards = (0..shards).map(|_| Turns::new(Rows::new(shape, stripes, room))).collect();
         Self { name: table.name.clone(), shape, salt: table.salt, part, ids, shard_count, shards }
     }
 
@@ -154,14 +154,12 @@ impl Table {
 
     /// Frees what the layers before the `oldest` keep.
     pub(crate) fn forget_before(&self, oldest: Layer) {
-        for mut rows in self.shards.iter().map(RwLock::write) {
-            while rows.forget_some_before(oldest) {
-                RwLockWriteGuard::bump(&mut rows);
-            }
+        for rows in &self.shards {
+            while rows.write().forget_some_before(oldest) {}
         }
     }
 
-    fn rows(&self, shard: usize) -> &RwLock<Rows> {
+    fn rows(&self, shard: usize) -> &Turns<Rows> {
         &self.shards[shard - self.shards().start]
     }
 
@@ -190,7 +188,7 @@ impl Table {
 /// Given a layer to `keep_in`, its steps keep there what they replace, and return about how many bytes that took.
 pub(crate) struct Change<'a> {
     table: &'a Table,
-    rows: &'a RwLock<Rows>,
+    rows: &'a Turns<Rows>,
     /// They go last. Those that come again among the new rows are only changed, so that no lookup finds them missing.
     removed: HashSet<RowId>,
 }
@@ -221,7 +219,7 @@ impl Change<'_> {
 }
 
 fn apply<'r>(
-    rows: &RwLock<Rows>,
+    rows: &Turns<Rows>,
     mut changes: impl Iterator<Item = (RowId, Option<StoredRow<'r>>)>,
     keep_in: Option<Layer>,
 ) -> u64 {
@@ -231,8 +229,9 @@ fn apply<'r>(
         if turn.is_empty() {
             return kept;
         }
-        let mut rows = rows.write();
-        kept += rows.change(&turn, keep_in);
-        RwLockWriteGuard::unlock_fair(rows);
+        rows.read().drop_needless(&mut turn);
+        if !turn.is_empty() {
+            kept += rows.write().change(&turn, keep_in);
+        }
     }
 }

@@ -24,6 +24,7 @@ from embank.torch._errors import RowsMismatch, WeightError, accept_current_rows
 from embank.torch._modules import Embedding, EmbeddingBag
 from embank.torch._optimizer import Optimizer
 from embank.torch._prefetch import prefetch
+from embank.torch._publish import publish
 from embank.torch._resume import resume
 from embank.torch._saved import Saved
 from embank.torch._table_checkpoint import restore_tables, save_tables
@@ -42,10 +43,10 @@ __all__ = [
     "convert",
     "dense_parameters",
     "prefetch",
+    "publish",
     "restore_tables",
     "resume",
     "revert",
     "save",
     "save_tables",
 ]
-from embank.torch._publish import publish
