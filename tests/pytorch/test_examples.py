@@ -65,6 +65,15 @@ def test_a_model_is_served_while_it_trains():
     wait_until(lambda: not processes_with(f"MARK={mark}"), "nothing is left running")
 
 
+def test_a_scorer_gets_the_models_logits_from_its_versions():
+    mark = uuid.uuid4().hex
+    done = run("train_to_score.py", "--versions", 4, MARK=mark, no_proxy="127.0.0.1")
+    assert done.returncode == 0 and "Killed server" in done.stdout, done.stdout + done.stderr
+    losses = [float(line.split()[-1]) for line in done.stdout.splitlines() if "log loss" in line]
+    assert losses[-1] < losses[0] and float(done.stdout.split()[-1]) < 0.05
+    wait_until(lambda: not processes_with(f"MARK={mark}"), "nothing is left running")
+
+
 def test_training_on_files(cluster, tmp_path):
     data = write(tmp_path / "day.tsv", map(record, range(100)))
     report = tmp_path / "report.json"

@@ -197,6 +197,9 @@ def try_what_cannot_work(_, address, lighthouse, folder):
         with pytest.raises(ValueError, match="tables=False"):
             embank.torch.save(folder / "run", state)
         embank.torch.save(folder / "run", state, tables=False)
+        with pytest.raises(ValueError, match="drain=False"):
+            embank.torch.publish(folder / "served", model)
+        assert embank.torch.publish(folder / "served", model, drain=False, wait=False).result() == 1
         for _ in range(2):
             embank.torch.resume(folder / "run", state, tables="skip ahead")
             optimizer.zero_grad()

@@ -1,0 +1,130 @@
+"""A version has a model's rows and dense weights of one step, though training goes on while it is written."""
+
+import threading
+from functools import partial
+
+import numpy as np
+import pytest
+import torch
+import torch.distributed as dist
+from ranks import on_ranks
+from torch import nn
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.fsdp import fully_shard
+
+import embank
+from embank.serving import Reader
+from embank.torch import _publish, publish
+
+IDS = np.arange(200)
+
+
+class Job:
+    def __init__(self, table, wrap=lambda it: it, rank=0):
+        torch.manual_seed(0)
+        self.tables = [table, table.client.table(f"{table.name}.other", table.dim)]
+        self.inner = TwoTables(self.tables)
+        self.model = wrap(self.inner)
+        self.optimizer = embank.torch.Optimizer(
+            self.model, dense=torch.optim.SGD(self.model.parameters(), 0.1)
+        )
+        torch.manual_seed(rank)
+
+    def train(self, steps):
+        for _ in range(steps):
+            (self.model(torch.randint(len(IDS), (256,))) - 1).square().mean().backward()
+            self.optimizer.step()
+            self.optimizer.zero_grad()
+
+    def rows(self):
+        return {it.name: it.read(IDS)[0].tobytes() for it in self.tables}
+
+
+class TwoTables(nn.Module):
+    def __init__(self, tables):
+        super().__init__()
+        self.embeddings, self.head = nn.ModuleList(map(embank.torch.Embedding, tables)), nn.Linear(8, 1)
+
+    def forward(self, ids):
+        return self.head(sum(it(ids) for it in self.embeddings))
+
+
+def rows_in(reader):
+    return {name: reader.lookup(IDS, table=name).tobytes() for name in reader.tables}
+
+
+def hold_back_writing(patch):
+    """No version is written in the background until the event that this returns is set."""
+    gate = threading.Event()
+    patch.setattr(
+        _publish, "Saving", lambda work, *rest: embank.torch.Saving(lambda: gate.wait(120) and work(), *rest)
+    )
+    return gate
+
+
+def publish_while_training(url, kind, table, rank):
+    wrap = {
+        "alone": lambda it: it,
+        "ddp": nn.parallel.DistributedDataParallel,
+        "fsdp": lambda it: fully_shard(it, mesh=init_device_mesh("cpu", (2,))),
+    }
+    job = Job(table, wrap[kind], rank)
+    for version in 1, 2:
+        job.train(40)
+        gate = hold_back_writing(pytest.MonkeyPatch())
+        publishing = publish(url, job.model, wait=False, dtype="f32")
+        rows, weight = job.rows(), job.inner.state_dict()["head.weight"]
+        weight = weight.full_tensor() if kind == "fsdp" else weight.clone()
+        dist.barrier()
+        job.train(10)
+        job.optimizer.drain()
+        assert publish(url, job.model, wait=False, skip_if_busy=True) is publishing
+        gate.set()
+        assert publishing.result() == version
+        reader = Reader(url)
+        assert rows_in(reader) == rows != job.rows()
+        dense = {name.removeprefix("module."): it for name, it in reader.dense().items()}
+        assert dense.keys() == {"head.weight", "head.bias"} and (dense["head.weight"] == weight.numpy()).all()
+        assert version > 1 or reader.step == 40
+
+
+@pytest.mark.parametrize(("kind", "ranks"), [("alone", 1), ("ddp", 2), ("fsdp", 2)])
+def test_a_version_is_of_one_step(make_table, tmp_path, kind, ranks):
+    table = make_table(cache=embank.CacheConfig())
+    on_ranks(ranks, partial(publish_while_training, tmp_path / "served", kind), table, tmp_path)
+
+
+def test_a_roll_back_is_one_more_version_and_an_evaluator_reads_any_save(client, tmp_path):
+    job, url = Job(client.table("ads", 8)), tmp_path / "served"
+    job.tables[0].overwrite(np.arange(1000, 9000), np.ones((8000, 8), np.float32))
+    state, saved = {"model": job.model, "optimizer": job.optimizer}, []
+    for _ in range(2):
+        job.train(1)
+        saved.append((embank.torch.save(tmp_path / "run", state, keep=2), job.rows()))
+    job.train(10)
+    assert publish(url, job.model, dtype="f32") == 1
+    reader = Reader(url)
+    assert rows_in(reader) == job.rows() != saved[1][1] == rows_in(Reader(tmp_path / "run"))
+    assert [rows_in(Reader(save, ids=IDS)) for save, _ in saved] == [rows for _, rows in saved]
+
+    embank.torch.resume(saved[0][0], state, tables="roll back")
+    assert publish(url, job.model, dtype="f32") == 2 and reader.refresh()
+    assert rows_in(reader) == saved[0][1] and reader.rows == Reader(saved[0][0]).rows
+    first, second = (
+        sum(it.stat().st_size for it in url.glob(f"files/0000000{number}-*")) for number in (1, 2)
+    )
+    assert second < first / 10
+
+
+def test_a_version_that_fails_leaves_the_job_and_the_last_version_as_they_were(client, tmp_path):
+    job = Job(client.table("ads", 8))
+    job.train(1)
+    assert publish(tmp_path, job.model, wait=False, drain=False).result() == 1
+    job.inner.register_buffer("odd", torch.ones(1, dtype=torch.complex64))
+    with pytest.raises(TypeError, match="odd"):
+        publish(tmp_path, job.model, wait=False)
+    job.inner.odd = torch.ones(1, dtype=torch.bfloat16)
+    with pytest.raises(embank.FileError):
+        publish(next(tmp_path.glob("*.json")), job.model, wait=False).result()
+    job.train(1)
+    assert publish(tmp_path, job.model) == 2 and Reader(tmp_path).dense()["odd"].tolist() == [1]
