@@ -8,6 +8,7 @@
 //! their place.
 
 mod catalog;
+mod cut;
 mod export;
 mod generations;
 mod import;
@@ -27,7 +28,7 @@ pub use embank_client::{Error, Options, Result};
 pub use export::ExportOptions;
 pub use generations::TableState;
 pub use import::{IdSource, Ids, Import, ImportOptions, ImportSummary, Matrix, Receipt};
-pub use maintenance::{PruneSummary, list, prune, prune_after, verify, verify_added};
+pub use maintenance::{PruneSummary, list, prune, remove_checkpoints, verify};
 pub use operator::Operator;
 pub use publish::PublishOptions;
 pub use restore::RestoreOptions;

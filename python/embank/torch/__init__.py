@@ -27,6 +27,7 @@ from embank.torch._prefetch import prefetch
 from embank.torch._publish import publish
 from embank.torch._resume import resume
 from embank.torch._saved import Saved
+from embank.torch._saving import Saving
 from embank.torch._table_checkpoint import restore_tables, save_tables
 
 __all__ = [
@@ -37,6 +38,7 @@ __all__ = [
     "Optimizer",
     "RowsMismatch",
     "Saved",
+    "Saving",
     "WeightError",
     "accept_current_rows",
     "clip_grad_norm_",

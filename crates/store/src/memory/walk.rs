@@ -122,6 +122,14 @@ impl RowCursor {
         self.marks.lock().slots.set(slot.0, false)
     }
 
+    /// Has a walk that has not begun leave out the rows that an `other`, of the same table, would not come to.
+    pub fn keep_only(&mut self, other: &Self) {
+        let (own, other) = (&mut *self.marks.lock(), &*other.marks.lock());
+        for (own, other) in [(&mut own.slots, &other.slots), (&mut own.addresses, &other.addresses)] {
+            (0..own.words()).for_each(|word| own.set_word(word, own.word(word) & other.word(word)));
+        }
+    }
+
     /// Whether the walk has yet to come to `slot`.
     pub fn will_visit(&self, slot: Slot) -> bool {
         self.marks.lock().slots.has(slot.0)
