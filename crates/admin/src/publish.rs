@@ -38,11 +38,8 @@ pub struct PublishOptions {
 impl Transfers {
     /// Adds a version of the `needed` tables to `location`. If that fails, the one before stays the latest.
     pub fn publish(&self, location: &Location, needed: &Needed, options: PublishOptions) -> Result<Version> {
-        let is_direct = self.is_direct(location)?;
-        let catalog = self.open_catalog(|table| needed.0.iter().any(|&(_, id, _)| id == table.id))?;
-        needed.check(&catalog)?;
-        let tables = needed.0.iter().filter_map(|(name, id, _)| Some((name, catalog.table(*id)?)));
-        let tables = BTreeMap::from_iter(tables);
+        let (is_direct, catalog) = (self.is_direct(location)?, self.catalog_for(Some(needed))?);
+        let tables = BTreeMap::from_iter(catalog.tables.iter().map(|table| (&table.name, table)));
         let served = tables.values().map(|table| ServedTable {
             name: table.name.clone(),
             id: table.rows_id(),

@@ -47,7 +47,7 @@ pub struct SaveOptions {
 pub struct Needed(pub Vec<(String, TableId, History)>);
 
 impl Needed {
-    pub(crate) fn check(&self, catalog: &Catalog) -> Result<()> {
+    fn check(&self, catalog: &Catalog) -> Result<()> {
         if self.0.iter().any(|&(.., history)| history != catalog.history) {
             return Err(Error::HistoryChanged);
         }

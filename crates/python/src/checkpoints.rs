@@ -151,9 +151,7 @@ impl Transfers {
         options: (String, u64, bool, Option<u64>),
     ) -> PyResult<u64> {
         let (transfers, (dtype, keep, full, step)) = (self.0.get()?, options);
-        let needed = Needed(
-            needed.into_iter().map(|(name, id, history)| (name, TableId(id), History(history))).collect(),
-        );
+        let needed = typed_needed(needed);
         with_warnings(py, || {
             let (dtype, dense) = (dtype.parse().map_err(Error::Invalid)?, dense.map(|it| it.to_vec().into()));
             Ok(transfers
