@@ -88,8 +88,10 @@ def publish(  # type: ignore[misc]
         return False
 
     def write() -> int:
+        # A lone trainer has no job to count its steps.
+        step = cut.step or max(it.steps for it in cut.moments.values())
         with stack:
-            return cut.transfers.publish(place, cut.needed, dense.pop(), (*options, cut.step))
+            return cut.transfers.publish(place, cut.needed, dense.pop(), (*options, step))
 
     with ranks.in_step(), ExitStack() as unless_begun:
         if ranks.on_first(is_busy) and earlier:
