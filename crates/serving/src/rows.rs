@@ -153,9 +153,10 @@ impl Rows {
         let Some((_, stripes)) = self.replaced.front_mut().filter(|(layer, _)| *layer < oldest) else {
             return false;
         };
-        match stripes.iter().position(|replaced| !replaced.is_empty()) {
-            Some(stripe) => {
-                let places = std::mem::take(&mut stripes[stripe]).into_values().flatten();
+        // Whoever still uses the layer finds stripes missing, and then that its version has been given up.
+        match stripes.pop() {
+            Some(replaced) => {
+                let places = replaced.into_values().flatten();
                 let copies = places.filter(|it| it.part == Place::COPIES).map(|it| it.number);
                 self.copies.free(copies);
             }
@@ -168,8 +169,8 @@ impl Rows {
     fn change_one(&mut self, id: RowId, row: Option<StoredRow<'_>>, must_keep: bool) -> bool {
         let stripe = self.stripe_of(id);
         let old = self.stripes[stripe].get(&id).copied();
-        let layer = self.replaced.back_mut().filter(|_| must_keep);
-        let is_kept = layer.is_some_and(|(_, stripes)| match stripes[stripe].entry(id) {
+        let layer = self.replaced.back_mut().filter(|_| must_keep).and_then(|(_, it)| it.get_mut(stripe));
+        let is_kept = layer.is_some_and(|replaced| match replaced.entry(id) {
             Entry::Vacant(entry) => {
                 entry.insert(old);
                 true
@@ -193,7 +194,7 @@ impl Rows {
         planted!(Bug::ReaderMixesVersions, let as_of = Layer::PRESENT);
         let stripe = self.stripe_of(id);
         let mut since = self.replaced.iter().filter(|(layer, _)| *layer >= as_of);
-        match since.find_map(|(_, stripes)| stripes[stripe].get(&id)) {
+        match since.find_map(|(_, stripes)| stripes.get(stripe)?.get(&id)) {
             Some(&replaced) => replaced,
             None => self.stripes[stripe].get(&id).copied(),
         }
