@@ -180,7 +180,7 @@ def connect(address):
 
 
 def call(args, samples, address):
-    """Returns each call's time and the age of its version, the count of errors, and the hottest rows by version."""
+    """Returns each call's time and its version's age, the errors' count, and each version's hottest rows."""
     from tritonclient.utils import InferenceServerException
 
     look_up, rng = connect(address), np.random.default_rng()

@@ -9,7 +9,6 @@ It needs `pip install 'tritonclient[grpc]'`.
 import argparse
 import multiprocessing
 import socket
-import sys
 import tempfile
 import time
 from contextlib import ExitStack
