@@ -85,3 +85,33 @@ def test_wrong_credentials_are_named_and_not_shown(s3: S3, tmp_path: Path) -> No
                 assert failed.returncode == 1 and "refused the credentials" in failed.stderr
                 assert "a-wrong-secret" not in failed.stderr + cluster.servers[0].log.read_text()
     assert "checkpoint 1 " in run_embank("checkpoints", "verify", url, env=s3.env).stdout
+
+
+def test_a_model_is_saved_there_with_the_workers_token_and_resumed_on_another_cluster(
+    s3: S3, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    import torch
+
+    for name, value in s3.env.items():
+        monkeypatch.setenv(name, value)
+    url, flags = "s3://models/saves", ["--checkpoint-root", "s3://models"]
+    tokens = {"EMBANK_TOKEN": "the operator's long token", "EMBANK_WORKER_TOKEN": "the workers' long token"}
+    # Each takes several parts.
+    rows, dense = np.random.default_rng(0).standard_normal((10_000, 1000), np.float32), torch.rand(5_000_000)
+    with Cluster(tmp_path, servers=2, shards=2, server_flags=flags, env=tokens) as cluster:
+        monkeypatch.setenv("EMBANK_TOKEN", tokens["EMBANK_WORKER_TOKEN"])
+        with embank.connect(cluster.address) as client:
+            with pytest.raises(embank.Denied):
+                client.checkpoint(url)
+            state = {"model": embank.torch.Embedding(table := client.table("wide", 1000))}
+            for step in range(3):
+                table.overwrite(np.arange(len(rows)), rows + step)
+                embank.torch.save(url, state | {"dense": dense + step, "step": step}, wait=False, keep=2)
+    monkeypatch.delenv("EMBANK_TOKEN")
+    assert [it.values for it in embank.saves(url)] == [{"step": 1}, {"step": 2}]
+    with embank.local(shards=3) as client:
+        state = {"model": embank.torch.Embedding(table := client.table("wide", 1000))}
+        assert torch.equal(
+            embank.torch.resume(embank.saves(url)[0], state, tables="roll back")["dense"], dense + 1
+        )
+        assert np.array_equal(table.read(np.arange(len(rows)))[0], rows + 1)

@@ -1,6 +1,7 @@
 """A real S3 server: SeaweedFS on loopback, with one user and one bucket."""
 
 import json
+import os
 import subprocess
 from pathlib import Path
 
@@ -40,7 +41,9 @@ class S3:
             *(f"-{service}={port}" for service, port in self._ports.items()),
         ]
         with (self.data / "weed.log").open("ab") as log:
-            self.process = subprocess.Popen(command, cwd=self.data, stdout=log, stderr=log)
+            self.process = subprocess.Popen(
+                command, cwd=self.data, env=os.environ | self.env, stdout=log, stderr=log
+            )
         try:
             wait_until(self._has_bucket, "the S3 server has its bucket")
         except BaseException:
