@@ -9,6 +9,7 @@ import re
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -144,15 +145,15 @@ def train(args, address, url, pipe):
     before = speed_alone()
     pipe.send({"first_version_s": first_s})
     pipe.recv()
-    began, steps, stalls, writes = time.monotonic(), 0, [], []
+    began, steps, stalls, writes, timer = time.monotonic(), 0, [], [], ThreadPoolExecutor()
     while not pipe.poll():
         steps += train_until(began + (len(stalls) + 1) * args.every)
         cut = time.monotonic()
         latest = embank.torch.publish(url, model, wait=False)
         stalls.append(time.monotonic() - cut)
-        latest.add_done_callback(lambda _, cut=cut: writes.append(time.monotonic() - cut))
+        writes.append(timer.submit(lambda it=latest, cut=cut: it.result() and time.monotonic() - cut))
     took = time.monotonic() - began
-    latest.result()
+    writes = [it.result() for it in writes]
     row = {
         "every_s": took / len(stalls),
         "stall_ms": 1000 * np.median(stalls),

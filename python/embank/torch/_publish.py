@@ -78,7 +78,7 @@ def publish(  # type: ignore[misc]
     )
     if skip_if_busy and wait:
         raise ValueError("skip_if_busy needs wait=False")
-    earlier, dense = _IN_BACKGROUND.get(place), []
+    earlier, dense = _IN_BACKGROUND.get(place), list[bytes]()
 
     def is_busy() -> bool:
         while earlier and not earlier.done():
