@@ -142,7 +142,7 @@ fn tell_servers(control: &ControlClient, cluster: ClusterId, cut: JobId, has_end
     }
 }
 
-fn by_primary(routes: &Routes, shards: impl Iterator<Item = ShardId>) -> Vec<Vec<ShardId>> {
+pub(crate) fn by_primary(routes: &Routes, shards: impl Iterator<Item = ShardId>) -> Vec<Vec<ShardId>> {
     let mut servers = BTreeMap::<_, Vec<_>>::new();
     shards.for_each(|shard| servers.entry(routes.address(shard)).or_default().push(shard));
     servers.into_values().collect()

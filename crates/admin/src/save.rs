@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use embank_checkpoint::manifest::{self, Checkpoint, ROWS, SavedShard, SavedTable};
 use embank_checkpoint::row_file::OnProgress;
@@ -19,6 +19,9 @@ use crate::{Error, Result};
 
 /// A shard starts afresh after this many files, however small they are.
 const MAX_FILES: usize = 32;
+
+/// Hundreds of shards that begin to write at once would hold up the steps that follow a cut.
+const START_INTERVAL: Duration = Duration::from_millis(2);
 
 /// How many passes a checkpoint makes, while tables keep being replaced.
 const MAX_PASSES: usize = 16;
@@ -398,7 +401,9 @@ impl Save<'_> {
     /// One pass over the shards. Also returns the names of the tables that it lacks, because they were dropped.
     fn write_rows(&self, created: u64) -> Result<(Checkpoint, Vec<String>)> {
         let threads = self.transfers.shards_at_once(self.is_direct);
+        let cut_at = self.transfers.cut.lock().is_some().then(Instant::now);
         let saved = self.transfers.for_each_shard("checkpoint", threads, |shard, on_progress| {
+            cut_at.inspect(|at| std::thread::sleep((START_INTERVAL * shard.0).saturating_sub(at.elapsed())));
             self.write_shard(shard, on_progress)
         })?;
         let (mut shards, snapshots): (Vec<SavedShard>, Vec<SnapshotInfo>) = saved.into_iter().unzip();

@@ -16,7 +16,7 @@ use embank_wire::{Catalog, Cause, ClusterId, History, LogIndex, Mark, Outage};
 
 use parking_lot::Mutex;
 
-use crate::cut::Cut;
+use crate::cut::{Cut, by_primary};
 use crate::task_pool::TaskPool;
 use crate::{Error, Result};
 
@@ -110,8 +110,9 @@ impl Transfers {
 
     /// Whether every primary would use `location` itself. An error if one has roots and it is outside them.
     pub(crate) fn is_direct(&self, location: &Location) -> Result<bool> {
-        let answers = self.for_each_shard("connecting", MAX_DIRECT_SHARDS, |shard, _| {
-            self.request(shard, TransferRequest::CheckLocation { url: location.to_string() })
+        let servers = by_primary(&self.control.routes()?, (0..self.shards).map(ShardId));
+        let answers = self.pool.run("connecting", servers.len(), MAX_DIRECT_SHARDS, |server, _| {
+            self.request(servers[server][0], TransferRequest::CheckLocation { url: location.to_string() })
         })?;
         Ok(answers.iter().all(|answer| *answer == TransferReply::Direct(true)))
     }

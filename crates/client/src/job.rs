@@ -166,21 +166,6 @@ impl Job {
         }
     }
 
-    /// Drains a synchronous job, and has its host forget all copies and announced batches of these `tables`. It then goes
-    /// on exactly as one that is declared anew at this step. No trainer may go on before all of the host's have returned.
-    pub fn start_afresh(&self, tables: &[&Table]) -> Result<()> {
-        self.drain()?;
-        let handles = tables.iter().map(|table| Ok(self.caches.route(table.key)?.1));
-        let operation = Operation::Control(Control::Evict(handles.collect::<Result<_>>()?));
-        self.session.call(&operation, &mut [], self.caches.timeout())?;
-        // A job without leases has taken no step to drain, and the shards still have its forecast.
-        if !self.progress.lock().is_drained {
-            self.step(&[])?;
-            self.progress.lock().is_drained = true;
-        }
-        self.settle()
-    }
-
     /// Returns once all that this host has sent is acknowledged, so that the round of its last step is closed. It sends
     /// nothing that is held.
     pub fn settle(&self) -> Result<()> {

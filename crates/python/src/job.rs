@@ -56,12 +56,6 @@ impl Job {
         Ok(self.0.get()?.handovers())
     }
 
-    fn start_afresh(&self, py: Python<'_>, tables: Vec<PyRef<'_, Table>>) -> PyResult<()> {
-        let (job, tables) =
-            (self.0.get()?, tables.iter().map(|it| it.0.get()).collect::<PyResult<Vec<_>>>()?);
-        detached(py, || job.start_afresh(&tables))
-    }
-
     fn settle(&self, py: Python<'_>) -> PyResult<()> {
         let job = self.0.get()?;
         detached(py, || job.settle())

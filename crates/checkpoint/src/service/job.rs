@@ -18,10 +18,10 @@ const BLOCKS_PER_CHUNK: usize = 4;
 
 /// While its shard is being trained, a gentle job rests this many times as long as it works. Whatever it shares with
 /// training, be that the disk, the link or the processors, it then takes only a small part of.
-const REST_PER_WORK: u32 = 11;
+pub(super) const REST_PER_WORK: u32 = 11;
 /// A shard counts as being trained for this long after its last push.
 const TRAINED_FOR: Duration = Duration::from_secs(1);
-const LONGEST_REST: Duration = Duration::from_millis(500);
+pub(super) const LONGEST_REST: Duration = Duration::from_millis(500);
 /// A job stops resting once its snapshot's saved rows fill this share of their bound. It looks this often.
 const URGENT_BACKLOG: f32 = 0.5;
 const BACKLOG_CHECK_INTERVAL: Duration = Duration::from_millis(5);
@@ -170,6 +170,13 @@ impl Job {
         }
         self.finished.wait_while_for(&mut state, |state| state.outcome.is_none(), LONG_POLL);
         state.outcome.clone().unwrap_or(Ok(TransferReply::Working(state.progress)))
+    }
+
+    /// Whether its snapshot can bear not being read for a while.
+    pub fn may_wait(&self) -> bool {
+        let is_patient =
+            |it: &SnapshotReader| it.pace == Pace::Gentle && it.snapshot.backlog() < URGENT_BACKLOG;
+        self.reader.lock().as_ref().is_some_and(is_patient)
     }
 
     pub fn keep_alive(&self) {

@@ -6,6 +6,7 @@
 mod cuts;
 mod job;
 mod loading;
+mod turns;
 mod weights;
 
 use std::collections::HashMap;
@@ -21,6 +22,7 @@ use parking_lot::Mutex;
 
 use self::cuts::{Cuts, Held};
 use self::job::{Job, Pacer, SnapshotReader};
+use self::turns::Turns;
 use self::weights::WeightsOnly;
 use crate::location::CheckpointRoots;
 use crate::row_file;
@@ -50,12 +52,19 @@ pub struct TransferService {
     caller_timeout: Duration,
     jobs: Mutex<HashMap<JobId, Arc<Job>>>,
     cuts: Cuts,
+    turns: Arc<Turns>,
 }
 
 impl TransferService {
     /// Starts a service that uses files only under `roots`, and ends a job whose caller is silent for `caller_timeout`.
     pub fn start(roots: CheckpointRoots, caller_timeout: Duration) -> std::io::Result<Arc<Self>> {
-        let service = Arc::new(Self { roots, caller_timeout, jobs: Mutex::default(), cuts: Cuts::default() });
+        let service = Arc::new(Self {
+            roots,
+            caller_timeout,
+            jobs: Mutex::default(),
+            cuts: Cuts::default(),
+            turns: Arc::default(),
+        });
         let watched = Arc::downgrade(&service);
         std::thread::Builder::new().name("transfer-watch".into()).spawn(move || watch(&watched))?;
         Ok(service)
@@ -108,6 +117,7 @@ impl TransferService {
         };
         let all_rows = tables.iter().map(|&id| (id, LogIndex(0))).collect();
         let (snapshot, info) = begin(primary, history, all_rows, Mark::default())?;
+        self.turns.watch(shard, primary);
         self.cuts.add(cut, shard, Held { tables: tables.into(), snapshot, info })
     }
 
@@ -152,7 +162,9 @@ impl TransferService {
             }
             TransferRequest::Save { job, url, name, position } => {
                 let (job, roots) = (self.find(job, position)?, self.roots.clone());
+                let turns = self.turns.clone();
                 job.clone().in_background(move |on_progress| {
+                    let _turn = turns.take(shard, &*primary, || !job.may_wait());
                     let location = roots.open(&url, [name.as_str()])?;
                     // Workers may ask for this, and S3 would replace whatever has the name.
                     if !name.ends_with(".rows") || location.exists(&name)? {
@@ -181,7 +193,9 @@ impl TransferService {
             }
             TransferRequest::Verify { job: id, url, files } => {
                 let (job, roots) = (self.add(id, Job::new(None))?, self.roots.clone());
+                let turns = self.turns.clone();
                 let outcome = job.in_background(move |on_progress| {
+                    let _turn = turns.take(shard, &*primary, || on_progress(Default::default()).is_err());
                     let location = roots.open(&url, files.iter().map(|file| file.name.as_str()))?;
                     let pacer = Pacer::new(&*primary);
                     row_file::verify(&location, &files, &|progress| {
