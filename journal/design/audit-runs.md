@@ -85,4 +85,4 @@ not promised. [The journal](audit.md) tells them, and where the audit itself was
 At `29d22f41`, `python -m testing.audit chaos --seed 9200 --runs 3 --jobs 3 --deal` played every scenario once, with 146 faults, on 12 cores of a machine that was otherwise busy.
 No row was lost, doubled or wrong. **Promises 6 and 9 were refuted 61 times, each by a drain that waited 2.8 to 4.9 s** while some other fault was in force.
 In one of the runs, the two jobs whose drains were slow took at least 1.4 s in every drain, and under 0.5 s on a calm cluster. A small job's drain takes about as long as under `ab2880d4`.
-So we suspect 62 empty rounds on crowded cores, as in earlier runs, but have not shown it. The run was not repeated.
+So we suspect 62 empty rounds on crowded cores, as in earlier runs, which [a later run](quick-drain.md) has shown and mended.
