@@ -61,6 +61,9 @@ CASES = {
         "saves": "How long a save in the background stalls a job on 480 shards, and what its upload costs"
     },
     "deltas": {"serving": "What a delta every 10 s costs training, and whether its reader ends exact"},
+    "versions": {
+        "versions": "Four readers that follow two tables at a version a second, under Triton's client"
+    },
     "whole_tables": {
         "moving": "Importing 20 million rows with their state from one rank and from four, and reading them",
         "rollback": "A roll-back in place at 80% of --memory: its memory and log, and 20 kills",
