@@ -1,6 +1,6 @@
 //! The planted bugs that need more than one line.
 
-use embank_rows::RowUpdate;
+use embank_rows::{Rounding, RowId, RowUpdate, Version};
 use embank_wire::LogIndex;
 
 /// Now and then, an update that moves nothing.
@@ -9,6 +9,10 @@ pub(crate) fn blunted(update: RowUpdate<'_>, index: LogIndex) -> RowUpdate<'_> {
         return update;
     }
     RowUpdate::plain(update.gradient, 0.0)
+}
+
+pub(crate) fn by_position(id: RowId, index: LogIndex) -> Rounding {
+    Rounding::Random(id, Version(index.0))
 }
 
 /// The table that has inherited the rows of `id`, or else that itself.

@@ -181,10 +181,7 @@ impl Finisher for Steps<'_, '_> {
             planted!(Bug::HalfAppliedPush if at.index.0.is_multiple_of(64), return Rounding::Nearest);
             let usage = RowUsage::of(header);
             header.usage = self.steppers[sum.table].step(floats, usage, sum, &mut self.scratch).into();
-            planted!(
-                Bug::RoundsByLogPosition,
-                return Rounding::Random(header.id, embank_rows::Version(at.index.0))
-            );
+            planted!(Bug::RoundsByLogPosition, return crate::planted_bugs::by_position(header.id, at.index));
             Rounding::Random(header.id, header.version)
         });
     }

@@ -140,10 +140,8 @@ impl Shard {
                     self.tables.of_rows_mut(table).filter(|it| it.is_cold(address, span.block))
                 {
                     let Some(row) = fetch.row(i, 0, span.bytes) else {
-                        planted!(Bug::UnreadableRowPassesForNew, {
-                            table.lose(address);
-                            continue;
-                        });
+                        planted!(Bug::UnreadableRowPassesForNew, table.lose(address));
+                        planted!(Bug::UnreadableRowPassesForNew, continue);
                         self.tier.reads.note_unreadable();
                         continue;
                     };
