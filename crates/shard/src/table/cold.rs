@@ -50,7 +50,7 @@ impl ShardTable {
         self.rows.bring_back(address, row);
     }
 
-    /// For a planted bug.
+    #[allow(dead_code, reason = "only a planted bug calls it")]
     pub fn lose(&mut self, address: Address) {
         self.rows.lose(address);
     }
