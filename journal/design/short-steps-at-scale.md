@@ -16,3 +16,83 @@ The first runs left two more, since they showed one chain of stages that all wai
 
 4. **Does the chain shorten** if a round's rows go to the backup early, or with more lanes or shards?
 5. **What is the step at the target's two servers for each host?** That takes 120 servers for a few minutes.
+
+## The machines
+
+They were virtual, and shared their processors with strangers. In most runs the unluckiest host lost 1.5 to 4 of its 8 cores, and the median one under 0.4.
+Their network is a tunnel on those same cores. A round trip took 2 to 4 ms, and 4 MB took 21 ms on the median link and 40 on the slowest.
+So alike runs differ by up to a third, and figures from different sets of machines cannot be compared.
+
+The benchmark's barrier used to take a message from every worker. A host's workers now meet first, under both builds.
+
+## 1. The pace: missed
+
+Milliseconds a step, over steps 150 to 300 of a new table. Builds ran in turn, and every run passed its count of updates. Held-out loss was 0.46598, against 0.46594 under `ab2880d4`.
+
+| Machines | `ab2880d4` | Ours | Time beyond the model, over `ab2880d4`'s (mark: 0.33) |
+|---|--:|--:|--:|
+| First set, at `a2aadd4d` | 164, 209 | 173, 175, 184 | **0.92** |
+| Second set, at `de01b4ec` without early rows | 215, 221, 240 | 173, 175, 230 | **0.74** |
+| The same with 120 servers, once | 209 | 166, and 171 with 120 shards | 0.74 |
+
+**I expected the flat step to show here, and it hardly does.** With one table and 120 shards there was little fixed cost to remove. Nothing is saturated: a host keeps 1 of its 8 cores busy,
+and a server 2.2 of 4. A step is one chain, and each link of it ends with its slowest machine. These are `top`'s means on the first set:
+
+| Stage | ms | What moves |
+|---|--:|---|
+| First parts, from the quickest host to the slowest | 10 to 16 | 9,000 of a host's 65,000 rows |
+| Peeks, and the last parts | 45 to 51 | 2 MB from each host, 4 MB into each server |
+| Commit | 38 to 41 | Those 4 MB again. With `--durability memory` it took 32 |
+| Applying, and answering reads | 35 | Some of this overlaps the stages above |
+| The rest: answers, hosts' plans, the barrier, and the slowest shard's excess over the mean | about 40 | 1.2 MB to each host |
+
+Three single runs take the step apart.
+
+| Change | Step | What it shows |
+|---|--:|---|
+| Batch 1 | 82, and 115 once; `ab2880d4` 81 | **These machines cannot give 51 ms.** Some 7,400 tiny parts and the barrier cost 39 ms with no rows at all. The mark would allow about 100 |
+| A model of 200 ms | 257 | Once the chain fits behind the model, a host waits 30 ms for its rows. The rest is the barrier |
+| 3 million keys | 126 | New rows cost much: over a fifth of a server's CPU clears fresh pages, which is slow in these virtual machines |
+
+The limits of this hardware are 95 ms for a server's CPU (380 ms a step on 4 cores, a quarter of it the tunnel's), and 80 ms for the slowest server's link.
+So even a perfect pipeline would only just meet the mark.
+
+## 4 and 5. What did not help
+
+| Tried, on the second set | Step | Stage that it aimed at | Verdict |
+|---|--:|--:|---|
+| Rows go to the backup as their parts arrive, and the entry only refers to them (`23396f09`) | 178, 188, 197 | Commit: 31 to 39, then 21 to 24 | Removed. The stage shrank, but the step did not measurably, and it costs 200 lines and memory on each link |
+| The same with 8 lanes in place of 4 | 199, 209 | Last parts: unchanged | The default stays |
+| 120 servers | 166 | Commit 15, work 10, but last parts 61 | The servers were not the bound |
+| On 119 servers, a last part's floats cross during the peek (`25104b99`) | 176, against 158 and 174 | Last parts: 60, against 62 | Not landed. Its other run failed, through my mistake below |
+
+**My guess was that the servers' links set the pace, and 120 servers refuted it.** They took 40 ms out of the servers' stages, and 8 out of the step.
+What stays is the wait for the slowest of 62 hosts, twice in each round and once more at the barrier, on machines where some host always lacks half its cores. That is inferred from the stages and the stolen time, and not traced.
+
+The design that would change this lets the cold rows run one more round behind, so that a slow host has two steps in which to catch up. It needs ids three steps ahead, forecasts over two steps, and a new quality gate. It was not built.
+
+## 2. The PyTorch job: missed
+
+DeepFM on 52 hosts of 5 ranks and 8 cores, with a server on each, for 60 steps at `a2aadd4d`. All-to-all ran in two hops with 8-bit rows; one hop and the real TorchRec were not run.
+
+| Links | Free rows | All-to-all | embank | Over all-to-all (mark: 2) | embank's own time in a rank's step |
+|---|--:|--:|--:|--:|--:|
+| 625 Mbit/s for each host | 125 | 270, 228 | 211, 168 | **1.28, 1.36** | 6.5, 10.1 |
+| No cap | 119 | 284 | 208 | 1.37 | 8.0 |
+
+It runs, and its loss is 0.07% below synchronous training's. But the cap made no difference, so this measures the tunnel's cost for each packet, and not a limited link.
+The dense all-reduce alone takes 113 to 120 ms, which bounds anyone at 1.8 to 2.4 times all-to-all. embank's traffic then lengthens that all-reduce by 30 to 80 ms.
+
+The map changed over 300 times in those runs, as shards left seven servers and came back. That looks like the rule for [slow servers](slow-servers.md), but the log did not say. It does now, and on the second set
+it named one or two servers in 6 of 18 runs. Those machines may well have been slow. Whether relieving them helped is not known.
+
+## 3. A lost machine
+
+| Destroyed | In | Stall | Result |
+|---|---|--:|---|
+| A server with 8 GB of rows | The native job, first set | 1.06 s | The calm runs' digest. One of its 8 copies was rebuilt when the job ended, 15 s later |
+| A server with about 4 GB | The same, second set | 1.18 s | The calm runs' digest. Two copies after 47 s, but by my mistake 90 spare servers seem to have joined midway |
+| A trainer host | torchft, 62 hosts of 4 ranks, timeouts of 5 s | 7.3 s, where a step took 1.05 | No update was counted as abandoned. By step 52 no row has a lease, so none was held |
+| A server with 0.2 GB | The same | No step took twice the usual | Two copies within 2.5 s |
+
+That run also showed that `top` counted all hosts of a torchft job as one, which is fixed.
