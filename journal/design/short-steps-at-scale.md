@@ -84,14 +84,14 @@ It runs, and its loss is 0.07% below synchronous training's. But the cap made no
 The dense all-reduce alone takes 113 to 120 ms, which bounds anyone at 1.8 to 2.4 times all-to-all. embank's traffic then lengthens that all-reduce by 30 to 80 ms.
 
 The map changed over 300 times in those runs, as shards left seven servers and came back. That looks like the rule for [slow servers](slow-servers.md), but the log did not say. It does now, and on the second set
-it named one or two servers in 6 of 18 runs. Those machines may well have been slow. Whether relieving them helped is not known.
+it named one or two servers in 5 of 14 runs. Those machines may well have been slow. Whether relieving them helped is not known.
 
 ## 3. A lost machine
 
 | Destroyed | In | Stall | Result |
 |---|---|--:|---|
 | A server with 8 GB of rows | The native job, first set | 1.06 s | The calm runs' digest. One of its 8 copies was rebuilt when the job ended, 15 s later |
-| A server with about 4 GB | The same, second set | 1.18 s | The calm runs' digest. Two copies after 47 s, but by my mistake 90 spare servers seem to have joined midway |
+| A server with about 4 GB | The same, second set | 1.18 s | The calm runs' digest. Two copies after 47 s, but by my mistake 90 spare servers joined midway |
 | A trainer host | torchft, 62 hosts of 4 ranks, timeouts of 5 s | 7.3 s, where a step took 1.05 | No update was counted as abandoned. By step 52 no row has a lease, so none was held |
 | A server with 0.2 GB | The same | No step took twice the usual | Two copies within 2.5 s |
 
