@@ -85,7 +85,7 @@ def publish_while_training(url, kind, table, rank):
         assert rows_in(reader) == rows != job.rows()
         dense = {name.removeprefix("module."): it for name, it in reader.dense().items()}
         assert dense.keys() == {"head.weight", "head.bias"} and (dense["head.weight"] == weight.numpy()).all()
-        assert version > 1 or reader.step == 40
+        assert reader.step == 50 * version - 10
 
 
 @pytest.mark.parametrize(("kind", "ranks"), [("alone", 1), ("ddp", 2), ("fsdp", 2)])
@@ -128,3 +128,19 @@ def test_a_version_that_fails_leaves_the_job_and_the_last_version_as_they_were(c
         publish(next(tmp_path.glob("*.json")), job.model, wait=False).result()
     job.train(1)
     assert publish(tmp_path, job.model) == 2 and Reader(tmp_path).dense()["odd"].tolist() == [1]
+
+
+def test_a_lone_trainers_step_goes_on_after_it_has_resumed(client, tmp_path):
+    job = Job(client.table("ads", 8))
+    state = {"model": job.model, "optimizer": job.optimizer}
+    job.train(3)
+    embank.torch.save(tmp_path / "run", state)
+    job.train(3)
+    job.optimizer.drain()
+    embank.torch.resume(tmp_path / "run", state, tables="skip ahead")
+    steps = []
+    for _ in range(2):
+        job.train(5)
+        publish(tmp_path / "served", job.model)
+        steps.append(Reader(tmp_path / "served").step)
+    assert steps[1] == steps[0] + 5

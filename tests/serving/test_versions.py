@@ -107,6 +107,16 @@ def test_a_reader_goes_on_through_a_restore_another_set_of_tables_and_an_emptied
     follow([1])
 
 
+def test_a_number_that_is_used_again_replaces_the_version_that_had_it(model):
+    for share in 1, 0.1:
+        model.publish(share)
+    reader = Reader(model.url)
+    (model.url / "version-00000002.json").unlink()
+    model.latest = 1
+    assert model.publish() == 2 and reader.refresh() == 1
+    model.check(reader)
+
+
 def test_dense_weights_keep_their_types_and_shapes(model):
     dense = {
         "a.b": np.arange(6.0).reshape(2, 3).T,

@@ -88,8 +88,8 @@ def publish(  # type: ignore[misc]
         return False
 
     def write() -> int:
-        # A lone trainer has no job to count its steps.
-        step = cut.step or max(it.steps for it in cut.moments.values())
+        # The job's own count has the empty steps of its drains in it.
+        step = max(it.steps for it in cut.moments.values())
         with stack:
             return cut.transfers.publish(place, cut.needed, dense.pop(), (*options, step))
 

@@ -113,7 +113,8 @@ impl Versions {
     /// Adds this very `version`, unless it is past that, as it may be when a listing has missed the latest.
     fn add(&self, location: &Location, version: Version) -> Result<bool> {
         let is_past = |it: &Arc<HeldVersion>| {
-            it.version.series == version.series && it.version.number >= version.number
+            let Version { series, number, created, .. } = it.version;
+            series == version.series && number >= version.number && created >= version.created
         };
         if guarded(self.guard, || self.held.read().back().is_some_and(is_past)) {
             return Ok(false);
