@@ -55,6 +55,28 @@ We did not give servers a large reserve of touched memory. It would move the cos
 | Six lanes on six cores, not three | 99 against 101 ms on bags, and 124 against 122 on `many-tables` (*quiet*) |
 | Small pages only | 103 against 101 ms on bags (*quiet*) |
 
+## Overlapping the chain
+
+Where rounds set the pace, a shard's step is one chain: first parts, peek, last parts, commit, answers. The last part cannot simply go with the first. It would let the round
+close before a peek that is asked again, and its forecast needs the leases that the peek brings.
+
+`a2861784` sends only the part's *floats* while the peek is awaited. The connection keeps them, and the part then points to them, so no replica knows of it.
+It passed 1,200 simulator seeds, and the bits are the same whether or not the floats go ahead. Those of `compact` change once. A step in ms, in pairs (*busy*):
+
+| | Without | With |
+|---|--:|--:|
+| Bags | 76, 69, 104 | 69, 70, 67 |
+| `standin`: 8 native hosts at batch 4,096, 4 servers, 1 Gbit/s | 122, 143, 105 | 140, 110, 95 |
+| The same at batch 512 and 200 Mbit/s, where the model sets the pace | 54, 59 | 55, 58 |
+
+That shows no gain beyond noise, so it is left out. These links have no delay, and the peek is short on them. Try it on real machines, with the quality gate.
+
+## Two bugs that the simulator found meanwhile
+
+- **A stale lookup.** When a lookup ends, the trainer's next batch of that step is gathered early. If another thread of the trainer had handed the step over meanwhile, that was a batch
+  of the *next* step, gathered before the host had taken this one. Now nothing is gathered for a trainer whose step waits.
+- **A missed warning.** A primary with no report of which tables a writer trains acknowledged its pushes without naming others' writes. Now it names those of all tables.
+
 ## Why some jobs have other digests than `ab2880d4`
 
 Of about 270 random synchronous jobs on `f32` and `int8`, ten gave other bits than that release. Each repeated itself, and each lookup was within its bounds.

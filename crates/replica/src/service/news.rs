@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use embank_shard::Shard;
-use embank_wire::{Author, Landmark, LogIndex, News, PerTable, Progress, Subject, WriterId};
+use embank_wire::{Author, Landmark, LogIndex, News, PerTable, Progress, Subject, TableSet, WriterId};
 
 use crate::retention::watermarks::Watermarks;
 
@@ -31,7 +31,10 @@ impl Recipient {
         add_cuts(&mut news, shard, progress);
         // An answer has them in its exceptions, and a request to open or close names no author.
         if let Some(Subject::Push(..)) = self.subject {
-            news.outside_writes = shard.outside_writes(&progress.trained, self.heard, self.author);
+            // A writer may have no report, as when it is being closed, and its pushes are still acknowledged.
+            let all = TableSet::all(());
+            let trained = if progress.trained.is_empty() { &all } else { &progress.trained };
+            news.outside_writes = shard.outside_writes(trained, self.heard, self.author);
         }
         news
     }

@@ -88,3 +88,15 @@ fn a_primary_says_so_when_it_cannot_vouch_for_what_a_host_has_seen() {
         assert_eq!(cluster.news[&host.connection].unvouched, unvouched);
     }
 }
+
+#[test]
+fn a_writer_of_which_the_primary_has_no_report_still_hears_of_outside_writes() {
+    let mut cluster = Cluster::new();
+    let ([host], [stranger]) = (cluster.job(1), cluster.job(2));
+    send(&mut cluster, stranger, 1, 1.0, None);
+    let of_stranger = cluster.shard().applied();
+    let push = Push { tag: None, author: Author(host.job.0), ..host.part(1, 0, Part::Free, 1.0) };
+    cluster.deliver(host.connection, RequestBody::Push(push, Attempt::default()));
+    assert_eq!(refusals(cluster.told(host)), []);
+    assert_eq!(cluster.news[&host.connection].outside_writes.get(TABLE), Some(of_stranger));
+}
