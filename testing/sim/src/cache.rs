@@ -41,7 +41,8 @@ impl Cache {
         let owners = Vec::from_iter((0..config.shards).map(|_| env.rng.random_range(0..count)));
         let threads = (0..count).map(|thread| {
             let shards = (0..config.shards).filter(|&shard| owners[shard as usize] == thread);
-            let lane = Lane::new(config, env.cluster(), shards.map(ShardId));
+            let mut lane = Lane::new(config, env.cluster(), shards.map(ShardId));
+            lane.make_all_rows_ahead();
             Thread { lane, inbox: VecDeque::new(), runs_at: None, events: VecDeque::new() }
         });
         Self { group: Group::new(config.clone()), threads: threads.collect(), owners }
@@ -123,6 +124,7 @@ impl Thread {
 
     fn report(&mut self, requests: &mut Vec<Request>, env: &mut Env) {
         requests.extend(self.lane.take_requests().map(|(request, _)| request));
+        env.count("last parts made ahead", self.lane.take_rows_ahead().is_some().into());
         let events = self.lane.take_events();
         if !events.is_empty() {
             self.events.push_back((env.after_scheduling(), events));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use embank_rows::{ShardId, Version};
 use embank_wire::{
-    Author, ClusterId, JobId, PushedRowsBuilder, Request, RowListBuilder, Time, WantedRowsBuilder,
+    Author, ClusterId, JobId, PushedRows, PushedRowsBuilder, Request, RowListBuilder, Time, WantedRowsBuilder,
 };
 
 use super::directory::{Directory, Share, Slot};
@@ -17,6 +17,8 @@ use crate::config::{HostConfig, JobSpec, Mode};
 
 /// A list that one huge batch has stretched beyond so many items is not kept.
 const MOST_KEPT_ITEMS: usize = 1 << 15;
+/// Fewer rows than this are not sent ahead of their push.
+const ROWS_WORTH_A_FRAME: usize = 128;
 
 pub(crate) struct Common {
     pub config: Arc<HostConfig>,
@@ -35,6 +37,9 @@ pub(crate) struct Common {
     pub reports: Reports,
     /// Each with whether it was sent before.
     pub requests: Vec<(Request, bool)>,
+    /// The rows of a later push, and the fewest that are made so.
+    pub rows_ahead: Option<(ShardId, PushedRows)>,
+    pub least_rows_ahead: usize,
     /// How many shards have yet to finish the step under way.
     pub unfinished_shards: usize,
     /// Whether trainers are about to take the rows of their next step, and nothing else has been asked of the lane.
@@ -86,6 +91,8 @@ impl Common {
             held: Buffers::new(bytes),
             reports: Reports::new(shards.first().copied().unwrap_or_default()),
             requests: Vec::new(),
+            rows_ahead: None,
+            least_rows_ahead: ROWS_WORTH_A_FRAME,
             unfinished_shards: 0,
             are_trainers_waiting: false,
             awaits_verdict: false,

@@ -93,6 +93,11 @@ pub(crate) fn encode(
 }
 
 impl Taken {
+    pub fn append(&mut self, other: Self) {
+        self.held.extend(other.held);
+        self.rows.extend(other.rows);
+    }
+
     /// Notes for good that the rows are pushed.
     pub fn release(self, lane: &mut Common, shard: &mut Shard) {
         for &(_, table, buffer) in &self.held {

@@ -174,6 +174,10 @@ impl Lane {
             let shard = &mut self.shards[place];
             match shard.chore(&self.common) {
                 Some(Chore::Finish) => shard.finish_step(&mut self.common),
+                Some(Chore::SendAhead) => {
+                    self.common.rows_ahead =
+                        shard.send_floats_ahead(&mut self.common).map(|rows| (shard.id, rows));
+                }
                 Some(Chore::Prepare) => shard.prepare(&mut self.common),
                 None => {}
             }
@@ -188,6 +192,16 @@ impl Lane {
     /// Hands over the requests to send, each with whether it is a retry. Only connected shards have any.
     pub fn take_requests(&mut self) -> impl Iterator<Item = (Request, bool)> {
         self.common.requests.drain(..)
+    }
+
+    /// Hands over the rows that the last chore has made for a later push, if it has. Sending them ahead only saves time.
+    pub fn take_rows_ahead(&mut self) -> Option<(ShardId, embank_wire::PushedRows)> {
+        self.common.rows_ahead.take()
+    }
+
+    /// Has even the smallest push made ahead. It is for simulations, whose steps have few rows.
+    pub fn make_all_rows_ahead(&mut self) {
+        self.common.least_rows_ahead = 1;
     }
 
     /// What the group must be told, in order.

@@ -85,7 +85,7 @@ impl Schedule {
     pub fn note(&mut self, place: usize, chore: Option<Chore>, shards: &[Shard]) {
         match chore {
             Some(Chore::Finish) => self.to_finish.add(place),
-            Some(Chore::Prepare) => self.to_prepare.add(place),
+            Some(Chore::SendAhead | Chore::Prepare) => self.to_prepare.add(place),
             None => {}
         }
         if let Some(at) =

@@ -53,17 +53,32 @@ pub(crate) fn first_part(
     (part, taken)
 }
 
-/// Sends the `part` that ends a round.
-pub(crate) fn push_last_part(
+/// Sends one `part` of a drain, which is a whole round.
+pub(crate) fn push_drain_part(
     lane: &mut Common,
     shard: &mut Shard,
     round: Round<'_>,
     mut rows: Vec<Row>,
     part: Part,
 ) {
-    let room =
-        if part.is_drain() { share_of_round(lane, shard, round) } else { room_in_round(lane, shard, round) };
-    push_part(lane, shard, round, &mut rows, part, room);
+    let room = share_of_round(lane, shard, round);
+    let (push, taken) = encode(lane, shard, round.summands, &mut rows, room);
+    taken.release(lane, shard);
+    end_round(lane, shard, round, (push, part), rows);
+}
+
+/// Sends the part that ends a round, and then the `rows` that did not fit in it.
+pub(crate) fn end_round(
+    lane: &mut Common,
+    shard: &mut Shard,
+    round: Round<'_>,
+    (push, part): (Outgoing, Part),
+    rows: Vec<Row>,
+) {
+    let tag = Some(tag(lane, shard, round, part));
+    // These may have changed since it was made.
+    let (claims, held) = (shard.claims.published(), shard.watermark.held_updates);
+    shard.stream.pushes.add(Outgoing { tag, claims, held, ..push });
     if let Some(left_over) = rows.first() {
         report_excess(lane, shard, left_over.table);
     }
@@ -77,7 +92,10 @@ pub(crate) fn push_free_parts(lane: &mut Common, shard: &mut Shard, round: Round
     let push = |lane: &mut Common, shard: &mut Shard, rows: &mut Vec<Row>| {
         let widest = rows.iter().map(|row| PushedRowsBuilder::max_row_bytes(lane.tables[row.table].shape));
         let (room, before) = (share.for_at_least(widest.max().unwrap_or(0)), rows.len());
-        push_part(lane, shard, round, rows, Part::Free, room);
+        let (push, taken) = encode(lane, shard, round.summands, rows, room);
+        taken.release(lane, shard);
+        let tag = Some(tag(lane, shard, round, Part::Free));
+        shard.stream.pushes.add(Outgoing { tag, ..push });
         before - rows.len()
     };
     let mut fitted = push(lane, shard, &mut rows);
@@ -276,20 +294,6 @@ fn let_go_of(lane: &mut Common, shard: &mut Shard, slots: &[Slot]) {
         lane.drop_copy(slot);
         lane.unpin(&mut shard.share, slot);
     }
-}
-
-fn push_part(
-    lane: &mut Common,
-    shard: &mut Shard,
-    round: Round<'_>,
-    rows: &mut Vec<Row>,
-    part: Part,
-    room: Room,
-) {
-    let (mut push, taken) = encode(lane, shard, round.summands, rows, room);
-    taken.release(lane, shard);
-    push.tag = Some(tag(lane, shard, round, part));
-    shard.stream.pushes.add(push);
 }
 
 fn tag(lane: &Common, shard: &Shard, round: Round<'_>, part: Part) -> RoundTag {

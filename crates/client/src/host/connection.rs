@@ -7,8 +7,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use embank_link::{Error, Receiver, SendProgress, Sender};
+use embank_rows::ShardId;
 use embank_wire::frame::MAX_BODY_BYTES;
-use embank_wire::{HostEnd, Request, Role};
+use embank_wire::{HostEnd, PushedRows, Request, Role};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
@@ -33,7 +34,7 @@ const BACKLOG_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 pub(super) struct Connection {
     pub id: ConnectionId,
     /// Unbounded here because a lane bounds what it has in flight.
-    outbox: mpsc::UnboundedSender<Vec<Request>>,
+    outbox: mpsc::UnboundedSender<Outbound>,
     task: AbortHandle,
 }
 
@@ -58,8 +59,18 @@ impl Connection {
 
     /// Sends `requests`, in one frame unless they are large. If the connection has failed, its lane will be told.
     pub fn send(&self, requests: Vec<Request>) {
-        let _ = self.outbox.send(requests);
+        let _ = self.outbox.send(Outbound::Requests(requests));
     }
+
+    /// Sends the floats of `rows` that will be pushed to a `shard` soon, so that the push need not carry them.
+    pub fn send_ahead(&self, shard: ShardId, rows: PushedRows) {
+        let _ = self.outbox.send(Outbound::Ahead(shard, Box::new(rows)));
+    }
+}
+
+enum Outbound {
+    Requests(Vec<Request>),
+    Ahead(ShardId, Box<PushedRows>),
 }
 
 impl Drop for Connection {
@@ -82,7 +93,7 @@ impl Task {
     async fn run(
         &self,
         address: &str,
-        requests: mpsc::UnboundedReceiver<Vec<Request>>,
+        requests: mpsc::UnboundedReceiver<Outbound>,
     ) -> Result<Infallible, Error> {
         let link = embank_link::connect(address, &self.shared.options.security, Role::Worker).await?;
         self.report(ConnectionNews::Connected);
@@ -98,13 +109,20 @@ impl Task {
     async fn write(
         &self,
         mut sender: Sender,
-        mut outbox: mpsc::UnboundedReceiver<Vec<Request>>,
+        mut outbox: mpsc::UnboundedReceiver<Outbound>,
     ) -> Result<Infallible, Error> {
-        while let Some(mut requests) = outbox.recv().await {
-            while let Ok(more) = outbox.try_recv() {
-                requests.extend(more);
+        while let Some(first) = outbox.recv().await {
+            let (mut requests, mut frames) = (Vec::new(), 0);
+            for outbound in std::iter::successors(Some(first), |_| outbox.try_recv().ok()) {
+                match outbound {
+                    Outbound::Requests(more) if requests.is_empty() => requests = more,
+                    Outbound::Requests(more) => requests.extend(more),
+                    Outbound::Ahead(shard, rows) => {
+                        frames += self.end.lock().write_ahead(shard, &rows, sender.outgoing())?
+                    }
+                }
             }
-            let frames = self.end.lock().write(&requests, sender.outgoing())?;
+            frames += self.end.lock().write(&requests, sender.outgoing())?;
             self.count_sent(requests.len(), frames, sender.queued_bytes());
             drop(requests);
             sender.flush().await?;

@@ -85,6 +85,11 @@ impl Servers {
 
     /// Takes the lane's requests.
     pub fn collect(&mut self, lane: &mut Lane) {
+        if let Some((shard, rows)) = lane.take_rows_ahead()
+            && let Some(server) = self.links[shard.0 as usize].and_then(|id| self.servers.get(&id))
+        {
+            server.connection.send_ahead(shard, rows);
+        }
         for (request, is_retry) in lane.take_requests() {
             let Some(id) = self.links[request.shard.0 as usize] else { continue };
             if self.frames.last().is_none_or(|frame| frame.0 != id) {

@@ -1,7 +1,9 @@
 //! A host's end of a connection: requests into frames, and frames into replies.
 
 use bytes::Bytes;
+use embank_rows::ShardId;
 
+use super::ahead::SentAhead;
 use super::layout::{
     AboutHost, AboutPushes, AboutShard, Body, Columns, ForecastBody, PushBody, ReadBody, ReplySegment,
     RequestSegment, ShortIds, if_new,
@@ -9,7 +11,7 @@ use super::layout::{
 use crate::columns::{self, MAX_ROWS_BYTES};
 use crate::frame::{self, Outgoing};
 use crate::malformed::Malformed;
-use crate::push::{Attempt, Author, Push, RoundTag};
+use crate::push::{Attempt, Author, Push, PushedRows, RoundTag};
 use crate::read::WantedRows;
 use crate::short_ids::{IdShortener, Remember, RingSize};
 use crate::watermark::Progress;
@@ -20,6 +22,7 @@ pub struct HostEnd {
     most_ids: usize,
     /// Made once the server has said how many ids it will remember.
     shortener: Option<IdShortener>,
+    ahead: SentAhead,
     /// The ids of the frame that is being written, which get short names.
     new_ids: Vec<u8>,
     known_ids: Vec<u8>,
@@ -37,7 +40,13 @@ struct Said<'a> {
 impl HostEnd {
     /// For a connection on which the host may remember up to so many `ids`, in order to give them short names.
     pub fn new(ids: usize) -> Self {
-        Self { most_ids: ids, shortener: None, new_ids: Vec::new(), known_ids: Vec::new() }
+        Self {
+            most_ids: ids,
+            shortener: None,
+            ahead: SentAhead::default(),
+            new_ids: Vec::new(),
+            known_ids: Vec::new(),
+        }
     }
 
     /// Adds these `requests` to what is to be written, in as few frames as a server takes. Returns how many those are.
@@ -53,6 +62,23 @@ impl HostEnd {
         Ok(frames)
     }
 
+    /// Adds a frame with the floats of `rows` that will probably be pushed to a `shard` soon, if the server has room for
+    /// them. Returns how many frames that was.
+    pub fn write_ahead(
+        &mut self,
+        shard: ShardId,
+        rows: &PushedRows,
+        out: &mut Outgoing,
+    ) -> Result<usize, Malformed> {
+        if !self.ahead.keep(shard, rows.blocks.clone()) {
+            return Ok(0);
+        }
+        let body = Body::Ahead(Columns { blocks: rows.blocks.clone(), ..Columns::default() });
+        let shard = Some(AboutShard { shard, ..AboutShard::default() });
+        out.add(&vec![RequestSegment { short_ids: None, host: None, pushes: None, shard, body }])?;
+        Ok(1)
+    }
+
     /// Appends the replies in a frame's `body`. Their rows may be views of it.
     pub fn read(&mut self, body: &Bytes, replies: &mut Vec<Reply>) -> Result<(), Malformed> {
         let mut last = Default::default();
@@ -60,7 +86,7 @@ impl HostEnd {
             let ReplySegment { remembers, shard, body, news } = segment?;
             if remembers > 0 && self.shortener.is_none() {
                 let size = RingSize::at_most(self.most_ids.min(remembers as usize));
-                self.shortener = Some(IdShortener::new(size));
+                (self.shortener, self.ahead) = (Some(IdShortener::new(size)), SentAhead::new(size));
             }
             last = shard.unwrap_or(last);
             replies.push(Reply { shard: last.0, body, at: last.1, news });
@@ -99,12 +125,12 @@ impl HostEnd {
                 });
                 let about = AboutPushes { tag, claims: attempt.claims.clone(), is_solo: push.is_solo };
                 pushes = if_new(about, &mut said.pushes);
-                (
-                    Body::Push(self.push(push, attempt, said)),
-                    push.author,
-                    Some(push.writer),
-                    &attempt.progress,
-                )
+                let mut body = self.push(push, attempt, said);
+                if self.ahead.has(request.shard, &push.rows.blocks) {
+                    self.ahead.take(request.shard);
+                    (body.rows.blocks, body.went_ahead) = (Bytes::new(), true);
+                }
+                (Body::Push(body), push.author, Some(push.writer), &attempt.progress)
             }
             RequestBody::Read(read) => {
                 (Body::Read(self.read_body(read, said)), read.author, read.writer, &read.progress)
@@ -128,7 +154,7 @@ impl HostEnd {
                 is_compact,
             }
         });
-        PushBody { sequence, held, rows, forecast, alone_since: alone_since.clone() }
+        PushBody { sequence, held, rows, forecast, alone_since: alone_since.clone(), went_ahead: false }
     }
 
     fn read_body(&mut self, read: &Read, said: &mut Said<'_>) -> ReadBody {

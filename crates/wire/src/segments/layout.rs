@@ -75,6 +75,8 @@ pub(super) enum Body {
     Push(PushBody),
     Close(WriterId),
     Read(ReadBody),
+    /// No request: just the blocks of a later push.
+    Ahead(Columns),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -84,6 +86,8 @@ pub(super) struct PushBody {
     pub rows: Columns,
     pub forecast: Option<ForecastBody>,
     pub alone_since: PerTable<LogIndex>,
+    /// Whether its blocks have gone [ahead](Body::Ahead), and so are left out.
+    pub went_ahead: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -4,6 +4,7 @@
 //! before it is left out, so the job, the step, the rates and the tables travel once in a frame. All ids of a frame
 //! get their [short names](crate::IdShortener) together. Nothing beyond the two ends sees any of this.
 
+mod ahead;
 mod gatherer;
 mod host_end;
 mod layout;

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 
+use super::ahead::SentAhead;
 use super::layout::{
     AboutHost, AboutPushes, AboutShard, Body, Columns, ForecastBody, PushBody, ReadBody, ReplySegment,
     RequestSegment, ShortIds, if_new,
@@ -22,6 +23,7 @@ use crate::zero_copy::MIN_SHARED_BYTES;
 #[derive(Default)]
 pub struct ServerEnd {
     expander: Option<IdExpander>,
+    ahead: SentAhead,
     /// How many ids it remembers, until the host has been told.
     untold_ids: u32,
 }
@@ -45,37 +47,37 @@ impl ServerEnd {
         self.expander.is_some()
     }
 
-    /// Offers the host short names for so many ids, with the next reply. They pay once it sends compact rows.
+    /// Offers the host short names for so many ids, and room for floats that go ahead, with the next reply. They pay once
+    /// it sends compact rows.
     pub fn remember(&mut self, size: RingSize) {
         if !self.remembers() {
             (self.expander, self.untold_ids) = (Some(IdExpander::new(size)), size.ids() as u32);
+            self.ahead = SentAhead::new(size);
         }
     }
 
     /// The next of a frame's `requests`.
     pub fn next(&mut self, requests: &mut Requests<'_>) -> Result<Option<Request>, Malformed> {
-        let Some(RequestSegment { short_ids, host, pushes, shard, body }) = requests.segments.read()? else {
-            return Ok(None);
-        };
-        if let Some(short_ids) = short_ids {
-            self.expand(&short_ids, requests)?;
-        }
-        if let Some(host) = host {
-            requests.host = host;
-        }
-        if let Some(pushes) = pushes {
-            ensure(
-                pushes.tag.as_ref().is_none_or(|tag| tag.forecast.is_none()),
-                "a forecast for several shards",
-            )?;
-            requests.pushes = pushes;
-        }
-        requests.shard = shard.unwrap_or(requests.shard);
-        let body = match body {
-            Body::Open(id) => RequestBody::Open(id),
-            Body::Close(writer) => RequestBody::Close(writer),
-            Body::Push(push) => requests.push(push)?,
-            Body::Read(read) => requests.read(read)?,
+        let body = loop {
+            let Some(body) = self.next_body(requests)? else { return Ok(None) };
+            let shard = requests.shard.shard;
+            match body {
+                Body::Open(id) => break RequestBody::Open(id),
+                Body::Close(writer) => break RequestBody::Close(writer),
+                Body::Push(mut push) => {
+                    if push.went_ahead {
+                        push.rows.blocks =
+                            self.ahead.take(shard).ok_or(Malformed::Content("a push without its floats"))?;
+                    }
+                    break requests.push(push)?;
+                }
+                Body::Read(read) => break requests.read(read)?,
+                // A view would keep the whole frame in memory.
+                Body::Ahead(rows) => ensure(
+                    self.ahead.keep(shard, Bytes::copy_from_slice(&rows.blocks)),
+                    "too many floats ahead",
+                )?,
+            }
         };
         let AboutHost { cluster, history, ref tables, .. } = requests.host;
         let AboutShard { shard, seen, heard, .. } = requests.shard;
@@ -95,6 +97,28 @@ impl ServerEnd {
             body,
             news,
         }))
+    }
+
+    /// Notes what the next segment says of itself, and returns its body.
+    fn next_body(&mut self, requests: &mut Requests<'_>) -> Result<Option<Body>, Malformed> {
+        let Some(RequestSegment { short_ids, host, pushes, shard, body }) = requests.segments.read()? else {
+            return Ok(None);
+        };
+        if let Some(short_ids) = short_ids {
+            self.expand(&short_ids, requests)?;
+        }
+        if let Some(host) = host {
+            requests.host = host;
+        }
+        if let Some(pushes) = pushes {
+            ensure(
+                pushes.tag.as_ref().is_none_or(|tag| tag.forecast.is_none()),
+                "a forecast for several shards",
+            )?;
+            requests.pushes = pushes;
+        }
+        requests.shard = shard.unwrap_or(requests.shard);
+        Ok(Some(body))
     }
 
     fn expand(
@@ -133,7 +157,7 @@ impl<'a> Requests<'a> {
 
     fn push(
         &mut self,
-        PushBody { sequence, held, mut rows, forecast, alone_since }: PushBody,
+        PushBody { sequence, held, mut rows, forecast, alone_since, went_ahead: _ }: PushBody,
     ) -> Result<RequestBody, Malformed> {
         let rows = PushedRows { ids: self.ids(&mut rows)?, blocks: rows.blocks, verdicts: None };
         let AboutPushes { mut tag, claims, is_solo } = self.pushes.clone();

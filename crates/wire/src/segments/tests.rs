@@ -201,6 +201,39 @@ fn short_names_that_were_not_offered_end_the_connection() {
     assert!(ServerEnd::default().next(&mut Requests::new(&bodies(&out)[0]).unwrap()).is_err());
 }
 
+/// Sends the floats of the first of the `requests` ahead, and returns whether there was room.
+fn send_ahead(connection: &mut Connection, requests: &[Request]) -> bool {
+    let (RequestBody::Push(push, _), mut out) = (&requests[0].body, Outgoing::default()) else {
+        unreachable!()
+    };
+    let frames = connection.host.write_ahead(requests[0].shard, &push.rows, &mut out).unwrap();
+    for body in bodies(&out) {
+        assert_eq!(connection.server.next(&mut Requests::new(&body).unwrap()), Ok(None));
+        assert!(
+            ServerEnd::default().next(&mut Requests::new(&body).unwrap()).is_err(),
+            "it has offered no room"
+        );
+    }
+    frames == 1
+}
+
+#[test]
+fn floats_that_went_ahead_are_left_out_of_their_own_push_once_and_take_bounded_room() {
+    let part = |shard, step| last_part_and_read(shard, step, 200, Format::F32, &every_other_table(1));
+    let (mut connection, [void, real]) = (Connection::new(), [part(0, 1), part(0, 2)]);
+    assert!(send_ahead(&mut connection, &void));
+    connection.ask(&real);
+    let whole = connection.ask(&real)[0];
+    for _ in 0..10 {
+        assert!(send_ahead(&mut connection, &real));
+        assert!(connection.ask(&real)[0] + 200 * 32 <= whole);
+        assert_eq!(connection.ask(&real)[0], whole);
+    }
+    let parts = [0, 1, 2].map(|shard| part(shard, 3));
+    assert_eq!(parts.each_ref().map(|it| send_ahead(&mut connection, it)), [true, true, false]);
+    connection.ask(parts.as_flattened());
+}
+
 /// One that has seen a frame of step 5 for three shards.
 fn gatherer() -> Gatherer {
     let mut gatherer = Gatherer::default();

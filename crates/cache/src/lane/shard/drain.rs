@@ -32,7 +32,7 @@ impl Shard {
             if !plan.last.is_empty() || steps_left == 0 {
                 planted!(Bug::DrainLeavesRows if steps_left % 2 == 1, plan.last.clear());
                 sort_by_table(&mut plan.last, |row| row.table);
-                writing::push_last_part(lane, self, round, plan.last, Part::Drain { steps_left });
+                writing::push_drain_part(lane, self, round, plan.last, Part::Drain { steps_left });
             }
             lane.unpin_all(&mut self.share, &due, |&slot| slot);
         }

@@ -5,13 +5,16 @@
 //!    so the step can be taken back if another host objects to it.
 //! 3. [`Shard::finish_step`], while the model computes again: record the step, push all else, and read ahead.
 //!
+//! A shard whose rounds set the pace does not idle until its peek is answered, but [sends](Shard::send_floats_ahead) the
+//! floats of its last part meanwhile.
+//!
 //! Each shard begins as soon as its own last round is over, which keeps the links busy while the others' are replicated.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use embank_planted::planted;
-use embank_wire::{Error, Lost, Part, Rates, ReadKind, Time};
+use embank_wire::{Error, Lost, Part, PushedRows, Rates, ReadKind, Time};
 
 use super::{Shard, claims};
 use crate::batch::BatchId;
@@ -23,7 +26,7 @@ use crate::lane::blocks::sort_by_table;
 use crate::lane::cohorts::{Cohort, CohortId};
 use crate::lane::common::Common;
 use crate::lane::directory::Slot;
-use crate::lane::encoding::Taken;
+use crate::lane::encoding::{Taken, encode};
 use crate::lane::joint::Joint;
 use crate::lane::lookups::Filled;
 use crate::lane::policy::forecast::ExpectedPushes;
@@ -65,10 +68,12 @@ pub(crate) struct Stepping {
     date: Date,
     /// Whether it is taken without its gradients.
     is_skipped: bool,
-    /// What the rows in a synchronous step's first part had held, and what has become of that part. Until the step is
+    /// What the rows in a synchronous step's parts had held, and what has become of the first part. Until the step is
     /// recorded, both can be undone.
     taken: Option<Taken>,
     pub lost: Vec<(Receipt, Fate)>,
+    /// Its last part, once that is made.
+    last_part: Option<Box<Outgoing>>,
     /// The rows whose leases have ended. It pins them.
     due: Vec<Slot>,
     /// When its second half stops giving way to the trainers.
@@ -86,6 +91,7 @@ pub(crate) struct Prepared {
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Chore {
     Finish,
+    SendAhead,
     Prepare,
 }
 
@@ -168,7 +174,11 @@ impl Shard {
         match &self.stepping {
             Some(stepping) => {
                 let is_due = !self.is_peeking() && stepping.step.verdict().is_some();
-                (is_due && self.gives_way_until(lane).is_none()).then_some(Chore::Finish)
+                let has_floats =
+                    stepping.last_part.is_none() && stepping.plan.last.len() >= lane.least_rows_ahead;
+                let may_send = has_floats && stepping.is_unrecorded() && !self.has_time;
+                let chore = if is_due { Some(Chore::Finish) } else { may_send.then_some(Chore::SendAhead) };
+                chore.filter(|_| self.gives_way_until(lane).is_none())
             }
             None => {
                 let is_prepared = self.prepared.as_ref().is_some_and(|it| it.changes == self.changes);
@@ -233,10 +243,11 @@ impl Shard {
             Joint::new(&step.cohort, self.id, lane, &mut self.share)
         });
         step.replaced.iter().for_each(|&cohort| self.release(lane, cohort));
-        let (plan, taken, lost, due) = Default::default();
+        let (plan, taken, lost, last_part, due) = Default::default();
         let goes_on_at = lane.now + if self.has_time { RIGHT_OF_WAY } else { SHORT_RIGHT_OF_WAY };
         let is_skipped = step.verdict().is_some_and(|verdict| verdict != StepVerdict::Go);
-        let mut stepping = Stepping { step, joint, plan, date, is_skipped, taken, lost, due, goes_on_at };
+        let mut stepping =
+            Stepping { step, joint, plan, date, is_skipped, taken, lost, last_part, due, goes_on_at };
         match self.mode {
             Mode::Solo => self.begin_solo_step(lane, &mut stepping),
             Mode::FreeRunning => self.begin_free_step(lane, &mut stepping),
@@ -288,7 +299,7 @@ impl Shard {
             return;
         };
         stepping.taken.take().expect("a step is recorded only after its verdict").put_back(lane, self);
-        (stepping.is_skipped, stepping.lost) = (true, Vec::new());
+        (stepping.is_skipped, stepping.lost, stepping.last_part) = (true, Vec::new(), None);
         self.cancel_reads(lane, |_, question| matches!(question.kind, ReadKind::Peek { .. }));
         stepping.plan = self.plan(lane, None, self.step - 1);
         let is_abandoned = verdict == Some(StepVerdict::Abandoned);
@@ -306,9 +317,22 @@ impl Shard {
         self.stepping = Some(stepping);
     }
 
+    /// Makes the last part, and returns its rows. The part itself must wait: it would let the round close, and then a peek
+    /// that is asked again would find other rows.
+    pub fn send_floats_ahead(&mut self, lane: &mut Common) -> Option<PushedRows> {
+        let mut stepping = self.stepping.take()?;
+        let part = self.make_last_part(lane, &mut stepping).map(Box::new);
+        let rows = part.as_ref().map(|part| part.rows.clone());
+        self.stepping = Some(Stepping { last_part: part, ..stepping });
+        rows
+    }
+
     /// The second half: the other rows' gradients, and the reads for later steps.
     pub fn finish_step(&mut self, lane: &mut Common) {
         let Some(mut stepping) = self.stepping.take() else { return };
+        // It is made before any answer is installed, so that its rounding does not depend on whether it went ahead.
+        let last_part =
+            stepping.last_part.take().map(|part| *part).or_else(|| self.make_last_part(lane, &mut stepping));
         if let Some(taken) = stepping.taken.take() {
             self.record_leases(lane, &mut stepping);
             taken.release(lane, self);
@@ -329,7 +353,8 @@ impl Shard {
             Mode::Synchronous if step.joint.is_drain => {}
             Mode::Synchronous => {
                 hold::<false>(lane, &mut self.watermark, &plan.held, round.summands, self.step);
-                writing::push_last_part(lane, self, round, plan.last, Part::Last);
+                let part = last_part.expect("a synchronous step has one");
+                writing::end_round(lane, self, round, (part, Part::Last), plan.last);
             }
         }
         self.watermark.finish_calls_before(step.joint.calls.end);
@@ -370,6 +395,16 @@ impl Shard {
         let (part, taken) = writing::first_part(lane, self, round, &mut stepping.plan);
         stepping.taken = Some(taken);
         part
+    }
+
+    /// Only a synchronous step has one.
+    fn make_last_part(&mut self, lane: &mut Common, stepping: &mut Stepping) -> Option<Outgoing> {
+        let taken = stepping.taken.as_mut()?;
+        let round = round(&stepping.step, &stepping.joint, stepping.date, stepping.is_skipped);
+        let room = writing::room_in_round(lane, self, round);
+        let (part, more) = encode(lane, self, round.summands, &mut stepping.plan.last, room);
+        taken.append(more);
+        Some(part)
     }
 
     /// Asks for the rows that the parked answers have deferred. It asks even for none if it `needs_verdict`, or has rows
