@@ -39,6 +39,7 @@ from embank._imports import Import
 from embank._job import Job, Updates
 from embank._moment import Moment
 from embank._restores import Restores
+from embank._saves import Save
 from embank._stats import parse_shard_stats
 from embank._table import Table
 
@@ -375,25 +376,12 @@ class Client:
         Raises:
             Refused: A file could not be written. Earlier checkpoints are as they were.
         """
-        return self._checkpoint(url, None, full=full, progress=progress)
-
-    def _checkpoint(
-        self,
-        url: Url,
-        needed: Sequence[tuple[str, int, int]] | None,
-        replaces_earlier: bool = False,
-        *,
-        full: bool = False,
-        progress: bool = True,
-    ) -> Checkpoint:
-        """Take a checkpoint. Given the tables that are `needed`, it does not fail for the sake of others."""
         self.flush()
-        transfers = self._transfers(progress)
-        return _checkpoints.parse(transfers.checkpoint(os.fspath(url), full, needed, replaces_earlier))
+        return _checkpoints.parse(self._transfers(progress).checkpoint(os.fspath(url), full, None, False))
 
     def restore(
         self,
-        url: Url,
+        url: Url | Save,
         *,
         checkpoint: int | None = None,
         # These three are off by default: see `RestoreOptions` in crates/admin/src/restore.rs.
@@ -403,7 +391,7 @@ class Client:
         storage: Storage | None = None,
         progress: bool = True,
     ) -> Checkpoint:
-        """Load a checkpoint, by default the latest, from a cluster of any size.
+        """Load a checkpoint, by default the latest, or the rows of a `Save`, from a cluster of any size.
 
         This starts a new history: open tables, this client's too, raise `HistoryChanged` until they are
         opened again. Tables that the checkpoint lacks keep their rows.
@@ -425,6 +413,8 @@ class Client:
         """
         if not 0 <= operator.index(min_updates) < 2**64:
             raise ValueError(f"min_updates is negative or too large: {min_updates}")
+        if isinstance(url, Save):
+            url, checkpoint = url._rows()
         return self._restore(url, checkpoint, tables, (overwrite, min_updates), (storage, {}), progress)
 
     def _roll_back(

@@ -23,7 +23,7 @@ fn checking_a_file_takes_no_memory_for_the_rows_that_it_removes() {
         let removed = vec![(TableId(1), (first..first + (1 << 16)).map(RowId).collect())];
         Ok(RowChunk { removed, is_last: blocks.is_empty(), ..RowChunk::default() })
     };
-    let (file, _) = row_file::write(&location, "changes.rows", take, &|_| Ok(())).unwrap();
+    let (file, _) = row_file::write(&location, "changes.rows", 0, take, &|_| Ok(())).unwrap();
     let before = peak_mib();
     row_file::verify(&location, &[file], &|_| Ok(())).unwrap();
     let grown = peak_mib().saturating_sub(before);
