@@ -180,8 +180,8 @@ class CacheConfig:
             machine that give that name. `Client.job` is told its hosts, and ignores this.
             See `docs/guide/jobs.md`.
         threads: How many threads a cache has, up to one for each shard. By default a quarter of the machine's
-            cores, but six of eight, and at most four for each trainer. A shared cache has what its first
-            trainer asks for. No result depends on it.
+            cores, and at most four for each trainer. A shared cache has what its first trainer asks for.
+            No result depends on it.
     """
 
     bytes: int | str = DEFAULTS["bytes"]
