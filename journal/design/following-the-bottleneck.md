@@ -69,7 +69,7 @@ It passed 1,200 simulator seeds, and the bits are the same whether or not the fl
 | `standin`: 8 native hosts at batch 4,096, 4 servers, 1 Gbit/s | 122, 143, 105 | 140, 110, 95 |
 | The same at batch 512 and 200 Mbit/s, where the model sets the pace | 54, 59 | 55, 58 |
 
-That shows no gain beyond noise, so it is left out. These links have no delay, and the peek is short on them. Try it on real machines, with the quality gate.
+That shows no gain beyond noise. Nor did one run on 62 real hosts and 119 servers: 176 ms, against 158 and 174 without. So it is left out.
 
 ## Two bugs that the simulator found meanwhile
 
