@@ -24,6 +24,7 @@ from embank.torch._errors import RowsMismatch, WeightError, accept_current_rows
 from embank.torch._modules import Embedding, EmbeddingBag
 from embank.torch._optimizer import Optimizer
 from embank.torch._prefetch import prefetch
+from embank.torch._publish import publish
 from embank.torch._resume import resume
 from embank.torch._saved import Saved
 from embank.torch._saving import Saving
@@ -44,6 +45,7 @@ __all__ = [
     "convert",
     "dense_parameters",
     "prefetch",
+    "publish",
     "restore_tables",
     "resume",
     "revert",
