@@ -275,7 +275,7 @@ def test_without_a_queue_for_reads_rows_come_one_at_a_time(tmp_path: Path) -> No
         table = open_table(client)
         for number, ids in enumerate(IDS.reshape(-1, BATCH)):
             table.overwrite(ids, np.full((BATCH, DIM), number, np.float32))
-        assert (table.read(IDS[::50])[0].T == np.arange(0, ROWS, 50) // BATCH).all()
+        assert (np.arange(0, ROWS, 50) // BATCH == table.read(IDS[::50])[0].T).all()
         assert "one at a time" in server.log.read_text()
 
 

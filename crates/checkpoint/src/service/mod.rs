@@ -17,7 +17,7 @@ use embank_rows::{ShardId, TableId};
 use embank_shard::{LogEntry, RowBlock, Shard, Snapshot, SnapshotError};
 use embank_wire::control::ServerAnswer;
 use embank_wire::transfer::{JobId, SnapshotInfo, TableStats, TransferReply, TransferRequest};
-use embank_wire::{Cause, History, LogIndex, Mark, Refusal};
+use embank_wire::{Cause, Full, History, LogIndex, Mark, Refusal};
 use parking_lot::Mutex;
 
 use self::cuts::{Cuts, Held};
@@ -331,7 +331,10 @@ fn submit(primary: &dyn PrimaryReplica, entry: LogEntry) -> Result<()> {
     let began = Instant::now();
     loop {
         match primary.submit(entry.clone()) {
-            Err(Refusal::Busy) if began.elapsed() < BUSY_TIMEOUT => {
+            // A server is full for a moment while rows leave its memory, or while it compacts.
+            Err(Refusal::Busy | Refusal::Full(Full::Memory(_) | Full::Disk(_)))
+                if began.elapsed() < BUSY_TIMEOUT =>
+            {
                 std::thread::sleep(Duration::from_millis(5))
             }
             outcome => return outcome.map_err(refused),
@@ -353,5 +356,32 @@ fn snapshot_error(error: SnapshotError) -> Error {
     match error {
         SnapshotError::Dropped => Cause::TableDropped { table: None }.into(),
         SnapshotError::Reloaded | SnapshotError::Overrun => Error::unavailable(error.to_string()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use embank_wire::ServerId;
+
+    use super::*;
+
+    struct Refusing(Mutex<Vec<Full>>);
+
+    impl PrimaryReplica for Refusing {
+        fn visit(&self, _: &mut dyn FnMut(&mut Shard)) {}
+
+        fn submit(&self, _: LogEntry) -> Result<(), Refusal> {
+            self.0.lock().pop().map_or(Ok(()), |full| Err(Refusal::Full(full)))
+        }
+
+        fn undelivered_times(&self, _: &[TableId]) -> Option<Vec<Duration>> {
+            None
+        }
+    }
+
+    #[test]
+    fn a_load_waits_for_a_server_that_is_full_for_a_moment() {
+        let primary = Refusing(Mutex::new(vec![Full::Memory(ServerId(1)), Full::Disk(ServerId(2))]));
+        assert!(submit(&primary, LogEntry::Epoch).is_ok());
     }
 }
