@@ -111,9 +111,15 @@ class Rows(nn.Module):
         """Saves the rows and their optimizer state in ``folder/embank``.
 
         Call it before or after the script's own save of the same step. The ``options`` and the result are
-        those of :func:`embank.torch.save`.
+        those of :func:`embank.torch.save`, but it always drains.
         """
+        if not options.get("drain", True):
+            raise ValueError(
+                "rows.save must drain, or the model's state dict would name other rows than it has"
+            )
         self._steps.finish()
+        if not options.get("tables", True):  # Any other save drains by itself.
+            self.drain()
         self._entries.check()
         if not self._remotes:
             return None
@@ -121,11 +127,11 @@ class Rows(nn.Module):
 
     def restore(
         self, folder: str | os.PathLike[str], *, optimizer_state: bool | None = None, **options: Any
-    ) -> None:
+    ) -> embank.torch.Saved | None:
         """Rolls the rows back to what :meth:`save` wrote, before or after the script's own load.
 
         If ``folder`` holds a checkpoint of plain TorchRec, it imports the rows from there, and must come
-        before the load. The ``options`` are those of :func:`embank.torch.resume`.
+        before the load. The ``options`` and the result are those of :func:`embank.torch.resume`.
 
         The rows get their ``optimizer_state`` back if the script calls the fused optimizer's
         ``load_state_dict``. If it trains on without that, it must say here whether it wants that state.
@@ -133,10 +139,10 @@ class Rows(nn.Module):
         self._steps.abandon()
         self._entries.imported.clear()
         if not self._remotes:
-            return
+            return None
         options = {"tables": "roll back", "group": self._steps.ranks.group} | options
         with_state = [it for it in self.tables if not isinstance(it.optimizer, embank.Sgd)]
-        if embank.torch.resume(_inside(folder), {"rows": self}, **options) is None:
+        if (saved := embank.torch.resume(_inside(folder), {"rows": self}, **options)) is None:
             self.import_from(folder, optimizer_state=optimizer_state is not False)
         elif optimizer_state is False:
             with between_jobs(banks_of(self)):
@@ -145,6 +151,7 @@ class Rows(nn.Module):
                     table.reopen()
         self._entries.was_loaded = True
         self._awaits_optimizer = optimizer_state is None and bool(with_state)
+        return saved
 
     def import_from(
         self,

@@ -41,6 +41,8 @@ def check_saves_and_loads_in_any_order(client, folder):
 
 def check_a_save_that_does_not_wait(client, folder):
     (job := Job(new_rows(client), **ROWWISE)).train(1)
+    with pytest.raises(ValueError, match="must drain"):
+        job.rows.save(folder, wait=False, drain=False)
     saving = job.rows.save(folder, wait=False)
     dcp.save(job.state, checkpoint_id=folder)
     expected = job.train(2), job.weights()
@@ -48,6 +50,18 @@ def check_a_save_that_does_not_wait(client, folder):
     job.rows.restore(folder)
     dcp.load(job.state, checkpoint_id=folder)
     assert_close((job.train(2), job.weights()), expected)
+
+
+def check_a_save_without_the_rows(client, folder):
+    (job := Job(new_rows(client, staleness=None), **ROWWISE)).train(1)
+    job.rows.save(folder, tables=False)
+    dcp.save(job.state, checkpoint_id=folder)
+    job.train(2)
+    later = job.weights()[key := "tags.embedding_bags.tags.weight"]
+    job.rows.restore(folder, tables="skip ahead")
+    dcp.load(job.state, checkpoint_id=folder)
+    assert_close(job.weights()[key], later)
+    job.train(3)
 
 
 def check_a_warm_start_of_the_model_alone(client, folder):
@@ -159,6 +173,7 @@ def check_a_converted_collection_beside_sharded_ones(client, _folder):
         check_saves_and_loads_in_any_order,
         check_a_save_that_does_not_wait,
         check_a_warm_start_of_the_model_alone,
+        check_a_save_without_the_rows,
         check_moves_between_models,
         check_moves_through_checkpoints,
         check_moves_under_the_default_plan,
