@@ -53,6 +53,8 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [generations](generations.md): one generation fences a table's writers.
 - [hosts-dates-and-generations](hosts-dates-and-generations.md): how a host dates its updates, and takes a generation.
 - [moments-and-repeatable-restores](moments-and-repeatable-restores.md): moments, and a restore that every rank may call.
+- [roll-back-in-place](roll-back-in-place.md): a restore that needs no second copy, and is one more delta for serving.
+- [moving-in-and-out](moving-in-and-out.md): imports and exports with optimizer state, by all ranks at once.
 - [whole-rows](whole-rows.md): a lone writer pushes its rows as they are.
 - [vouching](vouching.md): a shard says when it cannot vouch for a position.
 - [only-init-creates-a-cluster](only-init-creates-a-cluster.md): only `embank init` creates a cluster.

@@ -59,6 +59,6 @@ checkpoint, a restore picked the old or the new optimizer state at random. In 14
 
 Marking the snapshot as whole would also have expired every serving cursor, although no weight changes. So the checkpoint itself starts a shard afresh if a table was reset since its base.
 
-## Not built
+## Built later
 
-A roll-back in place, which needs no memory for a second copy. It needs new work on the shards, and gives up that a failed restore changes nothing.
+[A roll-back in place](roll-back-in-place.md) needs no memory for a second copy. It gives up that a failed restore changes nothing.
