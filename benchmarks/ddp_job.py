@@ -61,6 +61,7 @@ class Job:
     lr: float
     seed: int
     all_reduce: str  # "direct" or "ring" in 16 bits, or "direct-f32".
+    table: str = "clicks"
 
     @property
     def all_ranks(self):
@@ -314,7 +315,7 @@ def make_rows(job, contender, address, stack, batches):
     cache = embank.CacheConfig(wire=contender.wire, shared=host)
     client = stack.enter_context(embank.connect(address, cache=cache, timeout=300))
     named = (
-        zip(many_tables.NAMES, many_tables.WIDTHS, strict=True) if job.is_ragged else [("clicks", job.dim)]
+        zip(many_tables.NAMES, many_tables.WIDTHS, strict=True) if job.is_ragged else [(job.table, job.dim)]
     )
     tables = [open_table(client, job, f"embedding_bags.{name}", dim, contender.slack) for name, dim in named]
     direct = EmbankCollection(tables) if job.is_ragged else EmbankRows(job, *tables)

@@ -101,6 +101,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [quality-after-the-fixes](quality-after-the-fixes.md): the lines of the quality gate and the digests that were repeated after the bugs below were fixed.
 - [speed-after-the-fixes](speed-after-the-fixes.md): what those fixes cost in speed.
 - [speed-of-the-flat-step](speed-of-the-flat-step.md): the flat step and the trainer's path against `ab2880d4`, mark by mark.
+- [following-the-bottleneck](following-the-bottleneck.md): every byte of a step, what untouched memory costs, small gains and dead ends, and why some digests differ from `ab2880d4`.
 - [speed-of-the-new-rules](speed-of-the-new-rules.md): what watermarks, generations and the new PyTorch layer cost in speed.
 - [young-storm](young-storm.md): why the hot-row storm misses its mark in the first 600 steps.
 - [twin-test](twin-test.md): random jobs beside plain PyTorch, what they found, and what they catch.
@@ -126,5 +127,8 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [worker-speed](worker-speed.md): what a step costs the worker.
 - [joint-steps](joint-steps.md): who is waited for in a joint step, so that no rank can stall the others in silence.
 - [changing-members](changing-members.md): a job that goes on when it loses a trainer host, under torchft or torchrun.
+- [quick-drain](quick-drain.md): why drains took seconds, and one that waits for a single commit with the same bits.
+- [background-saves](background-saves.md): the cut, saves without a lock in a folder or on S3, and what they cost a job.
 - [full-links](full-links.md): why capped links stood a third idle, and how late reads got ahead of cold rows.
 - [pytorch-job](pytorch-job.md): the example under DDP on capped links, and the chain that bounds its step.
+- [short-steps-at-scale](short-steps-at-scale.md): 500 workers with a step of 50 ms on real machines, the PyTorch job on 256 ranks, and lost machines.

@@ -143,7 +143,8 @@ def test_a_roll_back_spares_a_job_that_starts_while_it_loads(s3: FaultyS3, tmp_p
         table = started[0].tables[0]
         table.update([1], np.ones((1, 2), np.float32))
         embank.torch.save_tables(started[0], tmp_path)
-        assert embank.verify_checkpoint(tmp_path).tables == {"ours": 1, "theirs": 500}
+        assert embank.verify_checkpoint(tmp_path).tables == {"ours": 1}
+        assert client.table_stats("theirs")[0] == 500
 
 
 @pytest.mark.parametrize(

@@ -13,7 +13,7 @@ use embank_wire::transfer::{Pace, RowFile, SnapshotInfo};
 use embank_wire::{Cause, FileFault, frame};
 
 use crate::export::discard;
-use crate::transfers::{MAX_DIRECT_SHARDS, MAX_RELAYED_SHARDS, Transfers};
+use crate::transfers::Transfers;
 use crate::{Error, Needed, Result};
 
 /// What goes into a version besides the rows, and how it is kept.
@@ -38,11 +38,8 @@ pub struct PublishOptions {
 impl Transfers {
     /// Adds a version of the `needed` tables to `location`. If that fails, the one before stays the latest.
     pub fn publish(&self, location: &Location, needed: &Needed, options: PublishOptions) -> Result<Version> {
-        let is_direct = self.is_direct(location)?;
-        let catalog = self.open_catalog(|table| needed.0.iter().any(|&(_, id, _)| id == table.id))?;
-        needed.check(&catalog)?;
-        let tables = needed.0.iter().filter_map(|(name, id, _)| Some((name, catalog.table(*id)?)));
-        let tables = BTreeMap::from_iter(tables);
+        let (is_direct, catalog) = (self.is_direct(location)?, self.catalog_for(Some(needed))?);
+        let tables = BTreeMap::from_iter(catalog.tables.iter().map(|table| (&table.name, table)));
         let served = tables.values().map(|table| ServedTable {
             name: table.name.clone(),
             id: table.rows_id(),
@@ -132,7 +129,7 @@ struct Writer<'a> {
 impl Writer<'_> {
     /// Writes the files of `version`, and enters them in it.
     fn write(&self, version: &mut Version, dense: Option<Bytes>) -> Result<()> {
-        let threads = if self.is_direct { MAX_DIRECT_SHARDS } else { MAX_RELAYED_SHARDS };
+        let threads = self.transfers.shards_at_once(self.is_direct);
         let written = self.transfers.for_each_shard("publish", threads, |shard, on_progress| {
             self.write_shard(version, shard, on_progress)
         })?;

@@ -24,8 +24,10 @@ from embank.torch._errors import RowsMismatch, WeightError, accept_current_rows
 from embank.torch._modules import Embedding, EmbeddingBag
 from embank.torch._optimizer import Optimizer
 from embank.torch._prefetch import prefetch
+from embank.torch._publish import publish
 from embank.torch._resume import resume
 from embank.torch._saved import Saved
+from embank.torch._saving import Saving
 from embank.torch._table_checkpoint import restore_tables, save_tables
 
 __all__ = [
@@ -36,12 +38,14 @@ __all__ = [
     "Optimizer",
     "RowsMismatch",
     "Saved",
+    "Saving",
     "WeightError",
     "accept_current_rows",
     "clip_grad_norm_",
     "convert",
     "dense_parameters",
     "prefetch",
+    "publish",
     "restore_tables",
     "resume",
     "revert",

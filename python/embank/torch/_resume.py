@@ -16,25 +16,22 @@ import torch.distributed as dist
 from torch import nn
 
 import embank
-from embank.torch import _migration, _per_rank, _save_folder, _sharded
+from embank import Save, _native
+from embank._saves import own_tables
+from embank.torch import _migration, _per_rank, _sharded
 from embank.torch._bank import Bank
-from embank.torch._checkpoint import (
-    DENSE_ALONE_FILE,
-    DENSE_FILE,
-    banks_in,
-    find_banks,
-    models_in,
-    own_tables,
-    without_guests,
-)
+from embank.torch._checkpoint import banks_in, find_banks, models_in, without_guests
+from embank.torch._cut import between_jobs
 from embank.torch._errors import RowsMismatch, is_accepting
-from embank.torch._gaps import gaps_since, watch_gaps
+from embank.torch._gaps import take_over_gaps
 from embank.torch._moments import describe, is_at, is_trained_on, moments_of
 from embank.torch._ownership import Notes, on_any_rank
 from embank.torch._ranks import Ranks
+from embank.torch._save_folder import SaveFolder
+from embank.torch._save_writer import await_background_save
 from embank.torch._saved import Saved
 from embank.torch._state_dict import Visit, visiting
-from embank.torch._table_checkpoint import RollBack, between_jobs, find_checkpoint, go_on_from
+from embank.torch._table_checkpoint import RollBack, find_checkpoint, go_on_from
 
 _ACCEPT = "resume inside `with embank.torch.accept_current_rows():`."
 
@@ -43,11 +40,12 @@ _UNCOUNTED_STEPS = 2
 
 
 def resume(
-    folder: str | os.PathLike[str],
+    folder: str | os.PathLike[str] | Save,
     state: Mapping[str, Any],
     *,
     tables: Literal["roll back", "skip ahead", "keep going"],
     trains: Collection[str] | None = None,
+    strict: bool = True,
     group: dist.ProcessGroup | None = None,
 ) -> Saved | None:
     """Loads what :func:`save` wrote, with any number of ranks. Every rank must call it.
@@ -56,7 +54,8 @@ def resume(
     saved and went on, provided that its dense part does.
 
     Args:
-        folder: As given to :func:`save`. Only rank 0 reads it.
+        folder: As given to :func:`save`, for its latest save, or one of :func:`embank.saves`. Only rank 0
+            reads it.
         state: The objects to load into, under the keys that they were saved with.
         tables: After a crash the cluster is ahead of the dense model, and you must choose.
             ``"roll back"`` restores the tables that the job trains, so that no step counts twice. Any other
@@ -67,6 +66,8 @@ def resume(
             reach the rows a second time. ``"keep going"`` also leaves them, but counts only the steps that
             all hosts had completed, and numbers the job's steps from the save's.
         trains: The names of the tables that this job trains, as for :func:`restore_tables`.
+        strict: Turn it off if the model has gained or lost tables since the save. Tables then go by their
+            names, those that the save lacks stay as they are, and modules load with ``strict=False``.
         group: The ranks that train together. By default, all of ``torch.distributed``.
 
     Returns:
@@ -86,18 +87,19 @@ def resume(
     """
     if tables not in ("roll back", "skip ahead", "keep going"):
         raise ValueError(f"tables must be 'roll back' or 'keep going' or 'skip ahead', not {tables!r}")
-    ranks, folder = Ranks(group), _save_folder.local_path(folder)
+    place, number = (folder.url, folder.id) if isinstance(folder, Save) else (os.fspath(folder), None)
+    ranks, url = Ranks(group), _native.absolute_url(place)
     targets = {key: it for key, it in state.items() if hasattr(it, "load_state_dict")}
     _sharded.refuse_unsupported(models_in(targets))
     with ranks.in_step():
-        if (contents := ranks.on_first(lambda: _read_save(folder, tables == "roll back"))) is None:
+        if (contents := ranks.on_first(lambda: _read_save(url, number, tables == "roll back"))) is None:
             return None
         saved = torch.load(io.BytesIO(contents), map_location="cpu", weights_only=True)
         for key in targets:
             if key not in saved["stateful"]:
-                raise ValueError(f"the save in {folder} holds no {key!r}, only {list(saved['stateful'])}")
+                raise ValueError(f"the save in {url} holds no {key!r}, only {list(saved['stateful'])}")
         plain = _take_own_part(saved, targets, ranks)
-        resuming = _Resuming(folder, saved, targets, trains, ranks)
+        resuming = _Resuming(url, saved, targets, trains, strict, ranks)
         if tables == "roll back":
             resuming.roll_back()
         else:
@@ -105,12 +107,12 @@ def resume(
         return plain
 
 
-def _read_save(folder: Path, needs_rows: bool) -> bytes | None:
-    alone = None if needs_rows else _save_folder.read_checked(folder / DENSE_ALONE_FILE)
-    contents = alone or _save_folder.read_checked(folder / DENSE_FILE)
-    if contents is None and needs_rows and (folder / DENSE_ALONE_FILE).exists():
+def _read_save(url: str, number: int | None, needs_rows: bool) -> bytes | None:
+    await_background_save(url, to_end=True)
+    contents = (folder := SaveFolder(url)).read(number, needs_rows)
+    if contents is None and needs_rows and folder.read(number, needs_rows=False):
         raise RowsMismatch(
-            f"the saves in {folder} were made with tables=False, so there are no rows to roll back to. "
+            f"the save in {url} was made with tables=False, so there are no rows to roll back to. "
             'Resume with tables="skip ahead".'
         )
     return contents
@@ -121,17 +123,18 @@ class _Resuming:
 
     def __init__(
         self,
-        folder: Path,
+        url: str,
         saved: dict[str, Any],
         targets: Mapping[str, Any],
         trains: Collection[str] | None,
+        strict: bool,
         ranks: Ranks,
     ) -> None:
-        self._folder, self._saved, self._targets = folder, saved, targets
+        self._url, self._saved, self._targets = url, saved, targets
         self._trains, self._ranks = trains, ranks
         banks, present = find_banks(targets, ranks)
-        self._visit = Visit(is_resuming=True, banks=dict.fromkeys(banks))
-        self._reference = saved["tables"] | {"url": saved["tables"]["url"] or own_tables(folder)}
+        self._visit = Visit(is_resuming=True, is_strict=strict, banks=dict.fromkeys(banks))
+        self._reference = saved["tables"] | {"url": saved["tables"]["url"] or own_tables(url)}
         self._notes = Notes.read(self._reference, self._banks(), ranks)
         if "id" in saved:  # An earlier release's optimizers name their save by that.
             self._notes = replace(self._notes, aliases=[*self._notes.aliases, saved["id"]])
@@ -149,7 +152,9 @@ class _Resuming:
 
     def roll_back(self) -> None:
         def plan() -> RollBack:
-            return RollBack(self._banks(), self._reference, self._notes, self._trains, self._ranks)
+            return RollBack(
+                self._banks(), self._reference, self._notes, self._trains, self._ranks, self._visit.is_strict
+            )
 
         roll_back, known = plan(), self._banks()
         self._ranks.on_all(lambda: self._load(self._targets))
@@ -160,7 +165,7 @@ class _Resuming:
         roll_back.run()
         self._finish()
         # The rows that it went with have been undone.
-        self._ranks.on_first(lambda: _save_folder.remove_file(self._folder / DENSE_ALONE_FILE))
+        self._ranks.on_first(lambda: SaveFolder(self._url).remove_saves_without_rows())
 
     def keep_going(self, *, skips: bool) -> int:
         """Returns how many steps the rows are ahead."""
@@ -181,9 +186,8 @@ class _Resuming:
         return ahead
 
     def _take_over_gaps(self) -> int:
-        if token := self._saved.get("token"):
-            watch_gaps(self._banks()[0].client, self._notes.moments, self._folder, token)
-        return gaps_since(self._folder, token)
+        token = self._saved.get("token")
+        return take_over_gaps(self._banks()[0].client, self._notes.moments, self._url, token) if token else 0
 
     def _banks(self) -> list[Bank]:
         return without_guests(self._visit.banks, self._targets)
@@ -192,7 +196,8 @@ class _Resuming:
         with visiting(self._visit) as visit:
             for key in list(keys):
                 visit.wants_rows = False
-                self._targets[key].load_state_dict(self._states[key])
+                is_lax = not visit.is_strict and isinstance(self._targets[key], nn.Module)
+                self._targets[key].load_state_dict(self._states[key], **({"strict": False} if is_lax else {}))
                 self._wanting_rows += [key] * visit.wants_rows
                 self._check_loaded()
 
@@ -216,7 +221,10 @@ class _Resuming:
         own, notes = set(self._banks()), self._notes
         known = {*notes.moments.values(), *notes.aliases}
         for bank, moments in self._visit.loaded.items():
-            for table, (name, moment) in zip(bank.tables, (moments or {}).items(), strict=False):
+            saved = moments or {}
+            by_name = ((it, (it.name, saved[it.name])) for it in bank.tables if it.name in saved)
+            by_place = zip(bank.tables, saved.items(), strict=False)
+            for table, (name, moment) in by_place if self._visit.is_strict else by_name:
                 if bank not in own:
                     self._check_guest(table, moment)
                 elif not self._ranks.is_first:  # It may have been given the first rank's state.
@@ -260,6 +268,8 @@ class _Resuming:
         own = self._notes.own(self._banks(), self._trains, self._ranks)
         names = on_any_rank((name for it in banks for name in it.names), self._ranks)
         names = [it for it in names if self._trains is None or it in own]
+        if saved and not self._visit.is_strict:
+            names = [it for it in names if it in saved]
         if skips and self._trains is None and not self._notes.trained:  # It had yet to take a step.
             trainable = (name for it in banks if it.weight().requires_grad for name in it.names)
             own.update(on_any_rank(trainable, self._ranks))
@@ -274,9 +284,7 @@ class _Resuming:
                 elif is_accepting() or (not saved and self._continues_old_save(client, name, now)):
                     continue
                 elif saved and name not in saved:
-                    raise RowsMismatch(
-                        f"the save lacks the table {name!r}. To take its rows as they are, {_ACCEPT}"
-                    )
+                    raise RowsMismatch(f"the save lacks the table {name!r}. If it is new, pass strict=False.")
                 else:
                     raise RowsMismatch(
                         f"the save belongs with {describe(saved.get(name, _migration.UNNAMED))} in the table "
@@ -292,7 +300,7 @@ class _Resuming:
         return ahead
 
     def _continues_old_save(self, client: embank.Client, name: str, now: embank.Moment) -> bool:
-        if _migration.continues_save(client, name, self._saved, self._folder):
+        if _migration.continues_save(client, name, self._saved, Path(self._url)):
             return True
         with suppress(embank.CheckpointNotFound, KeyError):  # It may have been rolled back to that save.
             return now.follows(find_checkpoint(self._reference)[1][name])
