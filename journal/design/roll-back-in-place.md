@@ -34,6 +34,7 @@ A job's roll-back no longer starts a new history when it is alone on the cluster
 - **A snapshot passed for whole with a row missing.** One seed of 2,000 in the simulator's new mode found it. A walk ends when its rows are gone, and the heir's
   removals were not saved for a snapshot of the old id. Such a snapshot now fails as for a dropped table (`crates/shard/tests/shard/heirs.rs`).
 - **A load waited for ever** in another seed: a shard with almost no memory put fetched rows back on disk before the restore had looked at them. After 2 s the block now goes into the log unfiltered.
+- A restore of all tables began its new history only at the opening, so old workers got `TableDropped` in place of `HistoryChanged`. The audit caught that. The closing begins it now.
 - At first a shard that missed the whole restore, as after an accepted loss, began the heir empty. Reading showed that its extents would bring the rows back at a restart. It inherits now. No test covers that.
 - With 60% changed on servers of 1 GiB, the rows' memory rose by 5.4% and the process's by 19%. An early flush of tombstones and three loads in flight in place of eight, together, made that 4.4% and 11%
   at the same speed. These are single runs on a busy machine. About 60 MB of the rest are buffers, which do not grow with the table.

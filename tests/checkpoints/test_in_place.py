@@ -140,6 +140,17 @@ def test_after_a_failure_the_table_is_closed_to_all_until_any_restore_ends(s3, c
     assert everything(client) == expected
 
 
+def test_old_workers_hear_of_the_new_history_as_soon_as_a_whole_restore_has_closed_their_table(s3, client):
+    train(client, 0, IDS[:100])
+    table = open_table(client)
+    client.checkpoint(URL)
+    fail_once_closed(s3, client)
+    with pytest.raises(embank.FileError, match="is closed"):
+        client.restore(URL, overwrite=True)
+    with pytest.raises(embank.HistoryChanged):
+        table.read(IDS[:100])
+
+
 @pytest.mark.parametrize("decay", [0.0, 0.5])
 def test_a_job_that_starts_again_finishes_its_roll_back_with_the_decay_that_it_names(s3, client, decay):
     def start(client, decay):

@@ -129,7 +129,7 @@ def test_a_job_that_torchrun_restarts_trains_on_each_batch_once(cluster, tmp_pat
         os.kill(victim, signal.SIGKILL)
         assert job.report()["steps"] == 600
         assert "resumed at step" in capfd.readouterr().err
-        with pytest.raises(embank.HistoryChanged):
+        with pytest.raises(embank.TableDropped):
             table.read([in_every_batch])
 
     with embank.connect(cluster.address) as client:

@@ -245,6 +245,10 @@ impl Restore<'_> {
                 };
                 add_loading(catalog, table);
             }
+            // Workers must hear of the new history first, and not that their tables were dropped.
+            if self.options.tables.is_none() && !replaced.is_empty() {
+                catalog.history = catalog.history.next();
+            }
             *closed = Closed {
                 tables: catalog.tables[first..].to_vec(),
                 history: catalog.history,
@@ -279,7 +283,7 @@ impl Restore<'_> {
             for table in catalog.tables.iter_mut().filter(|table| ids.contains(&table.id)) {
                 (table.loading, table.closed_by) = (false, 0);
             }
-            if self.options.tables.is_none() {
+            if self.options.tables.is_none() && !closed.replaces_any {
                 catalog.history = catalog.history.next();
             }
             Ok(())
