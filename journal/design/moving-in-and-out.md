@@ -20,4 +20,13 @@ then stop production, where it used to get an error. So the change waits for a s
 
 ## Figures
 
-@@
+`python benchmarks moving --rows 4000000 --servers 4` has 480 shards. These are single runs on four cores of a busy machine, which ranks and servers share, with files in memory.
+
+| Build | Ranks | Import |
+|---|--:|--:|
+| `ab2880d4`, without state | 1 | 24 s |
+| This one, with assertions and state, on a machine as busy | 1 | 12 s |
+| The same | 4 | 13 s |
+| The same, on a calmer machine | 1 | 4.8 s |
+
+They cannot show how ranks scale. In a profile the servers took about 3 µs a row for both copies, and the rank's loop over its rows 0.2 µs. So more ranks help only where a rank's link or core is the limit.

@@ -44,7 +44,18 @@ old id, and a load without its generation becomes one that reaches the next heir
 
 ## Figures
 
-@@
+`python benchmarks rollback` fills three servers to 80% of `--memory` with rows of 64 floats. These are single runs of a build with assertions, on a busy machine, with files in memory.
+"Before" is before the change to tombstones and loads above.
+
+| `--memory` | Changed | Rows' memory | Process's memory | Logged, over the changed rows |
+|---|--:|--:|--:|--:|
+| 512 MiB, before | 1% | +0.1% | +8% | 1.02 |
+| 512 MiB, before | 60% | +4.1% | +27% | 1.03 |
+| 2 GiB, before | 1% | +0.1% | +1.9% | 1.02 |
+| 2 GiB, before | 60% | +2.0% | +12% | 1.02 |
+| 1 GiB | 60% | +4.4% | +11% | 1.02 |
+
+At 512 MiB, both shares gave the save's digest through 20 kills of servers, the coordinator and the command, and so did a follower's reader.
 
 ## Left
 
