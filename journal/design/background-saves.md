@@ -28,7 +28,20 @@ A folder's `flock` only makes saves take turns.
 ## Figures
 
 `python benchmarks saves`: 480 shards on 4 servers, a model that sleeps 43 ms, batches of 512 with 26 ids, over loopback. A stall is the call, plus what the next three steps take beyond calm ones.
-These are single runs of a development build with 2 hosts and 2 million rows, **on a busy machine,** where a step took 80 to 146 ms.
+On one quiet machine of 32 cores, with 4 hosts and the saves on the servers' own disk:
+
+| Table | Runs | Step | Stall without a drain | With one | Speed during the upload | Upload |
+|---|--:|--:|--:|--:|--:|--:|
+| The mark | | | under 2 steps | under 10 | 0.95 | |
+| 2 million rows | 3 | 92 to 100 ms | 1.6 to 2.9, median 2.4 of six | 6.9 to 7.7 | 0.94 to 1.05, median 0.98 | 11 to 14 s |
+| The same with the longest leases | 1 | 77 ms | 3.2 | 9.6 | 0.96, 1.01 | 12 s |
+| 40 million rows | 1 | 98 ms | 11.7 | 10.3 | 0.89 for all rows, 0.96 for changes | 50 s, 18 s |
+
+**The mark without a drain is missed, and both are at 40 million rows.** The call itself took 0.20 to 0.26 s without a drain at either size, and 0.41 to 0.54 s with one. So the larger table's stall lies in the steps
+after the call. Our guess is that shards which start before the next round has closed do not yet know of any training, and so neither wait nor rest. That run's machine also waited 180 s for its processors.
+Every run's last save had the rows of its cut, in the 200,000 rows that were compared.
+
+The designs were compared in single runs of a development build with 2 hosts and 2 million rows, **on a busy machine,** where a step took 80 to 146 ms.
 
 | | Stall without a drain | With one | Speed during the upload | Upload |
 |---|--:|--:|--:|--:|
