@@ -349,6 +349,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A worker could fill the log by counting rows](storage/counting-rows-fills-the-log.md)
 - [A `degraded` shard's log filled its primary's disk](storage/degraded-primary-never-trimmed.md)
 - [A program that filled the disk during a removal left no room for the next](storage/disk-filled-during-a-removal.md)
+- [Writes were refused though rows could have left memory](storage/refused-though-rows-could-leave.md)
 - [A drop made no room on a disk that lost its last byte while the server was down](storage/disk-filled-while-server-was-down.md)
 - [Dropping many small tables killed both holders of a shard](storage/dropped-tables-used-up-mappings.md)
 - [A full server resumed writes only after its flush](storage/flush-kept-memory-full.md)
