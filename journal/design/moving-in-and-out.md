@@ -25,8 +25,10 @@ then stop production, where it used to get an error. So the change waits for a s
 | Build | Ranks | Import |
 |---|--:|--:|
 | `ab2880d4`, without state | 1 | 24 s |
-| This one, with assertions and state, on a machine as busy | 1 | 12 s |
+| This one, with assertions and state, on a very busy machine | 1 | 12 s |
 | The same | 4 | 13 s |
 | The same, on a calmer machine | 1 | 4.8 s |
 
 They cannot show how ranks scale. In a profile the servers took about 3 µs a row for both copies, and the rank's loop over its rows 0.2 µs. So more ranks help only where a rank's link or core is the limit.
+
+With each rank's link capped at 250 Mbit/s, 2 million rows came in in 20.2 s from one rank and 6.1 s from four, and went out by id in 20.5 s and 5.3 s. The full 20 million rows have not been run.

@@ -53,9 +53,11 @@ old id, and a load without its generation becomes one that reaches the next heir
 | 512 MiB, before | 60% | +4.1% | +27% | 1.03 |
 | 2 GiB, before | 1% | +0.1% | +1.9% | 1.02 |
 | 2 GiB, before | 60% | +2.0% | +12% | 1.02 |
+| 512 MiB | 1% | +0.1% | +4.1% | 1.02 |
+| 512 MiB | 60% | +1.2% | +14% | 1.03 |
 | 1 GiB | 60% | +4.4% | +11% | 1.02 |
 
-At 512 MiB, both shares gave the save's digest through 20 kills of servers, the coordinator and the command, and so did a follower's reader.
+At 512 MiB, before and after, both shares gave the save's digest through 20 kills of servers, the coordinator and the command, and so did a follower's reader.
 
 ## Left
 
