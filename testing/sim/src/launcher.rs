@@ -3,7 +3,7 @@
 //! It is as bad a launcher as is allowed. It expels hosts that are well, hosts hear of terms late or skip them, and each
 //! term takes the step numbers of the last again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embank_cache::Term;
@@ -24,6 +24,8 @@ pub(crate) struct Launcher {
     terms: Vec<(Step, Vec<usize>)>,
     /// Once it no longer does, the job has to go on with all its hosts.
     pub expels: bool,
+    /// The workers of which a trainer has ever begun to leave its job.
+    pub leavers: BTreeSet<usize>,
     /// The term in which each round has had a part.
     rounds: BTreeMap<(ShardId, JobId, Step), u64>,
 }
@@ -41,7 +43,7 @@ pub(crate) struct Membership {
 impl Launcher {
     pub fn new(plan: &Plan) -> Self {
         let terms = vec![(Step(plan.first_step), (0..plan.workers).collect())];
-        Self { terms, expels: true, rounds: BTreeMap::new() }
+        Self { terms, expels: true, leavers: BTreeSet::new(), rounds: BTreeMap::new() }
     }
 
     /// Checks a part as it leaves a cache that is in this `term`.
@@ -61,6 +63,12 @@ impl Launcher {
     pub fn admit(&mut self, worker: usize, rng: &mut SmallRng) {
         let others = self.members().filter(|&it| it != worker);
         self.announce(others.chain([worker]).collect(), rng);
+    }
+
+    /// Whether all these `hosts` of some `term` are among the leavers.
+    pub fn have_left(&self, term: Term, hosts: &[u32]) -> bool {
+        let (_, workers) = &self.terms[term.number as usize];
+        hosts.iter().all(|&host| self.leavers.contains(&workers[host as usize]))
     }
 
     /// Hears that a host of some `term` misses other `hosts`.

@@ -228,6 +228,7 @@ impl Trainer {
             Action::Settle(_) => Call::Control(Control::Settle),
             Action::Leave => {
                 attempt.end_job(env);
+                env.launcher.iter_mut().for_each(|launcher| _ = launcher.leavers.insert(attempt.worker));
                 Call::Control(Control::Leave)
             }
             Action::LeaveRounds => Control::LeaveRounds.into(),
@@ -484,6 +485,9 @@ impl Trainer {
             env.count("hosts missed", 1);
             let is_another = |&host| host != term.host && host < term.hosts;
             assert!(hosts.iter().all(is_another), "misnamed: with {term}, hosts {hosts:?} are missing");
+            if env.launcher.as_ref().is_some_and(|launcher| !launcher.have_left(term, hosts)) {
+                env.count("hosts missed that had not left", 1);
+            }
             env.launcher.iter_mut().for_each(|launcher| launcher.expel(term, hosts, &mut env.rng));
         }
         self.wakes_at = env.now + PAUSE;

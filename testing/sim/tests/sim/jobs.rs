@@ -132,13 +132,14 @@ fn a_synchronous_job_waits_for_a_paused_host_through_timeouts_and_a_failover() {
 fn a_job_keeps_the_promises_while_its_members_change() {
     let counters = run_seeds(Mode::Members, 150);
     assert!(counters["regroups"] > 5000 && counters["hosts missed"] > 1000);
+    assert!(counters["hosts missed that had not left"] > 0);
     assert!(counters["updates taken back for lack of a verdict"] > 100);
 }
 
 #[test]
 fn hosts_that_have_all_lost_their_connections_do_not_take_each_other_for_gone() {
     let adjust = |plan: &mut Plan| (plan.training, plan.has_launcher) = (Training::Synchronous, true);
-    stage(2, adjust, |world, primary, _| {
+    let counters = stage(2, adjust, |world, primary, _| {
         let links = |it| vec![(Server(primary), Worker(it)), (Worker(it), Server(primary))];
         world.inject(Fault::Cut((0..3).flat_map(links).collect()));
         world.run_for(seconds(12.0));
@@ -147,9 +148,10 @@ fn hosts_that_have_all_lost_their_connections_do_not_take_each_other_for_gone() 
             world.run_for(seconds(1.0));
         }
         assert!(trains(world, 5.0));
-        // As the run ends, the first host to leave may rightly be missed.
         assert_eq!(world.counters().get("hosts missed"), None);
     });
+    // As the run ends, the first host to leave may rightly be missed, but no other.
+    assert_eq!(counters.get("hosts missed that had not left"), None);
 }
 
 #[test]
