@@ -78,6 +78,21 @@ def test_the_files_have_the_state_of_the_cut_though_training_and_deleting_go_on(
             assert weights(state) == expected[step]
 
 
+def test_so_do_those_of_the_first_save_after_a_reset_of_the_rows_state(s3, client):
+    train(state := make(client))
+    save(URL, state)
+    state["model"][0].table.reset_state()
+    train(state, range(0, ROWS, 7))
+    expected, sums = weights(state), client.read_rows("ads", range(ROWS))[1]["sum"]
+    goes_on = hold_up(s3)
+    saving = save(URL, state, wait=False)
+    train(state)
+    assert weights(state) != expected
+    goes_on.set()
+    resume(saving.result(), state, tables="roll back")
+    assert weights(state) == expected and (client.read_rows("ads", range(ROWS))[1]["sum"] == sums).all()
+
+
 def run_job(rule, folder, address, rank, saves):
     """Returns the last weights, and those at each save."""
     with embank.connect(address, cache=embank.CacheConfig(shared=False)) as client:

@@ -471,7 +471,7 @@ impl Save<'_> {
     }
 
     /// Writes nothing if a table's state has been reset since the `base`. That raises no row's version, so a restore
-    /// could not tell the old copy of a row from the new.
+    /// could not tell the old copy of a row from the new. A cut's snapshot, which cannot be taken again, is whole then.
     fn write_shard_after(
         &self,
         base: Option<(&Checkpoint, &SavedShard)>,
@@ -494,7 +494,9 @@ impl Save<'_> {
             (Pace::Gentle, None),
             |job, mut snapshot_info| {
                 let mut found = tables.iter().zip(&snapshot_info.tables);
-                if found.any(|((_, since), stats)| (LogIndex(1)..stats.state_reset_at).contains(since)) {
+                let is_reset =
+                    found.any(|((_, since), stats)| (LogIndex(1)..stats.state_reset_at).contains(since));
+                if is_reset && !snapshot_info.is_whole {
                     return Ok(None);
                 }
                 if let Some(saved) = self.earlier.and_then(|it| it.shards.get(shard.0 as usize)) {
