@@ -178,6 +178,33 @@ def test_writes_are_refused_once_too_few_rows_would_be_in_memory(tmp_path: Path)
         assert (table.read(IDS)[1] == (np.arange(ROWS) < written)).all()
 
 
+def test_servers_that_are_full_under_the_default_share_keep_their_rows_through_kills(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path, servers=2, shards=1, server_flags=["--memory", "8MiB"])
+    batches, written = np.arange(1_000_000).reshape(-1, 2000), 0
+    with cluster:
+        with embank.connect(cluster.address, cache=NO_CACHE, timeout=8) as client:
+            table = client.table("t", dim=16, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros())
+            with pytest.raises(embank.UpdatesLost, match="memory budget"):
+                for ids in batches:
+                    table.update(ids, np.ones((len(ids), 16), np.float32))
+                    table.flush()
+                    written += len(ids)
+        assert written * 16 * 4 > 8 << 20, "their values alone are larger than the memory"
+        for server in cluster.holders():
+            server.kill()
+            server.start()
+            cluster.wait_until_redundant()
+        with connect(cluster) as client:
+            for ids in batches[: written // 2000 + 1]:
+                values, versions = client.table("t").read(ids)
+                assert (versions == (ids < written)).all() and (-values.T == versions).all()
+            client.drop_table("t")
+            wait_until(
+                lambda: not any(metric(cluster, it, "full") for it in cluster.servers), "there is room"
+            )
+            train(open_table(client), 0)
+
+
 def test_a_full_disk_stops_writes_but_no_read_and_a_drop_makes_room(tmp_path: Path) -> None:
     cluster = Cluster(
         tmp_path, servers=1, shards=2, server_flags=[*memory_for(0.1), "--disk-reserve", "32MiB"]
