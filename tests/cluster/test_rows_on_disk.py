@@ -197,7 +197,7 @@ def test_servers_that_are_full_under_the_default_share_keep_their_rows_through_k
         with connect(cluster) as client:
             for ids in batches[: written // 2000 + 1]:
                 values, versions = client.table("t").read(ids)
-                assert (versions == (ids < written)).all() and (-values.T == versions).all()
+                assert (versions == (ids < written)).all() and (versions == -values.T).all()
             client.drop_table("t")
             wait_until(
                 lambda: not any(metric(cluster, it, "full") for it in cluster.servers), "there is room"
