@@ -117,6 +117,25 @@ def test_an_outage_of_the_servers_is_not_taken_for_a_missing_host(tmp_path, name
             assert counts(a) == {10}
 
 
+def test_a_handover_of_shards_does_not_begin_the_wait_for_a_host_anew(tmp_path, name):
+    def primaries():
+        return [it["primary"] for it in cluster.status()["shards"]]
+
+    with Cluster(tmp_path, servers=3, shards=3) as cluster, ThreadPoolExecutor(1) as pool:
+        clients = [embank.connect(cluster.address) for _ in range(2)]
+        a, silent = (declare_job(it, name, host=i, hosts=2, host_timeout=8) for i, it in enumerate(clients))
+        with clients[0], clients[1]:
+            step(a, silent)
+            before, waiting = primaries(), pool.submit(step_until_missing, a)
+            time.sleep(3)
+            drained_at = time.monotonic()
+            cluster.run("drain", before[0], "--no-wait")
+            assert waiting.result()[1].hosts == [1]
+            assert time.monotonic() < drained_at + 8
+            assert primaries() != before
+            regroup([[a], [silent]], term=1, first_step=5)
+
+
 def test_a_host_joins_under_a_number_that_a_survivor_on_its_machine_had(join):
     def host(**place):
         return [join(trainer=it, trainers=2, settings=HELD, **place) for it in range(2)]

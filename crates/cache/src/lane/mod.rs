@@ -100,14 +100,19 @@ impl Lane {
 
     /// Notes that a shard has a new connection, or none. All that is unanswered is sent again.
     pub fn handle_link(&mut self, id: ShardId, is_connected: bool) {
+        if self.common.config.job.is_some() && self.place_of(id).is_some() {
+            self.common.reports.add(id, Report::Link(is_connected));
+        }
+        self.handle_handover(id, is_connected);
+    }
+
+    /// The same if its primary has handed it over. No server was down, so a wait for a missing host goes on counting.
+    pub fn handle_handover(&mut self, id: ShardId, is_connected: bool) {
         let Some(place) = self.place_of(id) else { return };
         let shard = &mut self.shards[place];
         planted!(Bug::FailoverForgetsCopies, shard.spoiled.extend(self.common.tables.handles()));
         shard.stream.handle_link(is_connected);
-        if self.common.config.job.is_some() {
-            self.common.reports.add(id, Report::Link(is_connected));
-            shard.has_untried_link = is_connected;
-        }
+        shard.has_untried_link = is_connected && self.common.config.job.is_some();
         self.schedule.wake(place);
     }
 

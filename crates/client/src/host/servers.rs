@@ -26,6 +26,8 @@ pub(super) struct Servers {
     server_count: usize,
     /// For each of the cluster's shards, the connection that the lane was last told of.
     links: Vec<Option<ConnectionId>>,
+    /// The shards that have been handed over to a server which is still being dialled for the first time.
+    handed_over: BTreeSet<ShardId>,
     /// The requests that are about to go out on each connection, and the size of their rows. The last was last added to.
     frames: Vec<(ConnectionId, Vec<Request>, usize)>,
 }
@@ -42,9 +44,19 @@ struct Server {
 impl Servers {
     /// For the `lane` with this number and these `shards`. Nothing is dialled until there are routes.
     pub fn new(shared: &Arc<Shared>, lane: usize, shards: Vec<ShardId>) -> Self {
-        let (routes, servers, frames) = Default::default();
+        let (routes, servers, handed_over, frames) = Default::default();
         let links = vec![None; shared.config.shards as usize];
-        Self { shared: shared.clone(), lane, shards, routes, servers, server_count: 0, links, frames }
+        Self {
+            shared: shared.clone(),
+            lane,
+            shards,
+            routes,
+            servers,
+            server_count: 0,
+            links,
+            handed_over,
+            frames,
+        }
     }
 
     /// Hangs up on servers that the `routes` no longer name, and dials those that are new in them.
@@ -54,6 +66,17 @@ impl Servers {
         self.servers.retain(|_, server| wanted.remove(server.address.as_str()));
         for address in wanted {
             self.dial(address.to_owned(), 0, format!("{address}: no answer yet"));
+        }
+        for &shard in self.shards.iter().filter(|&&it| routes.address(it) != self.routes.address(it)) {
+            let successor = self.routes.successors.iter().find(|it| it.0 == shard);
+            let successor = successor.and_then(|it| self.routes.addresses.get(it.1 as usize));
+            if self.links[shard.0 as usize].is_some()
+                && successor.is_some_and(|it| routes.address(shard) == Some(it))
+            {
+                self.handed_over.insert(shard);
+            } else if self.handed_over.remove(&shard) {
+                lane.handle_link(shard, false);
+            }
         }
         self.routes = routes;
         self.publish(lane);
@@ -78,6 +101,7 @@ impl Servers {
                 let server = self.servers.remove(&id).expect("it was just found");
                 tracing::debug!(why, "lost a server");
                 self.dial(server.address, server.failures + 1, why);
+                std::mem::take(&mut self.handed_over).into_iter().for_each(|it| lane.handle_link(it, false));
                 self.publish(lane);
             }
         }
@@ -160,7 +184,15 @@ impl Servers {
             };
             let id = link.as_ref().ok().copied();
             if std::mem::replace(&mut self.links[shard.0 as usize], id) != id {
-                lane.handle_link(shard, id.is_some());
+                let is_handover = if id.is_some() {
+                    self.handed_over.remove(&shard)
+                } else {
+                    self.handed_over.contains(&shard)
+                };
+                match is_handover {
+                    true => lane.handle_handover(shard, id.is_some()),
+                    false => lane.handle_link(shard, id.is_some()),
+                }
             }
             troubles.push((shard, link.err()));
         }
