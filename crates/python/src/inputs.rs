@@ -51,7 +51,7 @@ pub(crate) fn fingerprint(arrays: Vec<Bound<'_, PyUntypedArray>>) -> u64 {
         if let Some(bytes) = items.in_order().filter(|_| is_whole) {
             return mix(hash ^ crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, bytes));
         }
-        let samples = if is_whole { items.count } else { MOST_SAMPLES.min(items.count / 64 + 32) };
+        let samples = if is_whole { items.count } else { MOST_SAMPLES.min(items.count / 64 + RUN as usize) };
         (0..samples as u64).fold(hash, |sum, sample| {
             let start = (u128::from((sample / RUN).wrapping_mul(GOLDEN)) * items.count as u128) >> 64;
             let place =
