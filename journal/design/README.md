@@ -66,6 +66,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 ## Using it and running it
 
 - [pytorch](pytorch.md): making a remote table behave like a parameter.
+- [what-the-trainer-still-pays](what-the-trainer-still-pays.md): where a lone trainer's time goes, seven small gains, and why the marks are still missed.
 - [packed-layer](packed-layer.md): one native call for each stage of a PyTorch step, gradients that stay in the cache's memory, and the GPU's kernels.
 - [pytorch-step](pytorch-step.md): what embank adds to a PyTorch step, why the garbage collector was most of it, and the copies to a GPU.
 - [first-run-on-a-gpu](first-run-on-a-gpu.md): what passed there, two tests that were wrong, and what is still untested.

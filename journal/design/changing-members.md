@@ -27,7 +27,12 @@ The simulator's `members` mode passed seeds 0 to 749, with over 75,000 regroups.
 
 - **A host that is cut off from the servers, but not from the lighthouse, rejoined every quorum** if it had nothing to flush. Each time cost the others 6.2 s.
   It now reads a few rows before it asks for a quorum. That leaves 4.2 s, since the lighthouse waits for a host whose heartbeats go on.
-  At least one of 16 such cuts still took 6.2 s: the survivors' lookup gave up after 4.1 s, twice `host_timeout`. A shard that moves meanwhile would start the count anew, but that is a guess.
+- **Some of those cuts still took 6.2 s,** since the survivors' lookup gave up after twice `host_timeout`. It was none of 35 cuts alone, and one of 19 among failovers.
+  A log of the host's notices showed shards going back to a returned server, 0.4 and 1.8 s into the wait. Each new link began the count anew, as it must after a dead server.
+  The routes name a planned handover's successor, so that no longer does. We thought of subtracting only the time since a shard's last notice, but those are a second apart.
+- **Survivors under `torchrun` took up to 4.2 s to exit,** and we suspected `host_timeout` and the close. Those took 10 ms. Each rank sat in Gloo until its neighbour had exited,
+  and Python takes 1.2 s to take PyTorch down. The example now leaves by `os._exit` once its client is closed: 0.47 s at the median of six kills and 0.78 at most, on a busy machine.
+  That run had only 700 steps, and its loss was 0.068% above a calm one's.
 - **A regroup could hang for ever.** A read made after leaving the rounds was parked until its step of the old term, which a new term that begins lower never reaches.
   No test and no benchmark met it. The simulator's third seed did, because its launcher takes the same step numbers again in each term.
 - **Skipping ahead replayed batches** in two ways. A save from before the job's first step named no table as its own, so none counted. And a table's moment
