@@ -30,6 +30,7 @@ The simulator's `members` mode passed seeds 0 to 749, with over 75,000 regroups.
 - **Some of those cuts still took 6.2 s,** since the survivors' lookup gave up after twice `host_timeout`. It was none of 35 cuts alone, and one of 19 among failovers.
   A log of the host's notices showed shards going back to a returned server, 0.4 and 1.8 s into the wait. Each new link began the count anew, as it must after a dead server.
   The routes name a planned handover's successor, so that no longer does. We thought of subtracting only the time since a shard's last notice, but those are a second apart.
+  The same 19 cuts and 16 failovers of three hosts then stalled for 4.28 s at most, once, on a busy machine.
 - **Survivors under `torchrun` took up to 4.2 s to exit,** and we suspected `host_timeout` and the close. Those took 10 ms. Each rank sat in Gloo until its neighbour had exited,
   and Python takes 1.2 s to take PyTorch down. The example now leaves by `os._exit` once its client is closed: 0.47 s at the median of six kills and 0.78 at most, on a busy machine.
   That run had only 700 steps, and its loss was 0.068% above a calm one's.
