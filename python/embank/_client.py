@@ -408,8 +408,8 @@ class Client:
 
         Raises:
             Refused: A file is missing or damaged, or one of the tables exists and `overwrite` is false.
-                The cluster is as it was. But if any error says that a table is closed, or the process is
-                interrupted or killed, the tables stay closed until you repeat the call.
+                The cluster is as it was. But after `Full`, an error that says that a table is closed, an
+                interrupt or a kill, the tables stay closed until you repeat the call.
         """
         if not 0 <= operator.index(min_updates) < 2**64:
             raise ValueError(f"min_updates is negative or too large: {min_updates}")
