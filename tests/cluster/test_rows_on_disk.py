@@ -147,7 +147,8 @@ def test_an_eviction_takes_the_oldest_rows_though_they_are_on_disk(tmp_path: Pat
         fill(open_table(client))
         table = open_table(client, embank.Retention(max_rows=ROWS // 2))
         wait_until(lambda: client.table_stats("t")[0] <= ROWS // 2, "the table is within its limit")
-        assert not table.read(IDS[: ROWS * 2 // 5])[0].any()
+        # The sweep goes on to a sixteenth below the limit, in no order of age. No other follows it.
+        wait_until(lambda: not table.read(IDS[: ROWS * 2 // 5])[0].any(), "the oldest rows have gone")
         assert table.read(IDS[ROWS * 3 // 5 :])[0].any(axis=1).all()
 
 
