@@ -134,6 +134,17 @@ def test_a_job_that_saves_without_a_drain_gives_the_bits_of_one_that_never_saves
         assert weights(state)[0] == rows
 
 
+def test_the_save_of_a_single_host_has_all_its_steps_even_without_a_drain(client, tmp_path):
+    with embank.connect(client.address, cache=embank.CacheConfig(flush_interval=600)) as own:
+        with own.job("run", [own.table("ads", 8, optimizer=embank.Adagrad(0.1))]):
+            state = make(own)
+            for _ in range(10):
+                train(state)
+            saved, expected = save(tmp_path, state, wait=False, drain=False).result(), weights(state)
+        resume(saved, state := make(own), tables="roll back")
+        assert weights(state) == expected
+
+
 def save_and_resume_without_leases(folder, table, rank):
     def run(resumes):
         with embank.connect(

@@ -81,7 +81,8 @@ def save(
             is lost meanwhile. One that waits survives that, and times out only if it gets no further.
         keep: How many saves with tables stay in the folder, this one included.
         drain: Turn it off to leave out the gradients that hosts hold back, which a roll-back then loses.
-            The save is quicker, and the job gives the bits of one that never saved.
+            The save is quicker, and the job gives the bits of one that never saved. Jobs of one host, and
+            free-running ones, flush in any case.
         tables: Turn it off to save only the dense state, which neither drains the job nor waits for any
             rows. The rows outlive the trainers, so that is enough to resume with ``"skip ahead"``. It
             replaces only earlier saves of its own kind.

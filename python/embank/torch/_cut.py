@@ -122,10 +122,10 @@ def _await_updates(tables: Sequence[Table], drain: bool) -> None:
     at_rest = set()
     for job in _jobs_of(tables):
         try:
+            if not job.synchronous or job.hosts == 1:  # It may hold whole steps, so it always flushes.
+                continue
             if not drain:
                 job._native.settle()
-            elif not job.synchronous or job.hosts == 1:
-                continue
             elif job._drained_at != job.next_step:
                 job.drain()
             at_rest.add(job)
