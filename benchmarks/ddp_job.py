@@ -200,7 +200,8 @@ class EmbankCollection(nn.Module):
 
     def __init__(self, tables):
         super().__init__()
-        self.tables, self.rows = tables, embank.torch.EmbeddingBagCollection({it.name: it for it in tables})
+        self.tables = tables
+        self.rows = embank.torch.EmbeddingBagCollection(dict(zip(many_tables.NAMES, tables, strict=True)))
 
     def batches(self, batches):
         return embank.torch.prefetch(batches, {self.rows: lambda batch: batch})

@@ -44,6 +44,7 @@ def training(
             place, number = {"host": host, "hosts": HOSTS}, 0
             job = client.job("job", [table], **{"term": 1, "host": 0, "hosts": 1} if regroups else place)
             if regroups:
+                time.sleep(2)  # So that it reports from its first place too.
                 job.regroup(term=2, first_step=0, **place)
             while takes_step(number):
                 load(host)

@@ -103,6 +103,8 @@ impl Reporting<'_> {
         let (its_held, its_host) = sums.connected.entry(self.peer).or_default();
         *its_held = held;
         if let Some(HostSteps { job, host, times }) = hosts.first() {
+            // A new term may give it another place.
+            its_host.take_if(|it| it.host != *host);
             its_host
                 .get_or_insert_with(|| HostSteps::new(job, *host, StepTimes::default()))
                 .times

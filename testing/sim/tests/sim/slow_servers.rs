@@ -232,11 +232,13 @@ fn relieving_more_is_caught() {
 
 /// Nothing tells which of the two has the bad link.
 fn afflict_a_lone_pair() {
-    let mut job = Job::start_with(0, 4, |plan| plan.settings.shards = 1);
-    let backup = job.world.holders(0)[1];
-    job.afflict(backup, Ailment::Loss(0.1));
-    job.run(60.0);
-    assert_eq!(job.relieved(), [], "a server is blamed on one word");
+    for seed in 0..SEEDS {
+        let mut job = Job::start_with(seed, 4, |plan| plan.settings.shards = 1);
+        let backup = job.world.holders(0)[1];
+        job.afflict(backup, Ailment::Loss(0.1));
+        job.run(60.0);
+        assert_eq!(job.relieved(), [], "a server is blamed on one word");
+    }
 }
 
 #[test]
