@@ -28,6 +28,16 @@ PyTorch's reader loads each saved shard whole, and a table-wise shard is the who
 under `FakeTensorMode`, and deal pieces of 16 MiB over the ranks. So the plan and the number of ranks that saved do not matter. On the way out, an entry gives
 `dcp.save` a list of pieces, and reads each from the cluster when it is asked.
 
+`TMPDIR=/dev/shm python benchmarks moves` at `d7e8ce15` moved 20 million rows of 64 floats, with their sums, on 8 servers and 480 shards. Each rank had one core, and the files were in memory.
+These are the seconds of two runs, in which the machine's virtual CPUs waited 192 and 116 s in all. The next step equalled TorchRec's within 1e-6 each time.
+
+| Ranks | In | Out |
+|---|--:|--:|
+| 1 | 18.3, 13.8 | 66.1, 39.4 |
+| 4 | 7.1, 4.9 | 16.6, 16.4 |
+
+So four ranks import 2.6 and 2.8 times as fast as one, against a mark of 3. We have not profiled the rest.
+
 ## Our wrong guesses
 
 Four differences that looked like ours were TorchRec's or PyTorch's own, with no embank in the process:
