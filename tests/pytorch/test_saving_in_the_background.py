@@ -78,6 +78,21 @@ def test_the_files_have_the_state_of_the_cut_though_training_and_deleting_go_on(
             assert weights(state) == expected[step]
 
 
+def test_so_do_those_of_the_first_save_after_a_reset_of_the_rows_state(s3, client):
+    train(state := make(client))
+    save(URL, state)
+    state["model"][0].table.reset_state()
+    train(state, range(0, ROWS, 7))
+    expected, sums = weights(state), client.read_rows("ads", range(ROWS))[1]["sum"]
+    goes_on = hold_up(s3)
+    saving = save(URL, state, wait=False)
+    train(state)
+    assert weights(state) != expected
+    goes_on.set()
+    resume(saving.result(), state, tables="roll back")
+    assert weights(state) == expected and (client.read_rows("ads", range(ROWS))[1]["sum"] == sums).all()
+
+
 def run_job(rule, folder, address, rank, saves):
     """Returns the last weights, and those at each save."""
     with embank.connect(address, cache=embank.CacheConfig(shared=False)) as client:
@@ -117,6 +132,17 @@ def test_a_job_that_saves_without_a_drain_gives_the_bits_of_one_that_never_saves
             "place": [10 * step, 10 * step + 1]
         }
         assert weights(state)[0] == rows
+
+
+def test_the_save_of_a_single_host_has_all_its_steps_even_without_a_drain(client, tmp_path):
+    with embank.connect(client.address, cache=embank.CacheConfig(flush_interval=600)) as own:
+        with own.job("run", [own.table("ads", 8, optimizer=embank.Adagrad(0.1))]):
+            state = make(own)
+            for _ in range(10):
+                train(state)
+            saved, expected = save(tmp_path, state, wait=False, drain=False).result(), weights(state)
+        resume(saved, state := make(own), tables="roll back")
+        assert weights(state) == expected
 
 
 def save_and_resume_without_leases(folder, table, rank):
