@@ -230,9 +230,9 @@ fn relieving_more_is_caught() {
     embank_planted::with(Bug::RelievesAnyNumber, afflict_one_after_another);
 }
 
-/// Nothing tells which of the two has the bad link.
+/// Nothing tells which of the two has the bad link. It costs enough for a verdict in only about a third of the seeds.
 fn afflict_a_lone_pair() {
-    for seed in 0..SEEDS {
+    for seed in 0..24 {
         let mut job = Job::start_with(seed, 4, |plan| plan.settings.shards = 1);
         let backup = job.world.holders(0)[1];
         job.afflict(backup, Ailment::Loss(0.1));
