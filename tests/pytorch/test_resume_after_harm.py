@@ -45,3 +45,32 @@ def test_a_roll_back_is_remembered_through_a_power_cut(
         if file.is_file() and file.stat().st_ino not in on_disk:
             file.unlink()
     assert embank.torch.resume(tmp_path, state, tables="keep going") == {"step": 1}
+
+
+def test_a_prune_keeps_the_latest_rows_of_tables_that_later_saves_lack(
+    client: embank.Client, tmp_path: Path
+) -> None:
+    url = tmp_path / "tables"
+    client.table("backed-up", dim=1).overwrite([7], [[3.0]])
+
+    def save(name: str) -> None:
+        model = embank.torch.Embedding(client.table(name, dim=4))
+        embank.torch.save(tmp_path / name, {"model": model}, tables_url=str(url))
+
+    def prune_days_later() -> list[int]:
+        for hold in url.glob("restoring-*"):
+            hold.unlink()
+        embank.prune_checkpoints(url, keep=1)
+        return [it.id for it in embank.list_checkpoints(url)]
+
+    client.checkpoint(url)
+    client.checkpoint(url)
+    for name in "other", "other", "ads", "ads":
+        save(name)
+    assert prune_days_later() == [2, 4, 6]
+    client.restore(url, checkpoint=2, tables={"backed-up": "copy"})
+    assert client.table("copy").read([7])[0].tolist() == [[3.0]]
+
+    client.drop_table("backed-up")
+    client.checkpoint(url)
+    assert prune_days_later() == [7]

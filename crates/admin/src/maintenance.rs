@@ -218,6 +218,7 @@ fn remove_old(
             for checkpoint in kept.last().into_iter().chain(kept.first()) {
                 read_unshared(checkpoint, &old, &mut read, verify).map_err(refuse)?;
             }
+            keep_unsuperseded(&mut old, &mut kept);
         }
     }
     // As late as can be, since the reading above may have taken hours.
@@ -247,6 +248,25 @@ fn remove_old(
     let mut listed = location.list("")?.into_iter().filter(|file| notes.contains(&file.name));
     listed.try_for_each(|file| location.remove(&file.name))?;
     Ok(pruned)
+}
+
+/// A job's save takes the place of no other table's rows. So back to the last checkpoint of the whole cluster,
+/// each table keeps its latest.
+fn keep_unsuperseded(old: &mut Vec<(u64, Result<Checkpoint>)>, kept: &mut Vec<Checkpoint>) {
+    for checkpoint in old.iter().rev().flat_map(|(_, it)| it) {
+        let names = BTreeSet::from_iter(kept.iter().flat_map(|it| &it.tables).map(|table| &table.name));
+        if kept.iter().all(|it| it.is_of_job)
+            && let Some(table) = checkpoint.tables.iter().find(|table| !names.contains(&table.name))
+        {
+            tracing::warn!(
+                "checkpoint {} stays, since it is the latest of table {:?}",
+                checkpoint.id,
+                table.name
+            );
+            kept.push(checkpoint.clone());
+        }
+    }
+    old.retain(|(id, _)| kept.iter().all(|it| it.id != *id));
 }
 
 /// Reads each file of the `kept` that one of the `old` does without and that has not been `read`.

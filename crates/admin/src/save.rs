@@ -197,7 +197,7 @@ impl Transfers {
         // A lost lock comes first, since it explains any file that has gone missing.
         let written = lock.renew().and(written);
         save.remove_files_but_those_of(written.as_ref().ok());
-        let checkpoint = written?;
+        let checkpoint = Checkpoint { is_of_job: needed.is_some(), ..written? };
         if checkpoint.publish(location, lock)? {
             return Ok(Some(checkpoint));
         }
@@ -451,6 +451,7 @@ impl Save<'_> {
             bytes_written: own_files.map(|file| file.bytes).sum(),
             tables,
             shards,
+            is_of_job: false,
         };
         checkpoint.check_present(self.location).map_err(|error| match self.is_direct {
             true => error.reword_file_error(|why| {

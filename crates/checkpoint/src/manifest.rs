@@ -56,6 +56,9 @@ pub struct Checkpoint {
     pub tables: Vec<SavedTable>,
     /// One for each of the cluster's shards.
     pub shards: Vec<SavedShard>,
+    /// Whether it has only one job's tables, and so says nothing of the cluster's others.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_of_job: bool,
 }
 
 /// A table in a checkpoint.
@@ -484,6 +487,7 @@ mod tests {
             moment: None,
         };
         Checkpoint {
+            is_of_job: false,
             id: 1,
             created: 0,
             cluster: ClusterId(1),
