@@ -86,3 +86,10 @@ At `29d22f41`, `python -m testing.audit chaos --seed 9200 --runs 3 --jobs 3 --de
 No row was lost, doubled or wrong. **Promises 6 and 9 were refuted 61 times, each by a drain that waited 2.8 to 4.9 s** while some other fault was in force.
 In one of the runs, the two jobs whose drains were slow took at least 1.4 s in every drain, and under 0.5 s on a calm cluster. A small job's drain takes about as long as under `ab2880d4`.
 So we suspect 62 empty rounds on crowded cores, as in earlier runs, which [a later run](quick-drain.md) has shown and mended.
+
+## After the tier and the new saves
+
+At `4d2048f6`, `python -m testing.audit chaos DIR --seed 9400 --runs 5 --jobs 5 --deal` ran once, in a `dev` build on 20 cores of its own. Every promise held through 157 faults.
+It has no scenario for background saves, versions or TorchRec.
+
+An earlier short run had caught the restore in place: while a restore of all tables had them closed, old workers got `TableDropped` in place of `HistoryChanged`. The new history now begins at the closing.

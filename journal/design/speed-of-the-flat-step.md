@@ -26,6 +26,18 @@ The other lines ran once, at `fd461d59`, before the fix for the pages. A run of 
 | `gpu-pace` | 2.14 | 2.0 | |
 | `uncapped`, over free rows | **0.69** | 0.85 | The rank's own CPU |
 
+### Again, with the tier and the real TorchRec
+
+These are the three runs of `4e1deaf1`, in turn with `ab2880d4`. The loss was 0.012% above synchronous training's on the first two lines, and 0.003% below on `exact`.
+
+| Line | `ab2880d4` | `4e1deaf1` | All-to-all | TorchRec | Free rows |
+|---|--:|--:|--:|--:|--:|
+| `equal-250` | 37.8, 31.0, 31.4 | 35.5, 31.9, 32.4 | 61.4, 58.6, 57.8 | 60.4, 58.6, 60.4 | 28.2, 31.0, 24.7 |
+| `equal-1000` | 28.5, 27.9, 27.4 | 25.8, 25.8, 25.4 | 30.0, 30.3, 33.5 | 37.6, 37.3, 38.9 | 19.6, 21.7, 22.7 |
+| `exact` | 136, 126, 128 | 73.3, 75.6, 75.5 | 85.4, 83.9, 86.8 | | 28.9, 28.4, 31.6 |
+
+**Nothing since `bc0f9594` has moved these lines.** The ratios fell to 1.79 and 1.18, the second mostly because the rival ran quicker. `equal-250` may have lost 1 ms.
+
 ## CPU and waits
 
 Each share is of `ab2880d4`'s figure, and a bold one misses its mark. The first three lines are of two runs against three. **All others are single runs.**
