@@ -11,7 +11,7 @@ The latest figure for each mark. Bold figures miss it. A dagger marks a figure t
 | `exact` at 1.1 times all-to-all | 1.15 (1.11 to 1.17) |
 | `equal-1000` at 1.25 | **1.18** (1.16 to 1.32) |
 | `equal-250` at 2.0 | **1.79** (1.73 to 1.84), and no quicker than `ab2880d4` |
-| Bags at 2.5 | **1.31**†, once |
+| Bags at 2.5 | **1.36** on memory that the virtual machine had never touched, then **2.25 and 2.28** |
 | `gpu-pace` at 2.0; `many-tables` at 2.0 | 2.14†; **1.16 and 1.36**†, in single runs |
 | `uncapped` at 0.85 of free rows | 0.86 by the medians, but **0.65 to 0.86** in pairs |
 | A host's CPU with 260 and 800 tables, at 0.11 and 0.06 | 0.10 and 0.045† |
@@ -43,7 +43,7 @@ The latest figure for each mark. Bold figures miss it. A dagger marks a figure t
 | Five changed lines, and TorchRec's weights through a save, a resume and a server's death | In `make test` |
 | Twice TorchRec at 250 Mbit/s; 1.25 times at 1 Gbit/s | **1.83;** 1.46 |
 | No slower with no cap | 1.42, once, but **with servers on machines of their own** |
-| Four ranks import 20 million rows three times as fast as one | **2.6 and 2.8** from a TorchRec checkpoint |
+| Four ranks import 20 million rows three times as fast as one | **2.6 and 2.8** from a TorchRec checkpoint; **2.6 and 2.7** through the client |
 
 ## Storage
 
@@ -65,8 +65,8 @@ Single runs, except for the speeds.
 |---|---|
 | A save of 2 million rows stalls under 2 steps, or 10 with a drain; 95% of the speed | **2.4;** 6.9 to 7.7; 98% |
 | The same with 40 million, once | **11.7; 10.3; 89%** |
-| A roll-back: the digest through 20 kills; 5% more memory | Yes, at 512 MiB; 4% with 1% changed, **11% to 14%** with 60% |
-| Four readers with under 30% each; no mixed version; 2,600 ids in 5 ms at p99 | 25%; none; **11 to 13 ms** |
+| A roll-back: the digest through 20 kills; 5% more memory | Yes, at 512 MiB; 0.6% and 3.1% at 4 GiB without kills, but **11% to 14%** at 512 MiB with 60% changed |
+| Four readers with under 30% each; no mixed version; 2,600 ids in 5 ms at p99 | 25%; none; **11.3 to 12.4 ms** |
 
 ## Jobs that outlive machines
 
@@ -97,6 +97,7 @@ Each of these ran once.
 
 ## Loose ends
 
+- **`benchmarks control` fails** with 120 servers and 4,000 empty shards on 32 cores. In a second run one server's restart took 89 s to settle, and the logs had about 2,100 changes to "not fully replicated", where a server holds 67 copies. The cause is unknown, and so is whether it is new. It has no test or known issue yet.
 - `--mode watermarks --seed 1300000126` counts 7 overtaken updates where the checker allows 5. It is a known issue, and is not traced to its end.
 - `--mode loads --seed 1300000158` fails "own updates". A load refuses a host's step, and one lookup returns without that step before the loss is counted. The guarantees allow that, and the checker does not.
 - A restore that fails after its check of the files, as for lack of memory, leaves the table closed and its newer rows gone. While one table is closed, checkpoints of the whole cluster fail.

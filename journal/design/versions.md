@@ -60,6 +60,7 @@ clients, each due to call 100 times a second. A call's time counts from when it 
 | The same | 26 | 1.8 | 10.5 to 13.6 | 3 |
 | The same | 26,000 | 16 to 21 | 36 to 54 | 3 |
 | With freed buffers kept and no version arriving, on a disturbed host | 2,600 | 2.8 and 4.3 | 4.6 and 6.7 | 2 |
+| `369500df`, with both changes below and four cores for each reader | 2,600 | 3.1 to 4.1 | 11.3 to 12.4 | 3 |
 
 The answer is 666 kB, which memory copies in under 0.1 ms. Half of the median is there with 26 ids too: two hops of gRPC, and Python.
 
