@@ -71,7 +71,7 @@ The answer is 666 kB, which memory copies in under 0.1 ms. Half of the median is
 - **Tried, in two runs of 4 s each on the disturbed host, against a 99th percentile of 14 and 30 ms:** one thread for calls (28, 30), two cores of its own for each
   reader (18, 26), the following thread at `SCHED_IDLE` (11, 17) or at nice 10 (11, 19). None cured it, and the last two would starve a busy reader of versions.
 
-**The build with these changes has not been timed on a quiet machine,** so the mark of 5 ms at the 99th percentile stands as missed.
+**These changes did not move the 99th percentile.** The mark of 5 ms is missed, and the cause is still unknown.
 
 ## Not built
 
