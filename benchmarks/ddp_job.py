@@ -306,7 +306,7 @@ def make_rows(job, contender, address, stack):
 
             return TorchRecRows(job, contender.wire)
     host = f"scoreboard-{os.getppid()}-{dist.get_rank() // job.ranks}"
-    cache = embank.CacheConfig(wire=contender.wire, shared=host)
+    cache = embank.CacheConfig(wire=contender.wire, threads=contender.hops, shared=host)
     client = stack.enter_context(embank.connect(address, cache=cache, timeout=300))
     if job.is_ragged:
         tables = zip(many_tables.NAMES, many_tables.WIDTHS, strict=True)
