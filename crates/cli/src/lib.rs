@@ -4,6 +4,7 @@
 
 mod accept_loss;
 mod agent;
+mod allocator;
 mod bench;
 mod checkpoint;
 mod checkpoints;
