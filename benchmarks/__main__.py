@@ -35,6 +35,7 @@ CASES = {
         "quality": "The gate: held-out loss over synchronous training's, and the rows saved",
         "labels": "Whether each workload's loss exposes a system that cheats",
     },
+    "grown_table": {"grown": "What leases save and cost after 40,000 steps of 64 hosts, while ids drift"},
     "recovery": {
         "failover": "The longest stall when a primary is killed, paused or stopped under full load",
         "detection": "The stall from each kind of failure, and false alarms on bad links",

@@ -68,9 +68,9 @@ def plain_lines():
         ("news", 1024, 0.07, None, ""),
     ]:
         yield Line(name, name, 8, batch, lr, flags, min_saving=saving)
-        yield Line(name, name, 64, 128, lr, flags)
+        yield from (Line(name, name, hosts, 128, lr, flags) for hosts in (64, 125))
     # Rows are counted over the last quarter.
-    for hosts, batch, saving in (8, 1024, 1.9), (64, 128, 1.8), (500, 128, None):
+    for hosts, batch, saving in (8, 1024, 1.9), (64, 128, 1.8), (125, 128, None), (500, 128, None):
         yield Line("clicks", "clicks", hosts, batch, 0.04, "--samples 32M --warmup 75%", min_saving=saving)
     # Two runs on Frappe can end 1% apart, but each takes only seconds.
     yield Line("Frappe", "frappe", 8, 64, 0.28, seeds=768, epochs=2)

@@ -131,11 +131,11 @@ def steady():
     time.sleep(max(0, began + args.seconds - time.monotonic()))
     cluster.wait_until_whole()
     after, kept = job.watch(args.calm_seconds), job.speed(began, args.seconds)
-    job.finish()
-    job.check_counts()
     for number in range(args.seconds // args.every):
         seconds = [job.speed(began + number * args.every + it, 10) for it in range(0, args.every, 10)]
         print("host  " if number % 2 else "server", *(f"{it / max(before, after):.2f}" for it in seconds))
+    job.finish()
+    job.check_counts()
     row = {"hosts": args.hosts, "rows": args.rows, "seconds": args.seconds, "crashes": job.crashes}
     row |= {"calm_before": before, "calm_after": after, "samples_per_s": kept}
     row |= {"longest_stall_s": max(map(max, job.stalls().values())), "share": kept / max(before, after)}
