@@ -103,7 +103,7 @@ def save(
             raise TypeError(f"{name} must be True or False, not {flag!r}")
     if operator.index(keep) < 1:
         raise ValueError(f"keep must be at least 1, not {keep}")
-    ranks, url = Ranks(group), _native.absolute_url(os.fspath(folder))
+    ranks, url = Ranks(group, "save()"), _native.absolute_url(os.fspath(folder))
     tables_url = _native.absolute_url(os.fspath(tables_url)) if tables_url and tables else None
 
     def write_rows() -> dict[str, Moment]:

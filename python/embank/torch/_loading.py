@@ -7,9 +7,7 @@ together at its end. So the ranks of a job meet once, whichever tables each has.
 from __future__ import annotations
 
 import threading
-import warnings
-from collections.abc import Iterable, Iterator, Mapping
-from contextlib import contextmanager
+from collections.abc import Iterable, Mapping
 from functools import partial
 from typing import TYPE_CHECKING, Any
 from weakref import ref
@@ -26,6 +24,7 @@ from embank.torch._errors import RowsMismatch, is_accepting
 from embank.torch._hollow import Hollow
 from embank.torch._job import membership_of
 from embank.torch._moments import REPLACED, describe, is_at, is_untrained, moments_of, record_of
+from embank.torch._ranks import awaiting_other_ranks
 from embank.torch._state_dict import Entry, MomentTensor, current_visit, moment_tensor, snapshot
 from embank.torch._together import change_in_declared_job, change_on_ranks, has_others
 from embank.torch._weight import Weight
@@ -324,7 +323,7 @@ def _write(values: Mapping[Bank, Tensor | None], job: Job | None) -> None:
                 "came within the client's timeout. Each must load all of its tables in one call. Or load "
                 "before making embank.torch.Optimizer, or use embank.torch.save and resume."
             )
-        with _warning_after(timeout):
+        with awaiting_other_ranks("load_state_dict()", timeout):
             membership.members.gather(None)
         change_on_ranks(changes, membership, membership.members)
         is_stale = any(it.saved.has_stale_state for it in values)
@@ -334,21 +333,6 @@ def _write(values: Mapping[Bank, Tensor | None], job: Job | None) -> None:
     else:
         for change in changes.values():
             change()
-
-
-@contextmanager
-def _warning_after(timeout: float) -> Iterator[None]:
-    """Only a warning, since another rank may as well be busy with a long evaluation."""
-    message = (
-        f"load_state_dict() has waited {timeout:g} s for the other ranks. Once there is an "
-        "embank.torch.Optimizer every rank must call it, even if only one goes on to evaluate."
-    )
-    timer = threading.Timer(min(timeout, threading.TIMEOUT_MAX), warnings.warn, (message, RuntimeWarning))
-    timer.start()
-    try:
-        yield
-    finally:
-        timer.cancel()
 
 
 def _has_begun(job: Job, banks: Iterable[Bank]) -> bool:

@@ -73,7 +73,7 @@ def publish(  # type: ignore[misc]
     """
     options, ranks, place = (
         checked_options(dtype, keep, full),
-        Ranks(group),
+        Ranks(group, "publish()"),
         _native.absolute_url(os.fspath(url)),
     )
     if skip_if_busy and wait:

@@ -3,9 +3,11 @@
 from __future__ import annotations
 
 import pickle
+import threading
 import time
+import warnings
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from functools import partial
 from typing import Any, TypeVar
 
@@ -19,13 +21,19 @@ T = TypeVar("T")
 _STILL_AT_WORK = "still at work"
 # The other ranks need this one in a drain, and would wait for their timeout if it left a sound one.
 _STUCK_AFTER_S = 2.0
+_ALONE_AFTER_S = 60.0
 
 
 class Ranks:
-    """Runs steps in lockstep, so that a failure raises on every rank and hangs none."""
+    """Runs steps in lockstep, so that a failure raises on every rank and hangs none.
 
-    def __init__(self, group: dist.ProcessGroup | None) -> None:
-        self.group = group
+    If they are for one ``call`` of the user's, a rank that waits long at their first meeting says so.
+    """
+
+    _call: str | None = None
+
+    def __init__(self, group: dist.ProcessGroup | None, call: str | None = None) -> None:
+        self.group, self._call = group, call
         self.size = dist.get_world_size(group) if dist.is_initialized() else 1
         self.rank = dist.get_rank(group) if dist.is_initialized() else 0
         self.is_first = self.rank == 0
@@ -35,7 +43,9 @@ class Ranks:
         if not dist.is_initialized():
             return [value]
         values: list[Any] = [None] * self.size
-        dist.all_gather_object(values, value, group=self.group)
+        call, self._call = self._call, None
+        with awaiting_other_ranks(call, _ALONE_AFTER_S) if call else nullcontext():
+            dist.all_gather_object(values, value, group=self.group)
         return values
 
     def from_first(self, value: T) -> T:
@@ -64,6 +74,8 @@ class Ranks:
                     result[0] = _interrupts.let_in(action)
 
         with self.in_step():
+            if self._call:  # Or a long action would pass for a rank that has not come.
+                self.gather(None)
             self._share_failure(keep_result, BaseException)
             dist.broadcast_object_list(result, group=self.group, group_src=0)
         return result[0]
@@ -170,6 +182,22 @@ class RollCall:
 
     def _place(self) -> tuple[Any, str]:
         return default_store(), f"embank/{self._name}/{self._held}"
+
+
+@contextmanager
+def awaiting_other_ranks(call: str, patience: float) -> Iterator[None]:
+    """Only warns of a long wait, since another rank may as well be busy with an evaluation."""
+    rule = "In a job of several ranks, every rank must call it, and not only rank 0."
+    warning = f"{call} has waited {patience:g} s for the other ranks. {rule}"
+    timer = threading.Timer(min(patience, threading.TIMEOUT_MAX), warnings.warn, (warning, RuntimeWarning))
+    timer.start()
+    try:
+        yield
+    except RuntimeError as error:  # The group has timed out, or the others have exited.
+        error.args = (f"{call} did not meet the other ranks. {rule} PyTorch says: {error}",)
+        raise
+    finally:
+        timer.cancel()
 
 
 def default_store() -> Any:

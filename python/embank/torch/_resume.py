@@ -88,7 +88,7 @@ def resume(
     if tables not in ("roll back", "skip ahead", "keep going"):
         raise ValueError(f"tables must be 'roll back' or 'keep going' or 'skip ahead', not {tables!r}")
     place, number = (folder.url, folder.id) if isinstance(folder, Save) else (os.fspath(folder), None)
-    ranks, url = Ranks(group), _native.absolute_url(place)
+    ranks, url = Ranks(group, "resume()"), _native.absolute_url(place)
     targets = {key: it for key, it in state.items() if hasattr(it, "load_state_dict")}
     _sharded.refuse_unsupported(models_in(targets))
     with ranks.in_step():

@@ -55,7 +55,8 @@ def save_tables(
         A few strings and numbers that name the checkpoint and its step. Keep them with the dense state,
         for :func:`restore_tables`.
     """
-    banks, ranks, location = banks_of(model), Ranks(group), _native.absolute_url(os.fspath(url))
+    banks, ranks = banks_of(model), Ranks(group, "save_tables()")
+    location = _native.absolute_url(os.fspath(url))
     with ranks.in_step():
         cut = Cut(banks, ranks, drain=True, holds=False)
         cut.start_job_afresh(banks, ranks)
@@ -120,7 +121,7 @@ def restore_tables(
             The cluster is as it was.
         ValueError: A table is in a job that you have declared. Declare it afterwards.
     """
-    banks, ranks = banks_of(model), Ranks(group)
+    banks, ranks = banks_of(model), Ranks(group, "restore_tables()")
     with ranks.in_step():
         RollBack(banks, saved, Notes.read(saved, banks, ranks), trains, ranks).run(follows_repeats=True)
 
