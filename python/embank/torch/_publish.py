@@ -105,6 +105,7 @@ def publish(  # type: ignore[misc]
         cut = Cut(banks, ranks, drain=None if has_members else drain, holds=not wait)
         if ranks.is_first:
             unless_begun.callback(cut.transfers.end_cut)
+        _sharded.align(states, ranks)
         whole = _sharded.gather(states["model"], keep=ranks.is_first)
         ranks.on_first(lambda: dense.append(_dense_weights(whole)))
         stack = unless_begun.pop_all()

@@ -11,6 +11,7 @@ from torchrec.distributed import DistributedModelParallel, ShardingEnv
 from torchrec.optim import RowWiseAdagrad
 
 import embank
+import embank.serving
 from embank.torch import RowsMismatch
 from embank.torchrec import Rows, _moving
 
@@ -167,6 +168,18 @@ def check_a_converted_collection_beside_sharded_ones(client, _folder):
         assert_close(loss, expected)
 
 
+def check_a_version_with_tables_on_both_sides(client, folder):
+    job = Job(new_rows(client))
+    for batch in batches(1, 3):  # Many scripts never step the fused optimizer.
+        job.model(batch)[0].backward()
+        embank.torch.publish(folder / "served", job.model, dtype="f32")
+        weights, reader = job.weights(), embank.serving.Reader(folder / "served")
+        served = dict(reader.dense())
+        for key, it in job.rows._by_key().items():
+            served[key] = reader.lookup(range(len(weights[key])), table=it.table.name)
+        assert_close({key: torch.tensor(it) for key, it in served.items()}, weights)
+
+
 @pytest.mark.parametrize(
     "check",
     [
@@ -178,6 +191,7 @@ def check_a_converted_collection_beside_sharded_ones(client, _folder):
         check_moves_through_checkpoints,
         check_moves_under_the_default_plan,
         check_a_converted_collection_beside_sharded_ones,
+        check_a_version_with_tables_on_both_sides,
     ],
 )
 def test_on_two_ranks(cluster, tmp_path, check):
