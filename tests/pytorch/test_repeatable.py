@@ -114,6 +114,31 @@ def test_the_same_bits_come_twice_and_after_a_resume(runs):
     assert not torch.equal(weights["saved"], weights["calm"])
 
 
+def save_and_go_on_and_then_resume(folder, table, rank):
+    """Rows that are read together share blocks of the wire, which round them by a common scale."""
+    results = []
+    for _ in range(2):
+        with embank.connect(table.client.address, cache=embank.CacheConfig(shared=False)) as client:
+            model = embank.torch.convert(Towers(), client, optimizer=RULES["users"], if_exists="keep")
+            state = {"model": model, "optimizer": embank.torch.Optimizer(model)}
+            first = 5 if embank.torch.resume(folder, state, tables="roll back") is not None else 0
+            for step, (ids, targets) in enumerate(embank.torch.prefetch(batches(rank)[first:10], model)):
+                (model(ids) - targets).square().mean().backward()
+                state["optimizer"].step()
+                state["optimizer"].zero_grad()
+                if first + step == 4:
+                    embank.torch.save(folder, state)
+            state["optimizer"].drain()
+            results.append(model.users.weight.detach().clone())
+            dist.barrier()
+    return results
+
+
+def test_a_resume_gives_the_same_bits_if_tables_are_read_together(client, tmp_path):
+    script = partial(save_and_go_on_and_then_resume, tmp_path / "save")
+    assert torch.equal(*on_ranks(2, script, client.table("unused", 1), tmp_path)[0])
+
+
 def trials(table, rank):
     """Two on new tables, and a third that goes on. Returns each one's first step and last rows."""
     results = []

@@ -170,8 +170,12 @@ class _Prefetcher(Generic[T]):
         job = job_of(self._modules)
         is_new_job = place.advance(job)
         # In its first step a job that resumes has yet to learn where a batch keeps its ids. The job that
-        # saved knows that, but must read its rows at the same moments, or the two would part ways.
+        # saved knows that, but must read its rows at the same moments and in the same groups, or they differ.
         if is_new_job:
+            if job and job.hosts > 1:
+                self._guesser = Guesser()
+                for ahead in batches:
+                    ahead.calls, ahead.announced_for = [], None
             return
         for distance, ahead in enumerate(batches):
             steps_ahead = (place.batches % self._batches_per_step + distance) // self._batches_per_step

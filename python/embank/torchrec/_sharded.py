@@ -67,7 +67,7 @@ class Remote:
                 steps_ahead := len(self._waiting) + self._awaits_gradient
             ) and self.tables._is_training_call():
                 self._rows._before_use(is_training=True)
-                self.tables.prefetch(parsed, steps_ahead)
+                self._announce(parsed, steps_ahead)
         self._waiting.add(parsed)
         return parsed
 
@@ -77,7 +77,7 @@ class Remote:
         if is_training and (features := self._upcoming.take()) is not None:
             with suppress(ValueError, IndexError):  # It is another module's, or will raise in its turn.
                 self._early[features] = versions_of(features), (early := self.tables.parse(features))
-                self.tables.prefetch(early, len(self._waiting))
+                self._announce(early, len(self._waiting))
         self._waiting.discard(parsed)
         self._awaits_gradient = is_training
         values = self.tables(parsed).values() if self._is_pooled else self.tables.unpooled(parsed)
@@ -97,6 +97,12 @@ class Remote:
             runs = [it.split(its, 1) for it, its in zip((ours, theirs.values()), sizes, strict=True)]
             ours = torch.cat([runs[side][number] for side, number in order], 1)
         return KeyedTensor(list(self._widths), list(self._widths.values()), ours)
+
+    def _announce(self, parsed: Parsed, steps_ahead: int) -> None:
+        """A job that goes on from a save has no batch announced, and one that resumes must read alike."""
+        job = self._rows.job
+        if not (job and job.hosts > 1 and job._drained_at == job.next_step):
+            self.tables.prefetch(parsed, steps_ahead)
 
     def _lay_out(self, their_keys: list[str]) -> tuple[list[list[int]], list[tuple[int, int]]]:
         """For each side the widths of its runs of outputs that stay neighbours, and the runs' order."""

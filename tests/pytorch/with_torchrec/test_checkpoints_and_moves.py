@@ -1,13 +1,14 @@
 """Rows are saved beside TorchRec's checkpoints, and travel to and from TorchRec with their state."""
 
 import copy
+from itertools import islice
 
 import pytest
 import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
 from pair import CPU, TABLES, Job, Model, assert_alike, assert_close, batches, is_large, new_rows, on_ranks
-from torchrec.distributed import DistributedModelParallel, ShardingEnv
+from torchrec.distributed import DistributedModelParallel, ShardingEnv, TrainPipelineSparseDist
 from torchrec.optim import RowWiseAdagrad
 
 import embank
@@ -180,6 +181,21 @@ def check_a_version_with_tables_on_both_sides(client, folder):
         assert_close({key: torch.tensor(it) for key, it in served.items()}, weights)
 
 
+def check_a_resume_repeats_the_bits_of_a_pipeline_that_went_on(client, folder):
+    job, results = Job(new_rows(client, staleness=None), **ROWWISE), []
+    for first in 0, 4:
+        pipeline = TrainPipelineSparseDist(job.model, job.optimizer, CPU)
+        source = islice(batches(1, 10), first, None)
+        for step in range(first, 10):
+            pipeline.progress(source)
+            if step == 3:
+                embank.torch.save(folder / "save", job.state)
+        pipeline.detach()
+        results.append(job.weights())
+        embank.torch.resume(folder / "save", job.state, tables="roll back")
+    torch.testing.assert_close(*results, rtol=0, atol=0)
+
+
 @pytest.mark.parametrize(
     "check",
     [
@@ -192,6 +208,7 @@ def check_a_version_with_tables_on_both_sides(client, folder):
         check_moves_under_the_default_plan,
         check_a_converted_collection_beside_sharded_ones,
         check_a_version_with_tables_on_both_sides,
+        check_a_resume_repeats_the_bits_of_a_pipeline_that_went_on,
     ],
 )
 def test_on_two_ranks(cluster, tmp_path, check):
