@@ -253,6 +253,8 @@ fn next_move(map: &ClusterMap, monitor: &Monitor) -> Option<(ShardId, Learner)> 
 
 /// A chain of handovers that takes one primary from a server and gives one to a server with at least
 /// two fewer. Single handovers would not do: they get stuck on counts like 3, 2, 1.
+///
+/// It is the shortest chain from any of the busiest servers. Any other giver might need a primary back later.
 fn next_handovers(map: &ClusterMap, monitor: &Monitor) -> Option<Vec<(ShardId, Pair)>> {
     let load = Load::of(map);
     let mut edges = BTreeMap::<ServerId, Vec<(ShardId, Pair, ServerId)>>::new();
@@ -262,11 +264,13 @@ fn next_handovers(map: &ClusterMap, monitor: &Monitor) -> Option<Vec<(ShardId, P
         }
     }
     let fewest = edges.values().flatten().map(|edge| load.get(edge.2).primaries).min()?;
-    edges.keys().filter(|&&source| load.get(source).primaries >= fewest + 2).find_map(|&source| {
-        let mut seen = vec![source];
-        let mut chains = VecDeque::from([(source, Vec::new())]);
+    let most = edges.keys().map(|&server| load.get(server).primaries).max()?;
+    (fewest + 2..=most).rev().find_map(|led| {
+        let mut seen =
+            Vec::from_iter(edges.keys().copied().filter(|&server| load.get(server).primaries == led));
+        let mut chains = VecDeque::from_iter(seen.iter().map(|&giver| (giver, Vec::new())));
         while let Some((end, chain)) = chains.pop_front() {
-            if load.get(end).primaries + 2 <= load.get(source).primaries {
+            if load.get(end).primaries + 2 <= led {
                 return Some(chain);
             }
             for &(shard, pair, next) in edges.get(&end).into_iter().flatten() {

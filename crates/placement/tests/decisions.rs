@@ -302,6 +302,25 @@ fn a_lost_machine_burdens_many_and_its_return_disturbs_few() {
 }
 
 #[test]
+fn a_server_that_returns_empty_gets_its_primaries_by_one_handover_each() {
+    for (shards, servers) in [(480, 120), (480, 30)] {
+        let mut cluster = Cluster::new(shards, servers, 1);
+        cluster.servers.remove(&0);
+        cluster.run(3);
+        cluster.servers.insert(0, 0);
+        let primaries = |it: &Cluster| Vec::from_iter((0..shards).map(|at| it.map().primary(ShardId(at))));
+        let mut handovers = 0;
+        for _ in 0..200 {
+            let before = primaries(&cluster);
+            cluster.tick();
+            handovers += before.iter().zip(primaries(&cluster)).filter(|(old, new)| *old != new).count();
+        }
+        let share = (shards / servers) as usize;
+        assert_eq!((cluster.spread(1), handovers), ((share, share), share), "{shards} on {servers}");
+    }
+}
+
+#[test]
 fn a_drained_server_is_emptied_and_forgotten_once_it_stops() {
     let mut cluster = Cluster::new(6, 3, 1);
     let drain = |server| Change::Drain { server: ServerId(server), drained: true };
