@@ -7,13 +7,13 @@ import subprocess
 import threading
 import time
 from collections import Counter
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from multiprocessing.connection import Client, Listener
 from pathlib import Path
 
 from runner import EMBANK, Options, init_commands, median, print_table
 
-COORDINATOR_PORT, SERVER_PORT, METRICS_PORT, MEETING_PORT = 7400, 7401, 7402, 7100
+COORDINATOR_PORT, SERVER_PORT, METRICS_PORT, MEETING_PORT = 7400, 7401, 7501, 7100
 NATIVE = "--workload standin --rows 100G --barrier --batch 512 --step-ms 43"
 NATIVE += " --steps 300 --warmup 50% --heldout 100k"
 TICKS = os.sysconf("SC_CLK_TCK")
@@ -34,7 +34,8 @@ def machines():
     parser = Options(machines)
     parser.add("--all", ["127.0.0.1"], "every machine's address")
     parser.add("--me", 0, "this machine's place among them")
-    parser.add("--servers", 30)
+    parser.add("--servers", 30, "machines")
+    parser.add("--servers-a-machine", 1)
     parser.add("--workers", 8, "on each host")
     parser.add("--data", Path("embank-data"), "a new folder")
     parser.add("--out", Path("embank-runs"), "for the figures")
@@ -65,16 +66,29 @@ class Layout:
 
 
 def cluster(options, layout):
-    common = [f"--data={options.data / layout.me}", "--insecure"]
+    data = options.data / layout.me
     if layout.role == "first":
-        flags = [f"--listen={layout.address}", f"--servers={len(layout.servers)}", *options.flags.split()]
-        with subprocess.Popen([*EMBANK, "coordinator", *common, *flags]):
+        servers = len(layout.servers) * options.servers_a_machine
+        flags = [f"--listen={layout.address}", f"--servers={servers}", *options.flags.split()]
+        with subprocess.Popen([*EMBANK, "coordinator", f"--data={data}", "--insecure", *flags]):
             for init in init_commands(layout.address):
                 subprocess.run(init, check=True)
     elif layout.me in layout.servers:
-        flags = [f"--listen={layout.me}:{SERVER_PORT}", f"--metrics-listen={layout.me}:{METRICS_PORT}"]
-        flags += [f"--coordinator={layout.address}", f"--machine={layout.me}", *options.server_flags.split()]
-        os.execv(EMBANK[0], [*EMBANK, "server", *common, *flags])
+        command = [
+            *EMBANK,
+            "server",
+            f"--coordinator={layout.address}",
+            f"--machine={layout.me}",
+            "--insecure",
+        ]
+        with ExitStack() as running:
+            for number in range(options.servers_a_machine):
+                flags = [f"--data={data / str(number)}", f"--listen={layout.me}:{SERVER_PORT + number}"]
+                flags += [
+                    f"--metrics-listen={layout.me}:{METRICS_PORT + number}",
+                    *options.server_flags.split(),
+                ]
+                running.enter_context(subprocess.Popen([*command, *flags]))
 
 
 def native(options, layout):
@@ -204,6 +218,8 @@ def describe_native(out, path):
     row["Gradients to rows, p50/p99"] = "{p50:.1f}/{p99:.1f}".format(**run["handover_ms"])
     row["Peeked"] = f"{run['rows_peeked'] / max(1, run['host_rows']):.1%}"
     row["Loss"] = median([run.get("heldout_log_loss")], "{:.5f}")
+    lacking = [it["time"] for it in lines_of(path.with_name("status.jsonl")) if not it["redundant"]]
+    row["Not redundant, s"] = f"{lacking[-1] - lacking[0]:.1f}" if lacking else ""
     loads = [busiest_stretch(lines_of(it)) for it in out.rglob(f"{name}/load-*.jsonl")]
     for role, kinds in ("host", ("agent", "workers")), ("server", ("server",)):
         for kind in *kinds, "all", "stolen", "MB/s":

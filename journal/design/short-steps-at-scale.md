@@ -17,6 +17,10 @@ The first runs left two more, since they showed one chain of stages that all wai
 4. **Does the chain shorten** if a round's rows go to the backup early, or with more lanes or shards?
 5. **What is the step at the target's two servers for each host?** That takes 120 servers for a few minutes.
 
+The last runs repeat questions 1 to 3 on the final code, since the second lacked a third run and the rival's other form, and the third a clean time of rebuilding. They add one:
+
+6. **Is the stand-in of 1,000 processes twice as quick as under `ab2880d4`?** Its 200 million rows, twice over, do not fit one machine's memory. It needs 30 more servers' machines.
+
 ## The machines
 
 They were virtual, and shared their processors with strangers. In most runs the unluckiest host lost 1.5 to 4 of its 8 cores, and the median one under 0.4.
