@@ -115,6 +115,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [audit-runs](audit-runs.md): the audit's runs up to version 0.2.
 - [performance-of-0.2](performance-of-0.2.md): every measurement of speed up to version 0.2.
 - [changes-up-to-0.2](changes-up-to-0.2.md): every change up to version 0.2.
+- [changes-in-0.3](changes-in-0.3.md): what 0.3 added, changed and fixed, in more detail than the changelog.
 
 ## The first design of a training step, which rounds and leases replaced
 

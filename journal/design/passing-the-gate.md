@@ -4,7 +4,7 @@
 Now every line passes, at a slack of 0.045 and with far fewer urgent rows. Three of the five savings that we had aimed for are met. The price is a fifth more bytes for a row of 16 floats.
 
 A *cost* is the rise in held-out log loss over synchronous training, in percent, with its standard error over paired seeds. The gate allows 0.05. There are 8 hosts unless said.
-[Tuning](../../docs/guide/tuning.md#the-evidence) has the final lines. `5cc53f2` has the variants behind environment variables, and `benchmarks/results/gate_variants.csv` their results.
+[Tuning](../../benchmarks/results/quality.md#the-evidence) has the final lines. `5cc53f2` has the variants behind environment variables, and `benchmarks/results/gate_variants.csv` their results.
 
 ## DeepFM: it was the wire
 

@@ -33,7 +33,17 @@ is its successor. Copying the pages first takes about as much code as the hook d
 
 ## The first run of the image and the unit
 
-[The deployment guide](../../docs/operate/deployment.md#what-has-been-run) says what was run. The Dockerfile needed no change. Three things came out of the unit's run:
+| What | How it was run |
+|---|---|
+| The guide for plain machines | Followed on three virtual machines and a trainer, with etcd 3.5, on a build that needed no `init`. One of the three was then destroyed under light training: the longest wait was 2.2 s, and no update was refused or left in doubt |
+| Alerts, dashboard queries, `prometheus.yml` | Run against a real Prometheus and cluster by `make test`. The dashboard has not been opened in Grafana |
+| etcd of three members | `make test` kills a primary under load at the moment at which etcd's leader is killed or paused |
+| `make-credentials`, `embank init` | Run by `make test`, also with TLS and with etcd |
+| Kubernetes manifests | Only rendered by kustomize and validated against the schemas of Kubernetes 1.37. Never applied |
+| Dockerfile | Built by Buildah, on stand-ins for its two base images that were made from Debian 12 and Rust 1.95. The image ran a cluster as its own user, and a client trained on it. Never built by Docker, nor from the real base images |
+| systemd unit | Run with this guide's settings on three emulated machines with systemd 252, likewise without `init`. One client trained while a machine's nodes were killed, a server was stopped, a machine was rebooted, and all three machines were killed and booted again. The nodes came back each time, and every update was applied once |
+
+The Dockerfile needed no change. Three things came out of the unit's run:
 
 - systemd made the data folder readable by every account, and rows on disk are not encrypted. The unit now sets `StateDirectoryMode=0700`.
 - We expected systemd's default of 1,024 open files to bite. It does not, because a node raises its own limit.

@@ -49,7 +49,17 @@ def verify_checkpoint(url: Url, checkpoint: int | None = None, *, progress: bool
 
 
 def prune_checkpoints(url: Url, *, keep: int) -> list[int]:
-    """Remove all but the latest `keep` checkpoints, which stay whole, and return the ids of the others."""
+    """Remove all but the latest `keep` checkpoints, which stay whole, and return the ids of the others.
+
+    It also removes the files that no remaining checkpoint needs. It refuses to leave a damaged checkpoint in
+    place of a sound one. A job's save holds only its model's tables, so the latest checkpoint of every other
+    table is kept too.
+
+    Some checkpoints are kept for one more day, such as the last one before a table was dropped, so that a
+    scheduled prune cannot remove rows that you are about to restore. To prune those at once, delete the files
+    `restoring-*` first. To erase a dropped table, take a full checkpoint, delete those files, and prune with
+    `keep=1`.
+    """
     return _native.prune_checkpoints(os.fspath(url), max(keep, 0))
 
 

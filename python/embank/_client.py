@@ -157,7 +157,7 @@ class Client:
         table again on the same client gives the same cache.
 
         Args:
-            name: Letters, digits, `_`, `-` and `.`.
+            name: Letters, digits, `_`, `-` and `.`, but not beginning with a dot.
             dim: The floats in a row. Needed for a new table.
             optimizer: What the shards do with a gradient. By default `RowwiseAdagrad` with
                 `lr=0.125 / sqrt(dim)`, which suits click models with ten or more ids in a sample.
@@ -287,6 +287,17 @@ class Client:
 
         If this raises, as after a timeout or Ctrl-C, the trainer has not joined, and may make the call again.
 
+        If the host has several trainers, the first one starts an *agent*, a process that holds the cache and
+        uses that trainer's token. The others find it by the cluster's id, the job's name and the host's
+        number. A cluster that was started from a copy of another's folders has the same id, so on one machine
+        their jobs need different names. One call through an agent takes at most 2 GiB of rows.
+
+        The agent outlives the trainer that started it, though not that trainer's container. It ignores
+        SIGTERM and SIGINT, so that trainers can flush when a scheduler stops the job. It exits after the last
+        trainer, and leaves no file behind. If its trainers die while the cluster is down, it tries for 15
+        minutes to deliver their updates. It reports any that it could not deliver in `embank-agent-PID.log`
+        in the temporary folder, with a random suffix if that name is taken.
+
         Args:
             name: The same for all trainers, and new for each attempt, restarts included.
             tables: The tables to train. Each can be in only one of this client's open jobs.
@@ -406,6 +417,10 @@ class Client:
         Until this client trains a table that it has restored, it follows another's restore of the same
         checkpoint by itself. The tables get the `storage` given here, or else keep the one that they had.
 
+        The ranks may restore in turn or at once. A client also stops following once it declares a job.
+        `embank.torch.restore_tables` follows in the same way, but after `embank.torch.resume` any other
+        restore shuts the job out.
+
         Raises:
             Refused: A file is missing or damaged, or one of the tables exists and `overwrite` is false.
                 The cluster is as it was. But after `Full`, an error that says that a table is closed, an
@@ -492,6 +507,9 @@ class Client:
         """Start an import of these tables, for any number of processes. See `docs/guide/moving.md`.
 
         With `overwrite` they replace live tables at the end. Until then the servers hold both.
+
+        `embank tables list` shows an unfinished import as `NAME (loading ...)`. If a killed process leaves
+        one behind, the next import of that name removes it.
         """
         return Import(_native.Import.begin(self._transfers(progress=False), tables, overwrite, False))
 
@@ -515,6 +533,11 @@ class Client:
         progress: bool = True,
     ) -> int:
         """Make a table from weights, and return how many rows it has. Open it with `table(name)`.
+
+        A file's matrix may be float32, float16 or bfloat16. In a folder each file is a part, and a gap in the
+        parts' numbers is an error. Without ids, the rows are numbered through the files in order. An export
+        has the table's settings and checksums. One that was made for serving has no optimizer state, and its
+        deltas are not imported.
 
         Args:
             name: The new table's name.

@@ -17,7 +17,8 @@ class Sgd:
 
     `weight_decay`, here and in the other optimizers, adds `weight_decay * w` to a row's gradient, as PyTorch
     does. But PyTorch decays every row in every step, and embank decays a row only in the steps in which it
-    has a gradient, once in each.
+    has a gradient, once in each. In a job of several hosts, a step in which two of them used a row may count
+    twice, if one has to send that row before its lease ends.
     """
 
     lr: float
@@ -124,7 +125,7 @@ class Staleness:
     Attributes:
         slack: How long the hosts of a job may add up a mature row's gradients before the row takes a step.
             More saves traffic and costs quality, and 0 is exact, synchronous training. By default it is 0.045
-            under both kinds of Adagrad, and under SGD and Adam no row waits. Only an explicit 0 also makes
+            under both kinds of Adagrad, and otherwise no row waits. Only an explicit 0 also makes
             the exact `wire` the default. A job of one host is exact in any case.
         read_bound: The most optimizer steps that a row returned by `lookup` may lack.
         write_bound: The most updates of one row that a trainer may hold unacknowledged.
@@ -146,6 +147,25 @@ class Retention:
 
     An id that has no row reads as the table's `init`. The default keeps every row for ever. These limits
     belong to the table, and can be changed while it trains, by giving `Client.table` new ones.
+
+    A change is in force when `Client.table` returns, which takes up to 3 s for a `min_count`. If a shard is
+    silent, the call raises `Unavailable`, but the change is stored.
+
+    Occurrences are counted exactly, over all hosts. `overwrite`, imports and restores need no admission. A
+    table counts up to four ids for each of its rows, and at least 65,536 on each shard. Beyond that, or after
+    `ttl`, the oldest counts start from zero again.
+
+    A `ttl` that is set later goes by the ages that rows already have. If a host comes back after expiry has
+    stopped waiting for it, `Stats.updates_overtaken` counts its late updates. If they are between a minute
+    and `ttl` old, it gets `UpdatesLost`, which ends a job of several hosts. Otherwise it gets a
+    `StalenessWarning`. The report is cautious: the rows that expired may all have been others.
+
+    Each shard keeps an equal share of `max_rows`. When it has more, it removes the excess and a sixteenth of
+    its share, in order of idle time divided by occurrences. Updates wait only once a shard is over its share
+    by half, or by 65,536 rows if that is more. A limit that is added later takes a few seconds to start.
+
+    A row's version keeps rising through removals. `version % 2**36` is the number of steps that its present
+    row has taken, and 0 for an id without a row.
 
     Attributes:
         min_count: An id gets a row once it has occurred this often in updates. Its updates before that make
@@ -182,6 +202,22 @@ class CacheConfig:
         threads: How many threads a cache has, up to one for each shard. By default a quarter of the machine's
             cores, and at most four for each trainer. A shared cache has what its first trainer asks for.
             No result depends on it.
+
+    Under `"compact"`, the error of each float of a gradient is about 10% of the step's typical one-sample
+    gradient, as root mean squares. A column that is exactly zero gets that error too, unless its whole row is
+    zero. Rows with nearly the same gradient, as in a bag, may share one error. A gradient that is far smaller
+    than the others may be decoded as zero, and is otherwise scaled up to keep the mean. That happens only
+    under SGD, and under row-wise Adagrad to rows whose gradients are usually of ordinary size. Any other
+    gradient's error is also at most about a tenth of its own size. Floats beyond 1e14 saturate, and a row
+    whose floats are all under 1e-22 counts as zeros.
+
+    A row that is looked up under `"compact"` is off by about 9% of its length if it serves one sample, and by
+    less if it serves more. That is 1% under SGD, and 3% for a row that a solo job's cache keeps. Such a cache
+    steps its copy, which keeps the error that it was read with, so it reads the row again, exactly, once the
+    copy has lost a fifth of its length.
+
+    These figures are for rows of 64 floats or more, and shrink in proportion for narrower ones. Rows of fewer
+    than 8 floats, or more than 1,024, are sent as finely as under `"int8"`.
     """
 
     bytes: int | str = DEFAULTS["bytes"]

@@ -28,6 +28,10 @@ class Unavailable(Error):
 
     An `update` or a job's `step` that raised this accepted none of its rows. Updates accepted earlier
     are kept, and the client goes on retrying them. In a job, the message names the late host or trainer.
+
+    If that host or trainer comes after all, the job continues as if nothing had happened. The same goes for
+    an agent that is paused or short of CPU, in which case calls raise within 2 s of their timeout. A `step`
+    that has raised is never accepted later.
     """
 
     shards: Sequence[int] = ()
@@ -38,6 +42,10 @@ class HostMissing(Unavailable):
     """Another host of the job has gone, or has been waited for during the job's `host_timeout`.
 
     The call has changed nothing. Go on without that host by `Job.regroup`, or close the job.
+
+    It is raised 5 to 6 s after a host's connections have ended, or at `host_timeout` if that is sooner. A
+    host that has not taken its first step counts as slow, and not as gone. If a server has been down, the
+    wait starts again from zero.
     """
 
     hosts: Sequence[int] = ()
@@ -66,14 +74,17 @@ class TableExists(Refused):
 
 
 class TableMismatch(Refused, ValueError):
-    """The table was created with another width, optimizer or initialiser than the one given."""
+    """The table was created with another width, optimizer or initialiser than the one given.
+
+    Open it with the settings that it has, or by its name alone.
+    """
 
     table: str
     """The table's name."""
 
 
 class TableDropped(Refused):
-    """Someone dropped the table, or replaced it by an import, while it was in use."""
+    """Someone dropped the table, replaced it or rolled it back while it was in use. Open it again."""
 
     table: str | None
     """The table's name; `None` if a checkpoint or an export found it gone."""
@@ -87,7 +98,13 @@ class StalenessChanged(Refused):
 
 
 class Full(Refused):
-    """The cluster has run out of something. For buffered updates it is the `reason` of `UpdatesLost`."""
+    """The cluster has run out of something. For buffered updates it is the `reason` of `UpdatesLost`.
+
+    Updates wait for room for 10 s, or for half of the timeout if that is less, and are then refused. A host
+    of a synchronous job gets `JobEnded` from then on. But if that host had no gradients for the full server,
+    as is common in a drain, it loses nothing: it gets `Unavailable`, which names the server, and can continue
+    once there is room.
+    """
 
     resource: Literal["memory", "disk", "rows", "writers", "tables"]
     """What has run out."""
@@ -99,6 +116,9 @@ class AgentLost(Refused):
     """The process that held this host's shared cache has died. Close the job, and declare a new one.
 
     The first call to notice raises `UpdatesLost` with this as its reason, and counts the updates in doubt.
+
+    If another trainer's `close` had already delivered everything, no update is in doubt. Lookups, reads,
+    flushes and `close` then work, and only `step`, `drain` and other writes raise.
     """
 
 
@@ -106,6 +126,18 @@ class JobEnded(Refused):
     """The job can take no more steps, because a trainer has left it or its hosts disagree. Declare a new one.
 
     Lookups, reads and flushes go on working. The step that raised this was not accepted.
+
+    These are the causes:
+
+    - A trainer of this host closed the job or died. The agent still delivers every step that was handed over.
+      Other hosts get `HostMissing` once all of this host's trainers have gone.
+    - Hosts disagree about how many they are, the step, the length of a drain or a learning rate, or two have
+      the same number, as when a job's name is reused. The host whose step came later gets this error and
+      `UpdatesLost`, which show the difference. The others get `Unavailable`.
+    - A synchronous host was cut off in the middle of a step for so long that a shard forgot it, so it cannot
+      know whether the step was applied. If it had sent that shard gradients, it gets `UpdatesLost` first.
+    - A server stayed `Full`, or a table without slack had a step that was too large for one round. See
+      `StalenessWarning` for that limit.
     """
 
     job: str
@@ -113,7 +145,12 @@ class JobEnded(Refused):
 
 
 class CannotShare(Refused):
-    """The trainers of this host cannot share a cache. They may declare another job, as a host each."""
+    """The trainers of this host cannot share a cache. They may declare another job, as a host each.
+
+    Sharing needs Linux, and trainers with the same user, network namespace and build of embank. Each trainer
+    maps 16 GiB of address space, and the agent maps as much for each trainer. Only a few batches' worth takes
+    memory, and none counts against a container's `/dev/shm`, but `ulimit -v` and `ulimit -f` must allow it.
+    """
 
 
 class ClusterReplaced(Refused):
@@ -134,7 +171,10 @@ class CheckpointNotFound(Refused):
 
 
 class CheckpointLocked(Refused):
-    """Another process is adding a checkpoint to this URL, or pruning it. Try again once it has finished."""
+    """Another process is adding a checkpoint to this URL, or pruning it. Try again once it has finished.
+
+    The lock of a process that has died expires after 15 seconds.
+    """
 
     url: str
     """The URL."""
@@ -146,11 +186,25 @@ class CursorExpired(Refused):
     """No delta can follow this export. Take a full one into an empty folder, and open the readers on that.
 
     The cursor is too old, or is from another cluster, history or table.
+
+    The history changes when the whole cluster is restored, or its data folders are put back from a copy. A
+    cursor is too old once a shard has forgotten which rows it has removed since, as it may in a restart. In
+    that one case `embank export --follow` goes on: it warns, and sends all of that shard's rows in one larger
+    delta, so that readers need not start again.
     """
 
 
 class DeltaMismatch(Refused):
-    """A delta is sound, but does not fit this reader. The reader is as it was, and goes on serving."""
+    """A delta is sound, but does not fit this reader. The reader is as it was, and goes on serving.
+
+    What to do depends on the `reason`:
+
+    - `"gap"`: Supply the missing delta. If it is lost, export a delta since `Reader.cursor`, and give that to
+      `Reader.apply`.
+    - `"repeated"`: Nothing. Only `apply` raises this, since `refresh` skips such a delta.
+    - `"foreign"`: Open a new reader on the full export that the delta follows. A delta from another cluster,
+      or from a copy of this one, is foreign too.
+    """
 
     path: str
     """The path or URL of the delta's index."""
@@ -190,6 +244,10 @@ class UpdatesLost(Error):
 
     The report goes to one call, in whichever thread. A `flush`, `drain` or `close` that is waiting at that
     time raises too, with counts of 0. One that begins later does not.
+
+    A push does not record which trainer made each update, so all trainers of a host are told of all its
+    refused updates. If `close` raises this because the agent is paused, the agent still delivers the updates
+    when it wakes up.
     """
 
     refused: int
@@ -201,7 +259,20 @@ class UpdatesLost(Error):
 
 
 class StalenessWarning(RuntimeWarning):
-    """A table is trained in a way that may hurt the model. The message says what to change."""
+    """A table is trained in a way that may hurt the model. The message says what to change.
+
+    These are the usual causes:
+
+    - Several clients train the table without declaring a job, or a free-running job has over 64 hosts.
+    - Someone outside the job has written the table. `Stats.foreign_writes` counts that, and the warning comes
+      within 64 updates, or at `drain` or the client's `close`. A host misses only a write that comes after
+      its last exchange with that shard. The job's own flushes never count.
+    - In one step, a host has more gradients for one shard than 32 MiB divided by the number of hosts. The
+      limit is 60 MiB when 12 bytes are added for each row, and up to 26 for each table. All gradients are
+      applied, but in several optimizer steps, or in a free-running job in rounds of fewer hosts. Use more
+      shards.
+    - Updates arrived so late that their rows may have expired. See `Retention`.
+    """
 
     __module__ = "embank"
 

@@ -29,6 +29,10 @@ class Job:
     Every trainer of a host, and every trainer of a synchronous job, calls `step` and `drain` in one order.
     `docs/guide/jobs.md` has a worked example.
 
+    A signal handler may raise at any point, or close the job or its client. If it calls `update` or `step` in
+    the middle of another such call, it gets an error, so have it set a flag instead. After an exception,
+    `next_step` and `updates_in_step` tell what was accepted.
+
     Attributes:
         name: The job's name.
         tables: The tables that it trains.
@@ -122,6 +126,10 @@ class Job:
         Unlike `flush`, that keeps the job repeatable. It sends those steps all at once, and the timeout
         starts anew while updates are being acknowledged. After an error the call can be repeated.
 
+        There are at most `write_bound` empty steps. Their number follows from the bounds that the tables had
+        when the job was declared, and no lease in the job ever gets longer. So tighter bounds apply as soon
+        as a table is opened again, and looser ones apply in full only in the next job.
+
         Raises:
             ValueError: Gradients were given to `update` since the last `step`.
             Unavailable: A shard, host or trainer, which it names, did not answer in time.
@@ -174,6 +182,10 @@ class Job:
         The other trainers of this host can then take no more steps, nor can the other hosts of a synchronous
         job. Call `drain` first if the result has to be the same on every run. It waits until the other hosts
         have taken its last step too, unless one is missing or an exception is ending the `with` block.
+
+        It waits for missing trainers and hosts for at most half of the timeout, and not at all after an
+        error. It then delivers what it holds without them. If an exception is already ending the `with`
+        block, gradients that were never handed over by `step` bring a warning, and not a second exception.
 
         Raises:
             UpdatesLost: The flush failed, or gradients were given to `update` since the last `step`.

@@ -59,6 +59,10 @@ class AgentStats:
 class ShardStats:
     """What a table's shards hold, and what all workers together have done to it. A restore keeps the counts.
 
+    `embank tables describe` and `embank top` show these counts too. The servers' metrics are
+    `embank_rows_admitted`, `embank_updates_not_admitted`, `embank_rows_expired`, `embank_rows_evicted` and
+    `embank_rows_deleted`.
+
     Attributes:
         rows: The rows that are stored now.
         candidates: The ids that have been seen, but not yet `min_count` times.

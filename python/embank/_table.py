@@ -256,6 +256,13 @@ class Table:
         This is the way on after a restore, or an import that replaced the table. The old rows' cache and
         counts are discarded, and with them any updates that the cache held, as a restore or import intends.
         It also lets a worker train on whom another process has shut out, by a load or by `reset_state`.
+
+        Each load gives the table a new *generation*, and shards refuse the updates of an older one. A client
+        takes the generation at its first update, and keeps it through jobs and saves until it calls this.
+        That first update waits up to a second for a shard's answer. It then uses the last generation that its
+        host has heard of, and is refused if it has missed a load. The trainers of a host, and the hosts of a
+        synchronous job, take theirs together when the last of them first steps the table, so that one may
+        still load it.
         """
         old, self._opened, self._client._last_reopening = self._opened, None, object()
         new = self._open()

@@ -35,6 +35,10 @@ class Reader:
     while the reader lives. All other files are read into memory. A forked process may go on using a reader:
     the fork waits for other threads' lookups, but not for a download.
 
+    Besides its rows, a reader of an export keeps 20 to 40 bytes of index for each row, a copy of each changed
+    row, and the delta that it is applying. Processes on one machine share the memory of a mapped export.
+    Files on NFS or FUSE are not mapped.
+
     Args:
         url: A folder or `s3://bucket/prefix` with versions, a full export, saves or checkpoints. Of the last
             two it reads the latest. For another save, give one of `embank.saves(url)`.

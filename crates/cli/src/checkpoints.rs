@@ -44,6 +44,10 @@ enum Action {
         checkpoint: Option<u64>,
     },
     /// Remove the older checkpoints, and the files that only they need
+    ///
+    /// It refuses to leave a damaged checkpoint in place of a sound one, and keeps each table's latest
+    /// checkpoint. It keeps some for one more day, such as the last one before a table was dropped. To prune
+    /// those at once, delete the files `restoring-*` first.
     Prune {
         /// A folder, or s3://BUCKET/PREFIX
         url: String,

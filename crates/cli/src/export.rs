@@ -16,6 +16,11 @@ use crate::print_line;
 /// A full export has every row, and index.json, written last, lists its files. A delta has the rows that changed
 /// since an earlier export and the ids that were removed, and its index is called like delta-000001.json.
 /// Training may go on meanwhile. In Python, embank.serving reads both.
+///
+/// --follow waits out an outage of the cluster. Once it has written an export, it also waits while the folder
+/// is full or S3 is down. With --since, it starts at that cursor as long as URL has no delta. If it is
+/// restarted after one of its deltas was lost or pruned, readers at that cursor cannot catch up, so it prints
+/// the command for a delta that bridges the gap, and goes on.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:

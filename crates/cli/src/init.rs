@@ -16,6 +16,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 ///
 /// Run it once, by hand, and never from a start script. A cluster whose map is lost looks just like a new one
 /// until one of its servers is back. `embank up` needs no such call.
+///
+/// Trainers that connect earlier wait for it. Until it has run, you can change --servers and --shards by
+/// restarting the coordinators and then the servers.
 #[derive(clap::Args)]
 #[command(mut_arg("timeout", |flag| flag.default_value("60")))]
 #[command(after_help = "\

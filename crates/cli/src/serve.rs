@@ -17,6 +17,14 @@ use crate::shutdown::{ShutdownArgs, print_ready};
 /// It follows what embank.torch.publish writes to URL, and needs no cluster. The model "rows" takes a tensor of ids
 /// for each table, named as the table is. The model "dense" gives the dense weights. Each answer is of one version.
 /// A caller shows any token that this process has, in the header `authorization: Bearer TOKEN`.
+///
+/// ServerReady and gRPC's health check need no token, and say whether this reader holds a version. ModelReady
+/// says whether all parts do. A model's metadata lists the versions on offer. A request may have up to
+/// 262,144 ids and 4 MiB, and its answer up to 1 GiB. Calls get RESOURCE_EXHAUSTED while 2 GiB of answers are
+/// under way, and UNAVAILABLE once a part has lacked their version for 2 s.
+///
+/// A reader that starts late, or falls behind by more versions than URL keeps, goes straight to the latest.
+/// If one reader is slow, the others keep the versions that it has, and wait once they are six ahead.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:

@@ -18,6 +18,10 @@ use embank_wire::size;
 ///
 /// A server with a new data folder joins the cluster and is given its share. SIGTERM hands its shards over
 /// before it stops; Ctrl-C stops it at once. To bring one back, start it on the same folder.
+///
+/// It does not start with a limit of under 48 open files, plus four for each copy of a shard, or two if it
+/// has no peers. With few more it keeps fewer files open, and declines copies that do not fit, which `embank
+/// status` shows.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:

@@ -69,6 +69,14 @@ def save(
     It writes only the rows that changed since the folder's last save, but reads all the others to check them.
     Until it is complete, that one stays in force. A second save of tables to the folder waits for the first.
 
+    Save number 7 is ``save-000007.pt``, which has the dense state, and the manifest ``save-000007.json``,
+    which is written last. ``save-000007.begun`` reserves the number. The rows are in checkpoints under
+    ``tables/``, which share the files of rows that have not changed.
+
+    A save in the background also fails if an older file that it shares is damaged, which one that waits
+    survives. Ctrl-C on one rank raises on all. In a job that you have declared yourself, every trainer calls
+    this, and in a folder they take turns.
+
     Args:
         folder: A folder, or ``s3://bucket/prefix``. Rank 0 writes the dense state there. The servers write
             the rows if it is under their ``--checkpoint-root``. If they have none, the rows pass through

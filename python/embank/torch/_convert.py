@@ -67,7 +67,8 @@ def convert(
     one exchange with each server.
 
     The modules and their weights stay the objects that they were, so whatever has kept one follows along.
-    Anything that is later done to a weight either works as in PyTorch or raises :class:`WeightError`.
+    An operation on a weight then works as in PyTorch or raises :class:`WeightError`, apart from the limits in
+    ``docs/reference/pytorch-compatibility.md``.
 
     Call it on every rank, before wrapping the model and before making its optimizers. Of the ranks that
     have a table, the first gives its weights. Moving weights needs the operator's token. Under NCCL, call

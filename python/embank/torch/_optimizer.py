@@ -46,11 +46,18 @@ class Optimizer(torch.optim.Optimizer, Joinable):
 
     A model's first optimizer goes on from the state that its tables have. A later one starts with none, as in
     PyTorch, unless it loads a state, has the same ``dense``, or is made inside :func:`accept_current_rows`.
+    A first one also starts with none after ``load_state_dict()`` has changed the rows, but not after a
+    roll-back. The reset happens in the first step, and shuts other workers out as a load does.
 
     In a process group of several ranks it declares a job, in which the ranks of each host share a cache.
     **Every rank must then make it, and call** :meth:`step` **and** :meth:`drain` **equally often.** If ranks
     may run out of data, list it in PyTorch's ``Join`` after the model. A later optimizer over any of the same
     tables ends this one's job. Without a process group, it steps the job that you have declared, if any.
+
+    With ``members``, the rows' gradients are averaged over the ranks that take part in a step, and a missing
+    host fails the step through the manager's ``report_error``. A host that cannot reach the servers asks for
+    no quorum, so the lighthouse drops it at ``join_timeout_ms``. You may wrap this optimizer in
+    ``torchft.Optimizer``.
 
     Args:
         model: Any module that holds ``embank.torch`` modules, wrapped in DDP or compiled or not. The

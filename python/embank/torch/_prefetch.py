@@ -39,6 +39,10 @@ def prefetch(
 ) -> Iterable[T]:
     """Yields ``loader``'s batches unchanged, having asked for the rows of the next ones.
 
+    Ids are found inside any tuples, lists, dictionaries and dataclasses, and among the features of a
+    ``KeyedJaggedTensor``. Under ``torch.compile``, all tables share one exchange with each server only if
+    their batches are prefetched.
+
     Args:
         loader: Any iterable. Its worker processes, if it has any, never touch the cluster. For a
             ``DataLoader`` the result is one too, so that Lightning and the like can set its sampler.

@@ -52,6 +52,9 @@ def publish(  # type: ignore[misc]
     It has the model's tables and the other tensors of its state dict, as of the same step. Only the rows that
     have changed are written. If it fails, the version before stays the latest.
 
+    A shard writes all of its rows again once its changes outweigh them, so one version needs at most three
+    times the size of the rows.
+
     Args:
         url: A folder, or ``s3://bucket/prefix``, that no other job publishes to. The servers write the rows
             if it is under their ``--checkpoint-root``. If they have none, the rows pass through rank 0, which

@@ -53,6 +53,23 @@ def resume(
     After a roll-back, a synchronous job on the same hosts and shards gives the same bits as the job that
     saved and went on, provided that its dense part does.
 
+    If the number of ranks has changed, models and optimizers get rank 0's state, and so does any other object
+    that differed between the ranks only in float tensors. A restored table keeps the ``staleness``,
+    ``retention``, ``storage`` and learning rate that your script names, and gets its other settings from the
+    save.
+
+    PyTorch's optimizers need the parameters that they were saved with. So with ``strict=False``, make the
+    dense optimizer from :func:`dense_parameters`, or leave it out of ``state``.
+
+    A roll-back restores the tables that the job has trained. From a save before the first step, it restores
+    those of the optimizer's tables that nobody had trained yet. Pass ``trains`` if a table that was trained
+    earlier may get this job's first gradient after a save, as when you unfreeze or fine-tune it. An object in
+    ``state`` may hold a frozen model on another cluster, such as a teacher. Its rows are checked, but not
+    saved.
+
+    Declare a job of your own only after a roll-back. So that ``steps_ahead`` includes steps without a
+    gradient for the rows, as after an overflow, rank 0 notes those in a small file beside the save.
+
     Args:
         folder: As given to :func:`save`, for its latest save, or one of :func:`embank.saves`. Only rank 0
             reads it.

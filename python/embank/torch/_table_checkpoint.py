@@ -54,6 +54,22 @@ def save_tables(
     Returns:
         A few strings and numbers that name the checkpoint and its step. Keep them with the dense state,
         for :func:`restore_tables`.
+
+    ``torch.distributed.checkpoint`` wants optimizers that hold only the model's parameters, so keep the dense
+    optimizer apart from embank's, here ``sparse``::
+
+        def state(tables):
+            model_state, dense_state = get_state_dict(model, dense)
+            return {"tables": tables, "model": model_state, "dense": dense_state, "sparse": sparse}
+
+        # To save:
+        dcp.save(state(embank.torch.save_tables(model, "s3://models/ads")), checkpoint_id=folder)
+
+        # To load:
+        saved = state({"url": "", "checkpoint": 0, "details": "", "step": 0})
+        dcp.load(saved, checkpoint_id=folder)
+        embank.torch.restore_tables(model, saved["tables"])
+        set_state_dict(model, dense, model_state_dict=saved["model"], optim_state_dict=saved["dense"])
     """
     banks, ranks, location = banks_of(model), Ranks(group), _native.absolute_url(os.fspath(url))
     with ranks.in_step():

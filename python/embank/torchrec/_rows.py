@@ -37,6 +37,18 @@ class Rows(nn.Module):
 
     It is a module that holds those tables, so ``embank.torch`` takes it in place of a model.
 
+    It supports ``EmbeddingBagCollection`` with sums, means or weights, ``EmbeddingCollection``, variable
+    batches, ``gradient_clipping`` and ``output_dtype``. A feature may have tables both here and in TorchRec.
+    For a table above 1 GiB, ``init_fn`` must be one normal, uniform or constant fill, unless you pass
+    ``init``. An id out of range gets row 0 and a warning, or follows ``bounds_check_mode``. An id of -1
+    raises.
+
+    A schedule's learning rate counts from the fused optimizer's next ``step()`` or ``zero_grad()``. A step
+    uses the rate at its backward pass. FBGEMM on a CPU uses the rate at its lookup, which differs if
+    ``zero_grad()`` comes between the two.
+
+    A pipeline's rows are fetched two batches ahead, from the ids that ``batch.to(device)`` sees on the host.
+
     Args:
         client: The cluster.
         include: Takes a table's config, and says whether it moves. By default all do.
@@ -163,8 +175,15 @@ class Rows(nn.Module):
     ) -> None:
         """Replaces the tables by those that TorchRec has trained, all or none. It needs the operator's token.
 
-        All ranks work at once, and none holds more than a few megabytes. Until the next step, the model then
-        loads TorchRec's state dict or checkpoint, for its other weights.
+        All ranks work at once, in pieces of 16 MiB. Until the next step, the model then loads
+        TorchRec's state dict or checkpoint, for its other weights.
+
+        Two kinds of optimizer state cannot be imported exactly. A data-parallel table has no fused state, so
+        pass ``optimizer_state=False``. A table that was sharded by columns under row-wise Adagrad has a sum
+        for each shard, and gets their mean.
+
+        To move one more table to the cluster later, call ``rows.restore(folder, strict=False)`` and then
+        ``rows.import_from(folder, tables=["its name"])``.
 
         Args:
             source: The model as TorchRec has sharded it. Or the folder, URL or ``FileSystemReader`` of what

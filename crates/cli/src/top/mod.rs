@@ -27,6 +27,14 @@ const MAX_NAME_CHARS: usize = 36;
 /// Watch each job's steps and whom they wait for, traffic by table and by shard, and memory, live
 ///
 /// Each worker reports to one coordinator, so name them all. Ctrl-C ends it.
+///
+/// A job's step is split into LOAD, from a step to the next lookup; MODEL, from there to the step; and WAIT,
+/// in embank's calls. All are means over the hosts. TRAFFIC is a table's share of the floats that cross the
+/// network.
+///
+/// The same figures are in the coordinators' metrics embank_job_*, embank_table_* and
+/// embank_server_held_up_seconds_total, and in the servers' embank_round_*. Metrics name tables by the ids in
+/// `embank status --json`.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
