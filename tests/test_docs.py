@@ -9,6 +9,8 @@ from pathlib import Path
 
 import pytest
 
+from harness import PATIENCE_S, Cluster
+
 ROOT = Path(__file__).parent.parent
 PAGES = [
     page
@@ -57,6 +59,27 @@ def test_every_link_leads_somewhere() -> None:
 def test_the_contents_link_every_page_of_the_docs() -> None:
     linked = {target for page in ("README.md", "docs/README.md") for target, _ in links(ROOT / page)}
     assert not {page.resolve() for page in (ROOT / "docs").rglob("*.md")} - linked
+
+
+def test_the_quick_start_resumes_on_a_cluster_with_more_ranks(tmp_path: Path) -> None:
+    page = (ROOT / "docs/guide/quickstart.md").read_text()
+    [script] = re.findall(r"^```python\n(.*?)^```", page, re.DOTALL | re.MULTILINE)
+    (tmp_path / "train.py").write_text(script)
+
+    def printed_steps(*arguments: str) -> list[str]:
+        command = [sys.executable, *arguments]
+        output = subprocess.check_output(command, cwd=tmp_path, text=True, timeout=4 * PATIENCE_S)
+        return re.findall(r"^step (\d+)", output, re.MULTILINE)
+
+    assert printed_steps("train.py") == ["100", "200"]
+    torchrun = ["-m", "torch.distributed.run", "--standalone", "--local-addr=127.0.0.1", "--nproc-per-node=2"]
+    with Cluster(tmp_path, servers=2, shards=4) as cluster:
+        assert printed_steps(*torchrun, "train.py", "--cluster", cluster.address, "--steps", "300") == ["300"]
+
+
+def test_every_alert_names_a_section_of_the_runbook() -> None:
+    named = set(re.findall(r"runbook\.md#([\w-]+)", (ROOT / "deploy/monitoring/alerts.yml").read_text()))
+    assert named and named <= headings(ROOT / "docs/operate/runbook.md")
 
 
 def expected_failures() -> set[str]:
