@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import PATIENCE_S, Cluster
+from harness import Cluster
 
 ROOT = Path(__file__).parent.parent
 PAGES = [
@@ -68,7 +68,7 @@ def test_the_quick_start_resumes_on_a_cluster_with_more_ranks(tmp_path: Path) ->
 
     def printed_steps(*arguments: str) -> list[str]:
         command = [sys.executable, *arguments]
-        output = subprocess.check_output(command, cwd=tmp_path, text=True, timeout=4 * PATIENCE_S)
+        output = subprocess.check_output(command, cwd=tmp_path, text=True, timeout=300)
         return re.findall(r"^step (\d+)", output, re.MULTILINE)
 
     assert printed_steps("train.py") == ["100", "200"]
