@@ -1,4 +1,4 @@
-# A tag such as v0.2.0 publishes the very wheel that was tested. CONTRIBUTING.md has the steps.
+# A tag such as v0.3.0 publishes the very wheel that was tested. CONTRIBUTING.md has the steps.
 name: Release
 
 on:
