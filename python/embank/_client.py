@@ -157,7 +157,7 @@ class Client:
         table again on the same client gives the same cache.
 
         Args:
-            name: Letters, digits, `_`, `-` and `.`, but not beginning with a dot.
+            name: Up to 128 letters, digits, `_`, `-` and `.`, not beginning with the last two.
             dim: The floats in a row. Needed for a new table.
             optimizer: What the shards do with a gradient. By default `RowwiseAdagrad` with
                 `lr=0.125 / sqrt(dim)`, which suits click models with ten or more ids in a sample.
