@@ -316,6 +316,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [An empty server neither joined nor exited after a lost map](cluster/empty-server-without-a-map-hung.md)
 - [After a lost map, empty servers formed a new cluster and shut out the old ones](cluster/empty-servers-formed-a-new-cluster.md)
 - [With thousands of shards one crash froze the coordinator](cluster/failover-froze-the-coordinator.md)
+- [A server that came back empty caused thousands of handovers](cluster/returning-server-caused-thousands-of-handovers.md)
 - [Two conflicting maps were merged if they were over 512 changes apart](cluster/far-apart-maps-were-merged.md)
 - [With etcd full, the status did not say that failover cannot happen](cluster/full-etcd-goes-unnoticed.md)
 - [With etcd full, the status called a dead server's shards healthy](cluster/full-etcd-showed-all-healthy.md)
