@@ -134,7 +134,7 @@ pub(crate) struct ServerArgs {
     /// Threads in each server [default: the cores, shared out]
     #[arg(long, value_name = "N")]
     pub threads: Option<u32>,
-    // `memory` is off by default: see `Durability::Memory` in crates/placement/src/map.rs.
+    // `memory` is off by default: see `Durability::Memory` in crates/placement/src/map/settings.rs.
     /// What two servers must hold an update in before it is acknowledged
     #[arg(long, default_value = "disk", value_parser = ["disk", "memory"])]
     pub durability: String,

@@ -63,7 +63,7 @@ pub(crate) struct NewClusterArgs {
     /// How many shards, for good. Each uses about one core at most [default: four for each server]
     #[arg(long, env = "EMBANK_SHARDS", value_name = "N", value_parser = clap::value_parser!(u32).range(1..=4096))]
     pub shards: Option<u32>,
-    // `memory` is off by default: see `Durability::Memory` in crates/placement/src/map.rs.
+    // `memory` is off by default: see `Durability::Memory` in crates/placement/src/map/settings.rs.
     /// Acknowledge once both copies are on `disk`, or in `memory`. With `memory`, a shard whose two servers
     /// both crash stays down until an operator accepts the loss [default: disk]
     #[arg(long, env = "EMBANK_DURABILITY", value_name = "WHERE", value_parser = ["disk", "memory"])]

@@ -195,7 +195,7 @@ fn recall_retiring_replica(map: &mut ClusterMap, monitor: &Monitor, shard: Shard
         return;
     };
     let retiring = monitor.reports().map(|report| report.member).find(|&member| {
-        monitor.replica(member, shard).is_some_and(|kept| map.has_rows_for(kept, log))
+        monitor.replica(member, shard).is_some_and(|kept| kept.has_rows_for(log, map))
             && map.are_apart(member.server, pair.primary.server)
             && !map.servers[&member.server].drained
             && !monitor.is_unfit(member)

@@ -335,7 +335,7 @@ fn has_rows_for(
     primary: Member,
 ) -> bool {
     match (monitor.replica(retiring, shard), monitor.replica(primary, shard)) {
-        (Some(kept), Some(log)) => map.has_rows_for(kept, log),
+        (Some(kept), Some(log)) => kept.has_rows_for(log, map),
         (Some(kept), None) => kept.rows != RowsHeld::Missing,
         (None, _) => retiring == primary,
     }

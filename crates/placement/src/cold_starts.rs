@@ -7,40 +7,13 @@
 //! A mark counts here only if it would have kept the shard down, had it come in time. So it raises no false alarm.
 
 use embank_rows::ShardId;
-use embank_wire::{History, LogIndex};
-use serde::{Deserialize, Serialize};
 
-use crate::map::{ClusterMap, Member, Pair, Position};
+use crate::map::{ClusterMap, ColdStart, Member};
 use crate::marks::Mark;
 use crate::monitor::Monitor;
 
 /// How many the map remembers. Each takes about 60 bytes.
 const MAX_COLD_STARTS: usize = 256;
-
-/// A shard went on from a disk, since neither of its holders had kept running.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ColdStart {
-    /// The shard.
-    pub shard: ShardId,
-    /// The pair that had ended.
-    pub ended: Pair,
-    /// Where that disk's log ended.
-    pub tip: Position,
-    /// It matters only in this history: a restore or an accepted loss gives up updates on purpose.
-    pub history: History,
-    /// If the disk has proved old: the last entry that is known to have been committed.
-    pub lost_through: Option<LogIndex>,
-}
-
-impl ColdStart {
-    pub(crate) fn is_refuted_by(&self, mark: &Mark, map: &ClusterMap) -> bool {
-        (self.shard, self.history, self.lost_through) == (mark.shard, map.catalog.history, None)
-            && mark.is_from(self.ended)
-            && self.tip < mark.committed
-            // Until a later epoch is active, the shard may yet go on from a better disk.
-            && map.placement(self.shard).active.is_some_and(|active| self.ended.epoch < active.epoch)
-    }
-}
 
 /// Call it before `primary` is given the next epoch of `shard`. It notes that, if only its disk made it eligible.
 pub(crate) fn note(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId, primary: Member) {
@@ -68,7 +41,7 @@ pub(crate) fn own_up(map: &ClusterMap, monitor: &Monitor) -> Option<ClusterMap> 
     let history = map.catalog.history.next();
     let refuted = |start: &ColdStart| {
         let marks = late.iter().copied().chain(monitor.last_word(start.shard));
-        let last = marks.filter(|mark| start.is_refuted_by(mark, map)).map(|mark| mark.committed).max()?;
+        let last = marks.filter(|mark| mark.refutes(start, map)).map(|mark| mark.committed).max()?;
         Some(ColdStart { history, lost_through: Some(last.index), ..*start })
     };
     let lost = Vec::from_iter(map.cold_starts.iter().filter_map(refuted));

@@ -18,9 +18,9 @@ use embank_wire::{Error, Retention, ServerId, TableInfo, Time};
 
 use crate::change::{self, Change};
 use crate::free_space::FreeSpace;
-use crate::intents::{Intent, KnownIntents};
+use crate::intents::KnownIntents;
 use crate::lineage::Relation;
-use crate::map::{ClusterMap, CoordinatorId, Incarnation, Member, Pair, Placement, ServerState};
+use crate::map::{ClusterMap, CoordinatorId, Incarnation, Intent, Member, Pair, Placement, ServerState};
 use crate::marks::Mark;
 use crate::monitor::{Dial, Monitor};
 use crate::planted_bugs::create_cluster;

@@ -129,7 +129,7 @@ impl<'a> FreeSpace<'a> {
         map.servers.iter().filter(|&(&server, it)| !it.forgotten && !is_holder(server)).any(
             |(&server, it)| {
                 let other = Member { server, incarnation: it.incarnation };
-                let fits = |kept| log.is_none_or(|log| map.has_rows_for(kept, log));
+                let fits = |kept| log.is_none_or(|log| kept.has_rows_for(log, map));
                 self.monitor.report(other).is_none() || self.monitor.replica(other, shard).is_some_and(fits)
             },
         )

@@ -10,12 +10,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use embank_rows::TableId;
-use embank_wire::{ServerId, Time};
-use serde::{Deserialize, Serialize};
+use embank_wire::Time;
 
 use crate::change::Change;
-use crate::map::{ClusterMap, CoordinatorId};
+use crate::map::{ClusterMap, CoordinatorId, Intent, NotedIntent};
 
 /// Beyond this the oldest is dropped, and its caller begins again.
 const MAX_INTENTS: usize = 1024;
@@ -23,17 +21,6 @@ const MAX_INTENTS: usize = 1024;
 const GRACE: Duration = Duration::from_millis(250);
 /// An intent is dropped after this long, or its table could not be opened in a later outage of the store and its coordinator.
 const LIFETIME: Duration = Duration::from_secs(30);
-
-/// What a caller is about to change.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Intent {
-    /// A table's bounds or retention.
-    Settings(TableId),
-    /// Whether a table exists.
-    Drop(TableId),
-    /// Whether a server is drained or forgotten.
-    Server(ServerId),
-}
 
 impl Intent {
     /// The one that `change` needs, if it turns out to change anything.
@@ -63,17 +50,6 @@ impl Intent {
             (_, other) => other == Some(self),
         }
     }
-}
-
-/// An intent in the map. Each coordinator notes its own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct NotedIntent {
-    /// What is about to change.
-    pub intent: Intent,
-    /// The revision that noted it.
-    pub revision: u64,
-    /// The only coordinator that may take the second step on the strength of it.
-    pub by: CoordinatorId,
 }
 
 /// What one run of a coordinator knows about the intents in its map.

@@ -14,6 +14,7 @@ mod change;
 mod cold_starts;
 mod coordinator;
 pub mod eligibility;
+mod former_rows;
 mod free_space;
 mod init;
 mod intents;
@@ -37,12 +38,11 @@ mod spare_copies;
 mod twins;
 
 pub use change::Change;
-pub use cold_starts::ColdStart;
 pub use coordinator::{Coordinator, Decision};
-pub use intents::{Intent, NotedIntent};
+pub use former_rows::FormerRows;
 pub use lineage::{Lineage, MapVersion, Relation};
 pub use map::{
-    ClusterMap, ClusterSettings, Contact, CoordinatorId, Durability, GivenUp, Incarnation, Learner,
+    ClusterMap, ClusterSettings, ColdStart, Intent, NotedIntent, Contact, CoordinatorId, Durability, GivenUp, Incarnation, Learner,
     MAX_MAP_BYTES, Member, Pair, Placement, Position, RetentionChange, ServerEntry, ServerState,
 };
 pub use map_change::MapChange;

@@ -13,7 +13,7 @@ use embank_rows::ShardId;
 use embank_wire::{ServerId, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::map::{ClusterMap, Member, Pair, Position, ServerState};
+use crate::map::{ClusterMap, ColdStart, Member, Pair, Position, ServerState};
 use crate::report::ReplicaReport;
 
 /// How many servers a primary tells. A shard's backup may be among them, and is then not told of that shard.
@@ -61,6 +61,22 @@ impl Mark {
     /// given out again.
     pub fn is_from(&self, pair: Pair) -> bool {
         pair.members().any(|it| it == self.holder) && self.committed.epoch <= pair.epoch
+    }
+
+    /// Whether a witness that has only its `saved` map may take this mark when it has asked for it. If a shard has gone on
+    /// without that witness, the mark that it has already may be the only proof that the shard's disks were old.
+    pub fn may_be_fetched(&self, saved: &ClusterMap) -> bool {
+        let newest = saved.shards.get(self.shard.0 as usize).and_then(|placement| placement.newest());
+        newest.is_some_and(|pair| self.is_from(pair))
+    }
+
+    /// Whether this proves that the disk of that `start` was old.
+    pub(crate) fn refutes(&self, start: &ColdStart, map: &ClusterMap) -> bool {
+        (start.shard, start.history, start.lost_through) == (self.shard, map.catalog.history, None)
+            && self.is_from(start.ended)
+            && start.tip < self.committed
+            // Until a later epoch is active, the shard may yet go on from a better disk.
+            && map.placement(start.shard).active.is_some_and(|active| start.ended.epoch < active.epoch)
     }
 }
 
@@ -125,7 +141,7 @@ impl MarkSender {
 
 fn is_beyond(mark: &Mark, map: &ClusterMap) -> bool {
     map.committed.get(mark.shard.0 as usize).is_some_and(|&recorded| recorded < mark.committed)
-        || map.cold_starts.iter().any(|start| start.is_refuted_by(mark, map))
+        || map.cold_starts.iter().any(|start| mark.refutes(start, map))
 }
 
 /// The next servers by id, on as many machines as can be: the disks of one machine are put back together.

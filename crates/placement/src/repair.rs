@@ -164,7 +164,7 @@ fn cheapest_pair(
         let copy = backup.and_then(|backup| monitor.replica(backup, shard));
         let backup_needs = match copy.filter(|copy| copy.tip >= base && copy.tip.index.0 > 0) {
             Some(copy) if copy.rows == RowsHeld::Missing => Needs::Rows,
-            Some(copy) if log.is_none_or(|log| map.has_rows_for(copy, log)) => Needs::Log,
+            Some(copy) if log.is_none_or(|log| copy.has_rows_for(log, map)) => Needs::Log,
             _ if copy.is_some_and(|it| it.rows != RowsHeld::Missing && it.tip.index.0 > 0) => {
                 Needs::Overwriting
             }

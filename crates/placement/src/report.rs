@@ -8,7 +8,7 @@ use embank_wire::{Epoch, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::lineage::MapVersion;
-use crate::map::{Contact, CoordinatorId, Member, Position};
+use crate::map::{ClusterMap, Contact, CoordinatorId, Member, Position};
 use crate::marks::Mark;
 
 /// A server's heartbeat. Each is complete, so that a coordinator needs no memory of earlier ones.
@@ -189,6 +189,18 @@ impl Report {
 }
 
 impl ReplicaReport {
+    /// Whether this replica has rows that another's `log` carries on from.
+    pub(crate) fn has_rows_for(&self, log: &ReplicaReport, map: &ClusterMap) -> bool {
+        // It has applied entries that an accepted loss went on without, and that cannot be undone.
+        let has_forked = map.given_up.get(&self.shard).is_some_and(|given_up| {
+            given_up.includes(self.tip)
+                && self.committed.index > given_up.after.index
+                && log.tip.epoch >= given_up.before
+                && map.placement(self.shard).active.is_some_and(|pair| pair.epoch >= given_up.before)
+        });
+        self.rows != RowsHeld::Missing && self.tip >= log.base && !has_forked
+    }
+
     /// Whether it should go to the coordinators at once, if `before` was the last that did.
     pub fn is_news_since(&self, before: &Self) -> bool {
         summary(self) != summary(before)

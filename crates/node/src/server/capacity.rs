@@ -50,7 +50,7 @@ pub(super) struct Capacity {
     unsaved_bytes: AtomicU64,
     /// See [`embank_replica::Replica::compaction_bytes`].
     compaction_bytes: AtomicU64,
-    /// Besides the room that the [ballast](super::ballast) holds, or should hold.
+    /// Besides the room that the [ballast](super::data_dir::ballast) holds, or should hold.
     disk_free_bytes: AtomicU64,
     /// Files that go as soon as their room is needed.
     reclaimable_bytes: AtomicU64,
@@ -184,7 +184,7 @@ impl Capacity {
         }
     }
 
-    /// Has the [ballast](super::ballast) lend its room if the disk is short of it, because rows are about to be removed.
+    /// Has the [ballast](super::data_dir::ballast) lend its room if the disk is short of it, because rows are about to be removed.
     pub fn make_way_for_removal(&self) {
         self.has_removal.store(true, Release);
     }

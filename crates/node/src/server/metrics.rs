@@ -14,7 +14,7 @@ use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 use prometheus_client::metrics::histogram::Histogram;
 
 use super::Server;
-use super::hosted::Summary;
+use super::replica::Summary;
 use crate::metrics::{MetricsPage, Observable, durations};
 use crate::open_files::OpenFiles;
 

@@ -12,27 +12,13 @@
 //! that took it off the socket. The control thread takes none of those locks and never waits for a
 //! disk: a server that is merely busy is not taken for dead.
 
-mod ballast;
-mod buffers;
 mod capacity;
+mod connections;
+mod control;
 pub(crate) mod data_dir;
-mod disk;
-mod disk_queue;
-mod fetcher;
-mod former_copy;
-mod hosted;
-mod mailbox;
-mod map_file;
-mod marks_file;
 mod metrics;
-mod operators;
-mod orphan;
-mod peers;
-mod replies;
-mod reports;
+mod replica;
 mod startup;
-mod witness;
-mod workers;
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -42,27 +28,27 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use embank_checkpoint::{CheckpointRoots, TransferService};
-use embank_link::{Listener, Security};
+use embank_link::Security;
 use embank_placement::{ClusterMap, Mark, Member};
 use embank_replica::ReplicaConfig;
 use embank_rows::ShardId;
 use embank_store::{SharedReserve, SpareFiles};
-use embank_wire::{Role, ServerId};
+use embank_wire::ServerId;
 use parking_lot::RwLock;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, watch};
 
-use self::buffers::Buffers;
+use self::connections::buffers::Buffers;
 use self::capacity::Capacity;
 use self::data_dir::DataDir;
-use self::hosted::HostedReplica;
+use self::replica::HostedReplica;
 use self::metrics::ServerMetrics;
-use self::replies::ReplyQueues;
+use self::connections::replies::ReplyQueues;
 pub use self::startup::run;
 use crate::listeners::Addresses;
 use crate::messages::{CoordinatorMessage, Identity};
 use crate::open_files::OpenFiles;
-use crate::seats::{Seats, Use};
+use crate::seats::Seats;
 
 const LAST_SYNC_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -146,35 +132,6 @@ struct Server {
     metrics: ServerMetrics,
 }
 
-async fn accept(server: Arc<Server>, mut listener: Listener) {
-    loop {
-        let (link, server) = (listener.accept().await, server.clone());
-        let (peer, role) = (link.peer, link.role);
-        let seat = match role {
-            Role::Worker => server.seats.take(Use::Lasting),
-            Role::Operator | Role::Counter | Role::Saver => server.seats.take(Use::calls_of(&link)),
-            Role::Node => None,
-        };
-        if seat.is_none() && role != Role::Node {
-            server.metrics.count_refused_connection(server.open_files);
-            continue;
-        }
-        tokio::spawn(async move {
-            let ended = match &seat {
-                Some(seat) if role == Role::Worker => workers::serve_connection(&server, link, seat).await,
-                Some(seat) => {
-                    seat.while_held(operators::serve_connection(&server, link)).await.unwrap_or(Ok(()))
-                }
-                None => peers::serve_connection(&server, link).await,
-            };
-            match ended {
-                Err(embank_link::Error::Malformed(error)) => tracing::warn!(%peer, ?role, %error, "hung up"),
-                _ => tracing::debug!(%peer, ?role, ?ended, "a connection ended"),
-            }
-        });
-    }
-}
-
 impl Server {
     fn map(&self) -> Option<Arc<ClusterMap>> {
         self.map.borrow().clone()
@@ -227,7 +184,7 @@ impl Server {
             {
                 tracing::error!("{error}");
             }
-            disk::start(self.clone(), shard);
+            replica::disk::start(self.clone(), shard);
         }
     }
 

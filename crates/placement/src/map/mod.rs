@@ -1,18 +1,23 @@
 //! The cluster map: who holds each shard, and in which epoch.
 
+mod records;
+mod servers;
+mod settings;
+mod shards;
+
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use embank_rows::ShardId;
 use embank_wire::control::AcceptedLoss;
 use embank_wire::{Catalog, ClusterId, Epoch, LogIndex, Routes, ServerId};
 use serde::{Deserialize, Serialize};
 
-use crate::cold_starts::ColdStart;
-use crate::intents::NotedIntent;
+pub use self::records::{ColdStart, GivenUp, Intent, NotedIntent, RetentionChange};
+pub use self::servers::{Contact, CoordinatorId, Incarnation, Member, ServerEntry, ServerState};
+pub use self::settings::{ClusterSettings, Durability};
+pub use self::shards::{Learner, Pair, Placement, Position};
 use crate::lineage::{Lineage, MapVersion, Relation};
-use crate::report::{ReplicaReport, RowsHeld};
 
 /// The most that a map may take when it is stored. etcd refuses requests of over 1.5 MiB unless told otherwise.
 pub const MAX_MAP_BYTES: usize = (1 << 20) + TWINS_BYTES;
@@ -57,218 +62,6 @@ pub struct ClusterMap {
     pub intents: Vec<NotedIntent>,
     /// Where shards have lately gone on from their disks, newest first.
     pub cold_starts: Vec<ColdStart>,
-}
-
-/// The part of a shard's log that accepted losses went on without. A server that was away may turn up with it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct GivenUp {
-    /// The last entry that was salvaged.
-    pub after: Position,
-    /// The epoch that began without the rest.
-    pub before: Epoch,
-}
-
-impl GivenUp {
-    /// Whether a log that ends at `tip` may have some of it.
-    pub fn includes(&self, tip: Position) -> bool {
-        self.after < tip && tip.epoch < self.before
-    }
-}
-
-/// A change of retention. Under the old one a shard would drop updates, or remove rows, that the new one keeps.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RetentionChange {
-    /// The catalog that made it. A primary that has seen this writes nothing under an older one.
-    pub catalog: u64,
-    /// Some primary may not have seen it yet.
-    pub is_pending: bool,
-}
-
-/// What is fixed for the life of a cluster, except that `min_copies` rises once it has grown to two machines.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ClusterSettings {
-    /// How many shards there are.
-    pub shards: u32,
-    /// How many servers must have joined before the shards can be placed.
-    pub initial_servers: u32,
-    /// 2, or 1 to let a primary go on alone until its shard has had two whole copies.
-    pub min_copies: u8,
-    /// What an acknowledgement waits for.
-    pub durability: Durability,
-    /// How long a server may be silent before it is replaced. Leases and heartbeats scale with it.
-    pub failure_timeout: Duration,
-}
-
-/// What an acknowledgement waits for.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Durability {
-    /// Both copies are synced to disk.
-    #[default]
-    Disk,
-    // Off by default. Gain: 6% more samples/s on a real disk, with a range from -5% to +17%
-    // (docs/reference/performance.md; at 248659a, an earlier design, and not measured since).
-    // Why off: that is no reason to give up safety in a power cut.
-    // Turn on: for a cluster whose rows you can afford to lose, as in the quality benchmarks.
-    // Journal: no entry has that figure. journal/design/control-plane.md and journal/design/replication.md tell of a bug
-    // that this mode had.
-    /// Both copies are in memory. If both processes crash, an operator must accept the loss.
-    Memory,
-}
-
-/// Names a coordinator. It should stay the same when the coordinator restarts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct CoordinatorId(pub u64);
-
-/// Names one run of a server's or a coordinator's process. It is drawn at random at every start.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Incarnation(pub u64);
-
-/// One run of one server. Epochs name these, so a restart leaves every epoch, whatever its disk says.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Member {
-    /// The server.
-    pub server: ServerId,
-    /// Its run.
-    pub incarnation: Incarnation,
-}
-
-/// A log entry's identity. Two logs that share one are equal up to it. Ordered by epoch first.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Position {
-    /// The epoch whose primary logged the entry.
-    pub epoch: Epoch,
-    /// Its place in the log.
-    pub index: LogIndex,
-}
-
-/// A server as the map knows it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ServerEntry {
-    /// Its latest known run.
-    pub incarnation: Incarnation,
-    /// Where it is.
-    pub contact: Contact,
-    /// What the leader last made of it.
-    pub state: ServerState,
-    /// An operator has asked that it hold no shards.
-    pub drained: bool,
-    /// An operator has said that it will never return, so no shard waits for it.
-    pub forgotten: bool,
-    /// The shards whose copies this run may delete, since both of their holders have just vouched for better ones.
-    pub spare: Vec<ShardId>,
-}
-
-/// Where a server is.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Contact {
-    /// `host:port`, for workers and peers.
-    pub address: String,
-    /// A shard's two copies never share one.
-    pub machine: String,
-    /// The URL of its metrics.
-    pub metrics: String,
-    /// Its process id.
-    pub pid: u32,
-    /// Its data folder.
-    pub data: String,
-    /// The same for processes that see the same process ids and files. 0 if that is not known.
-    pub host: u64,
-}
-
-/// Whether a server can be counted on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum ServerState {
-    /// It reports.
-    Up,
-    /// It was asked to stop, and is handing its shards over.
-    Leaving,
-    /// It has been silent for too long.
-    Dead,
-}
-
-/// Who holds one shard.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Placement {
-    /// The last epoch that was allowed to commit. Both its members logged every committed entry.
-    pub active: Option<Pair>,
-    /// Its intended successor, which commits and serves nothing until it is made active.
-    pub forming: Option<Pair>,
-    /// A third copy that catches up in the background, in order to take a holder's place.
-    pub learner: Option<Learner>,
-    /// Both holders have the rows and have caught up with the log, or did when they last reported.
-    pub fully_replicated: bool,
-    /// The backup has no room for the rows, so it takes only the log.
-    pub lacks_room: bool,
-    /// A loss was accepted with no rows left anywhere, so the forming primary starts an empty shard.
-    pub from_scratch: bool,
-    /// The backup lacks room, and another server may have rows that its log carries on from. So the primary keeps that
-    /// log even on a full disk: without it, those rows could only be replaced, and a new backup would not fit them.
-    pub keeps_log: bool,
-    /// The primary of the epoch before, if the active one came by a [switch](Self::switch) and its holders are not yet
-    /// known to have its first entry. Until they hear of it, that epoch goes on.
-    pub switched_from: Option<ServerId>,
-    /// A loss was accepted, and the forming primary goes back to its [former](ReplicaReport::former) rows.
-    pub from_former: bool,
-}
-
-/// The members of one epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Pair {
-    /// No other pair ever has this epoch.
-    pub epoch: Epoch,
-    /// Orders the log and serves workers.
-    pub primary: Member,
-    /// Must log an entry before it commits. Absent only where `min_copies` is 1.
-    pub backup: Option<Member>,
-}
-
-/// A third copy. No commit waits for it until it has caught up.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Learner {
-    /// Where it is.
-    pub member: Member,
-    /// The holder that it is to relieve.
-    pub replaces: ServerId,
-    /// From now until the epoch ends, commits and leases need it as they need the backup.
-    pub is_awaited: bool,
-}
-
-impl Learner {
-    /// One that has yet to catch up.
-    pub fn new(member: Member, replaces: ServerId) -> Self {
-        Self { member, replaces, is_awaited: false }
-    }
-}
-
-impl ClusterSettings {
-    /// The defaults for a cluster that starts with `servers` servers.
-    pub fn new(shards: u32, servers: u32) -> Self {
-        Self {
-            shards,
-            initial_servers: servers,
-            min_copies: if servers > 1 { 2 } else { 1 },
-            durability: Durability::Disk,
-            failure_timeout: Duration::from_secs(1),
-        }
-    }
-
-    /// How often servers report, and primaries renew their leases.
-    pub fn heartbeat(&self) -> Duration {
-        self.failure_timeout / 10
-    }
-
-    /// How often servers ping. On a link that drops a fifth of its packets, all the pings of a failure timeout
-    /// or their answers are lost once in a billion times.
-    pub fn ping_interval(&self) -> Duration {
-        self.failure_timeout / 20
-    }
-
-    /// The longest that a backup's grant lasts: it has run out by the time a silent primary is declared dead.
-    pub fn longest_lease(&self) -> Duration {
-        self.failure_timeout * 8 / 10
-    }
 }
 
 impl ClusterMap {
@@ -532,18 +325,6 @@ impl ClusterMap {
         }
     }
 
-    /// Whether the replica that is `kept` has rows that another's `log` carries on from.
-    pub(crate) fn has_rows_for(&self, kept: &ReplicaReport, log: &ReplicaReport) -> bool {
-        // It has applied entries that an accepted loss went on without, and that cannot be undone.
-        let has_forked = self.given_up.get(&kept.shard).is_some_and(|given_up| {
-            given_up.includes(kept.tip)
-                && kept.committed.index > given_up.after.index
-                && log.tip.epoch >= given_up.before
-                && self.placement(kept.shard).active.is_some_and(|pair| pair.epoch >= given_up.before)
-        });
-        kept.rows != RowsHeld::Missing && kept.tip >= log.base && !has_forked
-    }
-
     /// Whether two servers are on different machines.
     pub(crate) fn are_apart(&self, one: ServerId, other: ServerId) -> bool {
         let machine = |id| self.servers.get(&id).map(|entry| &entry.contact.machine);
@@ -551,76 +332,3 @@ impl ClusterMap {
     }
 }
 
-impl Placement {
-    /// The pair that servers should obey: the forming one, or else the active one.
-    pub fn newest(&self) -> Option<Pair> {
-        self.forming.or(self.active)
-    }
-
-    /// The highest epoch given out so far.
-    pub fn epoch(&self) -> Epoch {
-        self.newest().map_or(Epoch::default(), |pair| pair.epoch)
-    }
-
-    /// The newest pair's members, and the learner.
-    pub fn members(&self) -> impl Iterator<Item = Member> + use<> {
-        let pair = self.newest().into_iter().flat_map(|pair| pair.members());
-        pair.chain(self.learner.map(|learner| learner.member))
-    }
-
-    /// Whether the holders are two, and both have had all of it.
-    pub(crate) fn has_had_two_copies(&self) -> bool {
-        self.fully_replicated && self.active.is_some_and(|pair| pair.backup.is_some())
-    }
-
-    /// The backup, if it has no room for the rows.
-    pub fn log_only_backup(&self) -> Option<Member> {
-        self.newest()?.backup.filter(|_| self.lacks_room)
-    }
-
-    /// Proposes the next epoch. `primary` must be one that [`crate::eligibility`] allows.
-    pub fn form(&mut self, primary: Member, backup: Option<Member>) {
-        self.forming = Some(Pair { epoch: self.epoch().next(), primary, backup });
-        self.learner = None;
-        (self.fully_replicated, self.lacks_room, self.from_scratch, self.from_former) = Default::default();
-    }
-
-    /// Notes that the newest epoch's primary has reported that its backup has caught up. A forming one may then commit.
-    pub fn activate(&mut self) {
-        self.active = self.forming.take().or(self.active);
-        (self.from_scratch, self.from_former, self.switched_from) = (false, false, None);
-    }
-
-    /// Whether both members of the newest epoch are known to have its first entry.
-    pub fn is_settled(&self) -> bool {
-        self.forming.is_none() && self.switched_from.is_none()
-    }
-
-    /// Makes the next epoch active at once, so that a planned change needs no coordinator after this.
-    ///
-    /// The present epoch must be settled. Each of the two must have all that it has committed, and be needed for its
-    /// commits and leases: that holds for its members, and for a learner that is reported level. And one of them must be
-    /// its primary, whose lease could otherwise outlast the restarts of both.
-    pub fn switch(&mut self, primary: Member, backup: Option<Member>) {
-        let before = self.active.filter(|_| self.is_settled()).expect("only a settled epoch is switched");
-        let pair = Pair { epoch: before.epoch.next(), primary, backup };
-        assert!(pair.members().any(|member| member == before.primary), "a switch keeps the primary's copy");
-        (self.active, self.switched_from) = (Some(pair), Some(before.primary.server));
-        (self.learner, self.fully_replicated) = (None, false);
-        self.lacks_room &= backup == before.backup;
-    }
-
-    /// Gives up the learner. If commits wait for it, that takes a new epoch.
-    pub fn drop_learner(&mut self) {
-        if let (Some(Learner { is_awaited: true, .. }), Some(pair)) = (self.learner.take(), self.active) {
-            self.switch(pair.primary, pair.backup);
-        }
-    }
-}
-
-impl Pair {
-    /// The primary, then the backup.
-    pub fn members(&self) -> impl Iterator<Item = Member> + use<> {
-        std::iter::once(self.primary).chain(self.backup)
-    }
-}

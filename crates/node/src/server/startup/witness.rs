@@ -5,15 +5,14 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_link::{Error, Link, Listener, Security};
+use embank_link::{Error, Listener, Security};
 use embank_placement::{ClusterMap, Mark, Marks};
 use embank_wire::{Role, ServerId};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
-use super::Server;
-use super::data_dir::DataDir;
-use super::peers::dial;
+use crate::server::data_dir::DataDir;
+use crate::server::connections::peers::dial;
 use crate::messages::{Identity, Join, PeerHello, Purpose, Witness};
 
 /// An ordinary start is over by then, and its callers have waited to be served.
@@ -97,23 +96,8 @@ async fn ask(
     let mut link = dial(&saved.servers[&server].contact.address, &security).await?;
     link.sender.send(&hello).await?;
     let mut marks: Vec<Mark> = link.receiver.receive().await?;
-    // If a shard has gone on without us, the mark that we have may be the only proof that its disks were old.
-    marks.retain(|mark| {
-        let newest = saved.shards.get(mark.shard.0 as usize).and_then(|placement| placement.newest());
-        newest.is_some_and(|pair| mark.is_from(pair))
-    });
+    marks.retain(|mark| mark.may_be_fetched(&saved));
     answers.send(marks).await.map_err(|_| Error::Closed)
-}
-
-/// Gives a witness its marks. A copy of the cluster gets none, since they would prove that its disks are old.
-pub(super) async fn answer(server: &Server, witness: Witness, mut link: Link) -> Result<(), Error> {
-    if !witness.coordinators.iter().any(|address| server.coordinators.contains(address)) {
-        tracing::warn!(peer = %link.peer, ?witness, "gave no marks to a server that has other coordinators");
-        return Ok(());
-    }
-    let replicas = Vec::from_iter(server.all_replicas().iter().map(|hosted| hosted.summary().report));
-    let marks = server.map().map(|map| Mark::for_witness(witness.server, &map, server.member, &replicas));
-    link.sender.send(&marks.unwrap_or_default()).await
 }
 
 /// A server that takes any free port has a new one now, and the others know only the one in the map.

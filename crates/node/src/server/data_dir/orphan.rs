@@ -12,7 +12,7 @@ use embank_shard::{Loader, LogEntry};
 use embank_store::{Command, Completion, Disk, DiskConfig, Fs, RealFs};
 use embank_wire::Catalog;
 
-use super::data_dir::{MAP_FILE, encode_map};
+use super::{MAP_FILE, encode_map};
 use crate::locked_dir::sealed_twice;
 
 /// With less than this free, a write might wait for room, and the server with it.

@@ -14,10 +14,11 @@ use embank_wire::{Full, Refusal, ReplyBody, Time};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
 
-use super::Server;
+use crate::server::Server;
 use super::disk_queue::{DiskQueue, Ending, Shutdown, Synced};
 use super::fetcher::Fetcher;
-use super::peers::Peers;
+use crate::server::connections::peers::Peers;
+use crate::server::capacity::POLL_INTERVAL;
 use crate::host;
 
 /// How long an operator's call waits for a commit. In an outage none comes, and its caller has long hung up.
@@ -26,7 +27,7 @@ const COMMIT_TIMEOUT: Duration = Duration::from_secs(30);
 /// Requests of fewer bytes than this take less time than waking another thread for them.
 const WORTH_A_WAKE_UP_BYTES: u64 = 8 << 10;
 
-pub(super) struct HostedReplica {
+pub(in crate::server) struct HostedReplica {
     pub shard: ShardId,
     server: Arc<Server>,
     itself: Weak<Self>,
@@ -39,7 +40,7 @@ pub(super) struct HostedReplica {
 
 /// A replica as it was when it last ran, for those who must not wait for its lock.
 #[derive(Clone)]
-pub(super) struct Summary {
+pub(in crate::server) struct Summary {
     pub report: ReplicaReport,
     pub stats: ReplicaStats,
     pub is_serving: bool,
@@ -164,7 +165,7 @@ impl HostedReplica {
     pub async fn prepare_to_stop(self: Arc<Self>) {
         self.drive(|replica, _| replica.prepare_to_stop());
         while self.drive(|replica, _| replica.is_preparing_to_stop()) == Some(true) {
-            tokio::time::sleep(super::capacity::POLL_INTERVAL).await;
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
 

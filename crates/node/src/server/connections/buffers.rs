@@ -39,7 +39,7 @@ const RETRY_GROWTH: u32 = 4;
 /// A connection is slow when it has spent this much more time within frames than between them.
 const SLOW_AFTER: Duration = Duration::from_secs(10);
 
-pub(super) struct Buffers {
+pub(in crate::server) struct Buffers {
     pub pool_bytes: usize,
     pub max_connections: usize,
     /// One permit for each byte.

@@ -14,7 +14,7 @@ use super::buffers::{Buffers, SMALL_BYTES};
 use super::mailbox::FRAME_BYTES;
 
 /// Where replicas leave their replies, for each open connection.
-pub(super) struct ReplyQueues {
+pub(in crate::server) struct ReplyQueues {
     buffers: Arc<Buffers>,
     open: RwLock<HashMap<ConnectionId, Arc<ReplyQueue>>>,
     last_id: AtomicU64,

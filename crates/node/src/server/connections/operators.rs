@@ -15,9 +15,9 @@ use embank_wire::{ClusterId, Fence, FenceStage, History, Refusal, Role};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
-use super::Server;
+use crate::server::Server;
 use super::buffers::Pace;
-use super::hosted::HostedReplica;
+use crate::server::replica::HostedReplica;
 
 /// Each call of a transfer takes one of Tokio's 512 blocking threads, and in an outage keeps it. The same threads look up
 /// the names of other servers, without which the outage would never end.

@@ -1,5 +1,7 @@
 //! A server's life: it opens its folder and its sockets, joins its cluster, starts its parts, and serves.
 
+mod witness;
+
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -12,12 +14,13 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::AbortHandle;
 
-use super::buffers::Buffers;
+use super::connections::buffers::Buffers;
 use super::capacity::{self, Capacity};
 use super::data_dir::DataDir;
 use super::metrics::ServerMetrics;
-use super::replies::ReplyQueues;
-use super::{Server, ServerConfig, accept, reports, witness};
+use super::connections::replies::ReplyQueues;
+use super::control::coordinators::{first_contact, say_starting};
+use super::{Server, ServerConfig, connections, control};
 use crate::listeners::Listeners;
 use crate::messages::{CoordinatorMessage, Join, Joined, Witness};
 use crate::open_files::OpenFiles;
@@ -50,7 +53,7 @@ pub async fn run(
     let work = async {
         // A report that left a replica out would pass for one of an empty disk.
         server.open_all_on_disk().await?;
-        reports::run(&server, &mut reporter, pinger, told, marks, &run_state).await
+        control::run(&server, &mut reporter, pinger, told, marks, &run_state).await
     };
     let overdue = async {
         run_state_reaches(&run_state, RunState::HandOver).await;
@@ -122,7 +125,7 @@ impl Opened {
             is_empty: false,
             marks: data_dir.saved_marks(),
         });
-        reports::say_starting(&data_threads, &settings.coordinators, &settings.security, &starting).await;
+        say_starting(&data_threads, &settings.coordinators, &settings.security, &starting).await;
         Ok(Self { settings, data_threads, data_dir, listeners, endpoints, starting })
     }
 
@@ -158,7 +161,7 @@ impl Opened {
             &mut marks.1,
         );
         let joined = tokio::select! {
-            joined = reports::first_contact(coordinators, security, &join) => joined?,
+            joined = first_contact(coordinators, security, &join) => joined?,
             never = witnessing => match never {},
         };
         let saved_map = saved_map.filter(|map| map.cluster == joined.identity.cluster);
@@ -231,7 +234,7 @@ impl Opened {
         server.leave_files_for(0);
         endpoints.show(server.clone());
         capacity::watch(server.clone())?;
-        server.data_threads.spawn(accept(server.clone(), listeners.links));
+        server.data_threads.spawn(connections::accept(server.clone(), listeners.links));
         server.data_threads.spawn(stop_once_mapped(asking, server.map.subscribe()));
 
         let mut reporter = Reporter::new(server.member, contact, clean_start, saved_map);

@@ -11,29 +11,32 @@
 //! orphan-7/map   the map to rescue it with, which lists its own tables
 //! ```
 
+pub(super) mod ballast;
+mod orphan;
+
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use embank_placement::{ClusterMap, Mark};
+use embank_placement::{ClusterMap, Mark, Position};
 use embank_rows::ShardId;
 use embank_store::{Lender, RealFs, is_full, wait_for_room};
 use embank_wire::{ServerId, frame};
 use serde::{Deserialize, Serialize};
 
-use super::ballast::{self, Ballast};
-use super::former_copy::remove_note;
-use super::orphan;
+use self::ballast::Ballast;
 use crate::locked_dir::Damaged;
 use crate::messages::Identity;
 use crate::{LockedDir, host};
 
 const FILE: &str = "identity";
-pub(super) const MAP_FILE: &str = "map";
+const MAP_FILE: &str = "map";
 const MAP_MAGIC: &[u8] = b"embank last map 1\n";
 const MARKS_FILE: &str = "marks";
 const MARKS_MAGIC: &[u8] = b"embank marks 1\n";
+/// Tells a later run where the log ends. Without it, any loss that was ever accepted may be about these rows.
+const TIP_FILE: &str = "former-tip";
 const FORMAT: u32 = 8;
 /// Its logs and extents are still read. The first run raises it, since an older release could not apply what is logged then.
 const OLDEST_FORMAT: u32 = 4;
@@ -192,6 +195,18 @@ impl DataDir {
         std::fs::File::open(self.path())?.sync_all()
     }
 
+    /// Saves where the log of a former copy ends.
+    pub fn note_former_tip(&self, shard: ShardId, tip: Position) -> std::io::Result<()> {
+        let folder = self.former_path(shard);
+        let path = folder.join(TIP_FILE);
+        std::fs::write(&path, serde_json::to_vec(&tip)?)?;
+        [path, folder].into_iter().try_for_each(|it| std::fs::File::open(it)?.sync_all())
+    }
+
+    pub fn former_tip(&self, shard: ShardId) -> Option<Position> {
+        serde_json::from_slice(&std::fs::read(self.former_path(shard).join(TIP_FILE)).ok()?).ok()
+    }
+
     /// Undoes [`Self::supersede`].
     pub fn put_back(&self, shard: ShardId) -> std::io::Result<()> {
         remove_note(&self.former_path(shard))?;
@@ -284,7 +299,15 @@ impl DataDir {
     }
 }
 
-pub(super) fn encode_map(map: &ClusterMap) -> Vec<u8> {
+/// Leaves in `folder` only a replica's own files, before it is one again or goes to an operator.
+fn remove_note(folder: &Path) -> io::Result<()> {
+    match std::fs::remove_file(folder.join(TIP_FILE)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        removed => removed,
+    }
+}
+
+fn encode_map(map: &ClusterMap) -> Vec<u8> {
     let mut bytes = MAP_MAGIC.to_vec();
     frame::serialize(map, &mut bytes);
     bytes
@@ -312,7 +335,7 @@ fn parse(bytes: &[u8]) -> Result<Record> {
 
 #[cfg(test)]
 mod tests {
-    use embank_placement::{Incarnation, Member, Position};
+    use embank_placement::{Incarnation, Member};
     use embank_wire::{ClusterId, Epoch, LogIndex};
 
     use super::*;

@@ -6,7 +6,7 @@ use std::sync::mpsc::{SyncSender, sync_channel};
 use embank_placement::Mark;
 use tokio::sync::watch;
 
-use super::Server;
+use crate::server::Server;
 
 pub(super) struct MarksFile {
     newest: watch::Sender<Vec<Mark>>,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use embank_placement::{ClusterMap, MapSaves};
 use tokio::sync::watch;
 
-use super::Server;
+use crate::server::Server;
 use crate::host;
 
 /// A disk that is full to the last byte is tried again this often.

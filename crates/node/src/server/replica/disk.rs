@@ -12,8 +12,8 @@ use embank_placement::Position;
 use embank_rows::ShardId;
 use embank_store::{Command, Completion, Disk, DiskConfig, RealFs, Recovered, wait_for_room};
 
-use super::Server;
-use super::capacity::POLL_INTERVAL;
+use crate::server::Server;
+use crate::server::capacity::POLL_INTERVAL;
 use super::disk_queue::{DiskQueue, DiskRequest, Shutdown};
 use super::former_copy::FormerCopy;
 use super::hosted::HostedReplica;
@@ -24,7 +24,7 @@ const LAST_BATCH_TIMEOUT: Duration = Duration::from_millis(500);
 const LEAVING_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Opens the replica of `shard`, or makes an empty one, and lists it with the server.
-pub(super) fn start(server: Arc<Server>, shard: ShardId) {
+pub(in crate::server) fn start(server: Arc<Server>, shard: ShardId) {
     let work = move || {
         // Other threads send requests until the process has ended.
         let (queue, requests) = channel();

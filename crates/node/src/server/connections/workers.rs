@@ -15,7 +15,7 @@ use embank_wire::{
 };
 use tokio::time::{Sleep, sleep};
 
-use super::Server;
+use crate::server::Server;
 use super::buffers::{Frame, Pace};
 use super::mailbox::FRAME_BYTES;
 use super::replies::ReplyQueue;

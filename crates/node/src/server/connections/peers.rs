@@ -9,16 +9,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embank_link::{Error, Link};
-use embank_placement::{ClusterMap, Incarnation};
+use embank_placement::{ClusterMap, Incarnation, Mark};
 use embank_replica::{PeerExpander, PeerMessage, PeerShortener};
 use embank_rows::ShardId;
 use embank_wire::{Epoch, Malformed, Role, ServerId};
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
-use super::Server;
+use crate::server::Server;
 use super::mailbox::Mailbox;
-use crate::messages::{CoordinatorMessage, Identity, PeerHello, Purpose};
+use crate::messages::{CoordinatorMessage, Identity, PeerHello, Purpose, Witness};
 
 /// Well above what a replica has in flight, unless it is sending again to a peer that has stopped reading.
 const MAX_QUEUED_BYTES: usize = 128 << 20;
@@ -31,7 +31,7 @@ const MAP_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// One replica's outgoing links.
 #[derive(Default)]
-pub(super) struct Peers(HashMap<ServerId, Peer>);
+pub(in crate::server) struct Peers(HashMap<ServerId, Peer>);
 
 struct Peer {
     incarnation: Incarnation,
@@ -130,7 +130,7 @@ async fn send_until_broken(
 }
 
 /// Tries once to pass a map or marks on to another server, at the address that it has in `map`.
-pub(super) async fn pass_on(server: Arc<Server>, map: Arc<ClusterMap>, to: ServerId, purpose: Purpose) {
+pub(in crate::server) async fn pass_on(server: Arc<Server>, map: Arc<ClusterMap>, to: ServerId, purpose: Purpose) {
     let Some(entry) = map.servers.get(&to) else { return };
     let hello = PeerHello { to: Identity { server: to, ..server.identity }, purpose };
     let pass = async {
@@ -143,7 +143,7 @@ pub(super) async fn pass_on(server: Arc<Server>, map: Arc<ClusterMap>, to: Serve
 }
 
 /// Connects to another node. It gives up early, since a new attempt gets through a healed network sooner.
-pub(super) async fn dial(address: &str, security: &embank_link::Security) -> Result<Link, Error> {
+pub(in crate::server) async fn dial(address: &str, security: &embank_link::Security) -> Result<Link, Error> {
     timeout(DIAL_TIMEOUT, embank_link::connect(address, security, Role::Node))
         .await
         .map_err(std::io::Error::from)?
@@ -162,8 +162,19 @@ pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<
             server.from_coordinators.send(CoordinatorMessage::Map(map)).await.map_err(|_| Error::Closed)
         }
         Purpose::StoreMarks { marks } => server.from_primaries.try_send(marks).map_err(|_| Error::Closed),
-        Purpose::FetchMarks(witness) => super::witness::answer(server, witness, link).await,
+        Purpose::FetchMarks(witness) => give_marks(server, witness, link).await,
     }
+}
+
+/// Gives a witness its marks. A copy of the cluster gets none, since they would prove that its disks are old.
+async fn give_marks(server: &Server, witness: Witness, mut link: Link) -> Result<(), Error> {
+    if !witness.coordinators.iter().any(|address| server.coordinators.contains(address)) {
+        tracing::warn!(peer = %link.peer, ?witness, "gave no marks to a server that has other coordinators");
+        return Ok(());
+    }
+    let replicas = Vec::from_iter(server.all_replicas().iter().map(|hosted| hosted.summary().report));
+    let marks = server.map().map(|map| Mark::for_witness(witness.server, &map, server.member, &replicas));
+    link.sender.send(&marks.unwrap_or_default()).await
 }
 
 /// Takes the messages of one peer's replica.

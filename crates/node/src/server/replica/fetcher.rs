@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 
 use embank_store::{DirectReader, ExtentDirectory, Fetch, Purpose};
 
-use super::Server;
+use crate::server::Server;
 use super::hosted::HostedReplica;
 
 /// Its queue needs no bound, since the replica bounds what it asks for. The thread ends with it.

@@ -1,0 +1,46 @@
+//! A server's connections, by who is at the other end, and the memory that their frames share.
+
+pub(super) mod buffers;
+mod mailbox;
+mod operators;
+pub(super) mod peers;
+pub(super) mod replies;
+mod workers;
+
+use std::sync::Arc;
+
+use embank_link::Listener;
+use embank_wire::Role;
+
+use super::Server;
+use crate::seats::Use;
+
+pub(super) async fn accept(server: Arc<Server>, mut listener: Listener) {
+    loop {
+        let (link, server) = (listener.accept().await, server.clone());
+        let (peer, role) = (link.peer, link.role);
+        let seat = match role {
+            Role::Worker => server.seats.take(Use::Lasting),
+            Role::Operator | Role::Counter | Role::Saver => server.seats.take(Use::calls_of(&link)),
+            Role::Node => None,
+        };
+        if seat.is_none() && role != Role::Node {
+            server.metrics.count_refused_connection(server.open_files);
+            continue;
+        }
+        tokio::spawn(async move {
+            let ended = match &seat {
+                Some(seat) if role == Role::Worker => workers::serve_connection(&server, link, seat).await,
+                Some(seat) => {
+                    seat.while_held(operators::serve_connection(&server, link)).await.unwrap_or(Ok(()))
+                }
+                None => peers::serve_connection(&server, link).await,
+            };
+            match ended {
+                Err(embank_link::Error::Malformed(error)) => tracing::warn!(%peer, ?role, %error, "hung up"),
+                _ => tracing::debug!(%peer, ?role, ?ended, "a connection ended"),
+            }
+        });
+    }
+}
+

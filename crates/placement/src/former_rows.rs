@@ -1,0 +1,52 @@
+//! A replica's rows that were too old to catch up, which its server keeps until the copy that replaces them is whole.
+//!
+//! Should both holders be lost meanwhile, they are all that is left, and an accepted loss starts from them. But they must
+//! never keep the new copy out. So their room is reported as free, and they go before the disk is full.
+
+use embank_rows::ShardId;
+use embank_wire::ServerId;
+
+use crate::map::{ClusterMap, Position};
+use crate::report::{ReplicaReport, RowsHeld};
+
+/// Decides what becomes of such rows.
+#[derive(Clone, Copy, Debug)]
+pub struct FormerRows {
+    /// Their shard.
+    pub shard: ShardId,
+    /// Where their log ends, unless the run that left them could not note that.
+    pub tip: Option<Position>,
+}
+
+impl FormerRows {
+    /// Whether it is time for the server `me` to give them up, now that its new `copy` is as reported.
+    pub fn are_due(
+        &self,
+        me: ServerId,
+        copy: Option<&ReplicaReport>,
+        map: Option<&ClusterMap>,
+        is_room_needed: bool,
+    ) -> bool {
+        if copy.is_some_and(|copy| copy.rows == RowsHeld::Ready && copy.tip.index.0 > 0) {
+            return true;
+        }
+        // The saved map may lack the choice of these rows, and no new one arrives before this run has a map.
+        let Some(map) = map else { return false };
+        // Until a shard has started from former rows, its loss may have to be accepted again, from these or others.
+        match self.chosen_server(map) {
+            Some(chosen) => is_room_needed && chosen != me,
+            None => is_room_needed || self.were_given_up(map),
+        }
+    }
+
+    /// Whether they may have what an accepted loss went on without. Then they are set aside, and never deleted.
+    pub fn were_given_up(&self, map: &ClusterMap) -> bool {
+        map.given_up.get(&self.shard).is_some_and(|given_up| self.tip.is_none_or(|tip| given_up.includes(tip)))
+    }
+
+    /// The server whose former rows the shard is yet to start from.
+    fn chosen_server(&self, map: &ClusterMap) -> Option<ServerId> {
+        let placement = map.shards.get(self.shard.0 as usize).filter(|it| it.from_former)?;
+        Some(placement.forming?.primary.server)
+    }
+}

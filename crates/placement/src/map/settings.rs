@@ -1,0 +1,67 @@
+//! What is chosen when a cluster is created, and the timings that follow from its failure timeout.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// What is fixed for the life of a cluster, except that `min_copies` rises once it has grown to two machines.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterSettings {
+    /// How many shards there are.
+    pub shards: u32,
+    /// How many servers must have joined before the shards can be placed.
+    pub initial_servers: u32,
+    /// 2, or 1 to let a primary go on alone until its shard has had two whole copies.
+    pub min_copies: u8,
+    /// What an acknowledgement waits for.
+    pub durability: Durability,
+    /// How long a server may be silent before it is replaced. Leases and heartbeats scale with it.
+    pub failure_timeout: Duration,
+}
+
+/// What an acknowledgement waits for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Durability {
+    /// Both copies are synced to disk.
+    #[default]
+    Disk,
+    // Off by default. Gain: 6% more samples/s on a real disk, with a range from -5% to +17%
+    // (docs/reference/performance.md; at 248659a, an earlier design, and not measured since).
+    // Why off: that is no reason to give up safety in a power cut.
+    // Turn on: for a cluster whose rows you can afford to lose, as in the quality benchmarks.
+    // Journal: no entry has that figure. journal/design/control-plane.md and journal/design/replication.md tell of a bug
+    // that this mode had.
+    /// Both copies are in memory. If both processes crash, an operator must accept the loss.
+    Memory,
+}
+
+impl ClusterSettings {
+    /// The defaults for a cluster that starts with `servers` servers.
+    pub fn new(shards: u32, servers: u32) -> Self {
+        Self {
+            shards,
+            initial_servers: servers,
+            min_copies: if servers > 1 { 2 } else { 1 },
+            durability: Durability::Disk,
+            failure_timeout: Duration::from_secs(1),
+        }
+    }
+
+    /// How often servers report, and primaries renew their leases.
+    pub fn heartbeat(&self) -> Duration {
+        self.failure_timeout / 10
+    }
+
+    /// How often servers ping. On a link that drops a fifth of its packets, all the pings of a failure timeout
+    /// or their answers are lost once in a billion times.
+    pub fn ping_interval(&self) -> Duration {
+        self.failure_timeout / 20
+    }
+
+    /// The longest that a backup's grant lasts: it has run out by the time a silent primary is declared dead.
+    pub fn longest_lease(&self) -> Duration {
+        self.failure_timeout * 8 / 10
+    }
+}
+
