@@ -13,6 +13,7 @@ use embank_link::Link;
 use embank_rows::{RowId, ShardId, TableId, TableSpec};
 use embank_wire::control::{Answer, Call, DeletionId, DeletionTicket, Listing, ServerAnswer, ServerCall};
 use embank_wire::status::Status;
+use embank_wire::timings::{COORDINATOR_TIMEOUT, DENIAL_GRACE, SERVER_TIMEOUT};
 use embank_wire::{Cause, ClusterId, History, Outage, Retention, Role, Routes, Staleness, TableInfo};
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -23,15 +24,8 @@ use tokio::time::{sleep, timeout};
 use crate::error::{Error, Result, link_error, timed_out};
 use crate::options::{self, INTERRUPT_CHECK_INTERVAL, Options, backoff};
 
-/// How long the first attempt may take. Each later one gets this much more, so that a silent node is
-/// passed over quickly and a slow one still gets to answer in the end.
-const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(2);
-/// A server may have real work to do before it answers.
-const SERVER_TIMEOUT: Duration = Duration::from_secs(10);
 /// How often a call that waits for a primary looks whether that has been replaced.
 const ROUTES_INTERVAL: Duration = Duration::from_millis(500);
-/// How long a client whose token one coordinator has refused waits for those that do not answer.
-const DENIAL_GRACE: Duration = Duration::from_secs(3);
 
 /// Makes blocking control calls on a cluster. Any number of threads may share one.
 pub struct ControlClient {

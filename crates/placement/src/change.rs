@@ -165,21 +165,13 @@ fn open_table(
             return Err(Full::Tables.into());
         }
         catalog.last_table = catalog.last_table.next();
-        let (id, name) = (catalog.last_table, name.to_owned());
         catalog.tables.push(TableInfo {
-            id,
-            name,
-            spec: *spec,
             staleness: staleness.unwrap_or_default(),
             revision,
-            loading: false,
             retention: retention.unwrap_or_default(),
-            is_imported: false,
             starts_with_short_leases: staleness.is_some_and(|it| !it.adaptive)
                 && retention.is_some_and(|it| it.max_rows.is_some()),
-            inherits: None,
-            salt: None,
-            closed_by: 0,
+            ..TableInfo::new(catalog.last_table, name.to_owned(), *spec)
         });
     }
     catalog.revision = revision;

@@ -41,7 +41,9 @@ impl FormerRows {
 
     /// Whether they may have what an accepted loss went on without. Then they are set aside, and never deleted.
     pub fn were_given_up(&self, map: &ClusterMap) -> bool {
-        map.given_up.get(&self.shard).is_some_and(|given_up| self.tip.is_none_or(|tip| given_up.includes(tip)))
+        map.given_up
+            .get(&self.shard)
+            .is_some_and(|given_up| self.tip.is_none_or(|tip| given_up.includes(tip)))
     }
 
     /// The server whose former rows the shard is yet to start from.

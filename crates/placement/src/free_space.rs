@@ -12,7 +12,7 @@ use embank_wire::ServerId;
 
 use crate::map::{ClusterMap, Member, Pair, Placement};
 use crate::monitor::Monitor;
-use crate::report::{RowsHeld, Space};
+use crate::report::{ReplicaReport, RowsHeld, Space};
 
 /// A copy must leave one part in this many of a server's memory free, for its shards to grow into.
 /// One that is under way is stopped at half of that, so that it does not start and stop by turns.
@@ -129,7 +129,7 @@ impl<'a> FreeSpace<'a> {
         map.servers.iter().filter(|&(&server, it)| !it.forgotten && !is_holder(server)).any(
             |(&server, it)| {
                 let other = Member { server, incarnation: it.incarnation };
-                let fits = |kept| log.is_none_or(|log| kept.has_rows_for(log, map));
+                let fits = |kept: &ReplicaReport| log.is_none_or(|log| kept.has_rows_for(log, map));
                 self.monitor.report(other).is_none() || self.monitor.replica(other, shard).is_some_and(fits)
             },
         )

@@ -42,8 +42,9 @@ pub use coordinator::{Coordinator, Decision};
 pub use former_rows::FormerRows;
 pub use lineage::{Lineage, MapVersion, Relation};
 pub use map::{
-    ClusterMap, ClusterSettings, ColdStart, Intent, NotedIntent, Contact, CoordinatorId, Durability, GivenUp, Incarnation, Learner,
-    MAX_MAP_BYTES, Member, Pair, Placement, Position, RetentionChange, ServerEntry, ServerState,
+    ClusterMap, ClusterSettings, ColdStart, Contact, CoordinatorId, Durability, GivenUp, Incarnation, Intent,
+    Learner, MAX_MAP_BYTES, Member, NotedIntent, Pair, Placement, Position, RetentionChange, ServerEntry,
+    ServerState,
 };
 pub use map_change::MapChange;
 pub use map_pace::MapPace;

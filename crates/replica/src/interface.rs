@@ -7,6 +7,7 @@ use embank_placement::Position;
 use embank_rows::ShardId;
 use embank_shard::SaveConfig;
 use embank_store::{Command, Fetch};
+use embank_wire::timings::WRITER_EXPIRY;
 use embank_wire::{Refusal, Reply, RetentionCounts, ServerId};
 
 use crate::replication::message::{Message, PeerMessage};
@@ -63,7 +64,7 @@ impl Default for ReplicaConfig {
             save_bytes_per_s: 16 << 20,
             copy_bytes_per_s: 1 << 30,
             scrub_period: Duration::from_secs(24 * 3600),
-            writer_expiry: Duration::from_secs(120),
+            writer_expiry: WRITER_EXPIRY,
             mark_seed: 0,
         }
     }

@@ -34,6 +34,7 @@ mod staleness;
 pub mod status;
 mod table_map;
 mod time;
+pub mod timings;
 pub mod transfer;
 mod watermark;
 mod worker;

@@ -5,6 +5,8 @@ use std::time::Duration;
 use embank_rows::{Invalid, KeptGradient, require};
 use serde::{Deserialize, Serialize};
 
+use crate::timings::WRITER_HEARTBEAT;
+
 /// Which rows a table keeps. The default keeps all of them for ever. It can be changed while the table trains.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -43,7 +45,6 @@ impl Retention {
     const HOLDS_A_TTL: u32 = 16;
     const HEARTBEATS_A_TTL: u32 = 32;
     const MIN_HEARTBEAT: Duration = Duration::from_millis(50);
-    const MAX_HEARTBEAT: Duration = Duration::from_secs(30);
     /// A busy machine or network may delay any update by this much.
     const HITCH: Duration = Duration::from_secs(2);
 
@@ -75,7 +76,7 @@ impl Retention {
     /// A host that trains the table reports its [`crate::Progress`] to every shard at least this often, even when idle.
     pub fn heartbeat(&self) -> Duration {
         let ttl = self.time_to_live().unwrap_or(Duration::MAX);
-        (ttl / Self::HEARTBEATS_A_TTL).clamp(Self::MIN_HEARTBEAT, Self::MAX_HEARTBEAT)
+        (ttl / Self::HEARTBEATS_A_TTL).clamp(Self::MIN_HEARTBEAT, WRITER_HEARTBEAT)
     }
 
     /// Every cut is an entry that was logged at least this long ago. So no expiry has overtaken a younger update,

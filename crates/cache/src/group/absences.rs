@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embank_rows::ShardId;
+use embank_wire::timings::TIME_TO_REDIAL;
 use embank_wire::{Absence, Error, Time};
 
 use super::Group;
@@ -18,8 +19,6 @@ use crate::config::Mode;
 
 /// A question about a round repeats its first part, so it is asked no more often than this.
 const QUESTION_INTERVAL: Duration = Duration::from_millis(250);
-/// What has ended this host's connection may have ended the others' too, and they get as long as ever to come back.
-const TIME_TO_REDIAL: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Absences {
@@ -59,6 +58,7 @@ impl Absences {
         let notices = shards.iter().map(naming).collect::<Option<Vec<_>>>()?;
         // Later rounds may be waiting only because the earliest is.
         let step = notices.iter().map(|it| it.0.step).min()?;
+        // What has ended this host's connection may have ended the others' too, and they get as long as ever to come back.
         let settled =
             notices.iter().filter(|it| self.relinked_at.max(self.reached_at) + TIME_TO_REDIAL <= it.1);
         let mut hosts = BTreeSet::from_iter(settled.flat_map(|it| others(&it.0.gone)));

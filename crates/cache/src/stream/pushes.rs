@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use embank_rows::TableId;
+use embank_wire::timings::{WRITER_EXPIRY, WRITER_HEARTBEAT};
 use embank_wire::{Attempt, Error, Push, Refusal, RequestBody, RequestId, Sequence, Subject, Time, WriterId};
 
 use super::backoff::Backoff;
@@ -18,6 +19,8 @@ use super::writer::{Incarnation, Writer};
 /// A writer that has missed so many heartbeats may have been forgotten, which would leave the outcome of its next push
 /// in doubt. So that push waits for the shard's word on the writer.
 const LONGEST_SILENCE: Duration = Duration::from_secs(45);
+const _: () = assert!(LONGEST_SILENCE.as_millis() > WRITER_HEARTBEAT.as_millis());
+const _: () = assert!(LONGEST_SILENCE.as_millis() < WRITER_EXPIRY.as_millis());
 
 /// A late refusal may tell of a gap before the oldest push. This many in a row are a reason to ask the shard.
 const MAX_GAPS: u32 = 4;

@@ -7,11 +7,12 @@ use std::time::Duration;
 use embank_rows::TableId;
 use embank_wire::Time;
 use embank_wire::activity::{Activity, Holdings, HostSteps, TableTraffic, WorkerReport};
+use embank_wire::timings::ROUTES_HEARTBEAT;
 
 use super::shared::Shared;
 
 /// Reports ride on the coordinator's heartbeats, so this makes one for every second heartbeat.
-const REPORT_INTERVAL: Duration = Duration::from_millis(750);
+const REPORT_INTERVAL: Duration = Duration::from_millis(ROUTES_HEARTBEAT.as_millis() as u64 * 3 / 2);
 /// A report has the traffic of so many tables at most. The others' waits until it is among the largest.
 const MAX_TABLES: usize = 1024;
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use embank_wire::Role;
 use embank_wire::control::{Answer, Call};
+use embank_wire::timings::ROUTES_HEARTBEAT;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
@@ -18,7 +19,7 @@ use crate::error::{Error, Result, link_error};
 use crate::options::backoff;
 
 /// Three missed heartbeats. A coordinator may die with a primary, and then this is part of the stall.
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(1_500);
+const SILENCE_TIMEOUT: Duration = ROUTES_HEARTBEAT.saturating_mul(3);
 
 /// Sends the coordinators' news of the cluster to the router, for as long as the runtime lives.
 pub(super) async fn watch(shared: Arc<Shared>, coordinators: Vec<String>, events: mpsc::Sender<Event>) {

@@ -13,6 +13,7 @@ use embank_placement::{Change, ClusterMap};
 use embank_rows::ShardId;
 use embank_wire::control::{Answer, Call, Listing};
 use embank_wire::frame::MAX_BODY_BYTES;
+use embank_wire::timings::{COORDINATOR_TIMEOUT, ROUTES_HEARTBEAT};
 use embank_wire::{Access, Cause, Error, Role, Routes, ServerId, Time};
 
 use super::status::STORE_IS_SILENT;
@@ -22,13 +23,14 @@ use crate::seats::Seat;
 
 /// The status is wanted most when the store is in trouble.
 const STORE_TIMEOUT: Duration = Duration::from_secs(1);
+const _: () = assert!(STORE_TIMEOUT.as_millis() < COORDINATOR_TIMEOUT.as_millis());
 /// The largest that a worker has to send is a report with counts for 4,096 shards and 1,024 tables.
 const MAX_WORKER_FRAME_BYTES: usize = 64 << 10;
 /// A caller that does not take its answer in this time is disconnected, which frees the answer.
 const SEND_TIMEOUT: Duration = Duration::from_secs(30);
-const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a call waits for news from the servers. Its caller then asks again, and knows what is missing.
 const SERVERS_TIMEOUT: Duration = Duration::from_millis(1500);
+const _: () = assert!(SERVERS_TIMEOUT.as_millis() < COORDINATOR_TIMEOUT.as_millis());
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link, seat: &Seat) -> Result<()> {
@@ -148,8 +150,7 @@ async fn send_routes_once(coordinator: &Coordinator, mut link: Link) -> Result<(
     link.sender.queue(&Answer::Routes(Routes::clone(&coordinator.routes.borrow())))?;
     tokio::time::timeout(SEND_TIMEOUT, link.sender.flush()).await??;
     // Closing with a report unread would reset the connection, and might take the routes with it.
-    let _ =
-        tokio::time::timeout(KEEPALIVE_INTERVAL, link.receiver.receive_body(MAX_WORKER_FRAME_BYTES)).await;
+    let _ = tokio::time::timeout(ROUTES_HEARTBEAT, link.receiver.receive_body(MAX_WORKER_FRAME_BYTES)).await;
     Ok(())
 }
 
@@ -159,7 +160,7 @@ async fn stream_routes(coordinator: &Coordinator, mut link: Link) -> Result<()> 
     let (reporting, mut told_revision) = (coordinator.workers.join(link.peer), 0);
     loop {
         let changed = tokio::select! {
-            changed = tokio::time::timeout(KEEPALIVE_INTERVAL, routes.changed()) => changed,
+            changed = tokio::time::timeout(ROUTES_HEARTBEAT, routes.changed()) => changed,
             report = link.receiver.receive_at_most(MAX_WORKER_FRAME_BYTES) => {
                 reporting.add(report?, &coordinator.map());
                 continue;

@@ -38,12 +38,12 @@ use parking_lot::RwLock;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, watch};
 
-use self::connections::buffers::Buffers;
 use self::capacity::Capacity;
-use self::data_dir::DataDir;
-use self::replica::HostedReplica;
-use self::metrics::ServerMetrics;
+use self::connections::buffers::Buffers;
 use self::connections::replies::ReplyQueues;
+use self::data_dir::DataDir;
+use self::metrics::ServerMetrics;
+use self::replica::HostedReplica;
 pub use self::startup::run;
 use crate::listeners::Addresses;
 use crate::messages::{CoordinatorMessage, Identity};

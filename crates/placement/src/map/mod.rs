@@ -331,4 +331,3 @@ impl ClusterMap {
         machine(one) != machine(other)
     }
 }
-

@@ -68,4 +68,3 @@ pub struct NotedIntent {
     /// The only coordinator that may take the second step on the strength of it.
     pub by: CoordinatorId,
 }
-

@@ -66,4 +66,3 @@ pub enum ServerState {
     /// It has been silent for too long.
     Dead,
 }
-

@@ -64,4 +64,3 @@ impl ClusterSettings {
         self.failure_timeout * 8 / 10
     }
 }
-

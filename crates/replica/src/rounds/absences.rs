@@ -4,14 +4,12 @@
 //! gone. Nothing here ends a round: it only tells the other hosts that waiting is in vain.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
+use embank_wire::timings::TIME_TO_REDIAL;
 use embank_wire::{JobId, Time, WriterId};
 
 use crate::interface::ConnectionId;
 
-/// A host whose connection was merely reset is back well within this time.
-const GONE_AFTER: Duration = Duration::from_secs(5);
 /// So many ended connections are remembered. Those of the oldest writers are forgotten first.
 const MAX_ENDED: usize = 4096;
 
@@ -57,7 +55,7 @@ impl Absences {
     pub fn gone(&self, job: JobId, missing: &[u32], now: Time) -> Vec<u32> {
         let of_job = self.seats.values().filter(|seat| seat.job == job && missing.contains(&seat.host));
         let newest = BTreeMap::from_iter(of_job.map(|seat| (seat.host, seat.ended_at)));
-        let has_gone = |ended_at: Option<Time>| ended_at.is_some_and(|at| at + GONE_AFTER <= now);
+        let has_gone = |ended_at: Option<Time>| ended_at.is_some_and(|at| at + TIME_TO_REDIAL <= now);
         newest.into_iter().filter(|&(_, ended_at)| has_gone(ended_at)).map(|(host, _)| host).collect()
     }
 }

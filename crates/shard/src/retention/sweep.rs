@@ -8,6 +8,7 @@ use std::time::Duration;
 use embank_planted::planted;
 use embank_rows::{RowId, TableId, mix};
 use embank_store::{Row, RowCursor, RowHeader};
+use embank_wire::timings::NEWS_INTERVAL;
 use embank_wire::{LogIndex, RemovalCause, Retention, Staleness};
 
 use crate::apply::entry::LogEntry;
@@ -29,8 +30,9 @@ const BATCH_BYTES: u64 = 4 << 20;
 /// A table keeps count of so many candidates for each of its rows, and of [`MIN_CANDIDATES`] on each shard in any case.
 const CANDIDATES_A_ROW: u64 = 4;
 const MIN_CANDIDATES: u64 = 1 << 16;
-/// A first `max_rows` comes into force after this long. A worker that holds updates hears from a shard within a second.
+/// A first `max_rows` comes into force after this long, by which time every host that holds updates has heard of it.
 const LIMIT_NOTICE: Duration = Duration::from_secs(2);
+const _: () = assert!(LIMIT_NOTICE.as_millis() >= 2 * NEWS_INTERVAL.as_millis());
 
 /// One walk over one table.
 pub struct Sweep {

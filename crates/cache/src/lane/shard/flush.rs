@@ -1,8 +1,7 @@
 //! Sending what rows hold outside any step: when a trainer asks for it, and when it has been held for too long.
 
-use std::time::Duration;
-
 use embank_wire::Time;
+use embank_wire::timings::NEWS_INTERVAL;
 
 use super::Shard;
 use crate::command::Ticket;
@@ -14,9 +13,6 @@ use crate::lane::directory::Slot;
 use crate::lane::writing::{drop_copies, push_held};
 use crate::stream::{Outgoing, Pushes};
 
-/// A host that holds updates asks for news after so long without any, whatever its `max_read_delay` is. A new `max_rows`
-/// comes into force after twice this at the soonest.
-const NEWS_INTERVAL: Duration = Duration::from_secs(1);
 /// A solo flush sends the rows of a full cache in so many waves, two at a time, so that its pushes take little memory.
 const FLUSH_WAVES: u64 = 16;
 /// A smaller wave would not be worth its round trip.

@@ -43,4 +43,3 @@ pub(super) async fn accept(server: Arc<Server>, mut listener: Listener) {
         });
     }
 }
-

@@ -10,13 +10,14 @@ use embank_rows::{ShardId, TableId};
 use embank_shard::{Deletion, LogEntry, Shard};
 use embank_wire::control::{DeletionId, ServerAnswer, ServerCall};
 use embank_wire::frame::{MAX_BODY_BYTES, read_message};
+use embank_wire::timings::SERVER_TIMEOUT;
 use embank_wire::transfer::{JobId, TableStats, TransferReply, TransferRequest};
 use embank_wire::{ClusterId, Fence, FenceStage, History, Refusal, Role};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
-use crate::server::Server;
 use super::buffers::Pace;
+use crate::server::Server;
 use crate::server::replica::HostedReplica;
 
 /// Each call of a transfer takes one of Tokio's 512 blocking threads, and in an outage keeps it. The same threads look up
@@ -24,6 +25,7 @@ use crate::server::replica::HostedReplica;
 static TRANSFER_THREADS: Semaphore = Semaphore::const_new(128);
 /// A call that gets no thread for this long is refused as busy.
 const THREAD_TIMEOUT: Duration = Duration::from_secs(2);
+const _: () = assert!(THREAD_TIMEOUT.as_millis() < SERVER_TIMEOUT.as_millis());
 /// Ample for a call that names all tables.
 const MAX_COUNTER_FRAME_BYTES: usize = 64 << 10;
 /// The same with their candidates, and a position for each.

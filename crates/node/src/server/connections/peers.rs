@@ -16,9 +16,9 @@ use embank_wire::{Epoch, Malformed, Role, ServerId};
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
-use crate::server::Server;
 use super::mailbox::Mailbox;
 use crate::messages::{CoordinatorMessage, Identity, PeerHello, Purpose, Witness};
+use crate::server::Server;
 
 /// Well above what a replica has in flight, unless it is sending again to a peer that has stopped reading.
 const MAX_QUEUED_BYTES: usize = 128 << 20;
@@ -130,7 +130,12 @@ async fn send_until_broken(
 }
 
 /// Tries once to pass a map or marks on to another server, at the address that it has in `map`.
-pub(in crate::server) async fn pass_on(server: Arc<Server>, map: Arc<ClusterMap>, to: ServerId, purpose: Purpose) {
+pub(in crate::server) async fn pass_on(
+    server: Arc<Server>,
+    map: Arc<ClusterMap>,
+    to: ServerId,
+    purpose: Purpose,
+) {
     let Some(entry) = map.servers.get(&to) else { return };
     let hello = PeerHello { to: Identity { server: to, ..server.identity }, purpose };
     let pass = async {

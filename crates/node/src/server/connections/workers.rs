@@ -15,12 +15,12 @@ use embank_wire::{
 };
 use tokio::time::{Sleep, sleep};
 
-use crate::server::Server;
 use super::buffers::{Frame, Pace};
 use super::mailbox::FRAME_BYTES;
 use super::replies::ReplyQueue;
 use crate::planted_bugs::{note_request, stall_all};
 use crate::seats::Seat;
+use crate::server::Server;
 
 /// How long one frame may keep its thread, which also has other connections' handshakes and heartbeats to see to.
 const LONGEST_TURN: Duration = Duration::from_millis(5);

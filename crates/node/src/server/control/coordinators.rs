@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, bail, ensure};
 use embank_link::{Error, Link, Security};
 use embank_placement::{ClusterMap, ClusterSettings, Relation};
+use embank_wire::timings::DENIAL_GRACE;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -22,8 +23,6 @@ const JOIN_TIMEOUT: Duration = Duration::from_secs(30);
 const SILENCE_TIMEOUTS: u32 = 2;
 /// How long a start waits for the coordinators to hear of it.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_millis(500);
-/// How long a server whose token was refused waits for the coordinators that do not answer.
-const DENIAL_GRACE: Duration = Duration::from_secs(3);
 
 /// Tells every coordinator, until it has had this run's first report, that the folder's copies are on their way.
 /// Reading them can take minutes, in which nobody must give those shards up.

@@ -7,8 +7,8 @@ use std::time::Duration;
 use embank_placement::{ClusterMap, MapSaves};
 use tokio::sync::watch;
 
-use crate::server::Server;
 use crate::host;
+use crate::server::Server;
 
 /// A disk that is full to the last byte is tried again this often.
 const RETRY_DELAY: Duration = Duration::from_millis(200);

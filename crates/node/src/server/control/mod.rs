@@ -165,4 +165,3 @@ fn handle_message(server: &Server, reporter: &mut Reporter, message: Coordinator
     }
     Ok(())
 }
-

@@ -12,11 +12,11 @@ use embank_placement::Position;
 use embank_rows::ShardId;
 use embank_store::{Command, Completion, Disk, DiskConfig, RealFs, Recovered, wait_for_room};
 
-use crate::server::Server;
-use crate::server::capacity::POLL_INTERVAL;
 use super::disk_queue::{DiskQueue, DiskRequest, Shutdown};
 use super::former_copy::FormerCopy;
 use super::hosted::HostedReplica;
+use crate::server::Server;
+use crate::server::capacity::POLL_INTERVAL;
 
 /// How long a server whose disk has failed waits for its other replicas' syncs, which are likely to fail too.
 const LAST_BATCH_TIMEOUT: Duration = Duration::from_millis(500);

@@ -7,8 +7,8 @@ use std::sync::{Arc, Weak};
 
 use embank_store::{DirectReader, ExtentDirectory, Fetch, Purpose};
 
-use crate::server::Server;
 use super::hosted::HostedReplica;
+use crate::server::Server;
 
 /// Its queue needs no bound, since the replica bounds what it asks for. The thread ends with it.
 pub(super) struct Fetcher(Sender<Fetch>);

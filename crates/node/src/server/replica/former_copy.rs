@@ -7,8 +7,8 @@ use anyhow::{Context, bail, ensure};
 use embank_placement::{FormerRows, Position};
 use embank_store::{Command, Completion, Disk, DiskConfig, RealFs};
 
-use crate::server::Server;
 use super::hosted::HostedReplica;
+use crate::server::Server;
 
 const CHECKED_AT_ONCE_BYTES: usize = 1 << 20;
 
@@ -102,7 +102,8 @@ impl FormerCopy {
         if let Some(damage) = found.damage {
             bail!("they are damaged: {damage}");
         }
-        let (tip, (epoch, index)) = (self.rows.tip.context("it is not known where their log ends")?, found.last);
+        let (tip, (epoch, index)) =
+            (self.rows.tip.context("it is not known where their log ends")?, found.last);
         ensure!(Position { epoch, index } >= tip, "their log ends at entry {index}, not {}", tip.index);
         ensure!(
             found.manifest.is_some() || found.base.1.0 == 0,

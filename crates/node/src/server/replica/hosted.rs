@@ -14,12 +14,12 @@ use embank_wire::{Full, Refusal, ReplyBody, Time};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
 
-use crate::server::Server;
 use super::disk_queue::{DiskQueue, Ending, Shutdown, Synced};
 use super::fetcher::Fetcher;
-use crate::server::connections::peers::Peers;
-use crate::server::capacity::POLL_INTERVAL;
 use crate::host;
+use crate::server::Server;
+use crate::server::capacity::POLL_INTERVAL;
+use crate::server::connections::peers::Peers;
 
 /// How long an operator's call waits for a commit. In an outage none comes, and its caller has long hung up.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(30);

@@ -14,12 +14,12 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::AbortHandle;
 
-use super::connections::buffers::Buffers;
 use super::capacity::{self, Capacity};
-use super::data_dir::DataDir;
-use super::metrics::ServerMetrics;
+use super::connections::buffers::Buffers;
 use super::connections::replies::ReplyQueues;
 use super::control::coordinators::{first_contact, say_starting};
+use super::data_dir::DataDir;
+use super::metrics::ServerMetrics;
 use super::{Server, ServerConfig, connections, control};
 use crate::listeners::Listeners;
 use crate::messages::{CoordinatorMessage, Join, Joined, Witness};

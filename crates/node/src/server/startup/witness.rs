@@ -11,9 +11,9 @@ use embank_wire::{Role, ServerId};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
-use crate::server::data_dir::DataDir;
-use crate::server::connections::peers::dial;
 use crate::messages::{Identity, Join, PeerHello, Purpose, Witness};
+use crate::server::connections::peers::dial;
+use crate::server::data_dir::DataDir;
 
 /// An ordinary start is over by then, and its callers have waited to be served.
 const GRACE: Duration = Duration::from_secs(2);
