@@ -130,7 +130,7 @@ impl Capacity {
 
     /// Notes that more or less can be reclaimed.
     pub fn count_reclaimable(&self, before: u64, after: u64) {
-        self.reclaimable_bytes.fetch_add(after.wrapping_sub(before), Relaxed);
+        recount(&self.reclaimable_bytes, before, after);
     }
 
     pub fn free_memory_bytes(&self) -> u64 {
@@ -148,9 +148,7 @@ impl Capacity {
 
     /// Notes that one replica can leave more or less on disk.
     pub fn count_spillable(&self, before: u64, after: u64) {
-        if before != after {
-            self.spillable_bytes.fetch_add(after.wrapping_sub(before), Relaxed);
-        }
+        recount(&self.spillable_bytes, before, after);
     }
 
     /// The part of the free memory that is for a replica which owes so much. What is owed comes first, and the rest is
@@ -165,23 +163,17 @@ impl Capacity {
 
     /// Notes that one replica owes more or less.
     pub fn count_owed(&self, before: u64, after: u64) {
-        if before != after {
-            self.owed_bytes.fetch_add(after.wrapping_sub(before), Relaxed);
-        }
+        recount(&self.owed_bytes, before, after);
     }
 
     /// Notes that one replica has more or less to save.
     pub fn count_unsaved(&self, before: u64, after: u64) {
-        if before != after {
-            self.unsaved_bytes.fetch_add(after.wrapping_sub(before), Relaxed);
-        }
+        recount(&self.unsaved_bytes, before, after);
     }
 
     /// Notes that one replica's compactions may need more or less.
     pub fn count_compaction(&self, before: u64, after: u64) {
-        if before != after {
-            self.compaction_bytes.fetch_add(after.wrapping_sub(before), Relaxed);
-        }
+        recount(&self.compaction_bytes, before, after);
     }
 
     /// Has the [ballast](super::data_dir::ballast) lend its room if the disk is short of it, because rows are about to be removed.
@@ -208,9 +200,7 @@ impl Capacity {
 
     /// Notes that one replica has grown or shrunk.
     pub fn count_memory(&self, before: u64, after: u64) {
-        if before != after {
-            self.rows_bytes.fetch_add(after.wrapping_sub(before), Relaxed);
-        }
+        recount(&self.rows_bytes, before, after);
     }
 
     /// Extents may use part of the reserve, since saving rows lets a log be trimmed.
@@ -226,6 +216,13 @@ impl Capacity {
 
     fn rows_budget_bytes(&self) -> u64 {
         self.memory_budget_bytes.saturating_sub(self.overhead_bytes.load(Relaxed))
+    }
+}
+
+/// Replaces one replica's part of a `total`. All data threads share that, so it is written only if it changes.
+fn recount(total: &AtomicU64, before: u64, after: u64) {
+    if before != after {
+        total.fetch_add(after.wrapping_sub(before), Relaxed);
     }
 }
 

@@ -56,7 +56,7 @@ pub(in crate::server) struct Buffers {
 }
 
 /// A frame's body, which takes up room in the pool until this is dropped.
-pub(super) struct Frame<'a> {
+pub(in crate::server) struct Frame<'a> {
     pub body: Bytes,
     room: Option<SemaphorePermit<'a>>,
     lane: Option<SemaphorePermit<'a>>,
@@ -64,7 +64,7 @@ pub(super) struct Frame<'a> {
 
 /// Tells a connection whose link is full. Its requests may be in one long frame, or behind many short ones.
 #[derive(Default)]
-pub(super) struct Pace {
+pub(in crate::server) struct Pace {
     lag: Duration,
 }
 

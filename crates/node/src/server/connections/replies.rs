@@ -21,7 +21,7 @@ pub(in crate::server) struct ReplyQueues {
 }
 
 /// One connection's replies.
-pub(super) struct ReplyQueue {
+pub(in crate::server) struct ReplyQueue {
     pub gatherer: Mutex<Gatherer>,
     /// Notified when its replies fall due.
     notify: Notify,
@@ -31,7 +31,7 @@ pub(super) struct ReplyQueue {
 }
 
 /// Room for a reply that a replica is about to make. It is given back once the reply is in its queue.
-pub(super) struct Reservation(Arc<ReplyQueue>, usize);
+pub(in crate::server) struct Reservation(Arc<ReplyQueue>, usize);
 
 impl ReplyQueues {
     pub fn new(buffers: Arc<Buffers>) -> Self {

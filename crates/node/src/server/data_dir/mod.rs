@@ -114,8 +114,7 @@ impl DataDir {
             if !self.replica_path(shard).exists() {
                 self.put_back(shard)?;
             } else if is_new {
-                remove_note(&self.former_path(shard))?;
-                self.set_aside_from(&self.former_path(shard), shard)?;
+                self.set_former_aside(shard)?;
             }
         }
         self.record.identity = Some(identity);
@@ -236,8 +235,13 @@ impl DataDir {
         self.set_aside_from(&self.replica_path(shard), shard)
     }
 
-    /// The same, for any `folder` of that shard.
-    pub fn set_aside_from(&self, folder: &Path, shard: ShardId) -> std::io::Result<PathBuf> {
+    /// The same, for its former copy.
+    pub fn set_former_aside(&self, shard: ShardId) -> std::io::Result<PathBuf> {
+        remove_note(&self.former_path(shard))?;
+        self.set_aside_from(&self.former_path(shard), shard)
+    }
+
+    fn set_aside_from(&self, folder: &Path, shard: ShardId) -> std::io::Result<PathBuf> {
         let suffixes = std::iter::once(String::new()).chain((2..).map(|number| format!(".{number}")));
         let mut names = suffixes.map(|suffix| self.path().join(format!("{ORPHAN}{shard}{suffix}")));
         let orphan = names.find(|name| !name.exists()).expect("some name is free");
@@ -300,9 +304,9 @@ impl DataDir {
 }
 
 /// Leaves in `folder` only a replica's own files, before it is one again or goes to an operator.
-fn remove_note(folder: &Path) -> io::Result<()> {
+fn remove_note(folder: &Path) -> std::io::Result<()> {
     match std::fs::remove_file(folder.join(TIP_FILE)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
         removed => removed,
     }
 }

@@ -36,7 +36,7 @@ pub(super) struct DiskQueue {
 }
 
 /// A last sync that is under way.
-pub(super) struct Synced(Receiver<()>);
+pub(in crate::server) struct Synced(Receiver<()>);
 
 impl DiskQueue {
     pub fn new(requests: Sender<DiskRequest>) -> Self {

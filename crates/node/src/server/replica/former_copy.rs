@@ -1,7 +1,7 @@
 //! The files of a replica's [`FormerRows`].
 
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
 use embank_placement::{FormerRows, Position};
@@ -49,7 +49,8 @@ impl FormerCopy {
         server.capacity.count_reclaimable(self.bytes, 0);
         let path = server.data_dir.former_path(self.rows.shard);
         if let Err(error) = self.check(&path, server.replica_files) {
-            let orphan = path.exists().then(|| self.set_aside(server)).transpose()?;
+            let orphan =
+                path.exists().then(|| server.data_dir.set_former_aside(self.rows.shard)).transpose()?;
             tracing::error!(
                 shard = self.rows.shard.0,
                 ?orphan,
@@ -76,7 +77,7 @@ impl FormerCopy {
             return Ok(());
         }
         if server.map().is_some_and(|map| self.rows.were_given_up(&map)) {
-            let orphan = self.set_aside(server)?;
+            let orphan = server.data_dir.set_former_aside(self.rows.shard)?;
             tracing::error!(
                 ?orphan,
                 "a replica's old rows may have updates that an accepted loss gave up: they are set aside, and may be deleted"
@@ -116,11 +117,5 @@ impl FormerCopy {
                 _ => bail!("an extent is damaged"),
             }
         }
-    }
-
-    fn set_aside(&self, server: &Server) -> io::Result<PathBuf> {
-        let path = server.data_dir.former_path(self.rows.shard);
-        remove_note(&path)?;
-        server.data_dir.set_aside_from(&path, self.rows.shard)
     }
 }

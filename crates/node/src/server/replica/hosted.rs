@@ -67,7 +67,7 @@ struct Running {
 
 impl HostedReplica {
     /// Starts the replica that `found` describes.
-    pub fn start(
+    pub(super) fn start(
         server: Arc<Server>,
         shard: ShardId,
         found: Recovered,
