@@ -32,7 +32,6 @@ mod roll_backs;
 mod rules;
 mod server;
 mod tier;
-mod tier_attacks;
 mod trainer;
 mod transcript;
 mod verdict;

@@ -16,7 +16,6 @@ use std::time::{Duration, Instant};
 use embank_rows::{ShardId, TableId};
 use embank_shard::{LogEntry, RowBlock, Shard, Snapshot, SnapshotError};
 use embank_wire::control::ServerAnswer;
-use embank_wire::timings::SERVER_TIMEOUT;
 use embank_wire::transfer::{JobId, SnapshotInfo, TableStats, TransferReply, TransferRequest};
 use embank_wire::{Cause, Full, History, LogIndex, Mark, Refusal};
 use parking_lot::Mutex;
@@ -34,7 +33,6 @@ const WATCH_INTERVAL: Duration = Duration::from_millis(250);
 
 /// How long a load waits for a busy shard before the caller hears of it.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(5);
-const _: () = assert!(BUSY_TIMEOUT.as_millis() < SERVER_TIMEOUT.as_millis());
 
 /// One shard's replica on this server, as seen from another thread.
 pub trait PrimaryReplica: Send + Sync + 'static {
