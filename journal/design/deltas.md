@@ -121,3 +121,33 @@ These are seconds for deltas of about 4.5 million rows of 64 floats, from one ru
 
 Visiting by shard scatters a lookup's writes, and at first took 13,312 ids from 3.1 to 4.0 ms. Prefetching the output, and finding a burst's places before any of its rows, brought that to 2.9 ms.
 On a single core the 99th percentile during a delta got worse, from 26 to about 40 ms.
+
+## The cost of deltas
+
+`make bench CASE=serving` measures this, with `f32`. A delta's time follows the rows that changed. These are medians of five deltas of rows of 64 floats,
+from an idle cluster on one quiet 32-core virtual machine, written to memory:
+
+| Rows in the table | Full export | 0 changed | 1,000 changed | 10,000 changed | 100,000 changed |
+|---|--:|--:|--:|--:|--:|
+| 2 million | 0.5 s | 6 ms | 6 ms | 14 ms | 53 ms |
+| 20 million | 4.0 s | 6 ms | 7 ms | 15 ms | 67 ms |
+
+A full export gives way to training, as a checkpoint does. A delta runs at full speed, and `--every` sets its share of the time.
+Below, a synchronous job of 4 hosts shared 6 cores with 4 servers, on a busy machine. The exporter and the reader had one more core each. The last two lines are from
+a quiet machine, with 26 cores and 3 more each. There was a delta every 10 s.
+The last column compares each of nine deltas with the moments around it, since the machine was too noisy for longer windows.
+
+| Table | The model takes | Deltas go to | Rows in a delta | Export | Reader | Training loses, of 10 s |
+|---|--:|---|--:|--:|--:|--:|
+| 20 million rows of 32 floats | 0 | Memory | 5.9 million | 1.5 s | 3.3 s | 0.22 s |
+| 7 million of 64 | 0 | The servers' disk | 4.1 million | 3.2 s | 2.7 s | 0.45 s |
+| 12 million of 64 | 20 ms | Memory | 3.3 million | 1.8 s | 2.2 s | 0.13 s |
+| 20 million of 64 | 0 | Memory | 5.0 million | 1.2 s | 3.2 s | 0.33 s |
+| 20 million of 64 | 0 | The servers' disk | 5.0 million | 2.7 s | 2.8 s | 1.65 s |
+
+So training kept 97% to 99% of its speed when deltas stayed off the servers' disk, and **as little as 84% when they shared it.** If deltas take longer than `--every`, they run back to back and you pay that all
+the time: raise it. Give the exporter a disk of its own, or S3. These runs were on loopback. On a slow network, count each delta's bytes against the servers' links, since
+all rows pass through the one exporter with their optimizer state, whatever the `--dtype`.
+
+The reader opened 20 million rows in 2 s. With 8 cores, it applied 4.5 million rows of 64 floats in 0.9 s, while two threads looked up rows without a pause and took 5 ms for 13,312 ids at the
+99th percentile. On a single core, which lookups must share with the delta, that percentile was 30 to 70 ms.

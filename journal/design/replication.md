@@ -121,3 +121,10 @@ and is cut off from the coordinators *and so is one of its workers*. That is now
 - If one holder is gone for good and the other restarts before the repair, the shard waits for `accept-loss`. The audit asked whether the last commit that the coordinator heard of could vouch instead. It cannot: a disk that is old by a tenth of a second would pass, and lose acknowledged updates in silence.
 - A hiccup of over a second costs a failover. On 16 servers running flat out on virtual machines that happened in two runs of three. `--failure-timeout` trades it against the stall after a real crash.
 - Placement counts copies, not bytes. Shards are equal by hashing, but servers of different sizes get equal shares.
+
+## Figures of the checks
+
+At a745ba7, `make sim SIM='--seeds 100000'` had no failure. Those seeds hold 2.7 million faults, 1.8 million changes of pair, 148,318 disks that lost data, and 130 million checked reads.
+With three servers, four epochs, two restarts, one old disk and one stale report, none of the model's 57.6 million states lost a commit or served a stale read. Nor did any of 8.9 million with three epochs and any planned switch.
+
+A crash stalled training for 0.08 to 0.16 s on a server of 41 MiB, and for 0.18 to 0.41 s at 6.8 GiB, because Linux frees a process's memory before it closes its sockets. A server that is found by its silence costs about 1.1 s.

@@ -2,6 +2,10 @@
 //!
 //! It takes one round trip to each server, and nothing is logged. The caller keeps its job from closing a round meanwhile,
 //! so every shard is cut after the same step.
+//!
+//! Afterwards each shard narrows its snapshot to the rows that changed since the last manifest. A snapshot that reaches
+//! its bound before it is read is dropped. A shard that has lost its snapshot begins another, which counts only if
+//! nobody has written the tables since the cut.
 
 use std::collections::BTreeMap;
 use std::sync::mpsc::{RecvTimeoutError, Sender, channel};

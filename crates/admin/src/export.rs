@@ -1,4 +1,8 @@
 //! Writes a live table as safetensors: all of it, or what has changed since an earlier export.
+//!
+//! A full export gives way to training, as a checkpoint does, and a delta runs at full speed. All rows pass through the
+//! one exporter with their optimizer's state, whatever the `--dtype`. The parts of a killed export go once the next one
+//! is complete. `journal/design/deltas.md` has the costs.
 
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 

@@ -2,6 +2,24 @@
 //!
 //! A table that is dropped meanwhile is left out. If another has taken its name, a further pass over the shards adds that
 //! one, and whatever else has changed since the pass before.
+//!
+//! A shard adds one file to those of the latest checkpoint, with its changed rows and removed ids. It writes all its
+//! rows instead if:
+//!
+//! - that checkpoint is of another cluster or history, or of a log that the shard never had;
+//! - a table's optimizer state has been reset since;
+//! - its changes outweigh its first file, or it has too many files;
+//! - it no longer knows which rows it has removed: it has lost more than it has, or was restarted or copied after
+//!   losing some;
+//! - a file that it would share is damaged or cannot be read, which brings a warning.
+//!
+//! If a primary fails meanwhile, its shard starts again. An accepted loss fails the checkpoint. It waits for closed
+//! tables until their restore has changed no row for a whole timeout, and is refused if it would have no table while
+//! the latest has any.
+//!
+//! A job's save takes only its own tables, and fails if one is replaced. In the background it checks shared files after
+//! it has written its own. If one is damaged it fails, and leaves an empty file `damaged-N`, so that the next one
+//! writes all rows.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};

@@ -5,6 +5,10 @@
 //!
 //! Nothing can stop a writer that has stalled from adding its manifest late. So an empty file marks each manifest as
 //! unconfirmed, from before its writer last checks the lock until that writer has settled it.
+//!
+//! A writer that has lost the lock takes its manifest back, unless that is whole and still the latest. If a prune began
+//! before such a late manifest came, no checkpoint builds on it, no prune counts it, and it is listed only while it has
+//! all its files.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

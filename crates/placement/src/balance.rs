@@ -2,6 +2,11 @@
 //!
 //! A copy moves by way of a learner, so a planned move never leaves a shard with fewer than two
 //! whole copies. The pair changes by [switches](Placement::switch), so training goes on after any step.
+//!
+//! Copies are kept within one of each other on all servers, as far as machines allow, and then the primaries are evened
+//! out. A learner is first marked as awaited, and switched in once its primary reports that it has all that is
+//! committed. A primary that is to leave changes places with its backup first, and a drained one does so before any row
+//! is copied.
 
 use std::collections::{BTreeMap, VecDeque};
 

@@ -5,7 +5,9 @@
 //! standby takes over when most of them say that the leader no longer answers, or cannot reach the store.
 //!
 //! The store may have been restored from a backup, which only the servers can tell. So a coordinator that has just
-//! started changes no shard and no table until it has heard from them.
+//! started changes no shard and no table until it has heard from them:
+//! until every holder has reported or been declared dead, none has a newer map, and some shard has an eligible
+//! primary.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -3,6 +3,9 @@
 //! A primary must have logged every committed entry, and the active epoch must be unable to commit
 //! more once that primary has joined a later one. A disk alone proves neither, for it may be an old
 //! copy. Each rule below stays true as time passes, so it does not matter how stale a candidate's report is.
+//!
+//! A holder that an operator has declared gone with `embank forget` counts as one that has restarted with an empty
+//! disk.
 
 use embank_planted::planted;
 use embank_wire::Epoch;

@@ -2,6 +2,9 @@
 //!
 //! Should both holders be lost meanwhile, they are all that is left, and an accepted loss starts from them. But they must
 //! never keep the new copy out. So their room is reported as free, and they go before the disk is full.
+//!
+//! A loss starts from them only if no running server has better rows, and if they prove sound when all of them are
+//! read. The simulator keeps no former rows, so `tests/cluster/test_former_copies.py` is what checks this.
 
 use embank_rows::ShardId;
 use embank_wire::ServerId;

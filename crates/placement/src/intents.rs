@@ -6,6 +6,10 @@
 //!
 //! Only the coordinator that noted an intent takes its second step. So while the store is down, that one knows whether the
 //! change can have been stored, and if not may confirm the old state by promising itself never to make it.
+//!
+//! If the store fails while a change is being stored, or while an intent's own coordinator is gone too, nobody can tell
+//! whether the change was made. Calls that declare what it would change are then unavailable until the store is back.
+//! Opening the table by its name alone works.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -3,6 +3,8 @@
 //! Every replica times its waits for its own disk, and every primary those for its followers. The part of a wait that
 //! is far beyond the cluster's usual one is *late*. Lateness between two servers may be the fault of either, so it
 //! counts against a server only if it has some with several partners, or with its own disk.
+//!
+//! The usual wait is the cluster's lower quartile, so load that all share is not late.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -2,6 +2,8 @@
 //!
 //! A failover does not wait for servers to save its map. If the power goes just then, and the store's copy is lost,
 //! the newest map that is left names an earlier pair. Nobody is eligible under it.
+//!
+//! Once every server has reported or is forgotten, the two best logs are taken for that epoch's holders.
 
 use embank_rows::ShardId;
 

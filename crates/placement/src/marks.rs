@@ -5,6 +5,9 @@
 //! *witnesses*, what it has committed. They save that, and report it until the map has as much.
 //!
 //! A mark is no more than a holder's own report that comes late, so it cannot make a sound shard pass for lost.
+//!
+//! So that every mark is heard, a shard whose holders have both restarted waits until every other server has reported
+//! or been declared dead.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -1,4 +1,20 @@
 //! What one coordinator has heard lately, and so whom it takes for dead. None of it is stored.
+//!
+//! The times here are for the default failure timeout of 1 s. `journal/design/failure-detection.md` has the reasons.
+//!
+//! - A server's connection ends and a new one is refused, or it has a new incarnation: it has crashed, and its shards
+//!   get new pairs at once. Linux frees a process's memory before it closes its sockets, so a server of tens of
+//!   gigabytes is more likely found by its silence.
+//! - It sends neither reports nor pings for 1 s: it is dead or paused, and its shards get new pairs.
+//! - Its connection is silent, but its pings arrive: the link is congested, and nothing is done for 30 s.
+//! - More than half are silent or refuse at once: the coordinator suspects itself, and waits 5 s.
+//! - A backup answers neither its primary nor its pings for 1.25 s: the two are kept apart for 10 s. If the next backup
+//!   fails too, within 45 s, the primary goes.
+//! - A learner gets nowhere for 8 s: its move is given up, and tried again later.
+//! - A replica has not run for 4 s, a sync takes 8 s, a disk is full for 2 s, maps do not reach a server, or it gets
+//!   SIGTERM: its shards go to servers that are well, if there are any. A full disk keeps them unless another server
+//!   has room for their rows, and the holder that stays can still write its log. After SIGTERM a primary serves on
+//!   while its backup replays.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -3,6 +3,9 @@
 //! The choice of a primary and the changes to the map are the real code. The replicas are reduced to
 //! their logs and leases. Any eligible pair may be proposed at any time, so no failure detector is
 //! trusted; servers hear of maps late or never; and one report may be arbitrarily old. So may any planned switch.
+//!
+//! No state may lose a commit or serve a stale read. The model has no rows, and so no retiring replicas, and only
+//! learners that are awaited.
 
 use embank_placement::eligibility::{Candidate, eligible};
 use embank_placement::{Durability, Incarnation, Learner, Member, Pair, Placement, Position};

@@ -1,4 +1,7 @@
 //! How a row's values or its gradient are written on the wire and in the log.
+//!
+//! Under `int8`, a row whose largest float is over 3.5 times its root mean square is looked up with a correction, which
+//! takes as many bytes again.
 
 use std::fmt;
 use std::str::FromStr;
@@ -16,7 +19,7 @@ const MIN_INT8_STEPS: usize = 36;
 /// Of a scale, in its second byte.
 const SIGN: u8 = 0x80;
 
-/// The encoding of a row of floats. Shards always keep `f32`.
+/// The encoding of a row of floats. How shards keep it is the table's [`crate::Storage`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Format {

@@ -2,6 +2,8 @@
 //!
 //! `journal/design/predicted-rows.md` and `journal/design/leases.md` have the runs behind the constants.
 //! Errors are root mean squares.
+//!
+//! Rows of under 64 floats are sent more finely, and so is a row that will serve many samples during its lease.
 
 use crate::compact::{Basis, Precision};
 use crate::ids::Version;

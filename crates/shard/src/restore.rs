@@ -5,6 +5,11 @@
 //!
 //! The primary then logs the removal of the rows that have changed since the checkpoint, and after that those of the
 //! checkpoint's rows that the table lacks. Both are ordinary changes, which the next delta carries.
+//!
+//! All rows are removed if the checkpoint's position is of another log, table or number of shards, or if the
+//! optimizer's state has been reset since. An heir with another width, optimizer, initialiser or storage inherits
+//! nothing. Extents and the cursors of deltas name the line's first id, and so go on, but the next checkpoint has all
+//! of an heir's rows. The simulator's mode `roll-backs` attacks all this.
 
 use embank_planted::planted;
 use embank_rows::{RowId, TableId};

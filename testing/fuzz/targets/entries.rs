@@ -66,7 +66,7 @@ fn write_seeds() {
             Step::Round(Some(embank_wire::Step(0)), vec![(row(table), 1.0); 2], 0.1),
             Step::Stage(RoundTag { step, hosts: 1, ..RoundTag::default() }, row(table), 1.0),
             Step::Read(peek, OpenTables::default(), LogIndex(0)),
-            // A negative sum of squares once made the next step's values NaN.
+            // A negative sum of squares would make the next step's values NaN.
             Step::WholeRow(row(table), 1.0, -1.0),
             Step::Push(row(table), 0.5, 0.1),
             Step::Load([[1; 20]; 2]),

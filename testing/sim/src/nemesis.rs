@@ -2,6 +2,11 @@
 //!
 //! It keeps to what is promised in one respect only. A second disk loses data only after the cluster
 //! has been whole since the first. Everything else may overlap.
+//!
+//! The faults are kills in the middle of a write; power cuts that tear and reorder sectors; wiped, old, corrupt, full,
+//! slow and failing disks; pauses; partitions in one direction or both; lost, late and repeated messages; congested
+//! links; hung replicas; refused connections; drifting clocks; drains; and the loss of coordinators and of etcd's
+//! replies.
 
 use std::time::Duration;
 

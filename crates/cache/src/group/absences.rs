@@ -3,6 +3,9 @@
 //! Only the shards' word counts: a call gives up once every shard that it waits for says that its round lacks another
 //! host, and that host has either gone or been waited for during the job's `host_timeout`. So a server that is slow or
 //! down is never taken for a missing host.
+//!
+//! Both times count from this host's own last new connection at the earliest. A planned handover does not restart
+//! `host_timeout`. A notice that is older than the deadline proves nothing, so the host asks again then.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

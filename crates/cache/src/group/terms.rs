@@ -2,6 +2,10 @@
 //!
 //! The host leaves its rounds as soon as one trainer asks. Each trainer may then hand over the step that it is in, which
 //! is applied without the other hosts. Once all have asked, and all is acknowledged, the next term begins.
+//!
+//! A term of one host still has rounds, since a host of an earlier term may yet flush. A step with no verdict yet goes
+//! again as an empty push. Under torchft the rows get a step only after `should_commit()`. If that differs between
+//! hosts, those that failed copy the dense weights from one that committed, and the rows lack their share of that step.
 
 use std::sync::Arc;
 use std::task::Poll;

@@ -1,6 +1,10 @@
 //! Whether a step counts. One objection makes it void for all trainers of all hosts.
 //!
 //! A synchronous job's hosts learn that in the step's round. In any other, the host's own trainers decide it.
+//!
+//! The objector's host sends first parts without gradients, marked as skipped. A shard then refuses the other hosts'
+//! first parts, and those take the step back. A host learns that nobody has objected from any answered peek, and adds
+//! nothing to its sums before that. So the rows get the bits of a step that all skipped.
 
 use std::task::Poll;
 

@@ -2,6 +2,9 @@
 //!
 //! A solo host pushes what a row holds before it reads the row, and the read waits for that push. So an answer never
 //! has to be merged with the host's own updates.
+//!
+//! Under `compact`, rows that several trainers look up unannounced travel as `int8`, whose rounding does not depend on
+//! which trainer asked first.
 
 use std::sync::Arc;
 

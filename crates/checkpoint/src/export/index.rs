@@ -1,4 +1,7 @@
 //! The index: one JSON file that makes an export exist, and says where it stands in the table's life.
+//!
+//! It is also a cursor: it has each shard's log position, and the mark of that log. A shard remembers the marks of its
+//! last thousand changes of holder, and an older cursor has expired.
 
 use embank_rows::{ShardId, ShardSalt, TableId, TableSpec};
 use embank_wire::{ClusterId, History, Lineage, LogIndex, Staleness, frame};

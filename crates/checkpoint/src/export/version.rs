@@ -8,6 +8,8 @@
 //!
 //! A shard's file is a [row file](crate::row_file) of [weights alone](super::weights_block), which calls each table by
 //! its place in [`Version::tables`]. A manifest names every file that its version needs, so a reader can start at any.
+//!
+//! When a shard's chain of files is full, the next is taken since an earlier position, and stands for several.
 
 use std::collections::BTreeSet;
 

@@ -1,4 +1,6 @@
 //! A prefix in an S3 bucket, behind blocking calls.
+//!
+//! A call fails once S3 has been silent for 30 s, or `AWS_TIMEOUT`. All parts of an upload but the last have one size.
 
 use std::io;
 use std::ops::Range;

@@ -198,7 +198,7 @@ async fn pushes_whose_rows_would_not_fit_on_either_holder_are_refused_before_the
 async fn many_small_tables_are_counted_at_the_memory_that_they_take() {
     let cluster = Cluster::start([BUDGET_MIB; 2]);
     for number in 0..100 {
-        // A little over one chunk of 4 MiB, after which more chunks used to be made ready, uncounted.
+        // A little over one chunk of 4 MiB, after which any chunks that are made ready must be counted too.
         let table = cluster.table(&format!("table-{number}"), MAX_DIM, SGD).await;
         let mut link = connect(table.primary()).await;
         let is_full = match table.try_open_writer(&mut link).await {

@@ -2,6 +2,22 @@
 //!
 //! An answer comes from a map that was read after the call arrived, or says that it does not. A change is confirmed
 //! only once the shards go by it.
+//!
+//! A caller asks each coordinator in turn, and repeats its call until one answers. Three rules make that safe.
+//!
+//! - A late attempt changes nothing. A call whose caller has hung up is dropped, and a change is refused if anything
+//!   was amended since its connection was opened. The map keeps the answer to an accepted loss, for a repeat.
+//! - A new retention, a drop and an accepted loss wait until the primaries report that they go by it. A primary that
+//!   has heard of a new retention writes nothing until it has logged it, so one that is gone for certain need not be
+//!   waited for. A pair that is only silent is, and the call is then unavailable with its change stored.
+//! - The caller takes an answer from an old map only if no coordinator has a better one. A coordinator without its
+//!   store gets newer maps from the servers. It never denies that a table exists, and confirms a table's settings only
+//!   once both holders of some shard have vouched for its map.
+//!
+//! A loss is not accepted while a holder does not report, since a pair that is cut off from the coordinators serves on.
+//! The operator has to name such a server with `--without`, or forget it, unless another has its place or it is seen to
+//! have ended. The same goes for another shard whose primary is unheard and cannot be replaced, since its pair would go
+//! on serving the old history. A map is rewritten only once every server that it counts as running has reported.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

@@ -1,4 +1,6 @@
 //! A backup or a learner: it takes the log, and the rows if it lacks them, from one epoch's primary.
+//!
+//! It compares digests of sampled pushes and rounds with the primary's, and takes a new copy if one differs.
 
 use embank_placement::RowsHeld;
 use embank_shard::Shard;

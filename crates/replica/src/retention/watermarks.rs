@@ -2,6 +2,13 @@
 //!
 //! This is only the primary's memory. A new primary knows the open writers from the log, and takes each watermark for 0
 //! until it hears better. All times here are time in service, so an outage uses up nobody's patience.
+//!
+//! A cut is at least `ttl / 16` old. The primary stops waiting for a host that has been silent for `min(ttl, max(2 min,
+//! ttl / 8))`, or whose watermark and count of calls have both stood still for `ttl`. A silence of over two minutes is
+//! logged, so a failover does not restart it. A failover does restart the wait for a hung host.
+//!
+//! A checkpoint lacks the updates that hosts hold, so it saves the lowest watermark's time as the table's. Restored
+//! rows can therefore outlive their `ttl` by an idle host's heartbeat.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -1,4 +1,8 @@
 //! Whether the hosts of a synchronous round agree on the generations of the tables that it trains.
+//!
+//! A synchronous job begins when its last host does, and that host may have loaded the table. So until a host has
+//! trained under its number, it only *proposes* it. A round is refused until all proposals equal the highest number in
+//! it, and its hosts send their parts again. A *settled* number never rises, so no old gradient gets past a load.
 
 use std::collections::BTreeSet;
 

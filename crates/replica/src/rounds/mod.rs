@@ -6,6 +6,20 @@
 //!
 //! All open rounds share the shard's spare memory, the oldest first. But one that keeps waiting for a host is *set aside*
 //! when another needs its room: its rows are dropped, and asked for again only when it can go on.
+//!
+//! A part is staged on the thread that read it. The shard runs only when it has all first parts, and again when the
+//! round is complete. Other jobs' rounds and plain pushes go on meanwhile.
+//!
+//! - A peek needs the lease, but no disk and no backup.
+//! - If a host objects to the step, the round's parts are discarded, and their hosts send parts that skip it. Nothing
+//!   that was objected to is logged.
+//! - A writer's parts go when its connection ends, or when its plain push or its closing is logged.
+//! - While a synchronous host is slow, the round's writers do not expire, and each second the other hosts are told whom
+//!   it waits for. A host whose trainer has used half of its `timeout` repeats its first part, and is told at once.
+//! - If hosts disagree about the step, the learning rate, how many they are or which is which, the later part is
+//!   refused with a message that names both.
+//! - While memory is short no new round is opened, but an open one takes all its parts. If its rows might not fit on
+//!   either holder, all of its hosts are refused together.
 
 mod absences;
 mod claims;

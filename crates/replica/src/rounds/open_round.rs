@@ -1,4 +1,8 @@
 //! One job's round while its parts arrive: which may join it, and when it is complete.
+//!
+//! A free-running host sends one part in each step, and does not wait for its acknowledgement. Its round closes at as
+//! many parts as the job has hosts, or after a short time. A step beyond a host's share comes in several parts, which
+//! count as one until the round is half full.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

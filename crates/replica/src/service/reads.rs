@@ -1,5 +1,8 @@
 //! Reads. A deposed primary cannot commit, but it could still answer with stale rows, so every read
 //! needs the lease, or else the backup's word from after the read arrived.
+//!
+//! A free-running host's reads are answered at once, and include the step that the open round would take so far. Only
+//! in a table's first rounds do they wait for the round.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;

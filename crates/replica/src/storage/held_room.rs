@@ -7,6 +7,10 @@
 //! Room that is given up is anyone's, so it never is. For a removal on a full disk it is *lent*: replicas count it as free,
 //! and each write that finds no room is given what it needs. The rest stays held, whoever fills the disk meanwhile.
 //! Workers' writes resume when the removal's own work can no longer fill the disk.
+//!
+//! After a drop the other tables are flushed at once, so that the log can go. Beyond the unsaved rows, up to a quarter
+//! of the reserve is held. For a compaction to fit in that alone, the reserve must be five extents or more, as the
+//! default is for shards of up to 12 GiB.
 
 /// No room is taken unless so many blocks stay free, or half of the reserve if that is more.
 const MIN_LEFT_BLOCKS: u64 = 4;

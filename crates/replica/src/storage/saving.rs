@@ -3,6 +3,9 @@
 //! A flush begins once the log has grown by its [interval](FlushSchedule), and is paced to end before the log has
 //! grown by half as much again. So the log stays bounded whatever the load, and a quiet replica writes gently.
 //! If the disk cannot keep that pace, the flush becomes *overdue*, and the shard's writes wait for it.
+//!
+//! Before a planned stop, a replica with over [`ReplicaConfig::min_log_bytes`](crate::ReplicaConfig::min_log_bytes) of
+//! log flushes at full speed beside the handover, until `--handover-timeout`.
 
 use std::time::Duration;
 

@@ -2,6 +2,10 @@
 //!
 //! It holds a *margin* of the share free, for the rows that are on their way from the disk and for new ones. If the disk cannot
 //! take the changed rows as fast as they have to leave, it is *behind*, and the shard's writes wait.
+//!
+//! An entry may pass the share by 64 MiB, since rows leave right after it. A larger one, of up to half the share, waits
+//! until they have left. `--min-in-memory` of the rows stay, and at least 8 bytes' worth for each cold one.
+//! Coordinators place copies by that least need. The log's length goes by the rows in memory.
 
 use embank_shard::{SaveStep, Saver, Shard};
 

@@ -2,6 +2,10 @@
 //!
 //! The rows come from the extents and the log since. After a restart the replay follows the loading. A copy from
 //! the primary replays while it arrives, so it is up to date as soon as it is whole.
+//!
+//! If a cold row cannot be read, the replica gives up all of its rows, hands over, and takes a new copy. Without a
+//! ready partner it keeps them instead: whoever needs that row waits, and the disk is tried again. Damaged extents that
+//! a restart finds stay until the new copy is complete.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -12,6 +12,9 @@
 //! earns no longer a lease than it has had on average, because it may come back. No period is longer than
 //! [`Staleness::longest_lease`]. The row is due when `(step + hash(id)) % period == 0`. All of this follows from the
 //! log and the step's number: a read changes nothing, so a failover loses nothing.
+//!
+//! With `adaptive=False` every row has the longest period, except that none is longer than the row's `past` if the
+//! table was created with a `max_rows`, or has ever exceeded one.
 
 use embank_planted::planted;
 use embank_rows::{KeptGradient, RowId, TableSpec};

@@ -2,6 +2,10 @@
 //!
 //! In extents and copies, rows lie as they do in memory. In all others they are `f32`, whatever their table's storage.
 //! Whatever carries a block checksums it.
+//!
+//! A row has a header of 36 bytes: its id, its version, the log entry that last changed it, and 12 bytes from which its
+//! lease follows. A checkpoint saves those too, and an imported table starts without them. In memory a row takes about
+//! 20 bytes more, and a table with no rows about 1 kB on each copy of a shard.
 
 use bytes::Bytes;
 use embank_store::{RowHeader, RowStore};

@@ -1,4 +1,6 @@
 //! Saves a row's old value before a push changes it, for each snapshot that has yet to reach that row.
+//!
+//! Those values take up to a tenth of the shard's memory, and three tenths for all checkpoints and exports together.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};

@@ -4,6 +4,10 @@
 //!
 //! A copy need not wait for its last block to replay the log. A push to a row that has not arrived yet makes a
 //! wrong row, but that row's block is still to come, already contains the push, and replaces it.
+//!
+//! While it loads, it keeps the ids of cold rows, to tell an older copy from another row with the same tag. What a
+//! table keeps besides its rows, such as its counts and its clock, follows from the log alone, so a replay counts every
+//! entry after the manifest's.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,6 @@
 //! The ids that a table has lately lost, so that a snapshot of its changes can name them.
+//!
+//! Both replicas remember about as many as the table has rows, in memory. A cursor from before them has expired.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -3,6 +3,8 @@
 //! Which rows are cold changes no result, so each replica decides that for itself (`hand.rs`). The one rule for everyone else is:
 //! **fetch, then run.** Whoever is about to look rows up by id first has them made resident (`fetching.rs`), and tries again later
 //! if they are not. The work itself never waits for the disk.
+//!
+//! The candidates of a `min_count` stay in memory, and so does a table with over 500 million rows on one shard.
 
 pub(crate) mod fetching;
 pub(crate) mod hand;

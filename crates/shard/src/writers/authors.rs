@@ -1,4 +1,10 @@
 //! Who has written to a table, and the moment that those writes have brought it to.
+//!
+//! A table remembers its last author, and the last write by any other. All terms of a job have one author.
+//!
+//! Each shard keeps one part of a table's moment, and the parts are added up. Every write, deletion and reset adds a
+//! hash of its log entry's position and random mark. Expiry and eviction add nothing. A restore gives the saved sum to
+//! shard 0, which works for any number of shards.
 
 use embank_planted::planted;
 use embank_rows::{TableId, mix};

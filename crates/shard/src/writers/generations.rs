@@ -2,6 +2,9 @@
 //!
 //! A reset of the optimizer's state touches no row, or a large shard would stand still for minutes. A row that has not
 //! changed since the reset gets its first state whenever it is next stepped, read or put in a snapshot.
+//!
+//! A reset happens once for each generation, and the next checkpoint or delta has all of the table's rows. Generations
+//! start at 0 in each history.
 
 use embank_planted::planted;
 use embank_rows::TableId;

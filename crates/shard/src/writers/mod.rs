@@ -3,6 +3,10 @@
 //! A writer is named by the index of the entry that opened it, so an unknown one is never new. A closed
 //! writer leaves a tombstone with its final count, from which a worker that was paused for long still learns
 //! exactly which pushes to send again. Only the oldest tombstones are forgotten.
+//!
+//! Each push says how many updates its host still holds for this shard. The latest figure is added to
+//! `updates_abandoned` when the writer is closed or expires. That misses the steps which never reached the log, and
+//! overcounts for a host that is silent for two minutes and then delivers after all.
 
 pub(crate) mod authors;
 pub(crate) mod generations;

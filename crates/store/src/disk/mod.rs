@@ -2,6 +2,14 @@
 //!
 //! A replica has no I/O of its own. It emits [`Command`]s, which a [`Disk`] carries out strictly in order,
 //! and hears [`Completion`]s. An error is final: after a failed sync nobody knows what the disk holds.
+//!
+//! - `log-N`, `extent-N` and `manifest` hold the data.
+//! - `tip` says where the log ended at a clean stop.
+//! - `unsynced` says which bytes of the log were written after its last sync. It may be lost without harm.
+//! - `spare-N.draft` is a trimmed log file that waits to be written over.
+//!
+//! After a failed sync, Linux may go on showing bytes that never reached the disk. So a restart writes the newest log
+//! file anew, unless all of it is known to have been synced.
 
 mod checked;
 mod extent;

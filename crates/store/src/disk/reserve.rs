@@ -1,5 +1,9 @@
 //! The part of a disk's reserve that is for work which gives room back. Replicas take turns with it, so that one of them
 //! finishes, where several could each stop halfway.
+//!
+//! Flushes and compactions may use three quarters of the reserve, and need room for about two extents for each shard.
+//! With less they wait. Most of the last quarter is for work that fits in it whole: deleting the extents of rows that
+//! have gone, compacting one, or ending a flush.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;

@@ -5,6 +5,9 @@
 //!
 //! The note is never synced. A power cut may leave an old one, whose bytes were synced and acknowledged afterwards. So it
 //! counts only until the disk is mounted again, by when a failed write can be read anyway.
+//!
+//! Nor does it count in a copy of the folder. Except on ext4 and XFS it needs Linux 6.8, and a container's restart
+//! counts as a new mount.
 
 use std::io;
 use std::ops::Range;

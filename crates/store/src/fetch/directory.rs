@@ -2,6 +2,9 @@
 //!
 //! On disk, a checksum covers a whole block. A page's own is worked out when its block is written, or has been loaded and found
 //! sound, and is kept only in memory. So it also catches a disk that answers with old bytes, or with another place's.
+//!
+//! A page that fails its checksum three times is unreadable. If it has only garbage, or rows that are in memory, the
+//! scrub replaces its extent.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -13,6 +13,19 @@
 //!
 //! So add fields and variants **only at the end**, and let zero mean what the previous release did.
 //! `docs/internals/formats.md` has the whole rule, and `journal/design/protobuf.md` says why this is not a library.
+//!
+//! `protoc --decode_raw` prints any frame's body. This is what an older process does with what it does not know:
+//!
+//! - It skips a field in a request, a reply, a report or a message between replicas.
+//! - At a variant it closes the connection, and the sender's call ends at its timeout.
+//! - It does the same at a field in a table's settings or in the catalog, so that it neither trains that table by other
+//!   rules nor writes the catalog back without the field.
+//! - It neither obeys nor rewrites a map with such a field. A coordinator reports the trouble, and a server is replaced
+//!   as if it were cut off.
+//! - It saves and relays a log entry with one byte for byte, but stops when it would have to apply it.
+//!
+//! Between releases, the last three happen only if a feature is used too early, or a node is downgraded afterwards.
+//! Development builds of one version may share a protocol number and still refuse each other's maps.
 
 mod decode;
 mod encode;

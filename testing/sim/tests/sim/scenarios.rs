@@ -2,6 +2,56 @@
 //!
 //! The oracle runs throughout, and every scenario ends with [`World::finish`], so each also shows that
 //! all acknowledged updates are there once and that the cluster becomes whole again.
+//!
+//! These are the traps, each with what prevents it. Tests marked (pair) are in `crates/replica/tests/pair.rs`, and
+//! `tests/cluster/` repeats most on real processes.
+//!
+//! - **A paused primary commits after it was replaced.** Every message and log record has an epoch, and the promoted
+//!   backup ignores older ones. An epoch names incarnations, so no restart can rejoin one, and no promise has to be
+//!   stored. See `a_paused_primary_that_returns_is_fenced`; planted `no-fencing`.
+//! - **A deposed primary serves reads.** The backup's lease, timed from sending, and checked after the read arrived. A
+//!   restarted backup need not wait, as it is eligible only once the old primary's process or lease is known to be
+//!   gone. See `a_deposed_primary_stops_reading_before_its_successor_starts_writing`; planted `no-lease`,
+//!   `no-lease-wait`.
+//! - **The in-sync set changes on a swap of unknown outcome.** Servers propose nothing, and obey only stored maps. A
+//!   pair names incarnations, so a backup that restarted empty is not in it. See
+//!   `a_swap_whose_reply_is_lost_takes_effect_all_the_same`.
+//! - **Tails diverge.** Logs are cut at the last shared (epoch, index). A primary keeps its whole log. Only committed
+//!   entries are applied. See `tails_that_diverge_in_two_quick_failovers_are_cut`.
+//! - **The last replica standing returns with less.** One copy commits nothing, and one restarted holder is not
+//!   eligible. See `the_last_replica_standing_commits_nothing_and_is_not_trusted_after_a_restart`; planted
+//!   `no-wait-for-backup`.
+//! - **An old or empty disk passes for current.** Every restart is a new incarnation, and has to prove that it is
+//!   eligible. See `a_disk_that_is_old_empty_or_corrupt_is_repaired_from_its_peer`; planted `trusts-own-disk`.
+//! - **A retry outlives the record of its writer.** Writers are replicated state, travel with the rows, and expire
+//!   through the log. An unknown one is refused. The number of shards changes only by a restore, which starts a new
+//!   history. See `a_worker_that_outsleeps_its_writer_and_a_failover_loses_and_repeats_nothing`;
+//!   `a_retry_is_never_taken_for_new_however_late_it_comes` (pair); planted `no-dedup`.
+//! - **A failed sync is retried, and seems to succeed.** Any disk error ends the process, and recovery writes again
+//!   whatever is not known to have been synced. A full disk is refused early, against a reserve. See
+//!   `a_failed_sync_stops_the_server_and_its_peer_takes_over`,
+//!   `a_full_holder_refuses_writes_clearly_and_keeps_what_it_has`; `crates/store/tests/recovery.rs`.
+//! - **Corruption is taken for a torn write.** Chained checksums. Where the two cannot be told apart, the disk is
+//!   merely old, as above. See `crates/store/tests/recovery.rs` flips every bit and cuts at every offset.
+//! - **All power is lost.** Two named durabilities. A cold start waits for both holders, and takes the better log. See
+//!   `a_power_cut_of_everything_is_survived_even_with_one_disk_from_an_earlier_epoch`,
+//!   `without_syncs_two_crashes_vouch_for_nothing_but_a_clean_stop_does`.
+//! - **Replicas' arithmetic drifts.** A fixed order of operations, and nothing that is not finite in the log. The
+//!   backup compares digests of sampled pushes and rounds, and takes a new copy if one differs. See
+//!   `a_backup_whose_arithmetic_drifts_notices_and_takes_a_new_copy` (pair); every seed compares whole states under
+//!   Adagrad with windows.
+//! - **etcd is down, or goes back in time.** Leases come from backups, not from etcd. Mass silence is suspect. Neither
+//!   servers nor coordinators follow an older map, even after a restart. See
+//!   `training_goes_on_while_etcd_is_down_and_only_failover_waits`,
+//!   `training_goes_on_if_etcd_fails_in_the_middle_of_a_planned_move`,
+//!   `a_coordinator_that_is_paused_or_hears_nobody_moves_nothing`; `testing/sim/tests/sim/old_map.rs`;
+//!   `tests/cluster/test_etcd.py` and `test_lost_map.py`.
+//! - **Catch-up never ends.** Writes slow down for a follower that stays behind. The log is kept for it unless it
+//!   stalls. Hung disks are detected. See `a_follower_that_is_slower_than_the_load_catches_up_because_writes_wait`,
+//!   `a_server_whose_disk_hangs_is_relieved`.
+//! - **Users assume more than is promised.** Gradients that a worker holds die with it; a step's pushes to different
+//!   shards are not atomic together; a batch that a restarted trainer repeats is a new update. See
+//!   `docs/reference/guarantees.md`.
 
 use embank_placement::{Change, Durability, RowsHeld};
 use embank_replica::Headroom;

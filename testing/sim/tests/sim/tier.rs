@@ -1,4 +1,7 @@
 //! Replicas that leave rows on disk.
+//!
+//! The mode `tier` runs most other modes on replicas with 5%, 25% or all of their rows in memory, and with slow, failed
+//! and damaged reads.
 
 use std::panic::catch_unwind;
 

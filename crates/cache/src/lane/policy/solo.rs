@@ -1,4 +1,12 @@
 //! A solo host steps its copy of a row if that will be used again, and pushes the outcome when it has to.
+//!
+//! That is when the row has seven eighths of `write_bound` steps pending, when it is evicted, and at least every
+//! `flush_interval`. It pushes the whole row, so the shard gets the same bits whichever steps share a push. On a lossy
+//! wire, under a retention or beside another writer, it sends one merged update instead, and two runs then agree only
+//! to rounding.
+//!
+//! If a shard says that someone else writes the table, the host holds nothing back for its next `write_bound` steps,
+//! and warns that a job should be declared. With `adaptive=False` it goes on caching, within the two bounds.
 
 use super::Plan;
 use crate::lane::common::Common;

@@ -3,6 +3,9 @@
 //! No empty step depends on what a shard answers to the one before. So the host makes them all at once, with one
 //! [`Part::Drain`] for each step in which rows fall due. Each row is pushed, rounded and stepped as in its due step, so
 //! it gets the bits that the steps would give it one by one.
+//!
+//! Only the `compact` wire may round a row differently. A shard logs a step as soon as every host has sent that one or
+//! a later one, so a drain waits for one commit. A host keeps no more on the way than its share of one round.
 
 use embank_planted::planted;
 use embank_wire::Part;

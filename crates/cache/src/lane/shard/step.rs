@@ -6,6 +6,9 @@
 //! 3. [`Shard::finish_step`], while the model computes again: record the step, push all else, and read ahead.
 //!
 //! Each shard begins as soon as its own last round is over, which keeps the links busy while the others' are replicated.
+//! Once the round's peek is answered, `step()` does not wait for that: the step is queued. A lookup that was not
+//! announced is read after the host's last round, and lacks nothing. A free-running host reads its urgent rows just
+//! before their step.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,4 +1,9 @@
 //! A server's connections, by who is at the other end, and the memory that their frames share.
+//!
+//! Reports and pings never queue behind rows, since they have their own connections or datagrams. A primary's
+//! heartbeats queue behind its own shard's log and copy, and if its lease lapses meanwhile, reads wait for the backup's
+//! word. A peek never waits behind its own shard's bulk rows, but it can behind those of the server's other shards,
+//! since a host has one connection to each server. Nothing has priority on a machine's link.
 
 pub(super) mod buffers;
 mod mailbox;

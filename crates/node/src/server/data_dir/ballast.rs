@@ -3,6 +3,9 @@
 //!
 //! The room is a file with no contents, and nothing is ever read from it. It outlives the process, since a disk may fill
 //! while its server is down.
+//!
+//! On a file system without `fallocate` the room is only counted, and the server's log says so. A copy of a data folder
+//! may leave the file out. A coordinator with `--data` holds room for its next map likewise, in `.spare`.
 
 use std::fs::File;
 use std::io;
