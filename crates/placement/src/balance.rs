@@ -2,6 +2,11 @@
 //!
 //! A copy moves by way of a learner, so a planned move never leaves a shard with fewer than two
 //! whole copies. The pair changes by [switches](Placement::switch), so training goes on after any step.
+//!
+//! Copies are kept within one of each other on all servers, as far as machines allow, and then the primaries are evened
+//! out. A learner is first marked as awaited, and switched in once its primary reports that it has all that is
+//! committed. A primary that is to leave changes places with its backup first, and a drained one does so before any row
+//! is copied.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -195,7 +200,7 @@ fn recall_retiring_replica(map: &mut ClusterMap, monitor: &Monitor, shard: Shard
         return;
     };
     let retiring = monitor.reports().map(|report| report.member).find(|&member| {
-        monitor.replica(member, shard).is_some_and(|kept| map.has_rows_for(kept, log))
+        monitor.replica(member, shard).is_some_and(|kept| kept.has_rows_for(log, map))
             && map.are_apart(member.server, pair.primary.server)
             && !map.servers[&member.server].drained
             && !monitor.is_unfit(member)
