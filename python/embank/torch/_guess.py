@@ -113,17 +113,13 @@ class Guesser:
             return next(
                 (it for path in parts.paths if (it := _Recipe(module, path)).gives(parts, asked)), None
             )
-        shifted = None
-        for path in parts.id_tensors:
-            for index in _slices(parts.array(path).shape, len(ids)):
-                candidate = parts.array(path)[index]
-                difference = np.atleast_1d(ids.reshape(np.shape(candidate)) - candidate)
-                if not difference.any():
-                    return _Recipe(module, path, index)
-                # Many models keep all their fields in one table, and add each field's first row.
-                if shifted is None and len(difference) > 1 and (difference == difference[0]).all():
-                    shifted = _Recipe(module, path, index, difference[0])
-        return shifted
+        # Many models keep all their fields in one table, and add each field's first row.
+        for is_shifted in False, True:
+            for shape, places in parts.slices(len(ids), is_shifted).items():
+                if place := places.get(_digest(its := ids.reshape(shape), is_shifted)):
+                    shift = its[0] - parts.array(*place)[0] if is_shifted else None
+                    return _Recipe(module, *place, shift)
+        return None
 
 
 class FetchTogether:
@@ -234,6 +230,10 @@ class FetchTogether:
             found[0].learn((args, kwargs), found[1].calls)
 
 
+_Places = dict[tuple[int, ...], dict[int, tuple[Path, tuple[Any, ...]]]]
+"""Paths and indices, by the shape and the digest of their ids."""
+
+
 class _Parts:
     """The tensors and containers in a batch, by their paths."""
 
@@ -241,6 +241,7 @@ class _Parts:
         self._batch, self._arrays = batch, dict(arrays)
         self._found: dict[Path, Any] = {(): batch}
         self._tensors: list[Tensor] = []  # So that no other takes the `id` of one.
+        self._places: dict[tuple[int, bool], _Places] = {}
 
     def at(self, path: Path) -> Any:
         if path not in self._found:
@@ -267,6 +268,17 @@ class _Parts:
                 if array[index].tobytes() == offsets:
                     return path, index
         return None
+
+    def slices(self, size: int, is_shifted: bool) -> _Places:
+        """The first place of each run of ``size`` ids. Hundreds of modules may search the same ones."""
+        if (size, is_shifted) not in self._places:
+            found = self._places[size, is_shifted] = {}
+            for path in self.id_tensors:
+                for index in _slices(self.array(path).shape, size):
+                    ids = np.atleast_1d(self.array(path)[index])
+                    if not is_shifted or len(ids) > 1:
+                        found.setdefault(ids.shape, {}).setdefault(_digest(ids, is_shifted), (path, index))
+        return self._places[size, is_shifted]
 
     @cached_property
     def id_tensors(self) -> list[Path]:
@@ -303,6 +315,10 @@ class _Parts:
         with suppress(Exception):  # NumPy has no form for a sparse or nested tensor, or one without values.
             return self.array(path) is not None
         return False
+
+
+def _digest(ids: Ids, ignores_shift: bool) -> int:
+    return hash((ids - ids[0] if ignores_shift else ids).tobytes())
 
 
 def _children(part: Any) -> Iterable[tuple[Any, Any]] | None:
