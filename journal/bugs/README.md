@@ -138,6 +138,8 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [`load_state_dict()` hung ranks with different numbers of tables](torch/load-hangs-ranks-with-different-tables.md)
 - [After one rank alone had loaded, the others raised for a write](torch/load-on-one-rank-passes-for-a-write.md)
 - [A save of large tables outlasted the process group's timeout](torch/long-save-times-out-the-ranks.md)
+- [With look-ahead, a job that rolled back gave other bits than the one that went on](torch/look-ahead-changed-a-resumed-job.md)
+- [Three faults of `save` and `publish` in plain scripts](torch/three-faults-of-saving-in-plain-scripts.md)
 - [A new optimizer kept the rows' state](torch/new-optimizer-keeps-the-rows-state.md)
 - [An earlier version's distributed checkpoint was refused](torch/old-distributed-checkpoint-refused.md)
 - [An optimizer's state that was loaded after `resume` had returned was refused](torch/optimizer-loaded-after-resume-is-refused.md)

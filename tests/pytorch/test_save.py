@@ -346,8 +346,9 @@ def test_a_signal_handler_saves_right_after_the_push(client, tmp_path, monkeypat
     assert model[0].weight.tolist() == [[2]] * 4
 
 
-def test_a_value_that_could_not_be_resumed_is_named(client, tmp_path):
+@pytest.mark.parametrize("wait", [True, False])
+def test_a_value_that_could_not_be_resumed_is_named(client, tmp_path, wait):
     save(tmp_path, (state := state_of(client)) | {"step": 1})
     with pytest.raises(pickle.UnpicklingError, match=r"could not read \['best'\]"):
-        save(tmp_path, state | {"step": 2, "best": torch.ones(2).numpy().mean()})
+        save(tmp_path, state | {"step": 2, "best": torch.ones(2).numpy().mean()}, wait=wait)
     assert resume(tmp_path, state, tables="roll back") == {"step": 1}

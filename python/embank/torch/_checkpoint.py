@@ -22,7 +22,7 @@ from embank.torch._job import is_in_step_with_others
 from embank.torch._moments import moments_of
 from embank.torch._ownership import Notes
 from embank.torch._ranks import Ranks
-from embank.torch._save_writer import SaveWriter, await_background_save
+from embank.torch._save_writer import SaveWriter, await_background_save, refuse_unreadable
 from embank.torch._saving import Saving
 from embank.torch._state_dict import Visit, snapshot, visiting
 from embank.torch._table_module import TableModule
@@ -178,7 +178,8 @@ def _gather_dense_state(
 
 def _copy(saved: dict[str, Any]) -> dict[str, Any]:
     """One that training does not change, and that takes no memory on a GPU."""
-    tensors = (it for it in tree_leaves(saved) if type(it) is torch.Tensor)
+    refuse_unreadable(saved, leaves := tree_leaves(saved))
+    tensors = (it for it in leaves if type(it) is torch.Tensor)
     return copy.deepcopy(saved, {id(it): it.detach().to("cpu", copy=True) for it in tensors})
 
 

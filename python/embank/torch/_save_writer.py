@@ -109,6 +109,14 @@ def await_background_save(url: str, *, to_end: bool) -> None:
                 _progress.note_another_save_advanced()
 
 
+def refuse_unreadable(saved: dict[str, Any], leaves: list[Any]) -> None:
+    """A quick check before a save goes to the background, where a NumPy number would fail every one."""
+    plain = bool, int, float, str, type(None)
+    others = [it for it in leaves if type(it) not in plain and not isinstance(it, torch.Tensor)]
+    if others and not _is_loadable(with_checksums(others)):
+        _serialize(saved)
+
+
 def _is_listed(key: Any, value: Any) -> bool:
     is_short_text = type(value) is str and len(value) <= _LONGEST_LISTED_TEXT
     return type(key) is str and (is_short_text or type(value) in (bool, int, float))
