@@ -2,6 +2,11 @@
 //!
 //! A copy moves by way of a learner, so a planned move never leaves a shard with fewer than two
 //! whole copies. The pair changes by [switches](Placement::switch), so training goes on after any step.
+//!
+//! Copies are kept within one of each other on all servers, as far as machines allow, and then the primaries are evened
+//! out. A learner is first marked as awaited, and switched in once its primary reports that it has all that is
+//! committed. A primary that is to leave changes places with its backup first, and a drained one does so before any row
+//! is copied.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -195,7 +200,7 @@ fn recall_retiring_replica(map: &mut ClusterMap, monitor: &Monitor, shard: Shard
         return;
     };
     let retiring = monitor.reports().map(|report| report.member).find(|&member| {
-        monitor.replica(member, shard).is_some_and(|kept| map.has_rows_for(kept, log))
+        monitor.replica(member, shard).is_some_and(|kept| kept.has_rows_for(log, map))
             && map.are_apart(member.server, pair.primary.server)
             && !map.servers[&member.server].drained
             && !monitor.is_unfit(member)
@@ -253,6 +258,8 @@ fn next_move(map: &ClusterMap, monitor: &Monitor) -> Option<(ShardId, Learner)> 
 
 /// A chain of handovers that takes one primary from a server and gives one to a server with at least
 /// two fewer. Single handovers would not do: they get stuck on counts like 3, 2, 1.
+///
+/// It is the shortest chain from any of the busiest servers. Any other giver might need a primary back later.
 fn next_handovers(map: &ClusterMap, monitor: &Monitor) -> Option<Vec<(ShardId, Pair)>> {
     let load = Load::of(map);
     let mut edges = BTreeMap::<ServerId, Vec<(ShardId, Pair, ServerId)>>::new();
@@ -262,11 +269,13 @@ fn next_handovers(map: &ClusterMap, monitor: &Monitor) -> Option<Vec<(ShardId, P
         }
     }
     let fewest = edges.values().flatten().map(|edge| load.get(edge.2).primaries).min()?;
-    edges.keys().filter(|&&source| load.get(source).primaries >= fewest + 2).find_map(|&source| {
-        let mut seen = vec![source];
-        let mut chains = VecDeque::from([(source, Vec::new())]);
+    let most = edges.keys().map(|&server| load.get(server).primaries).max()?;
+    (fewest + 2..=most).rev().find_map(|led| {
+        let mut seen =
+            Vec::from_iter(edges.keys().copied().filter(|&server| load.get(server).primaries == led));
+        let mut chains = VecDeque::from_iter(seen.iter().map(|&giver| (giver, Vec::new())));
         while let Some((end, chain)) = chains.pop_front() {
-            if load.get(end).primaries + 2 <= load.get(source).primaries {
+            if load.get(end).primaries + 2 <= led {
                 return Some(chain);
             }
             for &(shard, pair, next) in edges.get(&end).into_iter().flatten() {

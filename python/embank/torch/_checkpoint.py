@@ -22,7 +22,7 @@ from embank.torch._job import is_in_step_with_others
 from embank.torch._moments import moments_of
 from embank.torch._ownership import Notes
 from embank.torch._ranks import Ranks
-from embank.torch._save_writer import SaveWriter, await_background_save
+from embank.torch._save_writer import SaveWriter, await_background_save, refuse_unreadable
 from embank.torch._saving import Saving
 from embank.torch._state_dict import Visit, snapshot, visiting
 from embank.torch._table_module import TableModule
@@ -69,6 +69,14 @@ def save(
     It writes only the rows that changed since the folder's last save, but reads all the others to check them.
     Until it is complete, that one stays in force. A second save of tables to the folder waits for the first.
 
+    Save number 7 is ``save-000007.pt``, which has the dense state, and the manifest ``save-000007.json``,
+    which is written last. ``save-000007.begun`` reserves the number. The rows are in checkpoints under
+    ``tables/``, which share the files of rows that have not changed.
+
+    A save in the background also fails if an older file that it shares is damaged, which one that waits
+    survives. Ctrl-C on one rank raises on all. In a job that you have declared yourself, every trainer calls
+    this, and in a folder they take turns.
+
     Args:
         folder: A folder, or ``s3://bucket/prefix``. Rank 0 writes the dense state there. The servers write
             the rows if it is under their ``--checkpoint-root``. If they have none, the rows pass through
@@ -103,7 +111,7 @@ def save(
             raise TypeError(f"{name} must be True or False, not {flag!r}")
     if operator.index(keep) < 1:
         raise ValueError(f"keep must be at least 1, not {keep}")
-    ranks, url = Ranks(group), _native.absolute_url(os.fspath(folder))
+    ranks, url = Ranks(group, "save()"), _native.absolute_url(os.fspath(folder))
     tables_url = _native.absolute_url(os.fspath(tables_url)) if tables_url and tables else None
 
     def write_rows() -> dict[str, Moment]:
@@ -170,7 +178,8 @@ def _gather_dense_state(
 
 def _copy(saved: dict[str, Any]) -> dict[str, Any]:
     """One that training does not change, and that takes no memory on a GPU."""
-    tensors = (it for it in tree_leaves(saved) if type(it) is torch.Tensor)
+    refuse_unreadable(saved, leaves := tree_leaves(saved))
+    tensors = (it for it in leaves if type(it) is torch.Tensor)
     return copy.deepcopy(saved, {id(it): it.detach().to("cpu", copy=True) for it in tensors})
 
 

@@ -52,6 +52,9 @@ def publish(  # type: ignore[misc]
     It has the model's tables and the other tensors of its state dict, as of the same step. Only the rows that
     have changed are written. If it fails, the version before stays the latest.
 
+    A shard writes all of its rows again once its changes outweigh them, so one version needs at most three
+    times the size of the rows.
+
     Args:
         url: A folder, or ``s3://bucket/prefix``, that no other job publishes to. The servers write the rows
             if it is under their ``--checkpoint-root``. If they have none, the rows pass through rank 0, which
@@ -73,7 +76,7 @@ def publish(  # type: ignore[misc]
     """
     options, ranks, place = (
         checked_options(dtype, keep, full),
-        Ranks(group),
+        Ranks(group, "publish()"),
         _native.absolute_url(os.fspath(url)),
     )
     if skip_if_busy and wait:
@@ -105,6 +108,7 @@ def publish(  # type: ignore[misc]
         cut = Cut(banks, ranks, drain=None if has_members else drain, holds=not wait)
         if ranks.is_first:
             unless_begun.callback(cut.transfers.end_cut)
+        _sharded.align(states, ranks)
         whole = _sharded.gather(states["model"], keep=ranks.is_first)
         ranks.on_first(lambda: dense.append(_dense_weights(whole)))
         stack = unless_begun.pop_all()

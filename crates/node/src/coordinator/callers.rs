@@ -2,6 +2,22 @@
 //!
 //! An answer comes from a map that was read after the call arrived, or says that it does not. A change is confirmed
 //! only once the shards go by it.
+//!
+//! A caller asks each coordinator in turn, and repeats its call until one answers. Three rules make that safe.
+//!
+//! - A late attempt changes nothing. A call whose caller has hung up is dropped, and a change is refused if anything
+//!   was amended since its connection was opened. The map keeps the answer to an accepted loss, for a repeat.
+//! - A new retention, a drop and an accepted loss wait until the primaries report that they go by it. A primary that
+//!   has heard of a new retention writes nothing until it has logged it, so one that is gone for certain need not be
+//!   waited for. A pair that is only silent is, and the call is then unavailable with its change stored.
+//! - The caller takes an answer from an old map only if no coordinator has a better one. A coordinator without its
+//!   store gets newer maps from the servers. It never denies that a table exists, and confirms a table's settings only
+//!   once both holders of some shard have vouched for its map.
+//!
+//! A loss is not accepted while a holder does not report, since a pair that is cut off from the coordinators serves on.
+//! The operator has to name such a server with `--without`, or forget it, unless another has its place or it is seen to
+//! have ended. The same goes for another shard whose primary is unheard and cannot be replaced, since its pair would go
+//! on serving the old history. A map is rewritten only once every server that it counts as running has reported.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -13,6 +29,7 @@ use embank_placement::{Change, ClusterMap};
 use embank_rows::ShardId;
 use embank_wire::control::{Answer, Call, Listing};
 use embank_wire::frame::MAX_BODY_BYTES;
+use embank_wire::timings::{COORDINATOR_TIMEOUT, ROUTES_HEARTBEAT};
 use embank_wire::{Access, Cause, Error, Role, Routes, ServerId, Time};
 
 use super::status::STORE_IS_SILENT;
@@ -22,13 +39,14 @@ use crate::seats::Seat;
 
 /// The status is wanted most when the store is in trouble.
 const STORE_TIMEOUT: Duration = Duration::from_secs(1);
+const _: () = assert!(STORE_TIMEOUT.as_millis() < COORDINATOR_TIMEOUT.as_millis());
 /// The largest that a worker has to send is a report with counts for 4,096 shards and 1,024 tables.
 const MAX_WORKER_FRAME_BYTES: usize = 64 << 10;
 /// A caller that does not take its answer in this time is disconnected, which frees the answer.
 const SEND_TIMEOUT: Duration = Duration::from_secs(30);
-const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a call waits for news from the servers. Its caller then asks again, and knows what is missing.
 const SERVERS_TIMEOUT: Duration = Duration::from_millis(1500);
+const _: () = assert!(SERVERS_TIMEOUT.as_millis() < COORDINATOR_TIMEOUT.as_millis());
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link, seat: &Seat) -> Result<()> {
@@ -148,8 +166,7 @@ async fn send_routes_once(coordinator: &Coordinator, mut link: Link) -> Result<(
     link.sender.queue(&Answer::Routes(Routes::clone(&coordinator.routes.borrow())))?;
     tokio::time::timeout(SEND_TIMEOUT, link.sender.flush()).await??;
     // Closing with a report unread would reset the connection, and might take the routes with it.
-    let _ =
-        tokio::time::timeout(KEEPALIVE_INTERVAL, link.receiver.receive_body(MAX_WORKER_FRAME_BYTES)).await;
+    let _ = tokio::time::timeout(ROUTES_HEARTBEAT, link.receiver.receive_body(MAX_WORKER_FRAME_BYTES)).await;
     Ok(())
 }
 
@@ -159,7 +176,7 @@ async fn stream_routes(coordinator: &Coordinator, mut link: Link) -> Result<()> 
     let (reporting, mut told_revision) = (coordinator.workers.join(link.peer), 0);
     loop {
         let changed = tokio::select! {
-            changed = tokio::time::timeout(KEEPALIVE_INTERVAL, routes.changed()) => changed,
+            changed = tokio::time::timeout(ROUTES_HEARTBEAT, routes.changed()) => changed,
             report = link.receiver.receive_at_most(MAX_WORKER_FRAME_BYTES) => {
                 reporting.add(report?, &coordinator.map());
                 continue;
