@@ -6,6 +6,8 @@ from runner import Options, bench, load, save
 
 SAVING_MARK, LOSS_MARK = 1.5, 0.0005
 YOUNG_STEPS = 200
+# As in the gate: a second server, or more threads in so many caches, would only cost time.
+SETUP = "--servers 1 --shards 6 --threads 6 --durability memory --cache-threads 1 --cache-bytes 256MiB"
 
 
 def grown():
@@ -17,7 +19,7 @@ def grown():
     `duplicates` comes on top. `young_saving` is that of steps 100 to 200.
 
     Synchronous runs that are in results/grown_references.csv are not repeated. The exit status is 1 if a mark
-    is missed. It needs 32 cores and 60 GB.
+    is missed. It needs 32 cores, 60 GB and half an hour.
     """
     parser = Options(grown)
     parser.add("--hosts", 64)
@@ -27,19 +29,16 @@ def grown():
     parser.add("--drift", "100M")
     parser.add("--rates", [0.0283, 0.04, 0.0566, 0.08, 0.113])
     parser.add("--seed", 0)
-    parser.add("--references-only", False, "stop after the synchronous runs")
     args = parser.parse(["clicks", "visits"])
     shape = f"--workers {args.hosts} --batch {args.batch} --dim {args.dim} --steps {args.steps}"
     jobs = [f"--workload {it} {shape} --drift-ids {args.drift} --seed {args.seed}" for it in args.names]
     references = reference_losses([(job, rate) for job in jobs for rate in args.rates])
-    if args.references_only:
-        return False
+    best = [min((references[job, it], it) for it in args.rates) for job in jobs]
     is_missed = False
-    for job in jobs:
-        reference, rate = min((references[job, it], it) for it in args.rates)
-        row = measure(f"{job} --lr {rate}", reference)
-        save("grown", row)
-        is_missed |= row["saving"] < SAVING_MARK or row["over_synchronous_percent"] > 100 * LOSS_MARK
+    with ThreadPoolExecutor() as pool:
+        for row in pool.map(measure, jobs, *zip(*best, strict=True)):
+            save("grown", row)
+            is_missed |= row["saving"] < SAVING_MARK or row["over_synchronous_percent"] > 100 * LOSS_MARK
     return is_missed
 
 
@@ -55,12 +54,13 @@ def reference_losses(runs):
     return known
 
 
-def measure(job, reference):
-    flags = f"{job} --barrier --servers 2 --shards 16 --threads 8 --cache-bytes 256MiB"
+def measure(job, reference, rate):
+    flags = f"{job} --lr {rate} --barrier {SETUP}"
     young = bench(f"{flags} --steps {YOUNG_STEPS} --warmup 50% --heldout 1k")
     report = bench(f"{flags} --warmup 95%")
     return {
         "job": job,
+        "lr": rate,
         "duplicates": report["lookups"] / report["host_rows"],
         "young_saving": young["saving"],
         "saving": report["saving"],

@@ -254,6 +254,7 @@ def train(line, seed, flags, data):
     """Runs `embank bench` or `deepfm.py`, and returns its report."""
     # Many caches of the default size would not fit on one machine. A second server would only cost time.
     setup = f"--cache-bytes {min(512, 16_000 // line.hosts)}MiB --servers 1 --shards 2 --durability memory"
+    setup += " --cache-threads 1" * (line.hosts > 8)
     if line.data not in (*REAL_DATA, *GENERATORS):
         return bench(f"--workload {line.data} {setup} {flags}")
     with tempfile.TemporaryDirectory() as trace:
