@@ -25,15 +25,19 @@ NEW = Path.cwd() == BENCHMARKS.parent
 SIDE = "candidate" if NEW else "start"
 
 
-def board(lines, flags):
+def board(lines, flags, rivals="all-to-all"):
     """The rivals do not depend on the build, so they run beside the new one only."""
-    return f"scoreboard {lines} --why {flags}" + " --rivals none" * (not NEW)
+    return f"scoreboard {lines} --why {flags} --rivals {rivals if NEW else 'none'}"
 
 
+SHORT = "--seeds 11 --steps 140 --heldout 16384"
 PARTS = {
-    "equal": [board("equal-250 equal-1000 exact", "--seeds 11 --steps 140 --heldout 16384")],
+    "equal": [
+        board("equal-250 equal-1000 equal-uncapped", SHORT, "all-to-all torchrec"),
+        board("exact", SHORT),
+    ],
     "bags": [board("equal-1000", "--workload longtail --seeds 12 --steps 24 --heldout 8192")],
-    "apart": [board("250 uncapped", "--seeds 12 --steps 100 --heldout 8192")],
+    "apart": [board("uncapped", "--seeds 12 --steps 100 --heldout 8192", "free")],
     "tables": [board("many-tables", "--seeds 11")],
     "pace": [board("gpu-pace", "--seeds 11")],
     "cost": ["cost 260-tables 480-shards 50-hosts"],
@@ -92,11 +96,11 @@ WITHIN = [
 ]
 # The line's part, and its caps.
 LINES = {
-    "equal-250": ("equal", "250", "", "2.0 a2a"),
-    "equal-1000": ("equal", "1000", "", "1.25 a2a"),
+    "equal-250": ("equal", "250", "", "2.0"),
+    "equal-1000": ("equal", "1000", "", "1.25"),
+    "equal-uncapped": ("equal", "0", "", "1.0 torchrec"),
     "exact": ("equal", "1000", "1000", "1.1 a2a"),
     "bags": ("bags", "1000", "", "2.5 a2a"),
-    "250": ("apart", "250", "250", "-"),
     "uncapped": ("apart", "0", "0", "0.85 free"),
     "many-tables": ("tables", "1000", "", "2.0 a2a"),
     "gpu-pace": ("pace", "1000", "", "2.0 a2a"),
@@ -158,15 +162,14 @@ def summarise_line(name, part, host, server, mark):
 
     if not (new := ms("candidate", "embank")):
         return
-    forms = {it["contender"] for it in runs("candidate", "all-to-all")}
-    rival, free = min((ms("candidate", it) for it in forms), key=median), ms("candidate", "free")
     exact = float(runs("candidate", "all-to-all, f32, hops=2", "0")[0]["log_loss"])
     loss = max(float(it["log_loss"]) / exact - 1 for it in runs("candidate", "embank"))
-    print(
-        f"{name} ms: old {show(ms('start', 'embank'))} new {show(new)} a2a {show(rival)} free {show(free)}",
-        f"| {median(rival) / median(new):.2f} a2a, {median(free) / median(new):.2f} free [{mark}]",
-        f"loss {loss:+.3%}",
-    )
+    print(f"{name} [{mark}] loss {loss:+.3%} ms: old", *ms("start", "embank"), "new", *new, end="")
+    for rival in "all-to-all", "torchrec", "free":
+        if forms := {it["contender"] for it in runs("candidate", rival)}:
+            quickest = min((ms("candidate", it) for it in forms), key=median)
+            print(f" | {rival}", *quickest, f"= {median(quickest) / median(new):.2f}", end="")
+    print()
 
 
 def run(part):
