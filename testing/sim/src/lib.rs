@@ -35,6 +35,7 @@ mod tier;
 mod trainer;
 mod transcript;
 mod verdict;
+mod watched;
 mod worker;
 mod workload;
 mod world;
@@ -47,3 +48,7 @@ pub use mode::Mode;
 pub use plan::{Objections, Plan, Trace, Training};
 pub use tier::TierPlan;
 pub use world::World;
+
+/// The C library's takes a sixth of a run's time.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

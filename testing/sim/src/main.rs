@@ -1,11 +1,12 @@
 //! Runs many seeds of the simulator on all cores, or replays one.
 
+use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use clap::{Parser, ValueEnum};
-use embank_sim::{Counters, Mode, Trace};
+use embank_sim::{Mode, Trace};
 
 /// Attacks simulated clusters and checks embank's promises. A seed always gives the same run.
 #[derive(Parser)]
@@ -49,7 +50,7 @@ fn run_seeds(mode: Mode, args: &Args) -> u64 {
     let trace = if args.seed.is_some() { args.trace } else { Trace::Off };
     let name = mode.to_possible_value().expect("every mode has a name").get_name().to_owned();
     let next = AtomicU64::new(seeds.start);
-    let results = Mutex::new((Counters::new(), 0));
+    let results = Mutex::new((BTreeMap::<_, (u64, u64)>::new(), 0));
     let work = || {
         while let Some(seed) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed))
         {
@@ -57,7 +58,10 @@ fn run_seeds(mode: Mode, args: &Args) -> u64 {
             let (total, failed) = &mut *results.lock().expect("no panic escapes a run");
             match result {
                 Ok(counters) => {
-                    counters.into_iter().for_each(|(what, times)| *total.entry(what).or_default() += times)
+                    for (what, times) in counters {
+                        let (all_times, seeds) = total.entry(what).or_default();
+                        (*all_times, *seeds) = (*all_times + times, *seeds + u64::from(times > 0));
+                    }
                 }
                 Err(why) => {
                     *failed += 1;
@@ -70,7 +74,7 @@ fn run_seeds(mode: Mode, args: &Args) -> u64 {
     std::thread::scope(|scope| (0..jobs).for_each(|_| drop(scope.spawn(work))));
 
     let (total, failed) = results.into_inner().expect("no panic escapes a run");
-    total.iter().for_each(|(what, times)| println!("{times:>12} {what}"));
+    total.iter().for_each(|(what, (times, seeds))| println!("{times:>12} {what}, in {seeds} seeds"));
     println!("{name}: {failed} of {} seeds failed", seeds.end - seeds.start);
     failed
 }

@@ -9,7 +9,7 @@ use embank_wire::Retention;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
-use crate::env::Counters;
+use crate::env::{Counters, count};
 use crate::plan::{Objections, Plan, Trace, Training};
 use crate::world::World;
 use crate::{half_broken, nemesis, old_map, operator, retention};
@@ -238,6 +238,8 @@ impl Mode {
             _ => nemesis::attack(&mut world),
         }
         let (mut counters, transcript) = world.finish_with_transcript();
+        let has_all = ["reads held up", "reads failed", "reads spoilt"].map(|it| counters.contains_key(it));
+        count(&mut counters, "runs with slow, failed and damaged reads", (has_all == [true; 3]).into());
         if plan.script.is_none() {
             return counters;
         }

@@ -20,6 +20,7 @@ use crate::hosts::{Host, host_number, host_of, worker_of};
 use crate::oracle::Oracle;
 use crate::rules::Epochs;
 use crate::tier::{self, ReadFaults, TieredReplica};
+use crate::watched::Watched;
 use crate::{loader, removals, rival, roll_backs, rules};
 
 /// A disk this large has room for the log, and none for an extent.
@@ -72,7 +73,7 @@ pub(crate) struct Process {
 }
 
 pub(crate) struct Hosted {
-    pub replica: Replica,
+    pub replica: Watched<Replica>,
     pub disk: Disk<SimFs>,
     queue: Vec<Command>,
     /// As it was when it last ran.
@@ -184,9 +185,9 @@ impl Server {
         }
     }
 
-    pub fn check_invariants(&self) {
-        let replicas = self.process.iter().flat_map(|process| process.replicas.values());
-        replicas.for_each(|hosted| hosted.replica.check_invariants());
+    pub fn check_invariants(&mut self) {
+        let replicas = self.process.iter_mut().flat_map(|process| process.replicas.values_mut());
+        replicas.filter_map(|hosted| hosted.replica.take_if_touched()).for_each(Replica::check_invariants);
     }
 
     pub fn rot(&mut self, prefix: &str, env: &mut Env) {
@@ -196,6 +197,7 @@ impl Server {
             for name in fs.list().into_iter().flatten().filter(|name| name.starts_with(prefix)) {
                 let bits = 8 * fs.size(&name).expect("the file was just listed") as usize;
                 fs.flip_bit(&name, env.rng.random_range(0..bits.max(1))).expect("the file was just listed");
+                env.count("files damaged", 1);
                 self.rotten.push((shard, name));
             }
         }
@@ -274,6 +276,7 @@ impl Server {
                 hosted.is_ready = true;
             }
             Input::Fetch(shard, fetch, false) if !self.reads.delay.is_zero() => {
+                env.count("reads held up", 1);
                 let delay = env.up_to(self.reads.delay);
                 return env.schedule(delay, Event::Input(host, Input::Fetch(shard, fetch, true)));
             }
@@ -316,7 +319,7 @@ impl Process {
             shard,
             Hosted {
                 report: replica.report(),
-                replica,
+                replica: Watched::new(replica),
                 disk,
                 queue: Vec::new(),
                 is_ready: true,

@@ -108,6 +108,7 @@ impl Device for FaultyDevice<'_> {
         let flakiness = self.env.plan.tier.map_or(0.0, |tier| tier.flakiness);
         for PageRead { buffer, .. } in reads {
             if self.fails {
+                self.env.count("reads failed", 1);
                 buffer.fill(0);
             } else if self.flakes_left > 0 && self.env.chance(flakiness) {
                 self.flakes_left -= 1;
