@@ -56,8 +56,9 @@ pub(crate) enum Order {
     Evict(Vec<Handle>),
     /// The host trains these tables from now on, so their expiry must wait for it.
     Train(Vec<Handle>),
-    /// A trainer has called with updates `at` this time. They are dated by what the shard has said so far.
-    Date { call: Ticket, at: Time },
+    /// A trainer has called with updates `at` this time. They are dated by what each shard has said so far, `except` for
+    /// those that get none, which are in order.
+    Date { call: Ticket, at: Time, except: Vec<ShardId> },
     /// Asks for the generations of these tables: [`Report::Answered`].
     AskGenerations { ticket: Ticket, tables: Vec<Handle> },
     /// One shard has told of the generation on which the job's hosts agree. Another may be down until the job has ended.
@@ -95,7 +96,7 @@ pub(crate) struct JointStep {
     pub steps_to_drain: u32,
     /// Whether it stands for that many empty steps.
     pub is_drain: bool,
-    /// From the [call](Order::Date) that dates it, to the first one that a later step may need.
+    /// From the first [call](Order::Date) that may date it, to the first one that a later step may need.
     pub calls: Range<Ticket>,
     /// The claims that change with it, in order of handle.
     pub claims: Vec<(Handle, Claim)>,

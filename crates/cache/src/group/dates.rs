@@ -3,20 +3,26 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
+use embank_rows::ShardId;
 use embank_wire::Time;
 
 use super::Orders;
 use super::by_table::ByTable;
+use crate::batch::Pack;
 use crate::command::{Order, Ticket};
 use crate::config::{Handle, Rank};
 
 /// A date goes by the ticket of the call for which it was noted.
 #[derive(Default)]
 pub(super) struct Dates {
+    shards: u32,
     trained: ByTable<bool>,
-    /// The date that was noted since the last step, if any. Later calls share it, since too early a date is safe.
+    /// The first date that was noted since the last step, if any. Later calls share it, since too early a date is safe.
     latest: Option<Ticket>,
+    /// The shards for which no call has had updates since. The first that has some dates them.
+    undated: Vec<ShardId>,
     /// For each call that waits to be accepted.
     waiting: BTreeMap<Ticket, Ticket>,
     /// For each trainer whose last call has failed, and may be repeated.
@@ -26,24 +32,34 @@ pub(super) struct Dates {
 }
 
 impl Dates {
-    /// Dates a `call` that has gradients for these `tables`.
+    pub fn new(shards: u32) -> Self {
+        Self { shards, ..Self::default() }
+    }
+
+    /// Dates a `call` that has gradients for these `tables`, whose rows are in these `packs`.
     pub fn begin(
         &mut self,
         at: Time,
         rank: Rank,
         call: Ticket,
         tables: impl Iterator<Item = Handle>,
+        packs: &[Arc<Pack>],
         out: &mut Orders,
     ) {
         let new = Vec::from_iter(tables.filter(|&table| !std::mem::replace(&mut self.trained[table], true)));
         if !new.is_empty() {
             out.send(Order::Train(new));
         }
-        let date = self.failed.remove(&rank).or(self.latest).unwrap_or_else(|| {
-            out.send(Order::Date { call, at });
-            *self.latest.insert(call)
-        });
-        self.waiting.insert(call, date);
+        let latest = *self.latest.get_or_insert(call);
+        if latest == call {
+            self.undated.splice(.., (0..self.shards).map(ShardId));
+        }
+        let count = self.undated.len();
+        self.undated.retain(|&shard| packs.iter().all(|pack| pack.rows_of(shard).is_empty()));
+        if latest == call || self.undated.len() < count {
+            out.send(Order::Date { call, at, except: self.undated.clone() });
+        }
+        self.waiting.insert(call, self.failed.remove(&rank).unwrap_or(latest));
     }
 
     pub fn accept(&mut self, call: Ticket) {

@@ -94,7 +94,7 @@ impl Group {
             terms: Terms::new(config.trainers()),
             absences: Absences::default(),
             all_rows: BTreeMap::new(),
-            dates: Dates::default(),
+            dates: Dates::new(config.shards),
             generations: Generations::new(config.trainers()),
             turns: Turns::new(config.shards),
             verdicts: Verdicts::default(),

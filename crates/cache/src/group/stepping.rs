@@ -40,7 +40,14 @@ impl Group {
                 let is_needed = |&shard: &ShardId| batches.iter().any(|it| !it.rows_of(shard).is_empty());
                 self.turns.begin(now, ticket, (0..self.config.shards).map(ShardId).filter(is_needed));
             }
-            self.dates.begin(began, rank, ticket, gradients.iter().map(|it| it.table), &mut self.out);
+            self.dates.begin(
+                began,
+                rank,
+                ticket,
+                gradients.iter().map(|it| it.table),
+                &batches,
+                &mut self.out,
+            );
             *progress = Progress::Packed(ticket, batches);
         }
         let Progress::Packed(ticket, batches) = progress else { unreachable!("a step only packs") };

@@ -36,9 +36,10 @@ impl Lane {
             Order::Adopt(table, generation) => {
                 self.for_each_shard(|lane, shard| claims::follow(lane, shard, &[(table, generation)]))
             }
-            Order::Date { call, at } => {
+            Order::Date { call, at, ref except } => {
                 for shard in &mut self.shards {
-                    shard.watermark.note_call(call, Date { position: shard.stream.seen.position, time: at });
+                    let date = Date { position: shard.stream.seen.position, time: at };
+                    shard.watermark.note_call(call, except.binary_search(&shard.id).is_err().then_some(date));
                 }
                 return;
             }

@@ -212,7 +212,7 @@ fn in_a_blocked_call(ttl: f64, times_out: bool) -> Delayed {
     Delayed::until(rig, |rig| rig.finish(blocked).unwrap())
 }
 
-fn waiting_for_another_trainer(ttl: f64) -> Delayed {
+fn host_of_two_trainers(ttl: f64) -> Rig {
     let job = JobSpec {
         name: "job".into(),
         host: 0,
@@ -225,8 +225,22 @@ fn waiting_for_another_trainer(ttl: f64) -> Delayed {
     };
     let mut rig = Rig::as_host_of(job, fixed(1000, 1), CacheConfig::default());
     rig.set_ttl(Some(ttl));
+    rig
+}
+
+fn waiting_for_another_trainer(ttl: f64) -> Delayed {
+    let mut rig = host_of_two_trainers(ttl);
     rig.update(0, &batch([ROW.0]));
     Delayed::until(rig, |rig| drop(rig.call_as(0, Rank(1), Call::Step(Vec::new())).unwrap().unwrap()))
+}
+
+/// The other trainer has handed its step over, with no update for the shard of [`ROW`].
+fn after_a_step_elsewhere(ttl: f64) -> Rig {
+    let mut rig = host_of_two_trainers(ttl);
+    let elsewhere = (8..).find(|&id| shard_of(RowId(id)) != shard_of(ROW)).unwrap();
+    assert!(rig.begin_step(1, elsewhere).is_none());
+    rig.pass(1);
+    rig
 }
 
 fn every_delay(ttl: f64) -> impl Iterator<Item = (&'static str, Delayed)> {
@@ -245,8 +259,19 @@ fn every_delay(ttl: f64) -> impl Iterator<Item = (&'static str, Delayed)> {
         ("a blocked call", in_a_blocked_call(ttl, false)),
         ("a repeated call", in_a_blocked_call(ttl, true)),
         ("a late trainer", waiting_for_another_trainer(ttl)),
+        ("a cut after another trainer's step", cut_off(after_a_step_elsewhere(ttl))),
     ]
     .into_iter()
+}
+
+#[test]
+fn an_update_is_not_dated_by_an_earlier_call_that_had_none_for_its_shard() {
+    let Delayed { rig, .. } = Delayed::new(after_a_step_elsewhere(200.0)).overtaken_after(100);
+    let update = Delayed::until(rig, |rig| {
+        rig.lookup(0, &batch([ROW.0]));
+        rig.update(0, &batch([ROW.0]));
+    });
+    assert_eq!(update.deliver(Control::Flush(None).into()), Told::Nothing);
 }
 
 #[test]

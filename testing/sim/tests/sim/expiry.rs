@@ -29,6 +29,11 @@ fn a_watermark_that_passes_an_update_is_caught() {
 }
 
 #[test]
+fn the_seed_in_which_an_empty_call_dated_a_step_has_no_false_alarm() {
+    assert_eq!(Mode::Watermarks.run(1_300_000_126).map(drop), Ok(()));
+}
+
+#[test]
 fn a_loss_that_is_not_told_is_caught() {
     for bug in [Bug::CutNotLogged, Bug::OvertakenUntold] {
         assert_caught_in(Mode::Watermarks, bug, &["untold:"]);

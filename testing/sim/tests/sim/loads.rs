@@ -73,6 +73,23 @@ fn hosts_that_do_not_agree_on_a_generation_are_caught() {
 }
 
 #[test]
+fn a_lookup_lacks_a_refused_step_only_once_its_loss_is_counted() {
+    map_seeds(SEEDS, |seed| {
+        let mut plan =
+            Plan { training: Training::Synchronous, workers: 2, rows: 24, ..Plan::calm(seed, 2, 1) };
+        (plan.staleness.write_bound, plan.cache.bytes) = (2, 1 << 20);
+        let mut world = World::new(plan);
+        world.watch_loads();
+        for _ in 0..8 {
+            let before = world.steps();
+            wait(&mut world, |world| world.steps().iter().zip(&before).all(|(now, then)| *now > then + 50));
+            world.inject(Fault::Load(LoadKind::Overwrite, vec![TableId(1)]));
+        }
+        assert!(world.finish()["pushes shut out"] > 0);
+    });
+}
+
+#[test]
 fn a_worker_that_sleeps_through_a_load_is_shut_out_until_it_reopens() {
     map_seeds(SEEDS, |seed| {
         let mut world = World::new(Plan { workers: 1, ..Plan::calm(seed, 3, 3) });

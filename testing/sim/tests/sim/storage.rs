@@ -178,18 +178,6 @@ fn the_seed_in_which_a_lapse_of_the_lease_aged_rows_keeps_the_promises() {
 }
 
 #[test]
-#[should_panic(
-    expected = "known issue: A host that expiry has stopped waiting for may count too many overtaken updates"
-)]
-fn a_host_that_was_paused_in_mid_step_counts_only_its_late_updates() {
-    let is_false_alarm = Mode::Watermarks.run(1_300_000_126).is_err_and(|why| why.contains("false alarm"));
-    assert!(
-        !is_false_alarm,
-        "known issue: A host that expiry has stopped waiting for may count too many overtaken updates"
-    );
-}
-
-#[test]
 fn a_short_pause_before_a_clean_stop_is_judged_like_any_other() {
     let mut world = World::new(Plan::calm(0, 1, 1));
     world.watch_retention();

@@ -170,7 +170,9 @@ impl Shard {
         }
         self.continue_flush(lane, false);
         self.heed_retentions(lane);
-        if self.spoiled.is_empty() && !self.lookups.is_empty() {
+        // A lookup that lacks some updates follows the report of their loss.
+        let has_unreported_loss = self.stepping.as_ref().is_some_and(|it| !it.lost.is_empty());
+        if self.spoiled.is_empty() && !has_unreported_loss && !self.lookups.is_empty() {
             lookups::serve(lane, self);
         }
         if self.mode == Mode::Solo && self.stepping.is_none() && self.share.budget.is_exceeded() {

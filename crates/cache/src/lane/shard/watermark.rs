@@ -64,13 +64,16 @@ impl Watermark {
         crate::ahead::prefetch_first(&self.calls);
     }
 
-    pub fn note_call(&mut self, call: Ticket, date: Date) {
-        self.calls.insert(self.calls.partition_point(|it| it.0 < call), (call, date));
+    /// A call has a `date` if it may have updates for this shard.
+    pub fn note_call(&mut self, call: Ticket, date: Option<Date>) {
+        if let Some(date) = date {
+            self.calls.insert(self.calls.partition_point(|it| it.0 < call), (call, date));
+        }
         (self.progress.calls, self.has_changed) = (self.progress.calls + 1, true);
     }
 
-    pub fn date_of(&self, call: Ticket) -> Option<Date> {
-        self.calls.iter().find(|it| it.0 == call).map(|it| it.1)
+    pub fn first_date_from(&self, call: Ticket) -> Option<Date> {
+        self.calls.iter().find(|it| it.0 >= call).map(|it| it.1)
     }
 
     /// Notes that the updates of all calls before this one are held or pushed.
