@@ -77,7 +77,7 @@ fn a_lookup_lacks_a_refused_step_only_once_its_loss_is_counted() {
     map_seeds(SEEDS, |seed| {
         let mut plan =
             Plan { training: Training::Synchronous, workers: 2, rows: 24, ..Plan::calm(seed, 2, 1) };
-        (plan.staleness.write_bound, plan.cache.bytes) = (2, 1 << 20);
+        (plan.staleness.write_bound, plan.cache.bytes, plan.call_timeout) = (2, 1 << 20, seconds(3.0));
         let mut world = World::new(plan);
         world.watch_loads();
         for _ in 0..8 {
