@@ -4,7 +4,7 @@
 //! never keep the new copy out. So their room is reported as free, and they go before the disk is full.
 //!
 //! A loss starts from them only if no running server has better rows, and if they prove sound when all of them are
-//! read. The simulator keeps no former rows, so `tests/cluster/test_former_copies.py` is what checks this.
+//! read.
 
 use embank_rows::ShardId;
 use embank_wire::ServerId;

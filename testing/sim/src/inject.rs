@@ -116,6 +116,7 @@ impl World {
         self.inject(Fault::Stop(number, Stop::PowerCut));
         self.has_harmed_disk = true;
         let (server, rng) = (&mut self.servers[number], &mut self.env.rng);
+        server.former_copies.clear();
         match how {
             DiskFault::Wipe => (server.folders, server.saved_map, server.saved_marks) = Default::default(),
             DiskFault::Replace => {

@@ -113,7 +113,7 @@ fn attack_with(world: &mut World, extra: &[Attack]) {
     let mut attacks: Vec<Attack> = ATTACKS.into_iter().filter(|_| world.env.chance(0.5)).collect();
     attacks.push(pick(&mut world.env.rng, &ATTACKS));
     attacks.extend(extra);
-    attacks.extend(world.env.plan.tier.iter().flat_map(|_| crate::tier::ATTACKS));
+    attacks.extend(world.env.plan.tier.iter().flat_map(|_| crate::tier_attacks::ATTACKS));
     let gap = Duration::from_millis(pick(&mut world.env.rng, &[800, 2000, 5000]));
     let end = world.now() + ATTACK_DURATION;
     while world.now() < end {

@@ -110,6 +110,8 @@ pub struct Plan {
     pub replica: ReplicaConfig,
     /// With this, replicas have memory for only some of their rows.
     pub tier: Option<crate::TierPlan>,
+    /// Whether a server keeps rows that are too old to catch up, until their copy is whole.
+    pub keeps_former_rows: bool,
     /// How many closed writers a shard remembers.
     pub tombstones: usize,
     /// For how many entries a shard keeps the log's checksum.
@@ -141,6 +143,7 @@ impl Plan {
             drains_step_by_step: false,
             objections: Objections::Never,
             has_launcher: false,
+            keeps_former_rows: false,
             host_timeout: None,
             first_step: 0,
             varies_lr: false,

@@ -15,6 +15,7 @@ use rand::Rng;
 
 use crate::env::{Clock, Env, Event, Input, Message};
 use crate::fault::Stop;
+use crate::former_copy::FormerCopy;
 use crate::frames::Gatherers;
 use crate::hosts::{Host, host_number, host_of, worker_of};
 use crate::oracle::Oracle;
@@ -39,6 +40,7 @@ pub(crate) struct Server {
     pub process: Option<Process>,
     /// The disk, while no process has it open.
     pub folders: Folders,
+    pub former_copies: BTreeMap<ShardId, FormerCopy>,
     /// An earlier state of the disk.
     pub old_copy: Folders,
     /// The map on the disk, and the one that goes with `old_copy`.
@@ -76,6 +78,7 @@ pub(crate) struct Hosted {
     pub replica: Watched<Replica>,
     pub disk: Disk<SimFs>,
     queue: Vec<Command>,
+    former: Option<FormerCopy>,
     /// As it was when it last ran.
     report: ReplicaReport,
     /// Whether it has had input since it last advanced.
@@ -92,6 +95,7 @@ impl Server {
             id: ServerId(number as u32),
             process: None,
             folders: Folders::new(),
+            former_copies: BTreeMap::new(),
             old_copy: Folders::new(),
             saved_map: None,
             old_saved_map: None,
@@ -134,7 +138,7 @@ impl Server {
             gatherers: Gatherers::default(),
         };
         for (shard, fs) in std::mem::take(&mut self.folders) {
-            process.open(shard, fs, env);
+            process.open(shard, fs, self.former_copies.remove(&shard), env);
         }
         self.process = Some(process);
         env.wake(host_of(self.id), Duration::ZERO);
@@ -162,6 +166,7 @@ impl Server {
                 let mut fs = hosted.disk.into_fs();
                 fs.fail_after(u64::MAX);
                 self.folders.insert(shard, fs);
+                self.former_copies.extend(hosted.former.map(|former| (shard, former)));
             }
         }
         if how == Stop::PowerCut {
@@ -302,7 +307,7 @@ impl Server {
 }
 
 impl Process {
-    fn open(&mut self, shard: ShardId, fs: SimFs, env: &mut Env) {
+    fn open(&mut self, shard: ShardId, fs: SimFs, former: Option<FormerCopy>, env: &mut Env) {
         let (disk, found) = Disk::open(fs, DISK).expect("a disk that works can be opened");
         env.count("damaged logs found", found.damage.is_some().into());
         env.trace(format_args!("server {} opens shard {shard}: {found:?}", self.member.server));
@@ -313,8 +318,9 @@ impl Process {
             (settings.hash_bits, settings.is_inspected) = (tier.hash_bits, true);
         }
         let epochs = Epochs::new(&found);
-        let replica =
+        let mut replica =
             Replica::new(settings, self.member, env.plan.replica.clone(), found, self.clock.read(env));
+        replica.note_former(former.as_ref().and_then(|former| former.rows.tip));
         self.replicas.insert(
             shard,
             Hosted {
@@ -322,6 +328,7 @@ impl Process {
                 replica: Watched::new(replica),
                 disk,
                 queue: Vec::new(),
+                former,
                 is_ready: true,
                 checked: LogIndex(0),
                 epochs,
@@ -408,7 +415,7 @@ impl Process {
         {
             for (shard, _) in map.placements() {
                 if map.names(shard, self.member.server) && !self.replicas.contains_key(&shard) {
-                    self.open(shard, SimFs::default(), env);
+                    self.open(shard, SimFs::default(), None, env);
                 }
                 if let Some(replica) = self.mark_ready(shard) {
                     replica.handle_map(now, &map);
@@ -418,6 +425,13 @@ impl Process {
         }
         // A replica that retires must be gone before the next map names its shard again.
         self.advance(now, free, disk_delay, env);
+    }
+
+    fn go_back(&mut self, now: Time, FormerCopy { rows, files }: FormerCopy, env: &mut Env) {
+        env.count("former rows taken back", 1);
+        self.open(rows.shard, files, None, env);
+        let map = self.map.clone().expect("only a map gives a reason to");
+        self.mark_ready(rows.shard).expect("it was just opened").handle_map(now, &map);
     }
 
     fn mark_ready(&mut self, shard: ShardId) -> Option<&mut Replica> {
@@ -435,7 +449,7 @@ impl Process {
             }
             return env.wake(host, STARTING_INTERVAL);
         }
-        let mut replies = Vec::new();
+        let (mut replies, mut going_back) = (Vec::new(), Vec::new());
         self.replicas.retain(|&shard, hosted| {
             if self.is_hung || !std::mem::take(&mut hosted.is_ready) && now < hosted.replica.next_wake() {
                 return true;
@@ -466,8 +480,13 @@ impl Process {
             if let Some(map) = self.map.as_ref().filter(|_| hosted.replica.is_serving()) {
                 check_machines(map, shard);
             }
+            hosted.review_former(self.member.server, self.map.as_deref(), free, env);
+            if outputs.iter().any(|output| matches!(output, Output::GoBack)) {
+                going_back.push(hosted.former.take().expect("lost: the chosen former rows were given up"));
+            }
             hosted.act(outputs, self.member.server, shard, &mut replies, disk_delay, env)
         });
+        going_back.into_iter().for_each(|former| self.go_back(now, former, env));
         replies.into_iter().for_each(|(via, reply)| self.post(via, reply, env));
         self.gatherers.send(host, now, env);
         let replicas: Vec<ReplicaReport> = self.replicas.values().map(|hosted| hosted.report).collect();
@@ -577,9 +596,13 @@ impl Hosted {
                         removals.handle_deleted(place, state.applied());
                     }
                 }
+                Output::Supersede(tip) if env.plan.keeps_former_rows => {
+                    self.former = Some(FormerCopy::new(shard, tip, self.disk.fs_mut().clone(), &self.queue));
+                    self.replica.note_former(Some(tip));
+                }
                 // Nothing in a simulated cluster would read those files again.
                 Output::SetAside | Output::Supersede(_) => {}
-                Output::GoBack => unreachable!("no replica is told of former rows"),
+                Output::GoBack => return false,
                 Output::Retire => {
                     env.trace(format_args!("server {me} deletes shard {shard}"));
                     self.add_counters(env);
@@ -588,6 +611,15 @@ impl Hosted {
             }
         }
         true
+    }
+
+    fn review_former(&mut self, me: ServerId, map: Option<&ClusterMap>, free: Space, env: &mut Env) {
+        let is_due = |it: &mut FormerCopy| it.rows.are_due(me, Some(&self.report), map, free.disk_bytes == 0);
+        if let Some(former) = self.former.take_if(is_due) {
+            let is_kept = map.is_some_and(|map| former.rows.were_given_up(map));
+            env.count(if is_kept { "former rows set aside" } else { "former rows deleted" }, 1);
+            self.replica.note_former(None);
+        }
     }
 
     /// Follows every turn of the replica, since each may count the time since the last.

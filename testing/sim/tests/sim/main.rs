@@ -3,6 +3,7 @@
 mod authors;
 mod expiry;
 mod failure_detection;
+mod former_rows;
 mod jobs;
 mod joining;
 mod loads;
