@@ -15,7 +15,7 @@ use crate::error::{Error, Result};
 use crate::host::{RunningHost, Trainer};
 use crate::job::Job;
 use crate::options::Options;
-use crate::session::{Counts, Session};
+use crate::session::Session;
 use crate::table::Table;
 
 /// One trainer's connections to a cluster. Any number of threads may share it.
@@ -144,11 +144,6 @@ impl Client {
     /// Calls that are off the data path, made with this client's address and token.
     pub fn control(&self) -> &Arc<ControlClient> {
         &self.caches.control
-    }
-
-    /// What has crossed the connections of this client's caches, and the agent of its job if it has one.
-    pub fn counts(&self) -> Counts {
-        self.caches.counts(None, self.caches.timeout())
     }
 
     /// Flushes every open table. Of one that was dropped or whose history is over, it reports the loss once.

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_cache::{Buffer, Control, Stats};
+use embank_cache::{Buffer, Control};
 use embank_rows::{Batch, MAX_GRADIENT, Version, copy_gradients, largest_magnitude, require};
 use embank_wire::{Claim, Generation, TableInfo};
 
@@ -123,11 +123,6 @@ impl Table {
         self.caches.set_generation(self.key, generation)
     }
 
-    /// How many shards the cluster has.
-    pub fn shards(&self) -> u32 {
-        self.caches.shards()
-    }
-
     /// Removes these rows, after every update that this cache has accepted, and returns once that is acknowledged.
     /// It needs the operator's token. It also drops the cache's copies of the table, even if the batch is empty.
     ///
@@ -144,12 +139,8 @@ impl Table {
         self.copy_rows(Fetch::Read, batch, values, Some(versions))
     }
 
-    /// What this client's caches have done with the table so far. It can still be read after closing.
-    pub fn stats(&self) -> Stats {
-        self.counts().table
-    }
-
-    /// The same, together with the client's traffic and the agent that has held the table.
+    /// What this client's caches have done with the table so far, with the client's traffic and the agent that has held
+    /// the table. It can still be read after closing.
     pub fn counts(&self) -> Counts {
         self.caches.counts(Some(self.key), self.caches.timeout())
     }

@@ -103,16 +103,6 @@ impl Batch {
             row.copy_from_slice(&per_row[i as usize * width..][..width]);
         }
     }
-
-    /// Sums one gradient per original id into one per distinct row.
-    pub fn sum(&self, per_id: &[f32], dim: usize) -> Vec<f32> {
-        assert_eq!(per_id.len(), self.inverse.len() * dim);
-        let mut per_row = vec![0.0; self.distinct.len() * dim];
-        for (gradient, &i) in per_id.chunks_exact(dim).zip(&self.inverse) {
-            accumulate(&mut per_row[i as usize * dim..][..dim], gradient, 1.0);
-        }
-        per_row
-    }
 }
 
 #[cfg(test)]
@@ -135,11 +125,5 @@ mod tests {
                 prop_assert_eq!(ids.iter().filter(|other| *other == id).count(), count as usize);
             }
         }
-    }
-
-    #[test]
-    fn gradients_of_duplicates_are_summed() {
-        let batch = Batch::new(&[RowId(7), RowId(0), RowId(7)]);
-        assert_eq!(batch.sum(&[1.0, 2.0, 3.0, 4.0, 5.0, 6.0], 2), [6.0, 8.0, 3.0, 4.0]);
     }
 }

@@ -62,12 +62,6 @@ impl HeldSteps {
         self.steps
     }
 
-    /// The learning rate that they will be sent with.
-    #[inline]
-    pub fn lr(self) -> f32 {
-        self.lr
-    }
-
     /// Whether the buffer holds more than a plain gradient.
     #[inline]
     pub fn has_state(self) -> bool {

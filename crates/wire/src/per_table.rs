@@ -43,12 +43,7 @@ impl<T: Copy + PartialEq> PerTable<T> {
         self.exceptions.get(table).unwrap_or(self.usual)
     }
 
-    /// The value of the tables that are no [exceptions](Self::exceptions).
-    pub fn usual(&self) -> T {
-        self.usual
-    }
-
-    /// The values of the others.
+    /// The values that differ from the usual one.
     pub fn exceptions(&self) -> &TableMap<T> {
         &self.exceptions
     }

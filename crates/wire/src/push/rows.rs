@@ -178,12 +178,6 @@ impl<'a> PushedBlock<'a> {
         Runs::new(self.runs, self.ids, self.place)
     }
 
-    /// The ids alone, of all runs.
-    #[inline]
-    pub fn ids(&self) -> impl ExactSizeIterator<Item = RowId> + Clone + use<'a> {
-        columns::ids(self.ids)
-    }
-
     /// Each row of all runs, and where its update lies. Stops early where malformed. Its updates may be decoded only
     /// if the push was built here or has passed its check.
     #[inline]

@@ -69,11 +69,6 @@ impl WantedRows {
         5 + 8 + 1 + 10 + shape.format.corrected_row_bytes(shape.dim) + shape.state_bytes()
     }
 
-    /// The most rows of one block whose answer is sure to fit in one message.
-    pub fn max_rows(shape: Shape) -> usize {
-        (MAX_ROWS_BYTES - Self::MAX_BLOCK_BYTES) / Self::max_row_bytes(shape)
-    }
-
     /// The size of the columns.
     pub fn bytes(&self) -> usize {
         self.ids.len() + self.blocks.len()
