@@ -71,7 +71,8 @@ def save_tables(
         embank.torch.restore_tables(model, saved["tables"])
         set_state_dict(model, dense, model_state_dict=saved["model"], optim_state_dict=saved["dense"])
     """
-    banks, ranks, location = banks_of(model), Ranks(group), _native.absolute_url(os.fspath(url))
+    banks, ranks = banks_of(model), Ranks(group, "save_tables()")
+    location = _native.absolute_url(os.fspath(url))
     with ranks.in_step():
         cut = Cut(banks, ranks, drain=True, holds=False)
         cut.start_job_afresh(banks, ranks)
@@ -136,7 +137,7 @@ def restore_tables(
             The cluster is as it was.
         ValueError: A table is in a job that you have declared. Declare it afterwards.
     """
-    banks, ranks = banks_of(model), Ranks(group)
+    banks, ranks = banks_of(model), Ranks(group, "restore_tables()")
     with ranks.in_step():
         RollBack(banks, saved, Notes.read(saved, banks, ranks), trains, ranks).run(follows_repeats=True)
 
