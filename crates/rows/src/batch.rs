@@ -1,7 +1,7 @@
 //! One step's ids with duplicates removed, worked out once for prefetch, lookup and update.
 
 use crate::ids::{RowId, mix};
-use crate::simd::{accumulate, prefetch};
+use crate::simd::prefetch;
 
 /// The hash table for so many ids stays in the processor's nearest caches.
 const IDS_IN_CACHE: usize = 1 << 14;
