@@ -20,6 +20,8 @@ would have passed. Format 7's adds rounds of widths 64 and 19 with 140 rows, and
 
 The fuzzers' seeds for `agent`, `entries` and `replies` were bytes written by hand, and went stale unnoticed when the types changed. Those targets now build their seeds from values when they start.
 
+A map names each server's data folder. In the fixtures of formats 6 and 7 that name was later replaced by a neutral one of the same length, and the maps' checksums were renewed. No other byte of their files differs from what the release wrote.
+
 ## Files that people make
 
 An import gave rows the ids 0, 1, 2 whenever a file's tensor of ids was not called `ids`. Now any tensor that could hold ids stops it, with the two ways to say what was meant.

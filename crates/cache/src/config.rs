@@ -42,7 +42,7 @@ pub struct CacheConfig {
     pub bytes: u64,
     // `int8` is never the default. Gain: the last few hundredths of a percent of log loss over `compact`
     // (docs/guide/tuning.md), and speed on uncapped links: 412 against 365 thousand samples/s on `clicks`
-    // (docs/reference/performance.md, at efe876e, before `int8` rows got corrections). Why off: a row of 64 floats
+    // (journal/design/performance-of-0.2.md, at efe876e, before `int8` rows got corrections). Why off: a row of 64 floats
     // takes 66 bytes, or twice that with a correction, against about 20 (docs/internals/rounds.md). Turn on: where
     // bytes are free.
     // Both lossy wires are off where training is meant to be exact, since they round. Gain: those bytes in
@@ -110,7 +110,7 @@ pub struct JobSpec {
     pub trainers: u32,
     // Running freely, with `false`, is off by default in Python. Gain: no host waits for a slow or dead one.
     // With a tenth of 500 workers paused and a tenth killed, the others' p99 wait was 0.90 times an
-    // undisturbed run's, against 106 times with a barrier (docs/reference/performance.md; one run, at 0b39f17). With no
+    // undisturbed run's, against 106 times with a barrier (journal/design/performance-of-0.2.md; one run, at 0b39f17). With no
     // faults, 4 hosts ran at 296 thousand samples/s against 311.
     // Why off: results depend on timing, and above 64 hosts it is not reliable.
     // Turn on: for trainers that never wait for each other, and so do not use DDP.

@@ -12,7 +12,7 @@ pub struct Staleness {
     // measured. Turn on: give a slack if the network is the limit, after measuring its cost on your data
     // (docs/guide/tuning.md).
     // Exact training on several hosts, with 0, is off by default too. Gain: plain PyTorch's weights. Why off:
-    // on links of 1 Gbit/s the scoreboard's step took 130 ms in place of 43.8 (docs/reference/performance.md, at
+    // on links of 1 Gbit/s the scoreboard's step took 130 ms in place of 43.8 (journal/design/performance-of-0.2.md, at
     // 9106b23). Turn on: if you need those weights.
     // Journal: journal/design/leases.md, journal/design/passing-the-gate.md, and journal/design/weight-decay.md for FTRL.
     /// How long the rows' leases are in a job of several hosts. 0 is exact training, and `None` is the default for

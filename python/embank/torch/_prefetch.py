@@ -26,7 +26,7 @@ _MAX_DEPTH = 8
 
 # Prefetching is off unless the loader is wrapped in this. Gain: a converted DLRM's step took 1.01 times the
 # original's in place of 1.06 with 26 tables, and 0.99 in place of 1.10 with 400
-# (docs/reference/performance.md; medians, on the CPU at efe876e).
+# (journal/design/performance-of-0.2.md; medians, on the CPU at efe876e).
 # Why off: only the caller has the next batches.
 # Turn on: in any training loop, and most of all with small batches, where the round trip weighs most.
 # Journal: journal/design/pytorch-step.md, journal/design/convert.md.

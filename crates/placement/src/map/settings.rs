@@ -27,11 +27,10 @@ pub enum Durability {
     #[default]
     Disk,
     // Off by default. Gain: 6% more samples/s on a real disk, with a range from -5% to +17%
-    // (docs/reference/performance.md; at 248659a, an earlier design, and not measured since).
+    // (journal/design/performance-of-0.2.md; at 248659a, an earlier design, and not measured since).
     // Why off: that is no reason to give up safety in a power cut.
     // Turn on: for a cluster whose rows you can afford to lose, as in the quality benchmarks.
-    // Journal: no entry has that figure. journal/design/control-plane.md and journal/design/replication.md tell of a bug
-    // that this mode had.
+    // Journal: journal/design/control-plane.md, journal/design/replication.md.
     /// Both copies are in memory. If both processes crash, an operator must accept the loss.
     Memory,
 }
