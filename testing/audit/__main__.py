@@ -14,6 +14,8 @@ from testing.audit.jobs import episodes, members, trainers
 from testing.audit.jobs.kinds import KINDS, Attempt
 from testing.audit.plan import Plan
 from testing.audit.record import Recorder
+from testing.audit.saves.episodes import READERS
+from testing.audit.saves.ledger import Model
 
 
 def main() -> bool:
@@ -53,6 +55,18 @@ def main() -> bool:
         case "member":
             recorder = Recorder(options.out, options.name, options.beacon)
             members.Member(recorder, options.seat, options.out).run(options.address)
+            return True
+        case "rank":
+            from testing.audit.saves.ranks import Rank  # The others start faster without PyTorch.
+
+            recorder = Recorder(options.out, options.name, options.beacon)
+            rank = Rank(recorder, Model(options.folder), options.attempt, options.rank)
+            rank.run(options.address, options.far_back)
+            return True
+        case "score":
+            from testing.audit.saves.scorer import Scorer
+
+            Scorer(Recorder(options.out, options.name, options.beacon), Model(options.folder), READERS).run()
             return True
         case "attend":
             remote.attend(_plan(options), options.batches, options.address, options.beacon)
@@ -155,7 +169,16 @@ def _parser() -> argparse.ArgumentParser:
     member.add_argument("--name", required=True, help="unique in the run")
     member.add_argument("--seat", type=lambda text: members.Seat(**json.loads(text)), required=True)
 
-    for each in (work, attend, drive, train, member):
+    rank = command("rank", "be one recording rank of a job that saves and publishes", loaded=False)
+    rank.add_argument("attempt", type=int)
+    rank.add_argument("rank", type=int)
+    rank.add_argument("--far-back", action="store_true", help="resume from the oldest save")
+    score = command("score", "record that job's versions and saves, until killed", loaded=False)
+    for each in (rank, score):
+        each.add_argument("--name", required=True, help="unique in the run")
+        each.add_argument("--folder", type=Path, required=True, help="for its saves and versions")
+
+    for each in (work, attend, drive, train, member, rank, score):
         each.add_argument("--address", required=True, help="of the coordinators")
         each.add_argument("--beacon", type=_address, required=True, help="HOST:PORT")
     for each in (attend, drive):

@@ -19,6 +19,7 @@ from testing.audit.history import History, by_table
 from testing.audit.jobs import counting, exactness, tally, terms, waiting
 from testing.audit.jobs.kinds import KINDS
 from testing.audit.plan import Plan
+from testing.audit.saves import rules as save_rules
 from testing.audit.verdict import PROMISES, Verdict, headline
 
 PLANTED = {
@@ -89,7 +90,17 @@ PLANTED_IN_RETENTION = {
 }
 """The same for the tables whose rows come and go, and for the readers of deltas."""
 
-ALL_PLANTED = PLANTED | PLANTED_IN_JOBS | PLANTED_IN_RETENTION
+PLANTED_IN_SAVES = {
+    "checkpoint-misses-rows:saves": ("8", ["fail_amid_saves"]),
+    "drain-leaves-rows:saves": ("8", ["fail_amid_saves"]),
+    "higher-version-stays:saves": ("8", ["fail_amid_roll_backs"]),
+    "undo-spares-new-rows:saves": ("8", ["fail_amid_roll_backs"]),
+    "loaded-row-looks-unchanged:saves": ("V", ["fail_amid_roll_backs"]),
+    "reader-mixes-versions:saves": ("V", ["fail_amid_saves"]),
+}
+"""The same for the job that saves, rolls back and publishes."""
+
+ALL_PLANTED = PLANTED | PLANTED_IN_JOBS | PLANTED_IN_RETENTION | PLANTED_IN_SAVES
 
 _SECONDS_PER_SCENARIO = 200
 
@@ -141,6 +152,7 @@ def verdict_on(histories: dict[str | None, History]) -> Verdict:
             liveness.check(history, verdict)
             terms.check(history, verdict)
             safety.check_deltas(history, verdict.about("deltas", history))
+            save_rules.check(history, verdict.about("saves", history))
             continue
         kind = history.attempts[0].kind if history.attempts else None
         part = verdict.about(history.attempts[0].job if kind else table, history)
@@ -191,8 +203,10 @@ def judge(directory: Path) -> Outcome:
 def _faults_amid_other_work(history: History) -> Counter[str]:
     amid = Counter(call.data["name"] for call in history.of("copying"))
     starts = [fault.earliest for fault in history.of("fault")]
-    for call in history.of("checkpoint", "restore"):
-        amid[f"a {call.kind}"] += sum(call.earliest < start < call.latest for start in starts)
+    for call in history.of("checkpoint", "restore", "save", "end of save", "end of publish", "roll back"):
+        if not call.data.get("rank") and call.error != record.OPEN:
+            what = call.kind.removeprefix("end of ")
+            amid[f"a {what}"] += sum(call.earliest < start < call.latest for start in starts)
     return +amid
 
 
@@ -247,7 +261,11 @@ def plan_for(out: Path, bug: str) -> tuple[Plan, str, str]:
         return replace(plan, retention=True), job, promise
     if job == large.TABLE:
         return replace(plan, large_rows=1 << 20), job, promise
-    return replace(plan, jobs=[job] if job in KINDS else [], retention=job not in ["", *KINDS]), job, promise
+    return (
+        replace(plan, jobs=[job] if job in KINDS else [], retention=job not in ["", "saves", *KINDS]),
+        job,
+        promise,
+    )
 
 
 def planted(out: Path, bugs: Sequence[str], jobs: int) -> bool:

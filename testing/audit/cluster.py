@@ -66,8 +66,11 @@ class Cluster:
         self.coordinators = [self._coordinator(host) for host in self._hosts("coordinator", 2)]
         address = ",".join(f"{each.host.address}:{_PORT}" for each in self.coordinators)
         checkpoints = f"file://{self.scratch}/checkpoints"
+        self.models = self.scratch / "models"
+        """For saves and versions."""
         # Servers with a root write checkpoints themselves; others relay them through the caller.
-        self._checkpoint_flags = ["--checkpoint-root", checkpoints] if seed % 3 else []
+        roots = [checkpoints, self.models] if seed % 3 else []
+        self._checkpoint_flags = [f"--checkpoint-root={root}" for root in roots]
         self.operator = Operator(recorder, address, SERVERS, checkpoints)
         self.servers = [self._server(host) for host in self._hosts("server", SERVERS)]
         self.workers: dict[str, Process] = {}

@@ -20,6 +20,7 @@ from testing.audit.hosts import Process
 from testing.audit.jobs.launcher import EXACT, HELD, Launcher
 from testing.audit.liveness import SLACK_S
 from testing.audit.operations import CommandFailed
+from testing.audit.saves.episodes import SavingJob
 
 _LONG_S = 3.0
 """Long enough for a failover to finish."""
@@ -82,6 +83,14 @@ class Episode:
                 second.enter_context(self._faults.kill(self._second))
                 still_down = second.pop_all()
         self._hold(still_down)
+
+    # Half-broken servers, which still answer.
+
+    def starve_server(self) -> None:
+        self._ail(self._faults.starve(self._server, self._draw.uniform(0.15, 0.4)))
+
+    def spoil_link(self) -> None:
+        self._ail(self._faults.lose_packets([self._server], self._draw.choice([10, 20])))
 
     # The network.
 
@@ -301,6 +310,14 @@ class Episode:
     def change_members_of_free_job(self) -> None:
         Launcher(self._cluster, self._draw, synchronous=False).play(HELD)
 
+    # A PyTorch job of its own, which saves, rolls back and publishes versions to `embank serve`.
+
+    def fail_amid_saves(self) -> None:
+        SavingJob(self._cluster, self._draw).fail_amid_saves()
+
+    def fail_amid_roll_backs(self) -> None:
+        SavingJob(self._cluster, self._draw).fail_amid_roll_backs()
+
     # Faults in the middle of something else.
 
     def fault_during_catch_up(self) -> None:
@@ -387,6 +404,14 @@ class Episode:
         operator.add_marker()
         self._hold_long(self._harmless_fault(self._server))
         operator.read_markers()
+
+    def _ail(self, fault: AbstractContextManager[None]) -> None:
+        """Another server fails as soon as this one is relieved. A restart ends it, as the runbook says."""
+        server_id = self._cluster.server_id(self._server)
+        with fault:
+            self._cluster.operator.await_relief(server_id)
+            self._hold(self._harmless_fault(self._second))
+        self._hold(self._faults.kill(self._server), 0.0)
 
     def _congestion(self) -> AbstractContextManager[None]:
         return self._faults.congest(self._cluster.servers, self._draw.choice([2, 5]) * self._cluster.scale)

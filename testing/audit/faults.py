@@ -3,7 +3,10 @@
 import random
 import shutil
 import signal
+import threading
+import time
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
@@ -42,6 +45,24 @@ class Faults:
             process.send(signal.SIGSTOP)
             yield
             process.send(signal.SIGCONT)
+
+    @contextmanager
+    def starve(self, server: Process, freeze_s: float) -> Iterator[None]:
+        """It runs for a quarter of the time, as under a tight limit on its CPU."""
+        is_over = threading.Event()
+
+        def stutter() -> None:
+            while not is_over.wait(freeze_s / 3):
+                server.send(signal.SIGSTOP)
+                time.sleep(freeze_s)
+                server.send(signal.SIGCONT)
+
+        with self._recorded("starve", [server]), ThreadPoolExecutor(1) as background:
+            background.submit(stutter)
+            try:
+                yield
+            finally:
+                is_over.set()
 
     @contextmanager
     def partition(self, side: Group, other: Group | None = None) -> Iterator[None]:

@@ -37,7 +37,7 @@ def check(history: History, verdict: Verdict) -> None:
         verdict.calls(
             "1", "a table keeps its own rows through an old or lost map", bool(wrong), call, why=f"{wrong}"
         )
-    for call in history.of("run", "recovery", "restore", "final read", "dig"):
+    for call in history.of("run", "recovery", "relief", "restore", "final read", "dig"):
         verdict.calls("R", f"every {call.kind} succeeds", call.error is not None, call)
     for call in history.of("exit"):
         verdict.calls("R", "no process stops without cause", not call.data["excused"], call)

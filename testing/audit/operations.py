@@ -73,6 +73,15 @@ class Operator:
                 time.sleep(0.3)
             raise NotRecovered(f"after {_RECOVERY_S:g} s: {trouble}")
 
+    def await_relief(self, server_id: object) -> None:
+        """Returns once no shard's commits wait for that server. If they still do in the end, it notes so."""
+        deadline = time.monotonic() + _RECOVERY_S
+        with suppress(NotRecovered), self.recorder.call("relief", name=f"of server {server_id}"):
+            while any(server_id in it["in_sync"] for it in self.status()["shards"]):
+                if time.monotonic() > deadline:
+                    raise NotRecovered(f"after {_RECOVERY_S:g} s it still holds a shard")
+                time.sleep(0.3)
+
     def await_copying(self) -> None:
         """Returns as soon as some shard is being copied, and notes it; or after a few seconds."""
         deadline = time.monotonic() + _PROBE_S / 2

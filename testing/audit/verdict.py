@@ -21,6 +21,7 @@ PROMISES = {
     "9": "nobody waits for a stranger",
     "10": "exact and repeatable",
     "11": "a change of members",
+    "V": "a version is of one step",
     "R": "recovers unaided",
 }
 

@@ -114,6 +114,10 @@ class Attempt:
     def rows(self) -> int:
         return {"calm run": 20_000, "tally": 500_000}.get(self.kind.oracle, oracle.COUNTER_ROWS)
 
+    @property
+    def storage(self) -> Literal["f32", "int16"]:
+        return "int16" if self.job == "repeatable" and self.seed % 4 >= 2 else "f32"
+
     def key(self, place: tuple[int, int] | None) -> list[int]:
         """Seeds all that a trainer, or the onlooker, draws."""
         return [self.seed, self.number, *(place or (99, 99))]

@@ -57,7 +57,8 @@ def open_table(client: embank.Client, attempt: Attempt) -> embank.Table:
     if attempt.kind.oracle == "counts":
         return workers.open_counter(client, attempt.bounds, name, retention)
     if attempt.kind.oracle == "calm run":
-        return client.table(name, dim=16, optimizer=embank.Adagrad(lr=ADAGRAD_LR), retention=retention)
+        adagrad = embank.Adagrad(lr=ADAGRAD_LR)
+        return client.table(name, dim=16, optimizer=adagrad, retention=retention, storage=attempt.storage)
     if attempt.kind.oracle == "tally":
         leases = embank.Staleness(slack=2.0)
         return client.table(name, dim=16, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros(), staleness=leases)

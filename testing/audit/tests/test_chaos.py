@@ -23,7 +23,7 @@ def test_every_promise_holds_through_a_few_faults(tmp_path: Path) -> None:
     ]
     outcome = campaign.run_plan(Plan(tmp_path / "run", seed=0, scenarios=scenarios))
     assert not outcome.broken.total(), outcome.report
-    assert all(outcome.checked[promise] for promise in PROMISES if promise != "10"), outcome.report
+    assert all(outcome.checked[promise] for promise in PROMISES if promise not in ("10", "V")), outcome.report
 
 
 @pytest.mark.parametrize(
