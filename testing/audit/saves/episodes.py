@@ -149,14 +149,16 @@ class SavingJob:
             raise RuntimeError("no roll-back has shut out an earlier reader")
 
     def _await_progress(self) -> None:
-        self._await(self._ranks[0], "save has ended")
-        self._await(self._ranks[0], "publish has ended")
-        self._await(self._scorer, "a new version is served")
+        """The three waits run side by side."""
+        saved = partial(self._await, self._ranks[0], "save has ended")
+        published = partial(self._await, self._ranks[0], "publish has ended", after=saved)
+        self._await(self._scorer, "a new version is served", after=published)
 
     def _await(self, process: Process, words: str, after: Callable[[], None] = lambda: None) -> None:
         """Until it says so once more."""
-        deadline, times = time.monotonic() + _PATIENCE_S, process.log.read_text().count(words)
+        times = process.log.read_text().count(words)
         after()
+        deadline = time.monotonic() + _PATIENCE_S
         while process.log.read_text().count(words) == times:
             if time.monotonic() > deadline or process.exit_status() is not None:
                 raise RuntimeError(f"it never said '{words}': {process.obituary(process.exit_status())}")

@@ -12,6 +12,7 @@ from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from itertools import cycle
 from typing import Any
 
 import numpy as np
@@ -24,7 +25,7 @@ from testing.audit.record import Recorder
 from testing.audit.saves import ledger
 
 _TIMEOUT_S = 40.0
-_STEPS_A_TURN = 10
+_STEPS_A_TURN = ledger.WRITE_BOUND + 1
 
 
 class _Net(torch.nn.Module):
@@ -81,13 +82,13 @@ class Rank:
             self._write("save", wait=True)
 
     def _train(self) -> None:
-        turns = [
-            partial(self._write, kind, wait) for kind in ("save", "publish") for wait in (False, False, True)
-        ]
+        turns = [partial(self._write, kind, wait) for kind in ("save", "publish") for wait in (False, True)]
         turns.append(partial(self._write, "save", wait=False, drain=False))
         with ThreadPoolExecutor(4) as self._waiters:
-            while self._take_steps() == "save":
-                self._draw.choice(turns)()
+            for write in cycle(self._draw.sample(turns, len(turns))):
+                if self._take_steps() != "save":
+                    break
+                write()
         print("only training", flush=True)
         while self._take_steps() == "train":
             pass
