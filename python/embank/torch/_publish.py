@@ -76,7 +76,7 @@ def publish(  # type: ignore[misc]
     """
     options, ranks, place = (
         checked_options(dtype, keep, full),
-        Ranks(group),
+        Ranks(group, "publish()"),
         _native.absolute_url(os.fspath(url)),
     )
     if skip_if_busy and wait:
@@ -108,6 +108,7 @@ def publish(  # type: ignore[misc]
         cut = Cut(banks, ranks, drain=None if has_members else drain, holds=not wait)
         if ranks.is_first:
             unless_begun.callback(cut.transfers.end_cut)
+        _sharded.align(states, ranks)
         whole = _sharded.gather(states["model"], keep=ranks.is_first)
         ranks.on_first(lambda: dense.append(_dense_weights(whole)))
         stack = unless_begun.pop_all()
