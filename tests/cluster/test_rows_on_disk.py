@@ -15,6 +15,7 @@ from harness import NO_CACHE, Cluster, Load, Node, wait_until
 from harness.disk import FaultyDisk
 from harness.power import PowerDisk
 from harness.process import PATIENCE_S
+from known_issues import add_one, expect, known_issue
 
 ROWS, DIM, BATCH = 100_000, 256, 5000
 ROW_BYTES = 36 + 4 * (DIM + 1)
@@ -307,14 +308,15 @@ def test_without_a_queue_for_reads_rows_come_one_at_a_time(tmp_path: Path) -> No
         assert "one at a time" in server.log.read_text()
 
 
+def flip_a_bit(path: Path) -> None:
+    content = bytearray(path.read_bytes())
+    content[len(content) // 2] ^= 1
+    with path.open("r+b") as file:
+        file.write(content)
+
+
 @pytest.mark.parametrize("accepts_loss", [False, True], ids=["the drive recovers", "the loss is accepted"])
 def test_an_only_copy_with_an_unreadable_row_keeps_its_files(tmp_path: Path, accepts_loss: bool) -> None:
-    def flip_a_bit() -> None:
-        content = bytearray(damaged.read_bytes())
-        content[len(content) // 2] ^= 1
-        with damaged.open("r+b") as file:
-            file.write(content)
-
     cluster = Cluster(tmp_path, servers=1, shards=1, server_flags=[*memory_for(0.1), "--max-replay", 1])
     [server] = cluster.servers
     with cluster, connect(cluster) as client:
@@ -324,7 +326,7 @@ def test_an_only_copy_with_an_unreadable_row_keeps_its_files(tmp_path: Path, acc
         server.stop()
         extents = sorted(server.data.glob("shard-0/extent-*"))
         damaged = extents[0]
-        flip_a_bit()
+        flip_a_bit(damaged)
         server.start()
         wait_until(lambda: cluster.status()["shards"][0]["state"] == "lost", "the operator is told")
         assert f'damage="{damaged.name}' in server.log.read_text()
@@ -336,6 +338,27 @@ def test_an_only_copy_with_an_unreadable_row_keeps_its_files(tmp_path: Path, acc
             assert all((server.data / "orphan-0" / name).read_bytes() == it for name, it in listed.items())
         else:
             server.stop()
-            flip_a_bit()
+            flip_a_bit(damaged)
             server.start()
             assert digest(table) == expected
+
+
+@known_issue("One damaged block of a shard's only copy takes the whole shard down at a restart")
+def test_a_restart_keeps_the_tables_that_damage_has_spared(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path, servers=1, shards=1, server_flags=[*memory_for(0.1), "--max-replay", 1])
+    [server] = cluster.servers
+    with cluster, connect(cluster) as client:
+        fill(table := open_table(client))
+        fill(table)
+        add_one(cluster.address, "spared")
+        server.stop()
+        flip_a_bit(damaged := min(server.data.glob("shard-0/extent-*")))
+        server.start()
+        wait_until(lambda: f'damage="{damaged.name}' in server.log.read_text(), "the damage is found")
+
+        def state() -> str:
+            return cluster.status()["shards"][0]["state"]
+
+        wait_until(lambda: state() in ("lost", "healthy"), "the shard's fate is known")
+        expect(state() == "healthy", "the whole shard is lost")
+        assert client.table("spared").read([0])[0] == 1
