@@ -138,6 +138,8 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [`load_state_dict()` hung ranks with different numbers of tables](torch/load-hangs-ranks-with-different-tables.md)
 - [After one rank alone had loaded, the others raised for a write](torch/load-on-one-rank-passes-for-a-write.md)
 - [A save of large tables outlasted the process group's timeout](torch/long-save-times-out-the-ranks.md)
+- [With look-ahead, a job that rolled back gave other bits than the one that went on](torch/look-ahead-changed-a-resumed-job.md)
+- [Three faults of `save` and `publish` in plain scripts](torch/three-faults-of-saving-in-plain-scripts.md)
 - [A new optimizer kept the rows' state](torch/new-optimizer-keeps-the-rows-state.md)
 - [An earlier version's distributed checkpoint was refused](torch/old-distributed-checkpoint-refused.md)
 - [An optimizer's state that was loaded after `resume` had returned was refused](torch/optimizer-loaded-after-resume-is-refused.md)
@@ -316,6 +318,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [An empty server neither joined nor exited after a lost map](cluster/empty-server-without-a-map-hung.md)
 - [After a lost map, empty servers formed a new cluster and shut out the old ones](cluster/empty-servers-formed-a-new-cluster.md)
 - [With thousands of shards one crash froze the coordinator](cluster/failover-froze-the-coordinator.md)
+- [A server that came back empty caused thousands of handovers](cluster/returning-server-caused-thousands-of-handovers.md)
 - [Two conflicting maps were merged if they were over 512 changes apart](cluster/far-apart-maps-were-merged.md)
 - [With etcd full, the status did not say that failover cannot happen](cluster/full-etcd-goes-unnoticed.md)
 - [With etcd full, the status called a dead server's shards healthy](cluster/full-etcd-showed-all-healthy.md)

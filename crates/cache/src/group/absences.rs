@@ -3,11 +3,15 @@
 //! Only the shards' word counts: a call gives up once every shard that it waits for says that its round lacks another
 //! host, and that host has either gone or been waited for during the job's `host_timeout`. So a server that is slow or
 //! down is never taken for a missing host.
+//!
+//! Both times count from this host's own last new connection at the earliest. A planned handover does not restart
+//! `host_timeout`. A notice that is older than the deadline proves nothing, so the host asks again then.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embank_rows::ShardId;
+use embank_wire::timings::TIME_TO_REDIAL;
 use embank_wire::{Absence, Error, Time};
 
 use super::Group;
@@ -18,8 +22,6 @@ use crate::config::Mode;
 
 /// A question about a round repeats its first part, so it is asked no more often than this.
 const QUESTION_INTERVAL: Duration = Duration::from_millis(250);
-/// What has ended this host's connection may have ended the others' too, and they get as long as ever to come back.
-const TIME_TO_REDIAL: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Absences {
@@ -59,6 +61,7 @@ impl Absences {
         let notices = shards.iter().map(naming).collect::<Option<Vec<_>>>()?;
         // Later rounds may be waiting only because the earliest is.
         let step = notices.iter().map(|it| it.0.step).min()?;
+        // What has ended this host's connection may have ended the others' too, and they get as long as ever to come back.
         let settled =
             notices.iter().filter(|it| self.relinked_at.max(self.reached_at) + TIME_TO_REDIAL <= it.1);
         let mut hosts = BTreeSet::from_iter(settled.flat_map(|it| others(&it.0.gone)));
