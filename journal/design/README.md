@@ -112,6 +112,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [scenarios-and-the-sweep](scenarios-and-the-sweep.md): checking the PyTorch layer against PyTorch itself.
 - [old-data-fixtures](old-data-fixtures.md): pinning what earlier releases stored.
 - [quick-test-run](quick-test-run.md): from 50 minutes to 11, with every check kept.
+- [tidying-the-house](tidying-the-house.md): the server as a driver, circles of imports, shared durations, and how little dead code there was.
 - [audit-runs](audit-runs.md): the audit's runs up to version 0.2.
 - [performance-of-0.2](performance-of-0.2.md): every measurement of speed up to version 0.2.
 - [changes-up-to-0.2](changes-up-to-0.2.md): every change up to version 0.2.
