@@ -391,7 +391,7 @@ class Client:
         storage: Storage | None = None,
         progress: bool = True,
     ) -> Checkpoint:
-        """Load a checkpoint, by default the latest, or the rows of a `Save`, from a cluster of any size.
+        """Load a checkpoint, by default each table's latest, or a `Save`'s rows, from a cluster of any size.
 
         This starts a new history: open tables, this client's too, raise `HistoryChanged` until they are
         opened again. Tables that the checkpoint lacks keep their rows.
@@ -407,9 +407,9 @@ class Client:
         checkpoint by itself. The tables get the `storage` given here, or else keep the one that they had.
 
         Raises:
-            Refused: A file is missing or damaged, or one of the tables exists and `overwrite` is false.
-                The cluster is as it was. But after `Full`, an error that says that a table is closed, an
-                interrupt or a kill, the tables stay closed until you repeat the call.
+            Refused: A file is missing or damaged, the rows would not fit, or one of the tables exists and
+                `overwrite` is false. The cluster is as it was. But after an error or a warning that says that
+                a table is closed, an interrupt or a kill, the tables stay closed until you repeat the call.
         """
         if not 0 <= operator.index(min_updates) < 2**64:
             raise ValueError(f"min_updates is negative or too large: {min_updates}")

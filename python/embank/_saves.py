@@ -1,8 +1,11 @@
 """The saves in a folder or on S3. `embank.torch.save` makes one; nothing here needs a cluster or PyTorch."""
 
+import io
 import json
 import os
+import pickle
 import re
+import zipfile
 import zlib
 from collections.abc import Iterable
 from contextlib import suppress
@@ -15,6 +18,9 @@ from embank._checkpoints import Url
 from embank._errors import FileDamaged, FileMissing
 
 _FORMAT = 1
+_LONGEST_LISTED_TEXT = 200
+# Before format 8 a folder had one save, which had neither a number nor a manifest.
+OLD_FILE, OLD_NUMBER = "dense.pt", 0
 
 
 @dataclass(frozen=True)
@@ -23,7 +29,7 @@ class Save:
 
     Attributes:
         url: The folder or S3 prefix that it is in.
-        id: Its number there. Later saves have higher ones.
+        id: Its number there. Later saves have higher ones, and one of version 0.2 has 0.
         created: When it began.
         values: The numbers and strings in rank 0's `state`, such as the step.
         tables_url: Where its rows are, or `None` if it was made with `tables=False`.
@@ -46,10 +52,14 @@ class Save:
 def saves(url: Url) -> list[Save]:
     """Return the saves under `url` that are complete, oldest first. There are none if it does not exist."""
     files = _native.Files(url := _native.absolute_url(os.fspath(url)))
-    found = []
-    for number in complete(files.names()):
+    names, found = files.names(), []
+    for number in [OLD_NUMBER] * (OLD_FILE in names) + complete(names):
         with suppress(FileMissing):  # A later save has just removed it.
-            found.append(describe(url, number, read_manifest(files, url, number)))
+            manifest = (
+                _old_manifest(files, url) if number == OLD_NUMBER else read_manifest(files, url, number)
+            )
+            if not manifest.get("is_called_off"):
+                found.append(describe(url, number, manifest))
     return found
 
 
@@ -80,6 +90,15 @@ def describe(url: str, number: int, manifest: dict[str, Any]) -> Save:
     return Save(url, number, created, manifest["values"], tables_url, checkpoint)
 
 
+def listed_values(plain: dict[Any, Any]) -> dict[str, Any]:
+    """Return those of a save's plain values that its manifest has."""
+
+    def is_short(value: Any) -> bool:
+        return len(value) <= _LONGEST_LISTED_TEXT if type(value) is str else type(value) in (bool, int, float)
+
+    return {key: it for key, it in plain.items() if type(key) is str and is_short(it)}
+
+
 def encode_manifest(manifest: dict[str, Any]) -> bytes:
     """Return the contents of a manifest's file."""
     return json.dumps({"format": _FORMAT, "checksum": _checksum(manifest), "save": manifest}).encode()
@@ -98,6 +117,43 @@ def read_manifest(files: _native.Files, url: str, number: int) -> dict[str, Any]
     raise FileDamaged(
         f"{url}/{name} is damaged: {problem}. To use the other saves, move it away.", path=f"{url}/{name}"
     )
+
+
+def _old_manifest(files: _native.Files, url: str) -> dict[str, Any]:
+    contents, path = files.read(OLD_FILE), f"{url}/{OLD_FILE}"
+    try:
+        with zipfile.ZipFile(io.BytesIO(contents)) as archive:
+            [name] = (it for it in archive.namelist() if it.endswith("/data.pkl"))
+            saved = _PlainUnpickler(io.BytesIO(archive.read(name))).load()
+        return {
+            "created": datetime.fromisoformat(saved["tables"]["details"].partition(",")[0]).timestamp(),
+            "values": listed_values(saved["plain"]),
+            "tables_url": saved["tables"]["url"],
+            "checkpoint": saved["tables"]["checkpoint"],
+        }
+    except Exception as error:  # A damaged header can raise nearly anything.
+        raise FileDamaged(
+            f"{path} is damaged: {error}. To use the other saves, move it away.", path=path
+        ) from None
+
+
+class _PlainUnpickler(pickle.Unpickler):
+    """Reads Python's own values. It imports and calls nothing, so it needs no PyTorch and runs no code."""
+
+    def find_class(self, module: str, name: str) -> type:
+        return _Unread
+
+    def persistent_load(self, pid: Any) -> None:
+        return None
+
+
+class _Unread:
+    """Stands for any object, and takes whatever a pickle gives it."""
+
+    def __init__(self, *arguments: Any, **options: Any) -> None:
+        pass
+
+    __setstate__ = __setitem__ = append = extend = add = __init__
 
 
 def _checksum(manifest: dict[str, Any]) -> int:

@@ -238,13 +238,14 @@ def test_a_restore_fits_where_an_import_does_not_and_leaves_the_live_table(tmp_p
             assert table.read(IDS)[1].sum() == ROWS + 1
 
 
-def test_a_restore_that_does_not_fit_says_so_and_a_smaller_one_opens_the_table(
-    tmp_path: Path, caplog: pytest.LogCaptureFixture
+@pytest.mark.parametrize("share", [1, 0.5])
+def test_a_restore_that_does_not_fit_is_refused_with_the_live_table_untouched(
+    tmp_path: Path, caplog: pytest.LogCaptureFixture, share: float
 ) -> None:
     with embank.local(shards=SHARDS) as ample:
         fill(ample.address)
         ample.checkpoint(tmp_path / "large")
-    flags = ["--memory", "60MB", "--min-in-memory", 1]
+    flags = ["--memory", "60MB", "--min-in-memory", share]
     with (
         Cluster(tmp_path, servers=2, shards=SHARDS, server_flags=flags) as cluster,
         embank.connect(cluster.address, cache=NO_CACHE) as client,
@@ -254,7 +255,10 @@ def test_a_restore_that_does_not_fit_says_so_and_a_smaller_one_opens_the_table(
         client.checkpoint(tmp_path / "small")
         with pytest.raises(embank.Full, match="memory"):
             client.restore(tmp_path / "large", overwrite=True)
-        wait_until(lambda: '"counts" is closed' in caplog.text, "the caller is warned")
+        assert not is_loading(client)
+        assert (table.read(IDS[TRAINED])[0] == -1).all()
+        wait_until(lambda: "No table has been changed" in caplog.text, "the caller is told")
+        assert client.restore(tmp_path / "large", overwrite=True, min_updates=2).tables == {"counts": 0}
         client.restore(tmp_path / "small", overwrite=True)
         assert (client.table("counts").read(IDS[TRAINED])[0] == -1).all()
         assert client.table_stats("counts")[0] == len(TRAINED)

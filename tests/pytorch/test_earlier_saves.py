@@ -12,6 +12,7 @@ from torch.distributed.checkpoint.state_dict import set_state_dict
 from torch.testing import assert_close
 
 import embank
+from embank.serving import Reader
 from embank.torch import RowsMismatch, restore_tables, resume, save
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*single process")
@@ -71,6 +72,23 @@ def test_a_save_rolls_back_on_a_new_cluster_and_can_be_saved_over(client, folder
         assert resume(folder / "save", job.state, tables="roll back") == {"step": 3}
         save(folder / "save", job.state | {"step": 3})
         assert_goes_on_as_it_did(job, folder)
+
+
+@ALL_FORMATS
+def test_a_save_is_listed_and_can_be_read_and_gone_back_to_from_a_later_one(client, folder):
+    [old] = embank.saves(folder / "save")
+    assert (old.id, old.values) == (0, {"step": 3})
+    resume(old, (job := new_job(client, folder)).state, tables="roll back")
+    ids = torch.arange(12) * 2**40
+    assert (Reader(old, table="hashed").lookup(ids) == job.model.hashed.table.read(ids)[0]).all()
+    job.train()
+    later = save(folder / "save", job.state | {"step": 6}, keep=2)
+    assert embank.saves(folder / "save") == [old, later]
+    assert resume(old, job.state, tables="roll back") == {"step": 3}
+    assert_goes_on_as_it_did(job, folder)
+    (folder / "save/dense.pt").write_bytes(b"PK")
+    with pytest.raises(embank.FileDamaged, match=r"dense\.pt"):
+        embank.saves(folder / "save")
 
 
 @ALL_FORMATS

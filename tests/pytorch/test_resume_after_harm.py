@@ -47,6 +47,46 @@ def test_a_roll_back_is_remembered_through_a_power_cut(
     assert embank.torch.resume(tmp_path, state, tables="keep going") == {"step": 1}
 
 
+def test_a_restore_takes_each_table_from_the_latest_checkpoint_that_has_it(
+    client: embank.Client, tmp_path: Path
+) -> None:
+    names = "ads", "backed-up", "other"
+
+    def set_all(value: float) -> None:
+        for name in names:
+            client.table(name, dim=1).overwrite([7], [[value]])
+
+    def values(of: embank.Client) -> list[float]:
+        return [of.table(it).read([7])[0].item() for it in names]
+
+    client.table("dropped", dim=1)
+    client.checkpoint(tmp_path)
+    client.drop_table("dropped")
+    set_all(1)
+    client.checkpoint(tmp_path)
+    backed_up = max(tmp_path.glob("rows/*"), key=lambda it: it.stat().st_size)
+    for value, name in enumerate(["other", "ads", "other", "ads"], 2):
+        set_all(value)
+        embank.torch.save_tables(embank.torch.Embedding(client.table(name)), tmp_path)
+    with embank.local(shards=3) as new:
+        assert new.restore(tmp_path).tables == dict.fromkeys(names, 1)
+        assert values(new) == [5, 1, 4]
+    set_all(9)
+    for choice, expected in [
+        ({"checkpoint": 6}, [5, 9, 9]),
+        ({"tables": ["other"]}, [5, 9, 4]),
+        ({}, [5, 1, 4]),
+    ]:
+        client.restore(tmp_path, overwrite=True, **choice)
+        assert values(client) == expected
+    set_all(9)
+    backed_up.write_bytes(backed_up.read_bytes()[:-4] + b"????")
+    for call in embank.verify_checkpoint, lambda url: client.restore(url, overwrite=True):
+        with pytest.raises(embank.FileDamaged):
+            call(tmp_path)
+    assert values(client) == [9, 9, 9]
+
+
 def test_a_prune_keeps_the_latest_rows_of_tables_that_later_saves_lack(
     client: embank.Client, tmp_path: Path
 ) -> None:

@@ -257,6 +257,41 @@ def test_the_dense_state_is_saved_while_rows_are_still_being_written(s3, client)
     assert [resume(URL, state, tables=it)["step"] for it in ("skip ahead", "roll back")] == [2, 1]
 
 
+@pytest.mark.parametrize("stalls_at", ["000002.begun", "000002.pt", "000002.json"])
+@pytest.mark.parametrize("tables", [True, False])
+@pytest.mark.parametrize("successor", ["rolls back", "saves too", "is on another cluster"])
+def test_a_roll_back_calls_off_the_saves_of_the_steps_that_it_undoes(
+    s3, client, stalls_at, tables, successor
+):
+    def fault(method, key, stage):
+        if method == "PUT" and key.endswith(f"/save-{stalls_at}") and not is_stalled.is_set():
+            is_stalled.set()
+            goes_on.wait(60)
+
+    is_stalled, goes_on, s3.fault = threading.Event(), threading.Event(), fault
+    train(state := make(client))
+    save(URL, state | {"step": 1})
+    train(state)
+    saving = save(URL, state | {"step": 2}, wait=False, tables=tables)
+    assert is_stalled.wait(60)
+    embank.torch._save_writer._IN_BACKGROUND.clear()  # The successor is another process.
+    is_elsewhere = successor == "is on another cluster"
+    with embank.local() if is_elsewhere else embank.connect(client.address) as other:
+        try:
+            state = make(other)
+            assert resume(URL, state, tables="roll back") == {"step": 1}
+            if successor == "saves too":
+                save(URL, state | {"step": 3}, tables=False)
+        finally:
+            goes_on.set()
+        with nullcontext() if is_elsewhere else pytest.raises((embank.Conflict, embank.TableDropped)):
+            saving.result()
+        expected = {"rolls back": [1], "saves too": [1, 3]}.get(successor, [1, 2][tables:])
+        assert [it.values["step"] for it in embank.saves(URL)] == expected
+        if not is_elsewhere:
+            assert resume(URL, state, tables="skip ahead") == {"step": expected[-1]}
+
+
 def test_closing_the_client_waits_for_it(s3):
     with embank.local() as client:
         train(state := make(client))

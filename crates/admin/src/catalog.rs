@@ -17,14 +17,41 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Transfers {
     /// The catalog, once no table that `is_wanted` is closed.
-    ///
-    /// It waits for a restore that is under way, until that has changed no row for a whole timeout.
     pub(crate) fn open_catalog(&self, is_wanted: impl Fn(&TableInfo) -> bool) -> Result<Catalog> {
+        let catalog = self.await_restores(&is_wanted)?;
+        match catalog.tables.iter().find(|it| it.is_closed() && is_wanted(it)) {
+            Some(table) => Err(Error::unavailable(why_closed(table))),
+            None => Ok(catalog),
+        }
+    }
+
+    /// The same for all tables. But one job's failed restore must not keep the others from being backed up.
+    pub(crate) fn catalog_past_stuck(&self) -> Result<Catalog> {
+        let stuck = &mut *self.stuck.lock();
+        let catalog = self.await_restores(|table| !stuck.contains(&table.id))?;
+        let closed =
+            Vec::from_iter(catalog.tables.iter().filter(|it| it.is_closed() && !stuck.contains(&it.id)));
+        if let Some(why) = closed.first().copied().map(why_closed) {
+            if catalog.tables.iter().all(|table| table.loading) {
+                return Err(Error::unavailable(why));
+            }
+            tracing::warn!(
+                "{why}. This checkpoint leaves closed tables out, and their last one stays in force"
+            );
+        }
+        stuck.extend(closed.iter().map(|table| table.id));
+        Ok(catalog)
+    }
+
+    /// Waits until no table that `is_wanted` is closed, or their restores have changed no row for a whole timeout.
+    fn await_restores(&self, is_wanted: impl Fn(&TableInfo) -> bool) -> Result<Catalog> {
         let (mut counts, mut counted_at) = (None, None::<Instant>);
         loop {
             let catalog = self.catalog()?;
             let closed = Vec::from_iter(catalog.tables.iter().filter(|it| it.is_closed() && is_wanted(it)));
-            let Some(TableInfo { name, .. }) = closed.first() else { return Ok(catalog) };
+            if closed.is_empty() {
+                return Ok(catalog);
+            }
             if counted_at.is_none_or(|at| at.elapsed() >= self.control.options().timeout) {
                 let ids = Vec::from_iter(closed.iter().map(|table| table.id));
                 let now = match self.table_stats(&ids) {
@@ -32,10 +59,7 @@ impl Transfers {
                     stats => Some((stats.ok(), ids)),
                 };
                 if now == counts {
-                    return Err(Error::unavailable(format!(
-                        "the table {name:?} is closed until a restore of it ends: if that has failed or was killed, \
-                         repeat it, or drop the table"
-                    )));
+                    return Ok(catalog);
                 }
                 (counts, counted_at) = (now, Some(Instant::now()));
             }
@@ -59,6 +83,13 @@ impl Transfers {
         let outcome = "the new tables are in place, but not every shard is known to use them yet";
         self.await_catalog(catalog.revision).map_err(|error| with_outcome(error, outcome))
     }
+}
+
+fn why_closed(TableInfo { name, .. }: &TableInfo) -> String {
+    format!(
+        "the table {name:?} is closed until a restore of it ends: if that has failed or was killed, repeat it, or drop \
+         the table"
+    )
 }
 
 /// Edits the catalog by compare-and-swap. An `edit` may be shown a catalog that has it already, since a swap whose answer

@@ -17,6 +17,7 @@ mod operator;
 mod parts;
 mod publish;
 mod restore;
+mod room;
 mod save;
 mod state;
 mod task_pool;

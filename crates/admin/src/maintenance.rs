@@ -42,7 +42,12 @@ pub fn list(location: &Location) -> Result<Vec<(u64, Result<Checkpoint>)>> {
 
 /// Reads and checks every byte that checkpoint `id`, or with none the latest, would need in a restore.
 pub fn verify(location: &Location, id: Option<u64>, pool: TaskPool) -> Result<Checkpoint> {
-    let checkpoint = Checkpoint::load(location, id)?;
+    let mut checkpoints = Checkpoint::load_in_force(location, id, None)?;
+    checkpoints.iter().try_for_each(|checkpoint| verify_one(location, checkpoint, pool))?;
+    Ok(checkpoints.swap_remove(0))
+}
+
+fn verify_one(location: &Location, checkpoint: &Checkpoint, pool: TaskPool) -> Result<()> {
     checkpoint.check_present(location)?;
     pool.run("verify", checkpoint.shards.len(), MAX_RELAYED_SHARDS, |shard, on_progress| {
         let check_width = |file: &RowFile, table, block: RowBlock, _: &_| {
@@ -51,7 +56,7 @@ pub fn verify(location: &Location, id: Option<u64>, pool: TaskPool) -> Result<Ch
         };
         row_file::read(location, &checkpoint.shards[shard].files, check_width, on_progress)
     })?;
-    Ok(checkpoint)
+    Ok(())
 }
 
 /// Removes all but the latest `keep` checkpoints and those that are being restored, and the files that only they needed.
@@ -250,12 +255,12 @@ fn remove_old(
     Ok(pruned)
 }
 
-/// A job's save takes the place of no other table's rows. So back to the last checkpoint of the whole cluster,
+/// A partial checkpoint takes the place of no other table's rows. So back to the last checkpoint of the whole cluster,
 /// each table keeps its latest.
 fn keep_unsuperseded(old: &mut Vec<(u64, Result<Checkpoint>)>, kept: &mut Vec<Checkpoint>) {
     for checkpoint in old.iter().rev().flat_map(|(_, it)| it) {
         let names = BTreeSet::from_iter(kept.iter().flat_map(|it| &it.tables).map(|table| &table.name));
-        if kept.iter().all(|it| it.is_of_job)
+        if kept.iter().all(|it| it.is_partial)
             && let Some(table) = checkpoint.tables.iter().find(|table| !names.contains(&table.name))
         {
             tracing::warn!(

@@ -28,7 +28,7 @@ const TABLES_PER_RESUME: usize = 256;
 /// What to restore, and how.
 #[derive(Clone, Debug, Default)]
 pub struct RestoreOptions {
-    /// The checkpoint's number. With none, the latest.
+    /// The checkpoint's number. With none, the latest of each table.
     pub checkpoint: Option<u64>,
     // Off by default. Gain: other tables' workers carry on. Not measured.
     // Why off: a restore is of the whole checkpoint, unless the caller names a part.
@@ -69,33 +69,52 @@ impl RestoreOptions {
         self.min_updates > 1
     }
 
-    /// The tables of a `checkpoint` that are wanted, as they are to be.
-    fn select(&self, checkpoint: &Checkpoint) -> Result<Vec<SavedTable>> {
-        let all = || checkpoint.tables.iter().map(|it| (it.name.clone(), it.name.clone())).collect();
+    fn select(&self, location: &Location) -> Result<Selection> {
+        let wanted = self.tables.as_ref().map(|pairs| Vec::from_iter(pairs.iter().map(|(from, _)| &**from)));
+        let mut checkpoints = Checkpoint::load_in_force(location, self.checkpoint, wanted.as_deref())?;
+        let saved = checkpoints.iter().flat_map(|it| &it.tables);
+        let all = || saved.map(|it| (it.name.clone(), it.name.clone())).collect();
         let pairs = BTreeSet::from_iter(self.tables.clone().unwrap_or_else(all));
         let mut names = BTreeMap::from_iter(pairs.iter().map(|(from, to)| (from, to)));
         if BTreeSet::from_iter(names.values()).len() < pairs.len() {
             return Err(Error::Invalid("each table of a restore needs one name of its own".into()));
         }
-        let mut tables = Vec::new();
-        for saved in &checkpoint.tables {
-            let Some(name) = names.remove(&saved.name) else { continue };
-            TableInfo::check_name(name)?;
-            let salt = Some(saved.shard_salt()).filter(|&salt| salt != ShardSalt::of_table(name));
-            let mut moment = checkpoint.moment_of(saved);
-            if self.is_partial() {
-                (moment.moment.0, moment.branch) =
-                    (mix(moment.moment.0 ^ self.min_updates), mix(moment.branch ^ self.min_updates));
+        let mut left_out = Vec::new();
+        for checkpoint in &mut checkpoints {
+            for saved in std::mem::take(&mut checkpoint.tables) {
+                if let Some(name) = names.remove(&saved.name) {
+                    checkpoint.tables.push(self.table_to_be(checkpoint, saved, name)?);
+                } else {
+                    left_out.push((checkpoint.id, saved.name));
+                }
             }
-            let mut spec = saved.spec;
-            spec.storage = self.storage_of.get(name).copied().or(self.storage).unwrap_or(spec.storage);
-            tables.push(SavedTable { name: name.clone(), spec, salt, moment: Some(moment), ..saved.clone() });
         }
-        match names.keys().next() {
-            Some(name) => Err(Error::Invalid(format!("checkpoint {} has no table {name:?}", checkpoint.id))),
-            None => Ok(tables),
+        if let Some(name) = names.keys().next() {
+            return Err(Error::Invalid(format!("checkpoint {} has no table {name:?}", checkpoints[0].id)));
         }
+        checkpoints.retain(|it| !it.tables.is_empty() || pairs.is_empty());
+        Ok(Selection { checkpoints, left_out })
     }
+
+    fn table_to_be(&self, checkpoint: &Checkpoint, saved: SavedTable, name: &str) -> Result<SavedTable> {
+        TableInfo::check_name(name)?;
+        let salt = Some(saved.shard_salt()).filter(|&salt| salt != ShardSalt::of_table(name));
+        let mut moment = checkpoint.moment_of(&saved);
+        if self.is_partial() {
+            (moment.moment.0, moment.branch) =
+                (mix(moment.moment.0 ^ self.min_updates), mix(moment.branch ^ self.min_updates));
+        }
+        let mut spec = saved.spec;
+        spec.storage = self.storage_of.get(name).copied().or(self.storage).unwrap_or(spec.storage);
+        Ok(SavedTable { name: name.into(), spec, salt, moment: Some(moment), ..saved })
+    }
+}
+
+struct Selection {
+    /// Those that have any of the wanted tables, newest first. Each has only these, as they are to be.
+    checkpoints: Vec<Checkpoint>,
+    /// The other tables' names, each with the number of its checkpoint.
+    left_out: Vec<(u64, String)>,
 }
 
 impl Transfers {
@@ -106,33 +125,37 @@ impl Transfers {
     pub fn restore(&self, location: &Location, options: RestoreOptions) -> Result<Checkpoint> {
         self.control.call(embank_wire::control::Call::ProveOperator)?;
         let is_direct = !options.relay && self.is_direct(location)?;
-        let mut checkpoint = Checkpoint::load(location, options.checkpoint)?;
-        let wanted = options.select(&checkpoint)?;
-        let mut left_out = std::mem::replace(&mut checkpoint.tables, wanted);
-        left_out.retain(|table| checkpoint.tables.iter().all(|it| it.id != table.id));
-        checkpoint.check_present(location)?;
+        let Selection { checkpoints, mut left_out } = options.select(location)?;
+        checkpoints.iter().try_for_each(|it| it.check_present(location))?;
+        let tables = checkpoints.iter().flat_map(|it| it.tables.clone()).collect();
+        let mut whole = Checkpoint { tables, ..checkpoints[0].clone() };
 
-        let restore =
-            Restore { transfers: self, location, checkpoint: &checkpoint, options: &options, is_direct };
+        let (sources, options) = (&checkpoints[..], &options);
+        let restore = Restore { transfers: self, location, checkpoint: &whole, sources, options, is_direct };
         // A restore that is refused has nothing to repeat, and must leave no hold.
         let before = self.catalog()?;
         restore.replaced(&before)?;
         // The others may be next. Whoever may not write is warned below.
-        if left_out.iter().any(|table| before.named(&table.name).is_none()) {
-            let _ = location.hold(checkpoint.id);
+        left_out.retain(|(_, name)| before.named(name).is_none());
+        for id in BTreeSet::from_iter(left_out.iter().map(|it| it.0)) {
+            let _ = location.hold(id);
         }
         let key = frame::checksum(format!("{:?} {:?}", self.id, options.tables).as_bytes());
-        let counts = location.with_hold(checkpoint.id, key, || restore.run(&before))?;
-        checkpoint.tables.iter_mut().zip(counts).for_each(|(table, rows)| table.rows = rows);
-        Ok(checkpoint)
+        let ids = Vec::from_iter(sources.iter().map(|it| it.id));
+        let counts = location.with_hold(&ids, key, || restore.run(&before))?;
+        whole.tables.iter_mut().zip(counts).for_each(|(table, rows)| table.rows = rows);
+        Ok(whole)
     }
 }
 
+#[derive(Clone, Copy)]
 struct Restore<'a> {
     transfers: &'a Transfers,
     location: &'a Location,
-    /// It has only the tables to load, under their new names.
+    /// The first of the `sources` with the tables of all, or else the one whose tables are being filled.
     checkpoint: &'a Checkpoint,
+    /// See [`Selection::checkpoints`].
+    sources: &'a [Checkpoint],
     options: &'a RestoreOptions,
     is_direct: bool,
 }
@@ -145,15 +168,17 @@ struct Closed {
     history: History,
     /// Whether they have taken the place of any others.
     replaces_any: bool,
-    /// Whether the checkpoint's positions may be of the shards' logs. Each shard knows for sure.
-    has_positions: bool,
+    /// See [`Catalog::last_loss`].
+    last_loss: History,
 }
 
 impl Restore<'_> {
     /// Returns how many rows each table has.
     fn run(&self, before: &Catalog) -> Result<Vec<u64>> {
-        if self.replaced(before)?.values().any(|table| !table.loading) {
-            self.verify()?;
+        let replaced = Vec::from_iter(self.replaced(before)?.into_values());
+        if replaced.iter().any(|table| !table.loading) {
+            self.transfers.check_room(self.location, self.sources, self.options.min_updates, &replaced)?;
+            self.sources.iter().try_for_each(|source| self.verify(&source.shards))?;
         }
         let mut closed = Closed::default();
         let opened = self.close(&mut closed).and_then(|()| Ok((self.fill(&closed)?, self.open(&closed)?)));
@@ -205,8 +230,8 @@ impl Restore<'_> {
     }
 
     /// Reads every file, while the live tables can still be left as they are.
-    fn verify(&self) -> Result<()> {
-        let Self { transfers, location, checkpoint: Checkpoint { shards: saved, .. }, .. } = *self;
+    fn verify(&self, saved: &[SavedShard]) -> Result<()> {
+        let Self { transfers, location, .. } = *self;
         let verified = transfers.pool.run("verify", saved.len(), self.threads(), |i, on_progress| {
             if !self.is_direct {
                 return row_file::verify(location, &saved[i].files, on_progress);
@@ -220,7 +245,7 @@ impl Restore<'_> {
 
     /// After an error, the tables in `closed` may be so or not.
     fn close(&self, closed: &mut Closed) -> Result<()> {
-        let Checkpoint { cluster, history, shards, tables, .. } = self.checkpoint;
+        let tables = &self.checkpoint.tables;
         let names = BTreeSet::from_iter(tables.iter().map(|table| &*table.name));
         let edit = |catalog: &mut Catalog| {
             let replaced = self.replaced(catalog)?;
@@ -253,9 +278,7 @@ impl Restore<'_> {
                 tables: catalog.tables[first..].to_vec(),
                 history: catalog.history,
                 replaces_any: !replaced.is_empty(),
-                has_positions: (*cluster, shards.len())
-                    == (self.transfers.id, self.transfers.shards as usize)
-                    && (catalog.last_loss..=catalog.history).contains(history),
+                last_loss: catalog.last_loss,
             };
             Ok(())
         };
@@ -263,13 +286,19 @@ impl Restore<'_> {
     }
 
     fn fill(&self, closed: &Closed) -> Result<Vec<u64>> {
-        self.transfers.for_each_shard("restore", self.threads(), |shard, on_progress| {
-            self.undo(closed, shard, on_progress)?;
-            for tables in self.resumed(closed, shard).chunks(TABLES_PER_RESUME) {
-                self.transfers.request(shard, TransferRequest::Resume(tables.into()))?;
-            }
-            self.load(closed, shard, on_progress)
-        })?;
+        let mut heirs = closed.tables.iter().cloned();
+        for checkpoint in self.sources {
+            let part = Self { checkpoint, ..*self };
+            let closed =
+                &Closed { tables: heirs.by_ref().take(checkpoint.tables.len()).collect(), ..*closed };
+            self.transfers.for_each_shard("restore", self.threads(), |shard, on_progress| {
+                part.undo(closed, shard, on_progress)?;
+                for tables in part.resumed(closed, shard).chunks(TABLES_PER_RESUME) {
+                    self.transfers.request(shard, TransferRequest::Resume(tables.into()))?;
+                }
+                part.load(closed, shard, on_progress)
+            })?;
+        }
         self.check_counts(closed)
     }
 
@@ -292,7 +321,10 @@ impl Restore<'_> {
 
     /// Has a shard remove the inherited rows that have changed since the checkpoint, or all if that is of other rows.
     fn undo(&self, closed: &Closed, shard: ShardId, on_progress: OnProgress<'_>) -> Result<()> {
-        let own = self.same_shard(shard).filter(|_| closed.has_positions && !self.options.is_partial());
+        // Each shard knows for sure whether they are of its log.
+        let has_positions = self.checkpoint.cluster == self.transfers.id
+            && (closed.last_loss..=closed.history).contains(&self.checkpoint.history);
+        let own = self.same_shard(shard).filter(|_| has_positions && !self.options.is_partial());
         let (position, mark) = own.map(|it| (it.position, it.mark)).unwrap_or_default();
         let renamed = self.options.tables.iter().flatten().filter(|(from, to)| from != to);
         let renamed = BTreeSet::from_iter(renamed.map(|(_, to)| to));
@@ -369,7 +401,7 @@ impl Restore<'_> {
 
     /// A row does not know how many updates it has had, so the first shard takes over each table's whole counts.
     fn resumed(&self, closed: &Closed, shard: ShardId) -> Vec<ResumedTable> {
-        let (same, identity) = (self.same_shard(shard), self.options.identity(self.checkpoint));
+        let (same, identity) = (self.same_shard(shard), self.options.identity(&self.sources[0]));
         let lags = same.and_then(|it| it.lags_ms.as_ref());
         let tables = self.checkpoint.tables.iter().zip(&closed.tables).map(|(saved, table)| {
             let then = self.checkpoint.moment_of(saved);

@@ -78,6 +78,7 @@ impl Transfers {
     ) -> Result<Checkpoint> {
         if needed.is_none() {
             self.control.call(embank_wire::control::Call::ProveOperator)?;
+            self.stuck.lock().clear();
         }
         // Before any wait: that for a lost shard ends when its loss is accepted.
         let last_loss = self.catalog()?.last_loss;
@@ -197,7 +198,8 @@ impl Transfers {
         // A lost lock comes first, since it explains any file that has gone missing.
         let written = lock.renew().and(written);
         save.remove_files_but_those_of(written.as_ref().ok());
-        let checkpoint = Checkpoint { is_of_job: needed.is_some(), ..written? };
+        let checkpoint =
+            Checkpoint { is_partial: needed.is_some() || !self.stuck.lock().is_empty(), ..written? };
         if checkpoint.publish(location, lock)? {
             return Ok(Some(checkpoint));
         }
@@ -226,11 +228,12 @@ impl Transfers {
         Ok(now.history != before.history && now.last_loss == before.last_loss)
     }
 
-    /// With only the `needed` tables, or else all that are in use.
-    pub(crate) fn catalog_for(&self, needed: Option<&Needed>) -> Result<Catalog> {
+    /// The catalog with only the `needed` tables, which must all be there, or else with all that are in use.
+    pub fn catalog_for(&self, needed: Option<&Needed>) -> Result<Catalog> {
         let ids = needed.map(|needed| BTreeSet::from_iter(needed.0.iter().map(|&(_, id, _)| id)));
         let is_wanted = |table: &TableInfo| ids.as_ref().is_none_or(|ids| ids.contains(&table.id));
-        let mut catalog = self.open_catalog(is_wanted)?;
+        let mut catalog =
+            if needed.is_some() { self.open_catalog(is_wanted)? } else { self.catalog_past_stuck()? };
         needed.map_or(Ok(()), |needed| needed.check(&catalog))?;
         catalog.tables.retain(|table| !table.loading && is_wanted(table));
         Ok(catalog)
@@ -353,7 +356,7 @@ impl Save<'_> {
             "it has updates that the cluster lacks".to_owned()
         } else if let Some(table) = earlier.tables.iter().find(|old| successor(old).is_none()) {
             self.location.hold(id)?;
-            format!("its table {:?} has been dropped, or is not the saving job's", table.name)
+            format!("its table {:?} has been dropped, is closed, or is not the saving job's", table.name)
         } else if let Some((name, ..)) = replaced.first()
             // Tables that are imported afresh every hour must not keep a day's checkpoints.
             && self.location.hold_once(id, frame::checksum(format!("replaced {replaced:?}").as_bytes()))?
@@ -432,6 +435,7 @@ impl Save<'_> {
                 time_ms,
                 moment: Some(TableMoment::new(self.transfers.id, self.catalog.history, id, &stats)),
                 salt,
+                candidates: stats.candidates,
             }
         });
         let tables = Vec::from_iter(tables);
@@ -451,7 +455,7 @@ impl Save<'_> {
             bytes_written: own_files.map(|file| file.bytes).sum(),
             tables,
             shards,
-            is_of_job: false,
+            is_partial: false,
         };
         checkpoint.check_present(self.location).map_err(|error| match self.is_direct {
             true => error.reword_file_error(|why| {

@@ -42,6 +42,8 @@ pub struct Transfers {
     keep_alive_control: OnceLock<Result<ControlClient>>,
     /// What snapshots are taken from, if not from the shards as they are.
     pub(crate) cut: Mutex<Option<Cut>>,
+    /// The closed tables that a checkpoint has given up waiting for.
+    pub(crate) stuck: Mutex<Vec<TableId>>,
     pub(crate) pool: TaskPool,
     pub(crate) id: ClusterId,
     pub(crate) shards: u32,
@@ -60,12 +62,13 @@ impl Transfers {
                 break routes;
             }
         };
-        let (keep_alive_control, cut) = Default::default();
+        let (keep_alive_control, cut, stuck) = Default::default();
         Ok(Self {
             control,
             pool_control,
             keep_alive_control,
             cut,
+            stuck,
             pool,
             id: routes.cluster,
             shards: routes.primaries.len() as u32,

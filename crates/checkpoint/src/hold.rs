@@ -1,22 +1,21 @@
 //! Keeps a prune from removing a checkpoint that is being restored, or that an operator may be about to restore.
 //!
-//! A hold is an empty file called `restoring-NUMBER-KEY.RANDOM`. A restore adds one every hour, and removes them when
-//! it has succeeded. After a failure or a kill they stay for a day, so that the restore can be repeated.
+//! A hold is an empty file called `restoring-NUMBER-KEY.RANDOM`, and lasts for a day. A restore adds one every hour under
+//! a key of its own, which no other ends. After a failure or a kill a hold stays, so that the restore can be repeated.
 
 use std::collections::BTreeSet;
 use std::sync::mpsc::{RecvTimeoutError, channel};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
+use embank_wire::{Cause, FileFault};
 
-use crate::Result;
 use crate::location::{FileInfo, Location};
 use crate::manifest::ABANDONED_AFTER;
+use crate::{Error, Result};
 
 const PREFIX: &str = "restoring-";
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(3600);
-/// How often a restore looks whether another's success has ended its hold, which looks like that of a failed try.
-const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Location {
     /// Holds checkpoint `id` for a day.
@@ -26,49 +25,48 @@ impl Location {
 
     /// Holds checkpoint `id` for a day, unless any is held under this `key`. Returns whether it did.
     pub fn hold_once(&self, id: u64, key: u32) -> Result<bool> {
-        let is_first = !self.hold_keys()?.contains(&key);
+        let is_first = self.list("")?.iter().all(|file| has_expired(file) || key_of(file) != Some(key));
         if is_first {
             self.add_hold(&stem(id, key))?;
         }
         Ok(is_first)
     }
 
-    /// Runs `restore` while checkpoint `id` is held. Its success also ends the holds of earlier tries with this `key`.
+    /// Runs `restore` while the checkpoints `ids` are held. Its success also ends the holds of failed tries with this `key`.
     ///
-    /// A restore needs no right to write, so one that cannot add its hold goes on without.
-    pub fn with_hold<T>(&self, id: u64, key: u32, restore: impl FnOnce() -> Result<T>) -> Result<T> {
-        let stem = &stem(id, key);
-        let add = || self.add_hold(stem);
-        // Another restore's success may remove the file while it is being written.
-        let added = add().or_else(|_| self.check_interrupt().and_then(|()| add()));
-        let is_held = added.is_ok();
-        if let Err(why) = added {
+    /// A restore needs no right to write, so one that cannot add its holds goes on without.
+    pub fn with_hold<T>(&self, ids: &[u64], key: u32, restore: impl FnOnce() -> Result<T>) -> Result<T> {
+        let own_key = embank_link::random::<u32>() | 1;
+        let add = |key| ids.iter().try_for_each(|&id| self.add_hold(&stem(id, key)));
+        if let Err(why) = add(own_key) {
             self.check_interrupt()?;
-            tracing::warn!("checkpoint {id} is not safe from a prune while it is restored: {why}");
+            tracing::warn!("the checkpoint is not safe from a prune while it is restored: {why}");
         }
         let restored = std::thread::scope(|scope| {
             let (_until_done, done) = channel::<()>();
             scope.spawn(move || {
-                let mut added_at = Instant::now();
-                while done.recv_timeout(CHECK_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-                    let is_gone = is_held && self.hold_keys().is_ok_and(|keys| !keys.contains(&key));
-                    if is_gone || added_at.elapsed() >= RENEWAL_INTERVAL {
-                        added_at = Instant::now();
-                        let _ = add();
-                    }
+                while done.recv_timeout(RENEWAL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                    let _ = add(own_key);
                 }
             });
-            restore()
-        })?;
+            restore().inspect_err(|error| self.note_interrupt(error))
+        });
+        // A store that has just timed out would only do so again.
+        let is_out_of_reach =
+            matches!(restored, Err(Error::Refused(Cause::File { fault: FileFault::Inaccessible, .. })));
+        if is_out_of_reach || restored.is_err() && add(key).is_err() {
+            return restored;
+        }
+        let has_ended = |its| its == own_key || (its == key && restored.is_ok());
         // Whatever cannot be removed expires.
-        for file in self.list("").unwrap_or_default().iter().filter(|file| key_of(file) == Some(key)) {
-            // A try at another checkpoint still holds that one, but no longer passes for a restore under way.
-            let other = checkpoint_of(file).filter(|&its| its != id && !has_expired(file));
-            if other.is_none_or(|its| self.hold(its).is_ok()) {
+        for file in self.list("").unwrap_or_default() {
+            if key_of(&file).is_some_and(has_ended)
+                && checkpoint_of(&file).is_some_and(|id| ids.contains(&id))
+            {
                 let _ = self.remove(&file.name);
             }
         }
-        Ok(restored)
+        restored
     }
 
     /// The numbers of the checkpoints that are held. It removes the holds that have expired.
@@ -82,11 +80,6 @@ impl Location {
             }
         }
         Ok(held)
-    }
-
-    /// The keys of the holds in force, among them those of the restores that are running or have failed.
-    fn hold_keys(&self) -> Result<BTreeSet<u32>> {
-        Ok(self.list("")?.iter().filter(|file| !has_expired(file)).filter_map(key_of).collect())
     }
 
     fn add_hold(&self, stem: &str) -> Result<()> {

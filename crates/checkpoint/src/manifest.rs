@@ -56,9 +56,9 @@ pub struct Checkpoint {
     pub tables: Vec<SavedTable>,
     /// One for each of the cluster's shards.
     pub shards: Vec<SavedShard>,
-    /// Whether it has only one job's tables, and so says nothing of the cluster's others.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_of_job: bool,
+    /// Whether it says nothing of the tables that it lacks: it has only one job's, or some were closed.
+    #[serde(rename = "is_of_job", default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_partial: bool,
 }
 
 /// A table in a checkpoint.
@@ -96,6 +96,9 @@ pub struct SavedTable {
     /// See [`TableInfo::salt`]. A release that ignores it finds too few rows, and fails its restore.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub salt: Option<ShardSalt>,
+    /// How many candidates it has. Earlier releases did not say.
+    #[serde(default)]
+    pub candidates: u64,
 }
 
 impl SavedTable {
@@ -188,6 +191,30 @@ impl Checkpoint {
         let (url, latest) =
             (location.to_string(), ids.into_iter().rfind(|&it| id.is_some_and(|id| id != it)));
         Err(Cause::CheckpointNotFound { url, checkpoint: id, latest }.into())
+    }
+
+    /// As [`Self::load`], but with no `id` a [partial](Self::is_partial) one is followed by those that have the latest rows of
+    /// other tables, back to the last of the whole cluster or until all the `wanted` are found. Each keeps only such tables.
+    pub fn load_in_force(location: &Location, id: Option<u64>, wanted: Option<&[&str]>) -> Result<Vec<Self>> {
+        let mut found = vec![Self::load(location, id)?];
+        if id.is_some() || !found[0].is_partial {
+            return Ok(found);
+        }
+        let (latest, notes) = (found[0].id, unconfirmed(location)?);
+        let mut names = BTreeSet::from_iter(found[0].tables.iter().map(|table| table.name.clone()));
+        let mut is_partial = true;
+        for id in ids(location)?.into_iter().rev().filter(|&id| id < latest) {
+            if !is_partial || wanted.is_some_and(|wanted| wanted.iter().all(|&name| names.contains(name))) {
+                break;
+            }
+            if !is_void(location, id, &notes)? {
+                let mut earlier = Self::read(location, id)?;
+                earlier.tables.retain(|table| names.insert(table.name.clone()));
+                is_partial = earlier.is_partial;
+                found.extend(Some(earlier).filter(|it| !it.tables.is_empty()));
+            }
+        }
+        Ok(found)
     }
 
     /// Checks and reads the text of a manifest.
@@ -473,6 +500,7 @@ mod tests {
     fn with_tables(count: u32, rates: Vec<(Step, f32)>) -> Checkpoint {
         let table = |id| SavedTable {
             salt: None,
+            candidates: 0,
             id: TableId(id),
             name: format!("field-{id}"),
             spec: TableSpec::new(1, Optimizer::sgd(1.0), Init::Zeros),
@@ -487,7 +515,7 @@ mod tests {
             moment: None,
         };
         Checkpoint {
-            is_of_job: false,
+            is_partial: false,
             id: 1,
             created: 0,
             cluster: ClusterId(1),

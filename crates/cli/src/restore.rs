@@ -19,7 +19,7 @@ Examples:
   embank restore a:7400,b:7400 s3://models/ads --checkpoint 12 --overwrite
   embank restore 127.0.0.1:7400 ./checkpoints --table ads=trial7.ads --min-updates 100")]
 pub(crate) struct Args {
-    /// Which one [default: the latest]
+    /// Which one [default: each table's latest]
     #[arg(long, value_name = "N")]
     checkpoint: Option<u64>,
     // Off by default: see `RestoreOptions` in crates/admin/src/restore.rs.

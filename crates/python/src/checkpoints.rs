@@ -68,6 +68,11 @@ impl Transfers {
             .collect())
     }
 
+    fn check_tables(&self, py: Python<'_>, needed: Vec<(String, u32, u64)>) -> PyResult<()> {
+        let (transfers, needed) = (self.0.get()?, typed_needed(needed));
+        detached(py, || transfers.catalog_for(Some(&needed)).map(drop))
+    }
+
     fn end_cut(&self) -> PyResult<()> {
         self.0.get().map(embank_admin::Transfers::end_cut)
     }

@@ -87,6 +87,10 @@ pub struct Usage {
     pub rows_on_disk: u64,
     /// How many its present replicas have read back for use.
     pub rows_fetched: u64,
+    /// What its replicas would take if as many rows as may were left on disk.
+    pub least_memory_bytes: u64,
+    /// Its `--min-in-memory`, in millionths.
+    pub min_in_memory_ppm: u32,
 }
 
 /// Whether a server can be counted on.

@@ -164,8 +164,10 @@ class _Resuming:
             self._ranks.on_first(lambda: self._check_old_fingerprints(roll_back.names))
         roll_back.run()
         self._finish()
-        # The rows that it went with have been undone.
-        self._ranks.on_first(lambda: SaveFolder(self._url).remove_saves_without_rows())
+        status = self._banks()[0].client.status
+        self._ranks.on_first(
+            lambda: SaveFolder(self._url).note_roll_back(status()["cluster"], roll_back.names)
+        )
 
     def keep_going(self, *, skips: bool) -> int:
         """Returns how many steps the rows are ahead."""

@@ -6,6 +6,9 @@ leaves the last one in force.
 
 None of that needs a lock. A save spares all rows while one with a higher number is under way. It removes the
 ``.begun`` of a lower one before anything else of it, and a writer looks for its own after its manifest.
+
+A roll-back calls off the unfinished saves of its tables, by taking their manifests' names. A writer makes
+sure that its tables are still there once it has its number, so none is missed.
 """
 
 from __future__ import annotations
@@ -15,6 +18,7 @@ import json
 import logging
 import re
 import zipfile
+from collections.abc import Collection
 from contextlib import suppress
 from typing import Any
 
@@ -22,10 +26,18 @@ import torch
 
 import embank
 from embank import _native
-from embank._saves import complete, encode_manifest, file_name, numbers, own_tables, read_manifest
+from embank._saves import (
+    OLD_FILE,
+    OLD_NUMBER,
+    complete,
+    encode_manifest,
+    file_name,
+    numbers,
+    own_tables,
+    read_manifest,
+)
 
-# Before format 8 a folder had one save of each kind, under these names.
-_OLD_FILE, _OLD_FILE_WITHOUT_ROWS = "dense.pt", "dense-alone.pt"
+_OLD_FILE_WITHOUT_ROWS = "dense-alone.pt"
 _FOLDER_FLAG = 0x10
 
 
@@ -33,20 +45,36 @@ class SaveFolder:
     def __init__(self, url: str) -> None:
         self.url, self._files = url, _native.Files(url)
 
-    def begin(self, token: str, has_rows: bool) -> int:
+    def begin(self, token: str, has_rows: bool, cluster: int, tables: Collection[str]) -> int:
         """Returns the number of a new save."""
         number = max(numbers(self._files.names(), "begun|pt|json"), default=0) + 1
-        note = json.dumps({"token": token, "has_rows": has_rows}).encode()
-        while not self._files.publish(file_name(number, "begun"), note):
+        note = json.dumps({"token": token, "has_rows": has_rows, "cluster": cluster, "tables": list(tables)})
+        while not self._files.publish(file_name(number, "begun"), note.encode()):
             number += 1
         return number
 
-    def finish(self, number: int, dense: bytes, manifest: dict[str, Any]) -> None:
+    def finish(self, number: int, dense: bytes, manifest: dict[str, Any]) -> bool:
+        """Returns whether the save is in force, or else has been called off."""
         self._files.write(file_name(number, "pt"), dense)
         is_published = self._files.publish(file_name(number, "json"), encode_manifest(manifest))
         if not is_published or self.is_overtaken(number):
             self.remove(number)
-            raise embank.Conflict(f"a later save to {self.url} has overtaken this one, and is in force")
+            if is_published:
+                raise embank.Conflict(f"a later save to {self.url} has overtaken this one, and is in force")
+        return is_published
+
+    def note_roll_back(self, cluster: int, tables: Collection[str]) -> None:
+        """Ends the saves that are unfinished or have no rows, since their steps have been undone."""
+        names = self._files.names()
+        for number in numbers(names, "begun").difference(complete(names)):
+            note = self._about(number)
+            if note.get("cluster") == cluster and not set(note["tables"]).isdisjoint(tables):
+                manifest = {"token": note["token"], "has_rows": False, "is_called_off": True}
+                try:
+                    self._files.publish(file_name(number, "json"), encode_manifest(manifest))
+                except embank.FileError as error:  # A roll-back needs no right to write.
+                    logging.getLogger("embank").warning("save %d cannot be called off: %s", number, error)
+        self._remove_saves_without_rows()
 
     def is_overtaken(self, number: int) -> bool:
         return file_name(number, "begun") not in self._files.names()
@@ -57,18 +85,21 @@ class SaveFolder:
             if manifest["has_rows"]:
                 self._prune_all(number, manifest, keep)
             else:
-                self.remove_saves_without_rows(before=number)
+                self._remove_saves_without_rows(before=number)
         except embank.Error as error:
             logging.getLogger("embank").warning("old saves stay in %s for now: %s", self.url, error)
 
-    def remove_saves_without_rows(self, before: float = float("inf")) -> None:
+    def _remove_saves_without_rows(self, before: float = float("inf")) -> None:
         """Those that have followed the last save with rows, which has removed any before it."""
         names = self._files.names()
         for number in sorted((it for it in numbers(names, "begun|json") if it < before), reverse=True):
-            if not self._about(number).get("has_rows", True):
+            about, is_complete = self._about(number), file_name(number, "json") in names
+            if about.get("has_rows", True):
+                if is_complete:
+                    break
+            # A number that a writer may still use must stay taken, unless a higher one is.
+            elif (is_complete or before in numbers(names, "json")) and not about.get("is_called_off"):
                 self.remove(number)
-            elif file_name(number, "json") in names:
-                break
         if _OLD_FILE_WITHOUT_ROWS in names:  # A folder that has none may be read-only.
             self._files.remove(_OLD_FILE_WITHOUT_ROWS)
 
@@ -80,13 +111,16 @@ class SaveFolder:
     def read(self, number: int | None, needs_rows: bool) -> bytes | None:
         """The dense state of a save, by default of the latest one that will do."""
         names = self._files.names()
+        if number == OLD_NUMBER:
+            return self._read_checked(OLD_FILE)
         if number is not None and number not in complete(names):
             path = f"{self.url}/{file_name(number, 'json')}"
             raise embank.FileMissing(f"{path} is missing. A later save may have replaced it.", path=path)
         for it in reversed(complete(names)) if number is None else [number]:
-            if read_manifest(self._files, self.url, it)["has_rows"] or not needs_rows:
+            manifest = read_manifest(self._files, self.url, it)
+            if manifest["has_rows"] or not (needs_rows or manifest.get("is_called_off")):
                 return self._read_checked(file_name(it, "pt"))
-        old = [_OLD_FILE] if needs_rows else [_OLD_FILE_WITHOUT_ROWS, _OLD_FILE]
+        old = [OLD_FILE] if needs_rows else [_OLD_FILE_WITHOUT_ROWS, OLD_FILE]
         return next((self._read_checked(it) for it in old if it in names and number is None), None)
 
     def read_gaps(self, token: str) -> int:
@@ -127,8 +161,8 @@ class SaveFolder:
         for it in others.keys() - kept:
             if it < number:
                 self.remove(it)
-        keeps_old = _OLD_FILE in names and len(kept) < keep - 1
-        for name in {_OLD_FILE_WITHOUT_ROWS, *([] if keeps_old else [_OLD_FILE, "gaps.json"])} & set(names):
+        keeps_old = OLD_FILE in names and len(kept) < keep - 1
+        for name in {_OLD_FILE_WITHOUT_ROWS, *([] if keeps_old else [OLD_FILE, "gaps.json"])} & set(names):
             self._files.remove(name)
         later = [it for it in others if it > number and others[it].get("has_rows", True)]
         needed = [others[it] for it in kept + later]

@@ -22,7 +22,6 @@ from embank.torch._ownership import Notes
 from embank.torch._save_folder import SaveFolder, with_checksums
 from embank.torch._table_checkpoint import reference_to, write_rows
 
-_LONGEST_LISTED_TEXT = 200
 _IN_BACKGROUND: dict[str, SaveWriter] = {}
 os.register_at_fork(after_in_child=_IN_BACKGROUND.clear)
 
@@ -45,10 +44,14 @@ class SaveWriter:
             if self._has_rows:
                 stack.enter_context(_save_lock.locked(self._url, self._client._options["timeout"]))
             self._folder = SaveFolder(self._url)
-            self._number = self._folder.begin(self._token, self._has_rows)
+            self._number = self._folder.begin(
+                self._token, self._has_rows, self._cut.cluster, self._cut.moments
+            )
             self._has_number.set()
             if self._has_rows:
                 self._checkpoint = write_rows(self._cut, self._client, self._rows_url, not self._tables_url)
+            else:
+                self._cut.transfers.check_tables(self._cut.needed)
             yield
 
     def finish(self, saved: dict[str, Any], notes: Notes) -> Save:
@@ -58,7 +61,7 @@ class SaveWriter:
         manifest = {
             "created": self._created,
             "token": self._token,
-            "values": {key: it for key, it in saved["plain"].items() if _is_listed(key, it)},
+            "values": _saves.listed_values(saved["plain"]),
             "has_rows": self._has_rows,
             "tables_url": self._tables_url,
             "checkpoint": reference["checkpoint"],
@@ -66,12 +69,14 @@ class SaveWriter:
         try:
             if self._checkpoint and not self._tables_url:  # The earlier rows are about to go.
                 self._cut.transfers.verify_added(self._rows_url, self._checkpoint.id)
-            self._folder.finish(self._number, dense, manifest)
+            is_in_force = self._folder.finish(self._number, dense, manifest)
         except (embank.Conflict, embank.CheckpointNotFound, embank.FileMissing):
             would_be_replaced = self._keep == 1 or not self._has_rows
             if not (would_be_replaced and self._folder.is_overtaken(self._number) and self._has_successor()):
                 raise
         else:
+            if not is_in_force:
+                raise embank.Conflict(f"a roll-back has undone the step that was being saved to {self._url}")
             self._folder.prune(self._number, manifest, self._keep)
         if _IN_BACKGROUND.get(self._url) is not self:
             _gaps.watch_gaps(self._client, notes.moments, self._url, self._token)
@@ -107,11 +112,6 @@ def await_background_save(url: str, *, to_end: bool) -> None:
         while not (writer._is_over if to_end else writer._has_number).wait(0.1):
             if advances != (advances := writer._advances):
                 _progress.note_another_save_advanced()
-
-
-def _is_listed(key: Any, value: Any) -> bool:
-    is_short_text = type(value) is str and len(value) <= _LONGEST_LISTED_TEXT
-    return type(key) is str and (is_short_text or type(value) in (bool, int, float))
 
 
 def _serialize(saved: dict[str, Any]) -> bytes:

@@ -196,6 +196,8 @@ pub(super) async fn run(
 
 fn figures(server: &Server, replicas: &[Summary], with_round_times: bool) -> Figures {
     let mut usage = server.capacity.usage();
+    usage.least_memory_bytes = server.capacity.least_memory_bytes();
+    usage.min_in_memory_ppm = (server.config.min_in_memory * 1e6) as u32;
     usage.rows_on_disk = replicas.iter().map(|it| it.stats.cold_rows).sum();
     usage.rows_fetched = replicas.iter().map(|it| it.stats.rows_fetched).sum();
     usage.retention = replicas.iter().fold(usage.retention, |sum, it| sum.plus(it.stats.retention));
