@@ -87,6 +87,23 @@ def test_a_restore_takes_each_table_from_the_latest_checkpoint_that_has_it(
     assert values(client) == [9, 9, 9]
 
 
+@pytest.mark.parametrize("keep", [1, 3])
+def test_a_prune_refuses_if_any_tables_latest_rows_are_damaged(
+    client: embank.Client, tmp_path: Path, keep: int
+) -> None:
+    for number, name in enumerate("abab", 1):
+        before = set(tmp_path.glob("rows/*"))
+        client.table(name, dim=1).overwrite([7], [[number]])
+        embank.torch.save_tables(embank.torch.Embedding(client.table(name)), tmp_path)
+        for path in set(tmp_path.glob("rows/*")) - before if number == 3 else ():
+            path.write_bytes(path.read_bytes()[:-4] + b"????")
+    for hold in tmp_path.glob("restoring-*"):
+        hold.unlink()
+    with pytest.raises(embank.FileDamaged, match="nothing was pruned"):
+        embank.prune_checkpoints(tmp_path, keep=keep)
+    assert embank.verify_checkpoint(tmp_path, 1).tables == {"a": 1}
+
+
 def test_a_prune_keeps_the_latest_rows_of_tables_that_later_saves_lack(
     client: embank.Client, tmp_path: Path
 ) -> None:

@@ -65,7 +65,7 @@ fn verify_one(location: &Location, checkpoint: &Checkpoint, pool: TaskPool) -> R
 
 /// Removes all but the latest `keep` checkpoints and those that are being restored, and the files that only they needed.
 ///
-/// It refuses unless the oldest and the latest that it would keep are as sound as any that it would remove. Manifests
+/// It refuses unless the oldest that it would keep and each table's latest are as sound as any that it would remove. Manifests
 /// go first, so a prune that is cut short leaves no checkpoint without its files.
 pub fn prune(location: &Location, keep: usize, interrupted: fn() -> bool) -> Result<PruneSummary> {
     let pool = TaskPool { show_progress: false, interrupted };
@@ -220,20 +220,28 @@ fn remove_old(
                     usize::from(!manifest::is_late(location, old[first_kept].0, &notes).map_err(refuse)?);
             }
             let latest = old.split_off(first_kept).into_iter();
-            let latest =
-                latest.map(|(_, kept)| kept.and_then(|kept| kept.check_present(location).map(|()| kept)));
-            kept = latest.collect::<Result<_>>().map_err(refuse)?;
-            let mut read = BTreeSet::new();
-            for checkpoint in kept.last().into_iter().chain(kept.first()) {
-                read_unshared(checkpoint, &old, &mut read, verify).map_err(refuse)?;
-            }
+            kept = latest.map(|(_, kept)| kept).collect::<Result<_>>().map_err(refuse)?;
+            let oldest_counted = kept.first().map(|it| it.id);
+            kept.reverse();
             keep_unsuperseded(&mut old, &mut kept);
+            let (mut read, mut names) = (BTreeSet::new(), BTreeSet::new());
+            for checkpoint in &kept {
+                checkpoint.check_present(location).map_err(refuse)?;
+                let latest_tables =
+                    checkpoint.tables.iter().filter(|table| names.insert(&table.name)).count();
+                if latest_tables > 0 || Some(checkpoint.id) == oldest_counted {
+                    read_unshared(checkpoint, &old, &mut read, verify).map_err(refuse)?;
+                }
+            }
         }
     }
     // As late as can be, since the reading above may have taken hours.
     let held = location.held_checkpoints()?;
     for (id, checkpoint) in old.extract_if(.., |(id, _)| held.contains(id)) {
-        tracing::warn!("checkpoint {id} stays, since a restore has needed it, or may have, within a day");
+        // Nobody has asked a save to prune, and it would say this every time.
+        if matches!(choice, Choice::AllButLatest(..)) {
+            tracing::warn!("checkpoint {id} stays, since a restore has needed it, or may have, within a day");
+        }
         kept.push(checkpoint.map_err(refuse)?);
     }
     let needed: BTreeSet<_> = kept.iter().flat_map(Checkpoint::files).map(|file| &file.name).collect();
