@@ -109,6 +109,7 @@ impl TransferService {
         tables: &[TableId],
     ) -> Result<Vec<TableStats>> {
         let Some(cut) = cut else {
+            self.turns.note_standstill();
             return visit(primary, |shard| {
                 check_has_tables(shard, history, tables.iter().copied())?;
                 let stats = tables.iter().map(|&id| shard.table_stats(id));
@@ -117,8 +118,14 @@ impl TransferService {
         };
         let all_rows = tables.iter().map(|&id| (id, LogIndex(0))).collect();
         let (snapshot, info) = begin(primary, history, all_rows, Mark::default())?;
-        self.turns.watch(shard, primary);
+        // The job goes on at once, but files may be asked for before its next push.
+        self.turns.note_training();
         self.cuts.add(cut, shard, Held { tables: tables.into(), snapshot, info })
+    }
+
+    /// Says that one of the server's shards has taken a push, to which gentle jobs give way.
+    pub fn note_training(&self) {
+        self.turns.note_training();
     }
 
     /// See [`embank_wire::control::ServerCall::KeepCut`].
@@ -164,7 +171,7 @@ impl TransferService {
                 let (job, roots) = (self.find(job, position)?, self.roots.clone());
                 let turns = self.turns.clone();
                 job.clone().in_background(move |on_progress| {
-                    let _turn = turns.take(shard, &*primary, || !job.may_wait());
+                    let _turn = turns.take(|| !job.may_wait());
                     let location = roots.open(&url, [name.as_str()])?;
                     // Workers may ask for this, and S3 would replace whatever has the name.
                     if !name.ends_with(".rows") || location.exists(&name)? {
@@ -195,7 +202,7 @@ impl TransferService {
                 let (job, roots) = (self.add(id, Job::new(None))?, self.roots.clone());
                 let turns = self.turns.clone();
                 let outcome = job.in_background(move |on_progress| {
-                    let _turn = turns.take(shard, &*primary, || on_progress(Default::default()).is_err());
+                    let _turn = turns.take(|| on_progress(Default::default()).is_err());
                     let location = roots.open(&url, files.iter().map(|file| file.name.as_str()))?;
                     let pacer = Pacer::new(&*primary);
                     row_file::verify(&location, &files, &|progress| {
@@ -269,6 +276,7 @@ fn watch(service: &Weak<TransferService>) {
                 service.end(id);
             }
         }
+        service.turns.look();
         service.cuts.drop_stalled(service.caller_timeout);
         drop(service);
         std::thread::sleep(WATCH_INTERVAL);

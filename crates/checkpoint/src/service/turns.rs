@@ -2,15 +2,12 @@
 //!
 //! Each job rests by itself, but a hundred that each work a twelfth of the time would still take eight cores.
 
-use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use embank_rows::ShardId;
-use embank_wire::LogIndex;
 use parking_lot::{Condvar, Mutex};
 
 use super::job::{LONGEST_REST, REST_PER_WORK};
-use super::{PrimaryReplica, visit};
 
 const AT_ONCE: usize = 4;
 const LOOK_INTERVAL: Duration = Duration::from_millis(200);
@@ -21,42 +18,49 @@ const TRAINED_FOR: Duration = Duration::from_secs(2);
 pub(super) struct Turns {
     state: Mutex<State>,
     freed: Condvar,
+    /// Since the last [look](Self::look).
+    was_trained: AtomicBool,
 }
 
 #[derive(Default)]
 struct State {
     taken: usize,
     waiting: usize,
-    /// Each shard's last push, and when that was looked at.
-    seen: HashMap<ShardId, (LogIndex, Instant)>,
     trained_at: Option<Instant>,
 }
 
 pub(super) struct Turn<'a>(&'a Turns, Instant);
 
 impl Turns {
-    /// Looks whether a shard has been trained since a recent look.
-    pub fn watch(&self, shard: ShardId, primary: &dyn PrimaryReplica) {
-        let Ok(position) = visit(primary, |shard| Ok(shard.last_trained())) else { return };
-        let (mut state, now) = (self.state.lock(), Instant::now());
-        if state
-            .seen
-            .insert(shard, (position, now))
-            .is_some_and(|(before, at)| before != position && now - at < TRAINED_FOR)
-        {
-            state.trained_at = Some(now);
+    /// Cheap enough for every push.
+    pub fn note_training(&self) {
+        if !self.was_trained.load(Relaxed) {
+            self.was_trained.store(true, Relaxed);
+        }
+    }
+
+    /// A job has stopped to wait for its files. Any other shows itself by its next push.
+    pub fn note_standstill(&self) {
+        self.look();
+        let mut state = self.state.lock();
+        // Or a save of the dense state alone would let all shards of an upload loose.
+        if state.taken == 0 {
+            state.trained_at = None;
+        }
+    }
+
+    /// Dates the training that has been noted. Call it a few times a second.
+    pub fn look(&self) {
+        let mut state = self.state.lock();
+        if self.was_trained.swap(false, Relaxed) {
+            state.trained_at = Some(Instant::now());
         }
     }
 
     /// Waits for a turn, but not once the job `is_urgent`.
-    pub fn take(
-        &self,
-        shard: ShardId,
-        primary: &dyn PrimaryReplica,
-        is_urgent: impl Fn() -> bool,
-    ) -> Turn<'_> {
+    pub fn take(&self, is_urgent: impl Fn() -> bool) -> Turn<'_> {
         loop {
-            self.watch(shard, primary);
+            self.look();
             let (is_urgent, mut state) = (is_urgent(), self.state.lock());
             if is_urgent
                 || state.taken < AT_ONCE
@@ -80,5 +84,29 @@ impl Drop for Turn<'_> {
         }
         self.0.state.lock().taken -= 1;
         self.0.freed.notify_one();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[test]
+    fn a_fifth_job_waits_from_the_first_sign_of_training_but_not_after_a_standstill() {
+        let turns = Turns::default();
+        let fifth_waits = |meanwhile: fn(&Turns)| {
+            let (_first, looks) = ([(); AT_ONCE].map(|()| turns.take(|| false)), Cell::new(0));
+            meanwhile(&turns);
+            turns.take(|| looks.replace(looks.get() + 1) > 0);
+            looks.get() > 1
+        };
+        assert!(!fifth_waits(|_| ()));
+        assert!(fifth_waits(Turns::note_training));
+        turns.note_training();
+        assert!(fifth_waits(Turns::note_standstill));
+        turns.note_standstill();
+        assert!(!fifth_waits(|_| ()));
     }
 }

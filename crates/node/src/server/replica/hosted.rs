@@ -275,6 +275,9 @@ impl HostedReplica {
         if summary.stats.removals > before.stats.removals {
             self.server.capacity.make_way_for_removal();
         }
+        if summary.stats.pushes > before.stats.pushes {
+            self.server.transfers.note_training();
+        }
         if summary.report.is_news_since(&before.report) {
             self.server.report_due.notify_one();
         }
