@@ -1,7 +1,7 @@
 """Data folders, checkpoints and exports that earlier releases wrote give the bits that they gave then.
 
-Commit 5dff9c7 wrote format 4, ab2880d4 format 5, e2620a9d format 6 and a2aadd4d format 7. `earlier/write.py`
-made their archives, and says what those hold.
+Commit 5dff9c7 wrote format 4, ab2880d4 format 5, e2620a9d format 6, a2aadd4d format 7 and 9d726184 format 8.
+`earlier/write.py` made their archives, and says what those hold.
 
 `format-4.zip` was copied from a running `embank.local` of commit 5dff9c7, with the rows that it served. It
 has a table for each optimizer and one with a retention. Solo jobs on each wire, a synchronous job and a
@@ -18,15 +18,28 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from earlier.write import COUNTS, DTYPES, IDS, NAMES, Arrays, connect, observe_export, observe_tables
+from earlier.write import (
+    COLD_ROWS,
+    COUNTS,
+    DTYPES,
+    IDS,
+    LITTLE_MEMORY,
+    NAMES,
+    Arrays,
+    connect,
+    observe_export,
+    observe_saves,
+    observe_tables,
+    observe_versions,
+)
 
 import embank
-from harness import Node, free_port
+from harness import Node, free_port, wait_until
 
 EARLIER = Path(__file__).with_name("earlier")
 
 
-@pytest.fixture(params=["5dff9c7", "ab2880d4", "e2620a9d", "a2aadd4d"])
+@pytest.fixture(params=["5dff9c7", "ab2880d4", "e2620a9d", "a2aadd4d", "9d726184"])
 def stored(request: pytest.FixtureRequest, tmp_path: Path) -> Path:
     with tarfile.open(EARLIER / f"{request.param}.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")
@@ -44,9 +57,9 @@ def format_of(cluster: Path) -> int:
 
 
 @contextmanager
-def started(folder: Path) -> Iterator[embank.Client]:
+def started(folder: Path, *more: str) -> Iterator[embank.Client]:
     flags = "--data", folder, "--listen", f"127.0.0.1:{free_port()}", "--servers", 2, "--shards", 2
-    with Node(folder, ["up", *flags]) as up, connect(up.address) as client:
+    with Node(folder, ["up", *flags, *more]) as up, connect(up.address) as client:
         yield client
 
 
@@ -100,6 +113,22 @@ def test_exports_serve_and_import_whole(stored: Path) -> None:
             (folder / "delta-000001.json").unlink()
             client.import_table(dtype, folder)
             assert (client.table(dtype).read(IDS)[0] == observe_export(folder)["values"]).all()
+
+
+@pytest.mark.parametrize("stored", ["9d726184"], indirect=True)
+def test_so_do_rows_on_disk_versions_and_saves(stored: Path) -> None:
+    with started(stored / "cluster", *LITTLE_MEMORY) as client:
+        seen = observe_tables(client)
+        assert bits(seen) == bits(expected(stored, "cluster"))
+        assert seen["cold.sums"].tolist() == list(range(COLD_ROWS))
+        assert client.table("narrow").storage == "int16"
+        assert any(it["inherits"] for it in client.status()["tables"]), "a table has been rolled back"
+        wait_until(lambda: client.status()["servers"][0]["usage"]["rows_on_disk"], "rows are on disk")
+        assert bits(observe_versions(stored / "versions")) == bits(expected(stored, "versions"))
+        seen, wanted = observe_saves(client, stored / "saves"), expected(stored, "saves")
+    assert list(seen) == list(wanted) == ["step-1", "step-2", "step-3"]
+    for key in wanted:  # The dense layer's last bits may differ between processors.
+        np.testing.assert_allclose(seen[key], wanted[key], atol=1e-4)
 
 
 def test_a_folder_of_format_4_has_its_rows_and_trains_on(tmp_path: Path, newest_format: int) -> None:

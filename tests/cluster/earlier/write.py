@@ -9,6 +9,11 @@ The archive has what that release stored, and in `expected.npz` what it made of 
                   have compact rounds of several widths, with enough rows for a basis.
     checkpoints/  A full checkpoint, and one that builds on it.
     exports/      For each type of weights a full export, and a delta that also removes rows.
+
+From format 8 on, the cluster has an `int16` table and rows on disk, and its logs have a roll-back. Also:
+
+    saves/        Three saves of a PyTorch job: one that waited, one in the background and one without rows.
+    versions/     Two versions of that job's model. The second also removes rows.
 """
 
 import os
@@ -23,6 +28,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
@@ -45,6 +51,8 @@ TABLES = {
 }
 WIDTHS = {"wide": 64, "wide-too": 64, "odd": 19}
 NAMES = *TABLES, "loaded"
+COLD_ROWS, COLD_DIM, LITTLE_MEMORY = 4000, 1024, ["--memory", "14MB"]
+HAS_FORMAT_8 = hasattr(embank, "saves")
 
 Arrays = dict[str, np.ndarray]
 
@@ -53,6 +61,9 @@ def observe_tables(client: embank.Client) -> Arrays:
     """The rows and counts of all tables. The rows after one more step show their optimizers' state too."""
     seen = {}
     for table in (client.table(it.name) for it in client.tables()):
+        if table.name == "cold":
+            parts = np.array_split(np.arange(COLD_ROWS), 40)
+            seen["cold.sums"] = np.concatenate([table.read(it)[0].sum(1) for it in parts])
         counts = table.stats(shards=True).shards
         seen[f"{table.name}.counts"] = np.array([getattr(counts, it) for it in COUNTS])
         seen[f"{table.name}.values"], seen[f"{table.name}.versions"] = table.read(IDS)
@@ -67,14 +78,50 @@ def observe_export(folder: Path) -> Arrays:
     return {"values": reader.lookup(IDS), "stored": reader.contains(IDS)}
 
 
+def observe_versions(folder: Path) -> Arrays:
+    reader = embank.serving.Reader(folder)
+    return {"values": reader.lookup(IDS), "stored": reader.contains(IDS), **reader.dense()}
+
+
+def observe_saves(client: embank.Client, folder: Path) -> Arrays:
+    """The model's outputs after each save is resumed, and after one more step."""
+    seen, state = {}, new_job(client)
+    for number, save in enumerate(embank.saves(folder)):
+        # A roll-back removes the saves that have no rows.
+        copy = embank.saves(shutil.copytree(folder, f"{folder}-{number}"))[number]
+        values = embank.torch.resume(copy, state, tables="roll back" if save.checkpoint else "skip ahead")
+        assert values == save.values
+        seen[f"step-{save.values['step']}"] = np.stack([take_step(state), take_step(state)])
+    return seen
+
+
+def new_job(client: embank.Client) -> dict[str, Any]:
+    import torch
+
+    table = client.table("narrow", DIM, optimizer=embank.Adagrad(0.1), storage="int16")
+    model = torch.nn.Sequential(embank.torch.Embedding(table), torch.nn.Linear(DIM, 1))
+    dense = torch.optim.SGD(model.parameters(), 0.01, momentum=0.9)
+    return {"model": model, "optimizer": embank.torch.Optimizer(model, dense=dense)}
+
+
+def take_step(state: dict[str, Any], ids: np.ndarray = IDS) -> np.ndarray:
+    import torch
+
+    state["optimizer"].zero_grad()
+    ((outputs := state["model"](torch.from_numpy(ids))) - 1).square().mean().backward()
+    state["optimizer"].step()
+    state["optimizer"].drain()
+    return np.array(outputs.tolist())
+
+
 def connect(address: str) -> embank.Client:
     return embank.connect(address, cache=embank.CacheConfig(bytes=0, wire="f32"))
 
 
 @contextmanager
-def cluster_until_killed(folder: Path) -> Iterator[embank.Client]:
+def cluster_until_killed(folder: Path, *flags: str) -> Iterator[embank.Client]:
     command = [sys.executable, "-m", "embank", "up", "--data", folder, "--servers", "2", "--shards", "2"]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as up:
+    with subprocess.Popen([*command, *flags], stdout=subprocess.PIPE, text=True) as up:
         try:
             with connect(next(it for it in up.stdout if it.startswith("ready")).split()[1]) as client:
                 yield client
@@ -176,6 +223,26 @@ def load_a_state_dict(address: str) -> None:
             optimizer.step()
 
 
+def fill_beyond_memory(client: embank.Client) -> None:
+    rows = np.zeros((COLD_ROWS, COLD_DIM), np.float32)
+    rows[:, 0] = np.arange(COLD_ROWS)
+    client.import_table("cold", rows, optimizer=embank.Sgd(1.0))
+    wait_until(lambda: all(it["usage"]["rows_on_disk"] for it in client.status()["servers"]))
+
+
+def save_roll_back_and_publish(state: dict[str, Any], out: Path, scratch: Path) -> None:
+    embank.torch.save(out / "saves", state | {"step": 1})
+    embank.torch.publish(out / "versions", state["model"])
+    take_step(state, IDS[10:35])
+    embank.torch.save(out / "saves", state | {"step": 2}, wait=False, keep=2).result()
+    embank.torch.save(out / "saves", state | {"step": 3}, tables=False)
+    take_step(state, IDS[20:])
+    embank.torch.resume(shutil.copytree(out / "saves", scratch / "rolled-back"), state, tables="roll back")
+    take_step(state, IDS[15:25])
+    state["model"][0].table.delete(IDS[:3])
+    embank.torch.publish(out / "versions", state["model"])
+
+
 def write(out: Path, scratch: Path) -> None:
     def save(*, is_delta: bool) -> None:
         client.checkpoint(out / "checkpoints")
@@ -183,10 +250,12 @@ def write(out: Path, scratch: Path) -> None:
             folder = out / "exports" / dtype
             client.export("adam", folder, dtype=dtype, since=folder if is_delta else None)
 
-    with cluster_until_killed(out / "cluster") as client:
+    with cluster_until_killed(out / "cluster", *LITTLE_MEMORY * HAS_FORMAT_8) as client:
         for name, settings in TABLES.items():
             client.table(name, DIM, **settings)
         train(client.address, "first", hosts=2)
+        if HAS_FORMAT_8:
+            take_step(state := new_job(client), IDS[:30])
         push_rows_into_extents(client, out / "cluster")
         save(is_delta=False)
         for wire in "f32", "int8", "compact":
@@ -195,7 +264,11 @@ def write(out: Path, scratch: Path) -> None:
         remove_rows(client)
         load_a_state_dict(client.address)
         train(client.address, "last", hosts=2, wire="compact")
+        if HAS_FORMAT_8:
+            save_roll_back_and_publish(state, out, scratch)
         save(is_delta=True)
+        if HAS_FORMAT_8:
+            fill_beyond_memory(client)
         for hosts in 1, 2:
             train_wide_tables(client.address, hosts)
         served = {name: client.table(name).read(IDS)[0] for name in NAMES}
@@ -206,6 +279,10 @@ def write(out: Path, scratch: Path) -> None:
     with cluster_until_killed(scratch / "restored") as client:
         client.restore(shutil.copytree(out / "checkpoints", scratch / "checkpoints"))
         expected["checkpoints"] = observe_tables(client)
+    if HAS_FORMAT_8:
+        expected["versions"] = observe_versions(out / "versions")
+        with cluster_until_killed(scratch / "resumed") as client:
+            expected["saves"] = observe_saves(client, shutil.copytree(out / "saves", scratch / "saves"))
     for seen in expected["cluster"], expected["checkpoints"]:
         assert all((seen[f"{name}.values"] == served[name]).all() for name in NAMES)
     np.savez(out / "expected", **{f"{of}/{key}": it[key] for of, it in expected.items() for key in it})
