@@ -1,8 +1,8 @@
 //! Lists, verifies and prunes the checkpoints in a location. None of it needs a cluster.
 //!
-//! A prune refuses if a checkpoint that it would keep lacks a file. It also reads those files of the oldest and latest
-//! kept checkpoints that a removed one does without, and refuses if one is damaged. `checkpoint --keep` prunes even if
-//! the new checkpoint failed.
+//! A prune refuses if a checkpoint that it would keep lacks a file. It also reads those files of the oldest kept one,
+//! and of each table's latest, that a removed one does without, and refuses if one is damaged. `checkpoint --keep` prunes
+//! even if the new checkpoint failed.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -14,8 +14,8 @@
 //! - a file that it would share is damaged or cannot be read, which brings a warning.
 //!
 //! If a primary fails meanwhile, its shard starts again. An accepted loss fails the checkpoint. It waits for closed
-//! tables until their restore has changed no row for a whole timeout, and is refused if it would have no table while
-//! the latest has any.
+//! tables until their restore has changed no row for a whole timeout, and then leaves them out. It is refused if it would
+//! have no table while the latest has any.
 //!
 //! A job's save takes only its own tables, and fails if one is replaced. In the background it checks shared files after
 //! it has written its own. If one is damaged it fails, and leaves an empty file `damaged-N`, so that the next one
