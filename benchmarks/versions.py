@@ -181,7 +181,7 @@ def connect(address):
 
 
 def call(args, samples, address):
-    """Returns each call's time and its version's age, the errors' count, and each version's hottest rows."""
+    """Returns each call's time, CPU time and version's age, the errors' count, and the hottest rows."""
     from tritonclient.utils import InferenceServerException
 
     look_up, rng = connect(address), np.random.default_rng()
@@ -192,26 +192,27 @@ def call(args, samples, address):
         ids = draw(rng, args, samples)
         due = due + gap if gap else time.monotonic()
         time.sleep(max(0, due - time.monotonic()))
+        cpu = time.process_time()
         try:
             answer, rows = look_up(ids)
         except InferenceServerException:
             errors += 1
             continue
         if due > began + WARM_UP_S:
-            calls.append(
-                (time.monotonic() - due, time.time() - answer.parameters["created_ms"].int64_param / 1000)
-            )
+            age = time.time() - answer.parameters["created_ms"].int64_param / 1000
+            calls.append((time.monotonic() - due, time.process_time() - cpu, age))
         hottest.add((answer.model_version, hashlib.sha1(np.vstack([it[0] for it in rows.values()])).digest()))
     return calls, errors, hottest
 
 
 def summary(args, samples, results):
     calls, errors, hottest = zip(*results, strict=True)
-    (times, ages), hottest = np.concatenate(calls).T, set().union(*hottest)
+    (times, cpu, ages), hottest = np.concatenate(calls).T, set().union(*hottest)
     assert len(dict(hottest)) == len(hottest), "two answers of one version differ"
     assert len({bits for _, bits in hottest}) == len(hottest), "two versions gave the same rows"
     row = {"ids": 26 * samples, "calls_a_s": len(times) / args.seconds, "errors": sum(errors)}
     row |= {f"p{it:g}_ms": 1000 * np.percentile(times, it) for it in (50, 99, 99.9, 100)}
+    row |= {f"caller_cpu_p{it}_ms": 1000 * np.percentile(cpu, it) for it in (50, 99)}
     return row | {"versions_seen": len(hottest), "oldest_s": ages.max()}
 
 
