@@ -131,6 +131,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [changing-members](changing-members.md): a job that goes on when it loses a trainer host, under torchft or torchrun.
 - [quick-drain](quick-drain.md): why drains took seconds, and one that waits for a single commit with the same bits.
 - [background-saves](background-saves.md): the cut, saves without a lock in a folder or on S3, and what they cost a job.
+- [loose-ends-of-saves](loose-ends-of-saves.md): calling off a late save, restoring from several checkpoints, and refusing a restore that cannot fit.
 - [full-links](full-links.md): why capped links stood a third idle, and how late reads got ahead of cold rows.
 - [pytorch-job](pytorch-job.md): the example under DDP on capped links, and the chain that bounds its step.
 - [short-steps-at-scale](short-steps-at-scale.md): 500 workers with a step of 50 ms on real machines, the PyTorch job on 256 ranks, and lost machines.

@@ -17,6 +17,7 @@ kept for reuse. The archive keeps one of those, and unpacks to 270 MiB. Python's
 
 The archives of formats 4 to 6 have only rows of four floats, in batches of eight. So no log had a compact block with a basis, or blocks of several widths, and a change of that decoder
 would have passed. Format 7's adds rounds of widths 64 and 19 with 140 rows, and takes 312 KiB.
+Format 8's takes about 400 KiB. It adds an `int16` table, 16 MB of rows on servers of 14 MB, a roll-back in the logs, three saves and two versions. Its state dicts have no fixture of their own.
 
 The fuzzers' seeds for `agent`, `entries` and `replies` were bytes written by hand, and went stale unnoticed when the types changed. Those targets now build their seeds from values when they start.
 
