@@ -114,6 +114,14 @@ def await_background_save(url: str, *, to_end: bool) -> None:
                 _progress.note_another_save_advanced()
 
 
+def refuse_unreadable(saved: dict[str, Any], leaves: list[Any]) -> None:
+    """A quick check before a save goes to the background, where a NumPy number would fail every one."""
+    plain = bool, int, float, str, type(None)
+    others = [it for it in leaves if type(it) not in plain and not isinstance(it, torch.Tensor)]
+    if others and not _is_loadable(with_checksums(others)):
+        _serialize(saved)
+
+
 def _serialize(saved: dict[str, Any]) -> bytes:
     """A value that resume() would refuse to unpickle must fail now, not after the crash."""
     if _is_loadable(dense := with_checksums(saved)):
