@@ -1,8 +1,8 @@
 //! Lists, verifies and prunes the checkpoints in a location. None of it needs a cluster.
 //!
-//! A prune refuses if a checkpoint that it would keep lacks a file. It also reads those files of the oldest and latest
-//! kept checkpoints that a removed one does without, and refuses if one is damaged. `checkpoint --keep` prunes even if
-//! the new checkpoint failed.
+//! A prune refuses if a checkpoint that it would keep lacks a file. It also reads those files of the oldest kept one,
+//! and of each table's latest, that a removed one does without, and refuses if one is damaged. `checkpoint --keep` prunes
+//! even if the new checkpoint failed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -46,7 +46,12 @@ pub fn list(location: &Location) -> Result<Vec<(u64, Result<Checkpoint>)>> {
 
 /// Reads and checks every byte that checkpoint `id`, or with none the latest, would need in a restore.
 pub fn verify(location: &Location, id: Option<u64>, pool: TaskPool) -> Result<Checkpoint> {
-    let checkpoint = Checkpoint::load(location, id)?;
+    let mut checkpoints = Checkpoint::load_in_force(location, id, None)?;
+    checkpoints.iter().try_for_each(|checkpoint| verify_one(location, checkpoint, pool))?;
+    Ok(checkpoints.swap_remove(0))
+}
+
+fn verify_one(location: &Location, checkpoint: &Checkpoint, pool: TaskPool) -> Result<()> {
     checkpoint.check_present(location)?;
     pool.run("verify", checkpoint.shards.len(), MAX_RELAYED_SHARDS, |shard, on_progress| {
         let check_width = |file: &RowFile, table, block: RowBlock, _: &_| {
@@ -55,12 +60,12 @@ pub fn verify(location: &Location, id: Option<u64>, pool: TaskPool) -> Result<Ch
         };
         row_file::read(location, &checkpoint.shards[shard].files, check_width, on_progress)
     })?;
-    Ok(checkpoint)
+    Ok(())
 }
 
 /// Removes all but the latest `keep` checkpoints and those that are being restored, and the files that only they needed.
 ///
-/// It refuses unless the oldest and the latest that it would keep are as sound as any that it would remove. Manifests
+/// It refuses unless the oldest that it would keep and each table's latest are as sound as any that it would remove. Manifests
 /// go first, so a prune that is cut short leaves no checkpoint without its files.
 pub fn prune(location: &Location, keep: usize, interrupted: fn() -> bool) -> Result<PruneSummary> {
     let pool = TaskPool { show_progress: false, interrupted };
@@ -215,20 +220,28 @@ fn remove_old(
                     usize::from(!manifest::is_late(location, old[first_kept].0, &notes).map_err(refuse)?);
             }
             let latest = old.split_off(first_kept).into_iter();
-            let latest =
-                latest.map(|(_, kept)| kept.and_then(|kept| kept.check_present(location).map(|()| kept)));
-            kept = latest.collect::<Result<_>>().map_err(refuse)?;
-            let mut read = BTreeSet::new();
-            for checkpoint in kept.last().into_iter().chain(kept.first()) {
-                read_unshared(checkpoint, &old, &mut read, verify).map_err(refuse)?;
-            }
+            kept = latest.map(|(_, kept)| kept).collect::<Result<_>>().map_err(refuse)?;
+            let oldest_counted = kept.first().map(|it| it.id);
+            kept.reverse();
             keep_unsuperseded(&mut old, &mut kept);
+            let (mut read, mut names) = (BTreeSet::new(), BTreeSet::new());
+            for checkpoint in &kept {
+                checkpoint.check_present(location).map_err(refuse)?;
+                let latest_tables =
+                    checkpoint.tables.iter().filter(|table| names.insert(&table.name)).count();
+                if latest_tables > 0 || Some(checkpoint.id) == oldest_counted {
+                    read_unshared(checkpoint, &old, &mut read, verify).map_err(refuse)?;
+                }
+            }
         }
     }
     // As late as can be, since the reading above may have taken hours.
     let held = location.held_checkpoints()?;
     for (id, checkpoint) in old.extract_if(.., |(id, _)| held.contains(id)) {
-        tracing::warn!("checkpoint {id} stays, since a restore has needed it, or may have, within a day");
+        // Nobody has asked a save to prune, and it would say this every time.
+        if matches!(choice, Choice::AllButLatest(..)) {
+            tracing::warn!("checkpoint {id} stays, since a restore has needed it, or may have, within a day");
+        }
         kept.push(checkpoint.map_err(refuse)?);
     }
     let needed: BTreeSet<_> = kept.iter().flat_map(Checkpoint::files).map(|file| &file.name).collect();
@@ -254,12 +267,12 @@ fn remove_old(
     Ok(pruned)
 }
 
-/// A job's save takes the place of no other table's rows. So back to the last checkpoint of the whole cluster,
+/// A partial checkpoint takes the place of no other table's rows. So back to the last checkpoint of the whole cluster,
 /// each table keeps its latest.
 fn keep_unsuperseded(old: &mut Vec<(u64, Result<Checkpoint>)>, kept: &mut Vec<Checkpoint>) {
     for checkpoint in old.iter().rev().flat_map(|(_, it)| it) {
         let names = BTreeSet::from_iter(kept.iter().flat_map(|it| &it.tables).map(|table| &table.name));
-        if kept.iter().all(|it| it.is_of_job)
+        if kept.iter().all(|it| it.is_partial)
             && let Some(table) = checkpoint.tables.iter().find(|table| !names.contains(&table.name))
         {
             tracing::warn!(
