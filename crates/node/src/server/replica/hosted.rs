@@ -26,6 +26,8 @@ const COMMIT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Requests of fewer bytes than this take less time than waking another thread for them.
 const WORTH_A_WAKE_UP_BYTES: u64 = 8 << 10;
+/// Nor is it worth a wake-up to have the sockets watched during a shorter turn than this.
+const LONG_TURN: Duration = Duration::from_micros(200);
 
 pub(in crate::server) struct HostedReplica {
     pub shard: ShardId,
@@ -60,6 +62,8 @@ struct Running {
     fetcher: Option<Fetcher>,
     peers: Peers,
     timer_set_for: Time,
+    /// A bit for each of its last turns, which is set if that was long.
+    long_turns: u8,
     /// Operators' entries that are not yet committed, by ticket.
     submitted: HashMap<u64, oneshot::Sender<Result<(), Refusal>>>,
     last_ticket: u64,
@@ -93,6 +97,7 @@ impl HostedReplica {
             fetcher: None,
             peers: Peers::default(),
             timer_set_for: Time::default(),
+            long_turns: 0,
             submitted: HashMap::new(),
             last_ticket: 0,
         };
@@ -180,6 +185,9 @@ impl HostedReplica {
     fn run<T>(&self, input: impl FnOnce(&mut Running, Time) -> T) -> Option<T> {
         let mut slot = self.running.lock();
         let running = slot.as_mut()?;
+        if running.long_turns != 0 {
+            hand_sockets_over();
+        }
         running.follow_map();
         running.replica.set_headroom(self.server.capacity.headroom());
         running.replica.set_spare_disk(self.server.capacity.spare_disk_for_each());
@@ -196,8 +204,10 @@ impl HostedReplica {
         let ending = self.handle_outputs(running);
         drop(reservations);
         let mut summary = Summary::of(&running.replica);
+        let turn = host::now() - began;
+        running.long_turns = running.long_turns << 1 | u8::from(turn >= LONG_TURN);
         if summary.is_serving {
-            self.server.metrics.count_work(host::now() - began);
+            self.server.metrics.count_work(turn);
         }
         running.replica.take_round_times().inspect(|times| self.server.metrics.count_rounds(times));
         if running.replica.next_wake() < running.timer_set_for || ending.is_some() {
@@ -314,6 +324,16 @@ impl HostedReplica {
                 _ = maps.changed() => {}
             }
         }
+    }
+}
+
+/// Wakes an idle thread, which watches the sockets while this one computes.
+///
+/// Tokio has one idle thread watch them. When that takes a task, the others sleep on, so no other shard would get its input
+/// until the task ends. A thread keeps its latest new task for itself, so it takes two to wake another.
+fn hand_sockets_over() {
+    if let Ok(threads) = tokio::runtime::Handle::try_current() {
+        (0..2).for_each(|_| drop(threads.spawn(async {})));
     }
 }
 
