@@ -19,7 +19,8 @@ pub struct SlotGuesses {
     aside: Vec<[Address; 2]>,
 }
 
-type Burst<'a> = SmallVec<[(&'a RowStore, Place<'a>); BURST]>;
+type Search<'a> = (&'a RowStore, Place<'a>);
+type Burst<'a> = SmallVec<[Search<'a>; BURST]>;
 
 /// Only ever prefetched.
 type Address = usize;
@@ -59,45 +60,47 @@ impl SlotGuesses {
         Some(Slot(self.guesses[i].slot)).filter(|slot| slot.0 != NO_SLOT)
     }
 
-    /// A burst's buckets are asked for before the previous burst's are read, so there is no wait in between.
     #[inline(always)]
-    fn guess_all<'a, const CHANGES: bool>(&mut self, mut rows: impl Iterator<Item = (&'a RowStore, RowId)>) {
+    fn guess_all<'a, const CHANGES: bool>(&mut self, rows: impl Iterator<Item = (&'a RowStore, RowId)>) {
         if self.guesses.capacity() > KEPT_IDS.max(4 * self.guesses.len()) {
             *self = Self::default();
         }
         self.guesses.clear();
         self.aside.clear();
         let (mut asked, mut next) = (&mut Burst::new(), &mut Burst::new());
-        loop {
-            let places =
-                rows.by_ref().take(BURST).map(|(store, id)| (store, store.index.place(store.tag(id))));
-            next.extend(places);
-            // With the next bucket, into which many spill.
-            for spill in 0..2 {
-                next.iter().for_each(|(_, place)| prefetch_at(place.address(spill), 1));
-            }
-            for &(store, place) in asked.iter() {
-                let slot = place.guess();
-                let stand_in = std::hint::select_unpredictable(slot >= COLD, 0, slot);
-                let bytes = store.rows.slot_bytes().min(MAX_PREFETCH_BYTES) as u32;
-                self.guesses.push(Guess {
-                    row: store.rows.address(stand_in).expose_provenance(),
-                    bytes,
-                    slot,
-                });
-                if CHANGES {
-                    let aside = [store.homes.address(stand_in), store.changes.address(stand_in)];
-                    self.aside.push(aside.map(<*const u8>::expose_provenance));
+        rows.for_each(
+            #[inline(always)]
+            |(store, id)| {
+                next.push((store, store.index.place(store.tag(id))));
+                if next.len() == BURST {
+                    self.guess_burst::<CHANGES>(asked, next);
+                    asked.clear();
+                    std::mem::swap(&mut asked, &mut next);
                 }
-            }
-            if next.is_empty() {
-                break;
-            }
-            asked.clear();
-            std::mem::swap(&mut asked, &mut next);
-        }
+            },
+        );
+        self.guess_burst::<CHANGES>(asked, next);
+        self.guess_burst::<CHANGES>(next, &[]);
         self.prefetch_burst(0);
         (0..ROWS_AHEAD).for_each(|i| self.prefetch_row(i));
+    }
+
+    /// The `next` burst's buckets are asked for before those of the last are read, so there is no wait in between.
+    fn guess_burst<const CHANGES: bool>(&mut self, asked: &[Search<'_>], next: &[Search<'_>]) {
+        // With the next bucket, into which many spill.
+        for spill in 0..2 {
+            next.iter().for_each(|(_, place)| prefetch_at(place.address(spill), 1));
+        }
+        for &(store, place) in asked {
+            let slot = place.guess();
+            let stand_in = std::hint::select_unpredictable(slot >= COLD, 0, slot);
+            let bytes = store.rows.slot_bytes().min(MAX_PREFETCH_BYTES) as u32;
+            self.guesses.push(Guess { row: store.rows.address(stand_in).expose_provenance(), bytes, slot });
+            if CHANGES {
+                let aside = [store.homes.address(stand_in), store.changes.address(stand_in)];
+                self.aside.push(aside.map(<*const u8>::expose_provenance));
+            }
+        }
     }
 
     /// Asks for one line of each row. The fewer instructions lie between two prefetches, the more of them overlap.
