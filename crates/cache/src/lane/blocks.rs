@@ -59,18 +59,19 @@ pub(crate) fn sort_into_blocks<T: Copy>(
     }
     // Each kind has two buckets, and so has each table with blocks of its own.
     let shared = 2 * tables.kinds() as usize;
-    let (mut next, mut buckets) = (vec![0; shared], Vec::with_capacity(rows.len()));
+    let (mut next, mut runs) = (vec![0; shared], Vec::new());
     for of_table in rows.chunk_by(|a, b| table_of(a) == table_of(b)) {
         let table = table_of(&of_table[0]);
-        let mut first = 2 * tables[table].kind;
+        let mut first = 2 * tables[table].kind as usize;
         if has_own(table, of_table.len()) {
-            first = next.len() as u32;
+            first = next.len();
             next.extend([0, 0]);
         }
-        let apart = of_table.iter().filter(|row| is_apart(row)).count();
-        next[first as usize] += of_table.len() - apart;
-        next[first as usize + 1] += apart;
-        buckets.extend(of_table.iter().map(|row| first + u32::from(apart > 0 && is_apart(row))));
+        for run in of_table.chunk_by(|a, b| is_apart(a) == is_apart(b)) {
+            let bucket = first + usize::from(is_apart(&run[0]));
+            next[bucket] += run.len();
+            runs.push((bucket, run.len()));
+        }
     }
     let (mut blocks, mut start) = (Vec::new(), 0);
     for (bucket, next) in next.iter_mut().enumerate() {
@@ -80,11 +81,12 @@ pub(crate) fn sort_into_blocks<T: Copy>(
             blocks.push(Block { rows, is_apart: bucket % 2 == 1, is_own: bucket >= shared });
         }
     }
-    if !buckets.is_sorted() {
-        let unsorted = rows.to_vec();
-        for (row, bucket) in unsorted.into_iter().zip(buckets) {
-            rows[next[bucket as usize]] = row;
-            next[bucket as usize] += 1;
+    if !runs.is_sorted_by_key(|run| run.0) {
+        let mut unsorted = &rows.to_vec()[..];
+        for (bucket, len) in runs {
+            rows[next[bucket]..][..len]
+                .copy_from_slice(unsorted.split_off(..len).expect("the runs have all rows"));
+            next[bucket] += len;
         }
     }
     blocks
