@@ -152,12 +152,13 @@ fn zero_more(sums: &mut [f32], start: usize, needed: usize) -> usize {
     end
 }
 
-/// Sets each of the `runs`' vectors to the sum of its terms, over its divisor. A term is `dim` floats of the `source` from
-/// its `start` on, times its `weight`.
+/// Sets the vector of each of the `bags` to the sum of its terms, over its divisor. A term is `dim` floats of the `source`
+/// from its `start` on, times its `weight`.
 pub(super) fn add_up<'a>(
     source: &[f32],
     dim: usize,
-    runs: impl Iterator<Item = (&'a mut [f32], Range<usize>, Option<f32>)>,
+    bags: Range<usize>,
+    describe: impl Fn(usize) -> (&'a mut [f32], Range<usize>, Option<f32>),
     start: impl Fn(usize) -> usize,
     weight: impl Fn(usize) -> f32,
 ) {
@@ -167,10 +168,12 @@ pub(super) fn add_up<'a>(
             let sum = Sum { source, start, weight };
             by_width!(
                 dim,
-                |N| for (out, terms, divisor) in runs {
+                |N| for bag in bags {
+                    let (out, terms, divisor) = describe(bag);
                     sum.columns::<N>(out, 0, terms, divisor);
                 },
-                for (out, terms, divisor) in runs {
+                for bag in bags {
+                    let (out, terms, divisor) = describe(bag);
                     sum.any_width(out, terms, divisor);
                 }
             );

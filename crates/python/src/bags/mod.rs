@@ -145,13 +145,19 @@ impl<'a> Bags<'a> {
             }
             return copy(rows, dim, self.placed(bags).map(|(bag, at)| (out(at), indices[bag])));
         }
-        let runs = self
-            .placed(bags)
-            .map(|(bag, at)| (out(at), self.ids_of(bag), self.divisors.as_ref().map(|it| it[bag])));
         let start = |id: usize| indices.get(id).map_or(0, |&row| row as usize * dim);
-        match self.weights.as_ref().map(Array::get) {
-            Some(weights) => add_up(rows, dim, runs, start, |id| weights[id]),
-            None => add_up(rows, dim, runs, start, |_| 1.0),
+        let (samples, stride, divisors) =
+            (self.matrix.shape[0], self.matrix.stride, self.divisors.as_deref());
+        for feature in bags.start / samples..bags.end.div_ceil(samples) {
+            let (first, column) = (feature * samples, self.columns[feature]);
+            let own = bags.start.max(first)..bags.end.min(first + samples);
+            let describe = |bag: usize| {
+                (out(column + (bag - first) * stride), self.ids_of(bag), divisors.map(|it| it[bag]))
+            };
+            match self.weights.as_ref().map(Array::get) {
+                Some(weights) => add_up(rows, dim, own, describe, start, |id| weights[id]),
+                None => add_up(rows, dim, own, describe, start, |_| 1.0),
+            }
         }
     }
 
