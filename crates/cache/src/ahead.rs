@@ -14,5 +14,8 @@ pub(crate) fn ahead<T>(items: &[T], i: usize, distance: usize) -> std::slice::It
 /// Asks for the first few `items` of a short list, or for the place of its next one.
 #[inline]
 pub(crate) fn prefetch_first<T>(items: &[T]) {
-    embank_rows::prefetch_at(items.as_ptr().cast(), size_of::<T>() * items.len().clamp(1, 3));
+    // Asking for a list that has no memory would cost a search of the page tables.
+    if items.as_ptr() != std::ptr::dangling() {
+        embank_rows::prefetch_at(items.as_ptr().cast(), size_of::<T>() * items.len().clamp(1, 3));
+    }
 }

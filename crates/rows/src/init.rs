@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::ids::{RowId, mix};
 use crate::invalid::Invalid;
 use crate::require;
-use crate::simd::{dot, random_bits, unit, vectorised};
+use crate::simd::{dot, random_bits, unit, vectorised, vectorised_row};
 
 /// How the rows of a table start.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -96,10 +96,10 @@ impl Init {
 
 #[inline(always)]
 fn draw(key: u64, values: &mut [f32], with: impl Fn(f32, f32) -> f32, shape: impl Fn(u32) -> f32) {
-    vectorised!({
+    vectorised_row!(values.len(), |dim| {
         // Copies, because the loop is not vectorised if its floats might overwrite the originals.
         let (key, shape) = (key, shape);
-        values
+        values[..dim]
             .iter_mut()
             .enumerate()
             .for_each(|(lane, value)| *value = with(*value, shape(random_bits(key, lane))))

@@ -136,9 +136,9 @@ pub fn sum_scaled_gradients<'a>(
             None => sum.fill(-0.0),
         }
         for (gradient, scale) in gradients {
-            for (sum, x) in sum.iter_mut().zip(gradient[..dim].iter().map(|x| x * scale)) {
-                *sum += if x.abs() <= MAX_GRADIENT { x } else { 0.0 };
-            }
+            update(sum, gradient, |sum, x| {
+                sum + if (x * scale).abs() <= MAX_GRADIENT { x * scale } else { 0.0 }
+            });
         }
     })
 }

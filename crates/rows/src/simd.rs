@@ -19,7 +19,7 @@ pub(crate) use vectorised;
 /// for each of the usual widths, in which `$width` is a constant. It should cut its slices to that length.
 macro_rules! vectorised_row {
     ($dim:expr, |$width:ident| $body:block) => {
-        $crate::simd::vectorised_row!($dim, |$width| $body, 16, 32, 64, 128)
+        $crate::simd::vectorised_row!($dim, |$width| $body, 8, 16, 32, 64, 128)
     };
     ($dim:expr, |$width:ident| $body:block, $($usual:literal),+) => {
         match $dim {
@@ -100,6 +100,11 @@ pub(crate) fn update<T: Copy + Default, U: Copy>(out: &mut [T], other: &[U], new
     for i in one_by_one(0..out.len()) {
         out[i] = vector(|lane| new(out[i][lane], other[i][lane]));
     }
+    let ((halves, out_rest), (other, other_rest)) =
+        (out_rest.as_chunks_mut::<LANES>(), other_rest.as_chunks::<LANES>());
+    for (out, other) in halves.iter_mut().zip(other) {
+        *out = vector(|lane| new(out[lane], other[lane]));
+    }
     out_rest.iter_mut().zip(other_rest).for_each(|(out, &other)| *out = new(*out, other));
 }
 
@@ -159,7 +164,10 @@ pub fn lanes_holding(lanes: &[u32; 8], wanted: u32) -> u32 {
 /// Asks the processor to start loading `items`, so that a batch's cache misses overlap.
 #[inline(always)]
 pub fn prefetch<T>(items: &[T]) {
-    prefetch_lines::<true>(items.as_ptr().cast(), size_of_val(items));
+    // An empty slice may point to no page, and the processor then searches its page tables anew each time.
+    if !items.is_empty() {
+        prefetch_lines::<true>(items.as_ptr().cast(), size_of_val(items));
+    }
 }
 
 /// Asks for so many `bytes` at any address, valid or not, that are probably in no cache.
