@@ -5,12 +5,11 @@
 
 use embank_rows::prefetch;
 
+use super::free_list::FreeList;
 use super::pages::Pages;
 
 /// The processor streams the rest of a wider row by itself.
 const MAX_PREFETCH_FLOATS: usize = 128;
-/// How many takes ahead a free buffer is asked for.
-const AHEAD: usize = 12;
 /// The pools together may outgrow what their buffers need by one part in so many.
 const WASTE_SHARE: usize = 8;
 
@@ -43,7 +42,7 @@ struct Pool<T> {
     width: usize,
     floats: Pages<f32>,
     notes: Vec<T>,
-    free: Vec<u32>,
+    free: FreeList,
 }
 
 impl<T: Copy + Default> Buffers<T> {
@@ -64,11 +63,11 @@ impl<T: Copy + Default> Buffers<T> {
         self.used_floats += width;
         self.most_used_floats = self.most_used_floats.max(self.used_floats);
         let Pool { floats, notes, free, .. } = &mut self.pools[pool];
-        if let Some(later) = free.len().checked_sub(AHEAD) {
-            prefetch(&floats[free[later] as usize * width..][..width.min(MAX_PREFETCH_FLOATS)]);
-            prefetch(std::slice::from_ref(&notes[free[later] as usize]));
+        if let Some(later) = free.later() {
+            prefetch(&floats[later as usize * width..][..width.min(MAX_PREFETCH_FLOATS)]);
+            prefetch(std::slice::from_ref(&notes[later as usize]));
         }
-        let index = free.pop().unwrap_or_else(|| {
+        let index = free.take().unwrap_or_else(|| {
             notes.push(T::default());
             floats.grow(notes.len() * width, 0.0);
             notes.len() as u32 - 1
@@ -81,7 +80,7 @@ impl<T: Copy + Default> Buffers<T> {
     pub fn give_back(&mut self, buffer: Buffer) {
         if buffer.exists() {
             let pool = &mut self.pools[usize::from(buffer.pool)];
-            pool.free.push(buffer.index);
+            pool.free.add(buffer.index);
             self.used_floats -= pool.width;
         }
     }
@@ -101,12 +100,12 @@ impl<T: Copy + Default> Buffers<T> {
         }
         for buffer in in_use.filter(|it| it.exists() && it.index as usize >= counts[usize::from(it.pool)]) {
             let Pool { width, floats, notes, free } = &mut self.pools[usize::from(buffer.pool)];
-            let (from, to) = (buffer.index as usize, free.pop().expect("there is a gap for each") as usize);
+            let (from, to) = (buffer.index as usize, free.take().expect("there is a gap for each") as usize);
             floats.copy_within(from * *width..(from + 1) * *width, to * *width);
             (notes[to], buffer.index) = (notes[from], to as u32);
         }
         for (pool, count) in self.pools.iter_mut().zip(counts).skip(1) {
-            assert!(std::mem::take(&mut pool.free).is_empty(), "every buffer in use was named");
+            assert_eq!(std::mem::take(&mut pool.free).len(), 0, "every buffer in use was named");
             pool.floats.truncate(count * pool.width);
             pool.notes.truncate(count);
             pool.notes.shrink_to_fit();
@@ -164,7 +163,7 @@ impl<T: Copy + Default> Buffers<T> {
 
 impl<T> Pool<T> {
     fn new(width: usize, expected_floats: usize) -> Self {
-        Self { width, floats: Pages::new(expected_floats), notes: Vec::new(), free: Vec::new() }
+        Self { width, floats: Pages::new(expected_floats), notes: Vec::new(), free: FreeList::default() }
     }
 }
 

@@ -1,6 +1,7 @@
 //! The floats of a lane's rows: where they lie, and the loops that add, step and copy them.
 
 mod buffers;
+mod free_list;
 pub(crate) mod kernels;
 mod pages;
 
