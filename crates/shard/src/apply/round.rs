@@ -131,6 +131,7 @@ impl Shard {
     fn step_rows(&mut self, at: ApplyContext, terms: RoundTerms, pushes: &[&Push]) {
         let Self { tables, sums, histories, snapshots, batch, .. } = self;
         let places = Vec::from_iter(sums.tables().iter().map(|it| it.place));
+        places.iter().for_each(|&place| tables.at(place).prefetch());
         let stepper = |it: &SummedTable| {
             Stepper::new(tables.at(it.place), histories.get(it.id).expect("each table has one"), terms)
         };

@@ -50,6 +50,7 @@ impl Shard {
             return Ok(Default::default());
         }
         let tables = self.tables_of_runs(read)?;
+        tables.iter().flatten().for_each(|table| table.prefetch());
         let (mut numbers, mut is_inexact) = (0.., false);
         BUFFERS.with_borrow_mut(|(found, batch, decoded)| {
             let runs = read.rows.runs().zip(&tables).filter_map(|(run, &table)| Some((run, table?)));

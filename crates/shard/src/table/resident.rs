@@ -50,6 +50,12 @@ pub(crate) fn fetch_headers<'a>(
 }
 
 impl ShardTable {
+    /// Says that a batch is about to have some of its ids.
+    #[inline]
+    pub fn prefetch(&self) {
+        self.rows.prefetch();
+    }
+
     /// The row that an id had when it was made resident.
     #[inline(always)]
     pub fn find(&self, ResidentId { probe, number, id }: ResidentId<'_>) -> Option<(Slot, Row<'_>)> {

@@ -106,6 +106,13 @@ impl Index {
         Place { partition, tag }
     }
 
+    /// Asks memory for what [`Self::place`] reads of a small index.
+    #[inline]
+    pub fn prefetch(&self) {
+        embank_rows::prefetch(&self.directory[..self.directory.len().min(32)]);
+        self.partitions.prefetch();
+    }
+
     /// The first slot filed under `tag` that `is_match` accepts.
     #[inline(always)]
     pub fn find(&self, tag: Tag, is_match: impl FnMut(u32) -> bool) -> Option<u32> {

@@ -212,6 +212,13 @@ impl RowStore {
         self.rows.bytes() + self.index.bytes() + lists_bytes
     }
 
+    /// Asks memory for the lists that lead to the rows. A batch of many tables would wait for each of them in turn.
+    #[inline]
+    pub fn prefetch(&self) {
+        self.index.prefetch();
+        self.rows.prefetch();
+    }
+
     /// Starts looking up `ids`.
     pub fn probe(&self, ids: impl Iterator<Item = RowId>) -> SlotGuesses {
         let mut probe = SlotGuesses::default();

@@ -93,6 +93,12 @@ impl Slab {
         self.chunk(chunk).as_ptr().wrapping_add(offset)
     }
 
+    /// Asks memory for its list of chunks.
+    #[inline]
+    pub fn prefetch(&self) {
+        embank_rows::prefetch(self.chunks.get(..1).unwrap_or_default());
+    }
+
     #[inline(always)]
     pub fn slot_bytes(&self) -> usize {
         self.slot_bytes
