@@ -26,7 +26,7 @@ _MAX_DEPTH = 8
 
 # Prefetching is off unless the loader is wrapped in this. Gain: a converted DLRM's step took 1.01 times the
 # original's in place of 1.06 with 26 tables, and 0.99 in place of 1.10 with 400
-# (docs/reference/performance.md; medians, on the CPU at efe876e).
+# (journal/design/performance-of-0.2.md; medians, on the CPU at efe876e).
 # Why off: only the caller has the next batches.
 # Turn on: in any training loop, and most of all with small batches, where the round trip weighs most.
 # Journal: journal/design/pytorch-step.md, journal/design/convert.md.
@@ -174,8 +174,12 @@ class _Prefetcher(Generic[T]):
         job = job_of(self._modules)
         is_new_job = place.advance(job)
         # In its first step a job that resumes has yet to learn where a batch keeps its ids. The job that
-        # saved knows that, but must read its rows at the same moments, or the two would part ways.
+        # saved knows that, but must read its rows at the same moments and in the same groups, or they differ.
         if is_new_job:
+            if job and job.hosts > 1:
+                self._guesser = Guesser()
+                for ahead in batches:
+                    ahead.calls, ahead.announced_for = [], None
             return
         for distance, ahead in enumerate(batches):
             steps_ahead = (place.batches % self._batches_per_step + distance) // self._batches_per_step

@@ -105,7 +105,7 @@ def resume(
     if tables not in ("roll back", "skip ahead", "keep going"):
         raise ValueError(f"tables must be 'roll back' or 'keep going' or 'skip ahead', not {tables!r}")
     place, number = (folder.url, folder.id) if isinstance(folder, Save) else (os.fspath(folder), None)
-    ranks, url = Ranks(group), _native.absolute_url(place)
+    ranks, url = Ranks(group, "resume()"), _native.absolute_url(place)
     targets = {key: it for key, it in state.items() if hasattr(it, "load_state_dict")}
     _sharded.refuse_unsupported(models_in(targets))
     with ranks.in_step():
@@ -181,8 +181,10 @@ class _Resuming:
             self._ranks.on_first(lambda: self._check_old_fingerprints(roll_back.names))
         roll_back.run()
         self._finish()
-        # The rows that it went with have been undone.
-        self._ranks.on_first(lambda: SaveFolder(self._url).remove_saves_without_rows())
+        status = self._banks()[0].client.status
+        self._ranks.on_first(
+            lambda: SaveFolder(self._url).note_roll_back(status()["cluster"], roll_back.names)
+        )
 
     def keep_going(self, *, skips: bool) -> int:
         """Returns how many steps the rows are ahead."""

@@ -12,6 +12,7 @@ mod cache;
 mod coordinator;
 mod env;
 mod fault;
+mod former_copy;
 mod frames;
 mod half_broken;
 mod hosts;
@@ -32,9 +33,11 @@ mod roll_backs;
 mod rules;
 mod server;
 mod tier;
+mod tier_attacks;
 mod trainer;
 mod transcript;
 mod verdict;
+mod watched;
 mod worker;
 mod workload;
 mod world;
@@ -47,3 +50,7 @@ pub use mode::Mode;
 pub use plan::{Objections, Plan, Trace, Training};
 pub use tier::TierPlan;
 pub use world::World;
+
+/// The C library's takes a sixth of a run's time.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
