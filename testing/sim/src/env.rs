@@ -121,7 +121,8 @@ pub(crate) struct Env {
     pub packet_loss: f64,
     /// The hosts whose own links drop a share of the packets on top of that, and delay the rest.
     pub bad_links: BTreeMap<Host, (f64, Duration)>,
-    events: BTreeMap<(Time, u64), Event>,
+    /// Boxed, since the tree moves its values about.
+    events: BTreeMap<(Time, u64), Box<Event>>,
     scheduled: u64,
     wakes: BTreeMap<Host, Time>,
     /// When the last message on each link arrives. Later ones do not overtake it, barring mishaps.
@@ -197,7 +198,7 @@ impl Env {
 
     pub fn schedule(&mut self, delay: Duration, event: Event) {
         self.scheduled += 1;
-        self.events.insert((self.now + delay, self.scheduled), event);
+        self.events.insert((self.now + delay, self.scheduled), event.into());
     }
 
     /// Wakes `host` after `delay`, unless it is to wake sooner anyway.
@@ -212,7 +213,7 @@ impl Env {
     pub fn next_event(&mut self, deadline: Time) -> Option<Event> {
         while let Some(entry) = self.events.first_entry().filter(|entry| entry.key().0 <= deadline) {
             self.now = entry.key().0;
-            match entry.remove() {
+            match *entry.remove() {
                 Event::Input(host, Input::Wake) if self.wakes.get(&host) != Some(&self.now) => {}
                 Event::Input(host, Input::Wake) => {
                     self.wakes.remove(&host);
@@ -235,7 +236,7 @@ impl Env {
     }
 
     pub fn cancel_faults(&mut self) {
-        self.events.retain(|_, event| !matches!(event, Event::Fault(_)));
+        self.events.retain(|_, event| !matches!(**event, Event::Fault(_)));
     }
 
     pub fn send(&mut self, from: Host, to: Host, message: Message) {

@@ -18,6 +18,6 @@ fn epochs_that_no_saved_map_has_are_found_in_the_logs() {
 #[test]
 fn each_of_the_three_defences_is_needed() {
     for bug in [Bug::ForgetsMap, Bug::ObeysUnsavedCatalog, Bug::TrustsStoredMap] {
-        assert_caught_within(1000, Mode::OldMap, bug, &["reused:", "stranded:"]);
+        assert_caught_within(0..1000, Mode::OldMap, bug, &["reused:", "stranded:"]);
     }
 }

@@ -3,7 +3,7 @@
 use embank_planted::Bug;
 use embank_sim::Mode;
 
-use crate::seeds::assert_caught_in;
+use crate::seeds::{assert_caught_in, assert_caught_within};
 
 fn assert_caught(bug: Bug, reasons: &[&str]) {
     assert_caught_in(Mode::Undeclared, bug, reasons);
@@ -46,7 +46,8 @@ fn a_read_without_a_lease_is_caught() {
 
 #[test]
 fn a_new_primary_that_does_not_wait_out_its_grant_is_caught() {
-    assert_caught(Bug::NoLeaseWait, &["lost:"]);
+    // Few seeds catch it, and none before these did.
+    assert_caught_within(1716..3716, Mode::Undeclared, Bug::NoLeaseWait, &["lost:"]);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Runs seeds side by side. Each follows from its number alone, so the results are those of a plain loop.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::panic::resume_unwind;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -68,16 +69,17 @@ pub fn total(runs: Vec<Counters>) -> Counters {
 
 /// Some seed must fail under the `bug` for one of the `reasons`, and pass without it.
 pub fn assert_caught_in(mode: Mode, bug: Bug, reasons: &[&str]) {
-    assert_caught_within(SEEDS_TO_SEARCH, mode, bug, reasons);
+    assert_caught_within(0..SEEDS_TO_SEARCH, mode, bug, reasons);
 }
 
-/// The same, among the first `seeds`.
-pub fn assert_caught_within(seeds: u64, mode: Mode, bug: Bug, reasons: &[&str]) {
+/// The same, among these `seeds`.
+pub fn assert_caught_within(seeds: Range<u64>, mode: Mode, bug: Bug, reasons: &[&str]) {
     let is_caught = |seed| {
         let result = embank_planted::with(bug, || mode.run(seed));
         result.is_err_and(|why| reasons.iter().any(|reason| why.contains(reason)))
     };
-    let seed = first_seed(seeds, is_caught).unwrap_or_else(|| panic!("{bug:?} passed {seeds} seeds"));
+    let place = first_seed(seeds.end - seeds.start, |place| is_caught(seeds.start + place));
+    let seed = seeds.start + place.unwrap_or_else(|| panic!("{bug:?} passed the seeds {seeds:?}"));
     println!("{bug:?} is caught by seed {seed}");
     assert_eq!(mode.run(seed).map(drop), Ok(()), "seed {seed} fails without {bug:?} too");
 }

@@ -201,5 +201,5 @@ fn run_removals(mode: Mode) {
 
 #[test]
 fn a_removed_row_that_returns_after_a_restart_is_caught() {
-    assert_caught_within(100, Mode::Removals, Bug::RemovedRowReturns, &["resurrected"]);
+    assert_caught_within(0..100, Mode::Removals, Bug::RemovedRowReturns, &["resurrected"]);
 }
