@@ -23,7 +23,7 @@ use crate::{Error, Result, Transfers};
 pub(crate) const STATE: &str = "state.";
 const FORMAT: u32 = 1;
 /// Each file is put together in memory.
-const FILE_BYTES: usize = 32 << 20;
+pub(crate) const FILE_BYTES: usize = 32 << 20;
 
 /// What one process has written.
 #[derive(Serialize, Deserialize)]
@@ -184,12 +184,12 @@ fn parts_in(name: &str) -> Option<u32> {
     }
 }
 
-struct ShardWriter<'a> {
-    location: &'a Location,
-    table: &'a TableInfo,
-    layout: &'a StateLayout,
-    stem: String,
-    files: Vec<(String, u64)>,
+pub(crate) struct ShardWriter<'a> {
+    pub location: &'a Location,
+    pub table: &'a TableInfo,
+    pub layout: &'a StateLayout,
+    pub stem: String,
+    pub files: Vec<(String, u64)>,
 }
 
 impl ShardWriter<'_> {
@@ -221,7 +221,7 @@ impl ShardWriter<'_> {
         }
     }
 
-    fn write_file(&mut self, rows: &Rows) -> Result<()> {
+    pub fn write_file(&mut self, rows: &Rows) -> Result<()> {
         let (name, count) =
             (format!("{}-{:04}.safetensors", self.stem, self.files.len()), rows.ids.len() as u64);
         let mut tensors = vec![

@@ -19,6 +19,7 @@ mod init;
 mod logs;
 mod restore;
 mod rewrite_map;
+mod salvage;
 mod serve;
 mod server;
 mod shutdown;
@@ -90,6 +91,7 @@ enum Command {
     Forget(forget::Args),
     AcceptLoss(accept_loss::Args),
     RewriteMap(rewrite_map::Args),
+    Salvage(salvage::Args),
     Bench(bench::Args),
     Agent(agent::Args),
 }
@@ -122,6 +124,7 @@ pub fn run(args: impl IntoIterator<Item = OsString>, respawn: Respawn) -> u8 {
         Command::Forget(args) => forget::run(args),
         Command::AcceptLoss(args) => accept_loss::run(args),
         Command::RewriteMap(args) => rewrite_map::run(args),
+        Command::Salvage(args) => salvage::run(args),
         Command::Agent(args) => agent::run(args, &respawn),
         Command::Bench(args) => bench::run(args, respawn, logs),
     };

@@ -207,6 +207,11 @@ impl ExtentReader {
         self.stages.pop();
         Ok(Some((after, block.into())))
     }
+
+    /// Passes over the next block, and returns whether there was one.
+    pub fn skip_block(&mut self) -> bool {
+        self.stages.len() > 1 && self.stages.pop().is_some()
+    }
 }
 
 fn corrupt(sound: ExtentFile) -> io::Error {

@@ -1,0 +1,88 @@
+"""`embank salvage`, on the files that a lone server has left."""
+
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+from safetensors.numpy import load_file
+
+import embank
+from harness import NO_CACHE, Cluster
+from harness.process import PATIENCE_S
+
+ROWS, DIM = 40_000, 256
+IDS = np.arange(ROWS)
+OPTIMIZER = embank.RowwiseAdagrad(lr=0.1)
+
+
+@pytest.fixture(scope="module")
+def left(tmp_path_factory: pytest.TempPathFactory) -> tuple[Path, np.ndarray]:
+    """A killed server's folder, with rows in extents and later updates in the logs, and the rows' values."""
+    cluster = Cluster(tmp_path_factory.mktemp("left"), servers=1, shards=2)
+    [server], rng = cluster.servers, np.random.default_rng(0)
+    with cluster, embank.connect(cluster.address, cache=NO_CACHE, timeout=PATIENCE_S) as client:
+        table = client.table("t", dim=DIM, optimizer=OPTIMIZER)
+        while len(list(server.data.glob("shard-*/manifest"))) < 2:
+            table.update(IDS, rng.random((ROWS, DIM), np.float32))
+            table.flush()
+        table.update(IDS[:100], np.ones((100, DIM), np.float32))
+        table.flush()
+        values = table.read(IDS)[0]
+        client.close()
+        server.kill()
+    return server.data, values
+
+
+def salvage(folder: Path, out: Path) -> subprocess.CompletedProcess[str]:
+    command = [sys.executable, "-m", "embank", "salvage", folder, out]
+    return subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S, check=False)
+
+
+@pytest.mark.parametrize("harm", ["none", "block", "extent", "log"])
+def test_every_row_that_damage_has_spared_comes_out_exactly(left, tmp_path: Path, harm: str) -> None:
+    data, values = left
+    is_exact, said = np.zeros(ROWS, bool), ""
+    for shard in "01":
+        folder = shutil.copytree(data / f"shard-{shard}", tmp_path / f"orphan-{shard}")
+        victim = min(folder.glob("log-*" if harm == "log" else "extent-*"))
+        if shard == "1" and harm == "extent":
+            victim.unlink()
+        elif shard == "1" and harm != "none":
+            content = bytearray(victim.read_bytes())
+            content[5_000_000] ^= 1
+            victim.write_bytes(content)
+        done = salvage(folder, tmp_path / shard)
+        assert done.returncode == 0, done.stderr
+        said += done.stdout
+        for file in map(load_file, (tmp_path / shard / "t").iterdir()):
+            is_exact[file["ids"]] = (file["weights"] == values[file["ids"]]).all(axis=1)
+    assert (victim.name in said) == ("may be missing" in said) == (harm != "none"), said
+    most_lost = {"none": 0, "block": 1100, "extent": 17_000, "log": 0.51 * ROWS}[harm]
+    assert (harm != "none") <= (~is_exact).sum() <= most_lost
+    if harm == "log":
+        assert sum(int(line.split()[1]) for line in said.splitlines() if line.startswith("t: ")) == ROWS
+
+
+def test_the_rows_can_be_imported_with_their_state(left, tmp_path: Path) -> None:
+    data, values = left
+    assert salvage(shutil.copytree(data / "shard-1", tmp_path / "copy"), tmp_path / "out").returncode == 0
+    [file] = map(load_file, (tmp_path / "out" / "t").iterdir())
+    [state] = (array for name, array in file.items() if name.startswith("state."))
+    assert (state > 0).all()
+    with Cluster(tmp_path, servers=1, shards=1) as cluster, embank.connect(cluster.address) as client:
+        cluster.run(
+            "import", "rescued", tmp_path / "out" / "t", "--optimizer", "rowwise-adagrad", "--lr", 0.1
+        )
+        assert (client.table("rescued").read(file["ids"])[0] == values[file["ids"]]).all()
+    assert "name an empty folder" in salvage(tmp_path / "copy", tmp_path / "out").stderr
+
+
+def test_other_folders_are_refused_and_left_alone(left, tmp_path: Path) -> None:
+    refusals = {left[0] / "shard-0": "may be using it", tmp_path: "no log", tmp_path / "none": "No such file"}
+    for folder, why in refusals.items():
+        done = salvage(folder, tmp_path / "out")
+        assert done.returncode == 1 and why in done.stderr
+    assert not list(tmp_path.iterdir())
