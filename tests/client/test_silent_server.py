@@ -5,6 +5,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 SETUP = """
 import fcntl, socket, struct, subprocess, sys, time
 from concurrent.futures import ThreadPoolExecutor
@@ -74,6 +76,26 @@ CUT_AMID_REPLIES = """
     time.sleep(7.5)
 """
 
+# An earlier request's reply comes after the last was lost. That one is too large to be repeated within 12 s.
+REPLY_AFTER_A_LOSS = """
+    server.pause()
+    ThreadPoolExecutor().submit(table.read, ids[:1])
+    time.sleep(0.3)
+    nft(f"table ip cut {{ chain in {{ type filter hook input priority 0; tcp dport {port} drop; }}; }}")
+    calls = {"read": (table.read, ids[:1000]), "push": (table.update, ids, -ones)}
+    lost = ThreadPoolExecutor().submit(*calls[sys.argv[2]])
+    time.sleep(0.7)
+    server.resume()
+    deadline = time.monotonic() + 12
+    while connection in connections_to(port) and time.monotonic() < deadline:
+        time.sleep(0.1)
+    print("kept" if connection in connections_to(port) else "given up")
+    nft("flush ruleset")
+    lost.result()
+    table.flush()
+    assert (table.read(ids)[0] == 1 + (sys.argv[2] == "push")).all()
+"""
+
 # The link takes 13 s for this push, which is twice what its size alone excuses.
 SLOW_LINK = """
     shape = "ip link set lo mtu 1500 && tc qdisc add dev lo root tbf rate 400kbit burst 8k latency 300ms"
@@ -120,6 +142,11 @@ def test_a_connection_that_is_cut_under_a_large_push_is_given_up_so_that_no_back
     tmp_path,
 ):
     assert run_alone(LARGE_PUSH, tmp_path, "cut") == "given up"
+
+
+@pytest.mark.parametrize("lost", ["read", "push"])
+def test_the_reply_to_an_earlier_request_does_not_hide_that_a_later_one_was_cut_off(tmp_path, lost):
+    assert run_alone(REPLY_AFTER_A_LOSS, tmp_path, lost) == "given up"
 
 
 def test_a_server_that_can_be_reached_is_given_time_to_take_a_large_push(tmp_path):

@@ -21,6 +21,11 @@ impl SendProgress {
             && (sent.has_unacknowledged || sent.has_backlog)
     }
 
+    /// Whether bytes have left, and the peer's kernel has not said that they arrived.
+    pub fn has_unacknowledged(&self) -> bool {
+        self.socket.as_ref().and_then(sent).is_some_and(|sent| sent.has_unacknowledged)
+    }
+
     /// Whether bytes are waiting for their turn on the link, so that whatever is written now would wait too.
     pub fn has_backlog(&self) -> bool {
         self.socket.as_ref().and_then(sent).is_some_and(|sent| sent.has_backlog)

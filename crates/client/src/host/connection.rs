@@ -162,11 +162,17 @@ impl Task {
                     }
                 }
                 Err(is_reachable) => {
-                    let Some(due) = *self.reply_due.lock() else { continue };
-                    if due < Instant::now() || !is_reachable {
+                    let (mut reply_due, now) = (self.reply_due.lock(), Instant::now());
+                    if reply_due.is_some_and(|due| due < now) || !is_reachable {
                         return Err(Error::Io(std::io::ErrorKind::TimedOut.into()));
                     }
-                    is_in_doubt = due > Instant::now() + SILENCE_TIMEOUT;
+                    match *reply_due {
+                        Some(due) => is_in_doubt = due > now + SILENCE_TIMEOUT,
+                        // The last reply cannot have answered requests that have yet to arrive.
+                        None if progress.has_backlog() => is_in_doubt = true,
+                        None if progress.has_unacknowledged() => *reply_due = Some(now + SILENCE_TIMEOUT / 2),
+                        None => {}
+                    }
                 }
             }
         }
