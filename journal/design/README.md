@@ -103,6 +103,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [speed-after-the-fixes](speed-after-the-fixes.md): what those fixes cost in speed.
 - [speed-of-the-flat-step](speed-of-the-flat-step.md): the flat step and the trainer's path against `ab2880d4`, mark by mark.
 - [following-the-bottleneck](following-the-bottleneck.md): every byte of a step, what untouched memory costs, small gains and dead ends, and why some digests differ from `ab2880d4`.
+- [sockets-left-unwatched](sockets-left-unwatched.md): a server that did not listen while a shard computed, the profile of `many-tables`, a rank's step in microseconds, and a cut that a reply hid.
 - [speed-of-the-new-rules](speed-of-the-new-rules.md): what watermarks, generations and the new PyTorch layer cost in speed.
 - [young-storm](young-storm.md): why the hot-row storm misses its mark in the first 600 steps.
 - [twin-test](twin-test.md): random jobs beside plain PyTorch, what they found, and what they catch.
