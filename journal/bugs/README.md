@@ -203,6 +203,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### Steps, closing and failures
 
+- [A lookup lacked a refused step before its loss was counted](jobs/lookup-overtook-its-loss.md)
 - [`close()` beside a training thread lost updates, or called applied ones refused](jobs/close-beside-a-training-thread.md)
 - [In an outage `close` waited for `timeout` once for each job](jobs/close-waits-for-each-job.md)
 - [A cluster and a copy of its folder shared agents](jobs/copied-cluster-shares-agents.md)
@@ -249,6 +250,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### Expiry that was judged by timers
 
+- [One trainer's early call dated its host's step on every shard](retention/early-call-dated-every-shard.md)
 - [A row expired while its update was cut off, and the worker was not told](retention/expiry-in-a-cut-went-untold.md)
 - [A worker that was paused as its step returned was not told that its row had expired](retention/expiry-untold-after-a-pause-at-a-steps-return.md)
 - [A worker without news of its shard was not told that a row had expired under its update](retention/expiry-untold-to-a-worker-without-news.md)
@@ -372,6 +374,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### Syncs, disk errors and formats
 
+- [One bad block put all rows of a shard's only copy out of reach](storage/damaged-only-copy-had-no-salvage.md)
 - [A disk error often ended in a panic](storage/disk-error-ended-in-a-panic.md)
 - [The earlier build restored a table with another Adam](storage/earlier-build-misread-adam.md)
 - [An earlier development build refused the map after a power cut](storage/earlier-build-refuses-the-map.md)
