@@ -133,7 +133,11 @@ def test_after_a_failure_the_table_is_closed_to_all_until_any_restore_ends(s3, c
         roll_back(client, URL)
     s3.fault = lambda *_: None
     with embank.connect(client.address, timeout=1) as other:
-        for call in (lambda: other.table("ads").read(IDS[:9]), lambda: other.export("ads", tmp_path)):
+        for call in (
+            lambda: other.table("ads").read(IDS[:9]),
+            lambda: other.export("ads", tmp_path),
+            lambda: other.checkpoint(URL),  # It would have no table.
+        ):
             with pytest.raises(embank.Unavailable, match=r"is closed.*repeat it"):
                 call()
     roll_back(client, URL, 1)

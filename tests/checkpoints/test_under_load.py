@@ -264,6 +264,31 @@ def test_a_restore_that_does_not_fit_is_refused_with_the_live_table_untouched(
         assert client.table_stats("counts")[0] == len(TRAINED)
 
 
+def test_one_that_only_turns_out_not_to_fit_says_so_and_a_smaller_one_opens_the_table(
+    tmp_path: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    with embank.local(shards=SHARDS, cache=NO_CACHE) as ample:
+        fill(ample.address)
+        frequent = IDS[shard_of("counts", IDS) > 0]  # The estimate goes by the first shard.
+        ample.table("counts").update(frequent, np.ones((len(frequent), DIM), np.float32))
+        ample.flush()
+        ample.checkpoint(tmp_path / "large")
+    flags = ["--memory", "60MB", "--min-in-memory", 1]
+    with (
+        Cluster(tmp_path, servers=2, shards=SHARDS, server_flags=flags) as cluster,
+        embank.connect(cluster.address, cache=NO_CACHE) as client,
+    ):
+        table = client.table("counts", DIM, optimizer=embank.Sgd(1.0), init=embank.Zeros())
+        table.update(IDS[TRAINED], np.ones((len(TRAINED), DIM), np.float32))
+        client.checkpoint(tmp_path / "small")
+        with pytest.raises(embank.Full, match="memory"):
+            client.restore(tmp_path / "large", overwrite=True, min_updates=2)
+        wait_until(lambda: '"counts" is closed' in caplog.text, "the caller is warned")
+        client.restore(tmp_path / "small", overwrite=True)
+        assert (client.table("counts").read(IDS[TRAINED])[0] == -1).all()
+        assert client.table_stats("counts")[0] == len(TRAINED)
+
+
 def test_what_a_killed_import_leaves_is_hidden_and_can_be_removed(tmp_path: Path) -> None:
     url = tmp_path / "saved"
     with Cluster(tmp_path, servers=2, shards=SHARDS) as cluster, embank.connect(cluster.address) as client:

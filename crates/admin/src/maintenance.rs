@@ -11,8 +11,8 @@ use embank_checkpoint::row_file;
 use embank_checkpoint::{Location, WriteLock};
 use embank_rows::ShardId;
 use embank_shard::RowBlock;
-use embank_wire::Cause;
 use embank_wire::transfer::RowFile;
+use embank_wire::{Cause, FileFault};
 
 use crate::task_pool::TaskPool;
 use crate::transfers::{MAX_RELAYED_SHARDS, Transfers};
@@ -223,7 +223,7 @@ fn remove_old(
             kept = latest.map(|(_, kept)| kept).collect::<Result<_>>().map_err(refuse)?;
             let oldest_counted = kept.first().map(|it| it.id);
             kept.reverse();
-            keep_unsuperseded(&mut old, &mut kept);
+            keep_unsuperseded(&mut old, &mut kept).map_err(refuse)?;
             let (mut read, mut names) = (BTreeSet::new(), BTreeSet::new());
             for checkpoint in &kept {
                 checkpoint.check_present(location).map_err(refuse)?;
@@ -244,6 +244,7 @@ fn remove_old(
         }
         kept.push(checkpoint.map_err(refuse)?);
     }
+    keep_last_whole(&mut old, &mut kept);
     let needed: BTreeSet<_> = kept.iter().flat_map(Checkpoint::files).map(|file| &file.name).collect();
     let released: BTreeSet<_> =
         old.iter().flat_map(|(_, old)| old).flat_map(Checkpoint::files).map(|file| &file.name).collect();
@@ -269,21 +270,36 @@ fn remove_old(
 
 /// A partial checkpoint takes the place of no other table's rows. So back to the last checkpoint of the whole cluster,
 /// each table keeps its latest.
-fn keep_unsuperseded(old: &mut Vec<(u64, Result<Checkpoint>)>, kept: &mut Vec<Checkpoint>) {
-    for checkpoint in old.iter().rev().flat_map(|(_, it)| it) {
-        let names = BTreeSet::from_iter(kept.iter().flat_map(|it| &it.tables).map(|table| &table.name));
-        if kept.iter().all(|it| it.is_partial)
-            && let Some(table) = checkpoint.tables.iter().find(|table| !names.contains(&table.name))
-        {
-            tracing::warn!(
-                "checkpoint {} stays, since it is the latest of table {:?}",
-                checkpoint.id,
-                table.name
-            );
-            kept.push(checkpoint.clone());
+fn keep_unsuperseded(old: &mut Vec<(u64, Result<Checkpoint>)>, kept: &mut Vec<Checkpoint>) -> Result<()> {
+    for at in (0..old.len()).rev() {
+        if kept.iter().any(|it| !it.is_partial) {
+            break;
         }
+        let names = BTreeSet::from_iter(kept.iter().flat_map(|it| &it.tables).map(|table| &table.name));
+        match &old[at] {
+            (id, Ok(Checkpoint { tables, .. })) => {
+                let Some(table) = tables.iter().find(|table| !names.contains(&table.name)) else { continue };
+                tracing::warn!("checkpoint {id} stays, since it is the latest of table {:?}", table.name);
+            }
+            (_, Err(Error::Refused(Cause::File { fault: FileFault::Damaged, .. }))) => continue,
+            // One that cannot be read just now may be some table's latest.
+            (_, Err(_)) => {}
+        }
+        kept.push(old.remove(at).1?);
     }
-    old.retain(|(id, _)| kept.iter().all(|it| it.id != *id));
+    Ok(())
+}
+
+/// A restore looks no further back than the last checkpoint of the whole cluster. Without that one it would take dropped
+/// tables from any older one that stays.
+fn keep_last_whole(old: &mut Vec<(u64, Result<Checkpoint>)>, kept: &mut Vec<Checkpoint>) {
+    let last = old.iter().rposition(|(_, it)| it.as_ref().is_ok_and(|it| !it.is_partial));
+    if let Some((at, id)) = last.map(|at| (at, old[at].0))
+        && kept.iter().any(|it| it.id < id)
+        && kept.iter().all(|it| it.id < id || it.is_partial)
+    {
+        kept.extend(old.remove(at).1);
+    }
 }
 
 /// Reads each file of the `kept` that one of the `old` does without and that has not been `read`.

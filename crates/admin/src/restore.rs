@@ -135,6 +135,12 @@ impl Transfers {
         // A restore that is refused has nothing to repeat, and must leave no hold.
         let before = self.catalog()?;
         restore.replaced(&before)?;
+        for Checkpoint { id, tables, .. } in &sources[1..] {
+            let (count, name) = (tables.len(), &tables[0].name);
+            tracing::warn!(
+                "the older checkpoint {id} is the latest of {count} of the tables, such as {name:?}"
+            );
+        }
         // The others may be next. Whoever may not write is warned below.
         left_out.retain(|(_, name)| before.named(name).is_none());
         for id in BTreeSet::from_iter(left_out.iter().map(|it| it.0)) {
@@ -198,10 +204,11 @@ impl Restore<'_> {
         let is_needless = |table: &TableInfo| !closed.replaces_any && ours.get(&table.id) == Some(&table);
         let found = self.transfers.drop_loading(is_needless);
         let left = found.as_ref().map(|found| ours.keys().find_map(|&id| found.table(id)));
-        let (id, url) = (self.checkpoint.id, self.location);
-        let advice = format!(
-            "To finish, restore checkpoint {id} of {url} again, with --overwrite (overwrite=True in Python)"
-        );
+        let which = match self.sources {
+            [only] => format!("checkpoint {} of {}", only.id, self.location),
+            _ => format!("each table's latest checkpoint of {}", self.location),
+        };
+        let advice = format!("To finish, restore {which} again, with --overwrite (overwrite=True in Python)");
         Err(match left {
             _ if ours.is_empty() => error,
             Ok(None) => error,
