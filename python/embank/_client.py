@@ -32,7 +32,7 @@ from embank._config import (
     TableInfo,
     Uniform,
 )
-from embank._errors import Error, TableNotFound
+from embank._errors import Denied, Error, TableNotFound
 from embank._generations import AnnouncedLoad
 from embank._harms import Harms
 from embank._imports import Import
@@ -436,7 +436,11 @@ class Client:
         self, url: str, checkpoint: int, tables: Sequence[str], storage_of: dict[str, Storage] | None = None
     ) -> None:
         """Restore these tables. All ranks must then `reopen` them."""
-        self._restore(url, checkpoint, tables, (True, 0), (None, storage_of or {}), progress=True)
+        try:
+            self._restore(url, checkpoint, tables, (True, 0), (None, storage_of or {}), progress=True)
+        except Denied as error:
+            advice = """The workers' token can resume with tables="skip ahead"."""
+            raise Denied(f"cannot roll the tables back: {error}. {advice}") from None
 
     def _restore(
         self,

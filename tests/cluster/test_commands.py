@@ -188,3 +188,10 @@ def test_liveness_needs_no_coordinator_and_readiness_needs_every_copy(tmp_path: 
 def test_an_address_that_does_not_answer_is_named(tmp_path: Path) -> None:
     assert "127.0.0.1:1" in refusal("status", "127.0.0.1:1", "--timeout", 0.2)
     assert "HOST:PORT" in refusal("server", "--data", tmp_path, "--coordinator", "nowhere")
+
+
+def test_a_server_that_is_dialled_as_a_coordinator_is_named_as_the_likely_mistake(tmp_path):
+    with Cluster(tmp_path, servers=1, shards=1) as cluster:
+        [server] = cluster.status()["servers"]
+        with pytest.raises(embank.Unavailable, match="a coordinator's, and not a server's"):
+            embank.connect(server["address"], timeout=2)

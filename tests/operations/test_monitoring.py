@@ -93,6 +93,21 @@ def test_top_shows_the_workers_and_every_shard(tmp_path):
     assert len(re.findall(r"^\d +\w+ +[\d.]+ ?k?/s", screen, re.MULTILINE)) == 6
 
 
+def test_top_counts_a_trainer_once_although_it_has_made_calls_outside_its_job(tmp_path):
+    with Cluster(tmp_path, servers=1, shards=1) as cluster, embank.connect(cluster.address) as client:
+        table = client.table("t", dim=1)
+        table.read([1])
+        table.flush()
+        job = client.job("clicks", [table])
+
+        def screen_with_the_job():
+            job.step([(table, [1], [[1.0]])])
+            screen = cluster.run("top", "--once", "--interval", 2)
+            return screen if "clicks" in screen else None
+
+        assert "1 workers in 1 caches" in wait_until(screen_with_the_job, "top shows the job")
+
+
 def test_top_writes_plain_screens_one_after_another_to_a_pipe(tmp_path):
     with Cluster(tmp_path, servers=1, shards=1) as cluster:
         command, text = [*embank_command(), "top", cluster.address, "--interval", "0.1"], ""

@@ -163,8 +163,8 @@ impl Transfers {
                 "another cluster took it"
             };
             tracing::warn!(
-                "no prune removes checkpoint {id} for a day, as {why}. If it has not been restored and you want its \
-                 rows, restore with `--checkpoint {id}`"
+                "keeping the earlier checkpoint {id} in {location} for a day, because {why}. You need do nothing, \
+                 unless the cluster lacks its rows and you want them: then restore with `--checkpoint {id}`"
             );
         }
         let base = latest.filter(|_| !full).and_then(|id| self.read_base(location, id, at_first));
@@ -384,7 +384,9 @@ impl Save<'_> {
             return Ok(());
         };
         tracing::warn!(
-            "no prune removes checkpoint {id} for a day, as {why}. If you want its rows, restore with `--checkpoint {id}`"
+            "keeping the earlier checkpoint {id} in {} for a day, because {why}. If you want its rows, restore with \
+             `--checkpoint {id}`",
+            self.location
         );
         Ok(())
     }

@@ -54,7 +54,7 @@ fn describe(status: &Status, address: &str) -> String {
     let listed: Vec<_> = shards.iter().filter(is_listed).map(shard_row).collect();
     let server_titles =
         ["SERVER", "STATE", "ADDRESS", "MACHINE", "PRIMARIES", "COPIES", "MEMORY", "DISK FREE"];
-    let shard_titles = ["SHARD", "STATE", "PRIMARY", "IN SYNC", "EPOCH", "COMMITTED", "BACKUP"];
+    let shard_titles = ["SHARD", "STATE", "PRIMARY", "IN SYNC", "EPOCH", "COMMITTED", "REBUILD"];
 
     let mut parts = vec![summary, columns(server_titles, servers.iter().map(server_row))];
     parts.extend((!listed.is_empty()).then(|| columns(shard_titles, listed)));

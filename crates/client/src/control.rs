@@ -34,6 +34,8 @@ pub struct ControlClient {
     preferred: AtomicUsize,
     /// Whether any coordinator has ever let this client in, which shows that its token and its authority are right.
     was_admitted: AtomicBool,
+    /// Whether any has ever answered a call. A server lets a client in too, but does not understand its calls.
+    was_answered: AtomicBool,
     /// When a coordinator first refused its token.
     token_refused: Mutex<Option<Instant>>,
     options: Options,
@@ -55,6 +57,7 @@ impl ControlClient {
             coordinators: options::coordinators(address)?,
             preferred: AtomicUsize::new(0),
             was_admitted: AtomicBool::new(false),
+            was_answered: AtomicBool::new(false),
             token_refused: Mutex::default(),
             options,
             known_routes: Mutex::default(),
@@ -254,13 +257,16 @@ impl ControlClient {
                 return Err(Error::Denied(why));
             }
             let silent = |address| format!("no answer from the shard's primary, {address}");
-            let detail = match (so_far.trouble.take(), so_far.awaited.take()) {
+            let mut detail = match (so_far.trouble.take(), so_far.awaited.take()) {
                 (Some(trouble), Some((address, since))) if since.elapsed() >= ROUTES_INTERVAL => {
                     format!("{trouble}; then {}", silent(address))
                 }
                 (None, Some((address, _))) => silent(address),
                 (trouble, _) => trouble.unwrap_or_else(|| self.silence()),
             };
+            if self.was_admitted.load(Relaxed) && !self.was_answered.load(Relaxed) {
+                detail += "; check that the address is a coordinator's, and not a server's";
+            }
             Err(timed_out(self.options.timeout, Outage { shards: Vec::from_iter(shard), detail }))
         })
     }
@@ -330,7 +336,9 @@ impl ControlClient {
         let mut link = link.map_err(|error| link_error(address, error))?;
         self.was_admitted.store(true, Relaxed);
         loop {
-            match exchange(address, &mut link, call).await? {
+            let answer = exchange(address, &mut link, call).await?;
+            self.was_answered.store(true, Relaxed);
+            match answer {
                 Answer::AskAgain => {}
                 answer => return Ok(answer),
             }

@@ -106,6 +106,7 @@ def save(
         state = {"model": model, "optimizer": optimizer, "loader": loader, "step": step}
         saving = embank.torch.save("s3://models/ads", state, wait=False, keep=24)
     """
+    check_is_mapping(state)
     for name, flag in {"wait": wait, "drain": drain, "tables": tables}.items():
         if not isinstance(flag, bool):
             raise TypeError(f"{name} must be True or False, not {flag!r}")
@@ -183,6 +184,11 @@ def _copy(saved: dict[str, Any]) -> dict[str, Any]:
     return copy.deepcopy(saved, {id(it): it.detach().to("cpu", copy=True) for it in tensors})
 
 
+def check_is_mapping(state: object) -> None:
+    if not hasattr(state, "items"):
+        raise TypeError(f'state must be a dictionary, such as {{"model": model}}, not {type(state).__name__}')
+
+
 def find_banks(state: Mapping[str, Any], ranks: Ranks) -> tuple[list[Bank], dict[str, Any]]:
     """Also those inside other objects, such as a trainer. Returns the state dicts that gave them away too."""
     models = models_in(state)
@@ -195,7 +201,10 @@ def find_banks(state: Mapping[str, Any], ranks: Ranks) -> tuple[list[Bank], dict
                 if hasattr(it, "state_dict") and not isinstance(it, torch.optim.Optimizer):
                     states[key] = it.state_dict()
         if not visit.banks:
-            raise ValueError("state holds no model with an embank.torch module")
+            raise ValueError(
+                "state holds no model with an embank.torch module: give the converted model itself, as in "
+                '{"model": model}, and not its state_dict()'
+            )
 
     ranks.on_all(look_inside)
     return list(visit.banks), states

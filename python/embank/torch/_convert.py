@@ -110,6 +110,8 @@ def convert(
         model = embank.torch.convert(model, client, optimizer=embank.Adagrad(lr=0.05))
         optimizer = embank.torch.Optimizer(model, dense=torch.optim.Adam(model.parameters()))
     """
+    if not isinstance(client, Client):
+        raise TypeError(f"client must come from embank.connect(address) or embank.local(), but is {client!r}")
     if if_exists not in ("warn", "keep", "replace"):
         raise ValueError(f"if_exists must be 'warn', 'keep' or 'replace', not {if_exists!r}")
     ranks, weights = Ranks(group), list[NewTable]()

@@ -113,7 +113,13 @@ def _create_alone(client: Client, info: TableInfo, weight: torch.Tensor, overwri
             client.drop_table(info.name)
         client.table(info.name, info.dim, optimizer=info.optimizer, init=info.init, storage=info.storage)
     elif overwrite or not exists:
-        _import(client, info, weight, overwrite)
+        try:
+            _import(client, info, weight, overwrite)
+        except embank.Denied as error:
+            raise embank.Denied(
+                f"cannot move the weights of {info.name!r} to the cluster: {error}. The workers' token can "
+                'convert a module that has none, as one made with device="meta".'
+            ) from None
 
 
 def _import(client: Client, info: TableInfo, weight: torch.Tensor, overwrite: bool) -> None:

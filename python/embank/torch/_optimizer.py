@@ -115,6 +115,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         in_backward = in_backward or any("_in_backward_optimizers" in vars(it) for it in weights)
         if members is not None and (in_backward or not synchronous):
             raise ValueError("with `members` the rows step only on a commit, so not in_backward or freely")
+        if isinstance(dense, type):
+            raise TypeError(f"dense must be an optimizer, such as {dense.__name__}(model.parameters())")
         if lr is not None and not lr >= 0:
             raise ValueError(f"lr must not be negative, but is {lr}")
         self._table_modules, self._ranks = table_modules(model), Ranks(group)

@@ -20,7 +20,7 @@ from embank import Save, _native
 from embank._saves import own_tables
 from embank.torch import _migration, _per_rank, _sharded
 from embank.torch._bank import Bank
-from embank.torch._checkpoint import banks_in, find_banks, models_in, without_guests
+from embank.torch._checkpoint import banks_in, check_is_mapping, find_banks, models_in, without_guests
 from embank.torch._cut import between_jobs
 from embank.torch._errors import RowsMismatch, is_accepting
 from embank.torch._gaps import take_over_gaps
@@ -102,6 +102,7 @@ def resume(
         saved = embank.torch.resume("runs/ads", {"model": model, "dense": dense}, tables="roll back")
         step = saved["step"] if saved else 0
     """
+    check_is_mapping(state)
     if tables not in ("roll back", "skip ahead", "keep going"):
         raise ValueError(f"tables must be 'roll back' or 'keep going' or 'skip ahead', not {tables!r}")
     place, number = (folder.url, folder.id) if isinstance(folder, Save) else (os.fspath(folder), None)
@@ -190,6 +191,7 @@ class _Resuming:
         """Returns how many steps the rows are ahead."""
         self._visit.may_be_ahead, loaded = True, self._visit.loaded
         models = banks_in(models_in(self._targets))
+        self._ranks.on_all(self._deliver_held_steps, is_long=True)
         ahead = self._steps_ahead(models, skips)
         self._ranks.on_all(lambda: self._load(self._targets))
         # An object may accept its model's rows, or leave out a frozen model that it makes anew each time.
@@ -203,6 +205,12 @@ class _Resuming:
             go_on_from(banks, reference, self._notes, self._trains, self._ranks)
         self._finish()
         return ahead
+
+    def _deliver_held_steps(self) -> None:
+        """If this very process has trained since the save, its steps reach the rows too, and must count."""
+        tables = [table for bank in self._banks() for table in bank.tables]
+        if held := [it for it in tables if it.stats().updates_pending]:
+            held[0].client.flush(held)
 
     def _take_over_gaps(self) -> int:
         token = self._saved.get("token")

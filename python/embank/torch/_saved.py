@@ -23,6 +23,10 @@ class Saved(dict[str, Any]):
         super().__init__(values)
         self.by_rank, self.steps_ahead = by_rank, 0
 
+    def __bool__(self) -> bool:
+        """A save with no plain values must not pass for no save in ``if saved:``."""
+        return True
+
     def __missing__(self, key: str) -> Any:
         if key not in self.by_rank:
             raise KeyError(key)

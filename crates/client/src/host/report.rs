@@ -38,8 +38,7 @@ impl Reporter {
         let mut total = Activity { step_wait_us, rows_moved, ..Activity::default() };
         shared.traffic.lock().add_to(&mut total);
         let job = shared.state.lock().group.job().cloned();
-        let workers = job.as_ref().map_or(1, |job| job.trainers.into());
-        let mut held = Holdings { workers, caches: 1, ..Holdings::default() };
+        let mut held = Holdings::default();
         let mut tables = BTreeMap::<TableId, TableTraffic>::new();
         for (table, stats) in shared.state.lock().group.stats_by_table() {
             held.unacknowledged += stats.updates_pending();
@@ -48,6 +47,12 @@ impl Reporter {
             let (lookups, rows_pulled, rows_pushed) = (stats.lookups, stats.rows_pulled, stats.rows_pushed);
             tables.entry(table).or_default().add(TableTraffic { lookups, rows_pulled, rows_pushed });
         }
+        (held.workers, held.caches) = match &job {
+            Some(job) => (job.trainers.into(), 1),
+            // A job's trainer also has a cache of its own, for calls between jobs. Its host has counted it already.
+            None if total.lookups == 0 && total.updates == 0 => (0, 0),
+            None => (1, 1),
+        };
         let done = total.since(&self.reported);
         self.reported = total;
         let hosts = Vec::from_iter(job.map(|job| HostSteps::new(&job.name, job.host, times)));
