@@ -140,6 +140,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A save of large tables outlasted the process group's timeout](torch/long-save-times-out-the-ranks.md)
 - [With look-ahead, a job that rolled back gave other bits than the one that went on](torch/look-ahead-changed-a-resumed-job.md)
 - [Three faults of `save` and `publish` in plain scripts](torch/three-faults-of-saving-in-plain-scripts.md)
+- [`resume` left out the steps that its own process held](torch/resume-left-out-held-steps.md)
 - [A new optimizer kept the rows' state](torch/new-optimizer-keeps-the-rows-state.md)
 - [An earlier version's distributed checkpoint was refused](torch/old-distributed-checkpoint-refused.md)
 - [An optimizer's state that was loaded after `resume` had returned was refused](torch/optimizer-loaded-after-resume-is-refused.md)
