@@ -1,6 +1,6 @@
 //! An operator's connection to a server, and that of a worker who counts a table's rows, fences it or saves it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,6 +15,7 @@ use embank_wire::transfer::{JobId, TableStats, TransferReply, TransferRequest};
 use embank_wire::{ClusterId, Fence, FenceStage, History, Refusal, Role};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
 
 use super::buffers::Pace;
 use crate::server::Server;
@@ -119,19 +120,25 @@ async fn cut(
     shards: &[ShardId],
     tables: &[TableId],
 ) -> Result<ServerAnswer, Refusal> {
-    let mut counted = BTreeMap::new();
-    for &shard in shards {
+    // The job stands still meanwhile, and each shard may have to wait for its lock.
+    let (mut cuts, shared_tables) = (JoinSet::new(), Arc::<[TableId]>::from(tables));
+    for &shard in BTreeSet::from_iter(shards) {
         let Ok(hosted) = replica(server, cluster, shard) else { continue };
-        match hosted.confirm().await {
-            Ok(()) => {}
-            Err(Refusal::NotPrimary) => continue,
-            // That has taken seconds, and so might each of the others.
-            Err(_) => break,
-        }
-        match server.transfers.cut(id, shard, &BlockingReplica(hosted, Handle::current()), history, tables) {
-            Ok(stats) => _ = counted.insert(shard, stats),
-            Err(embank_wire::Error::Unavailable(_)) => {}
-            Err(error) => return Ok(error.into()),
+        let (transfers, tables) = (server.transfers.clone(), shared_tables.clone());
+        cuts.spawn(async move {
+            hosted.confirm().await.ok()?;
+            Some((
+                shard,
+                transfers.cut(id, shard, &BlockingReplica(hosted, Handle::current()), history, &tables),
+            ))
+        });
+    }
+    let mut counted = BTreeMap::new();
+    while let Some(joined) = cuts.join_next().await {
+        match joined.ok().flatten() {
+            Some((shard, Ok(stats))) => _ = counted.insert(shard, stats),
+            None | Some((_, Err(embank_wire::Error::Unavailable(_)))) => {}
+            Some((_, Err(error))) => return Ok(error.into()),
         }
     }
     let fingerprint =
