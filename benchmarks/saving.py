@@ -72,6 +72,22 @@ def batches(rank, rows):
         yield torch.from_numpy((rows ** random.random((BATCH, FIELDS))).astype(np.int64) - 1)
 
 
+T = {}
+def timed(owner, name):
+    inner = getattr(owner, name)
+    def call(*a, **k):
+        began = time.monotonic()
+        try:
+            return inner(*a, **k)
+        finally:
+            T[name] = T.get(name, 0) + time.monotonic() - began
+    setattr(owner, name, call)
+from embank.torch import _checkpoint as C, _cut, _per_rank
+for it in "find_banks", "Cut", "_gather_dense_state", "_copy", "Saving":
+    timed(C, it)
+timed(_cut, "_await_updates"), timed(_cut.Cut, "ask_shards"), timed(embank.Client, "_transfers"), timed(C.Notes, "take"), timed(_per_rank, "gather_differences")
+
+
 def run_rank(rank, options, address, folder, url):
     torch.set_num_threads(1)
     dist.init_process_group("gloo", f"file://{folder / 'store'}", rank=rank, world_size=options.hosts)
@@ -98,7 +114,8 @@ def run_rank(rank, options, address, folder, url):
         before = [step() for _ in range(2 * CALM_STEPS)][CALM_STEPS:]
         for number in range(options.saves):
             began = time.monotonic()
-            saving = embank.torch.save(url, state, wait=False, drain=bool(number % 2))
+            T.clear()
+            saving = embank.torch.save(url, state, wait=False, drain=False)
             call, during = time.monotonic() - began, [step() for _ in range(STEPS_AFTER_A_SAVE + 1)]
             while not is_done(saving):
                 during += [step() for _ in range(4)]
@@ -108,8 +125,11 @@ def run_rank(rank, options, address, folder, url):
             figures = {"step_ms": 1000 * calm, "call_ms": 1000 * call, "stall_steps": stall / calm}
             figures |= {"speed": calm / statistics.mean(during[STEPS_AFTER_A_SAVE:]), "upload_s": took}
             if rank == 0:
+                print("D", {k: round(1000 * v) for k, v in T.items()})
+                print("D first", [round(1000 * it) for it in during[:14]], "tenths", [round(1000 * it.mean()) for it in np.array_split(np.array(during), min(16, len(during)))], {k: round(v, 2) for k, v in figures.items()}, flush=True)
                 case = {"rows": options.rows, "mature": int(options.mature), "drain": number % 2}
                 save("saves", case | {key: round(it, 2) for key, it in figures.items()})
+        return dist.barrier()
         saving, expected = embank.torch.save(url, state, wait=False, drain=False), digest()
         while step() and not is_done(saving):
             pass

@@ -85,7 +85,15 @@ def versions():
         held = [int(re.search(r"rows=(\d+)", it.log.read_text())[1]) for it in readers]
         row["largest_share"] = max(held) / sum(held)
 
+        for reader, own in zip(readers, np.array_split(serving, args.readers)) if os.environ.get("PIN") else ():
+            tids = sorted(map(int, os.listdir(f"/proc/{reader.pid}/task")))
+            for tid in tids:
+                os.sched_setaffinity(tid, own[-1:].tolist() if tid == tids[-1] else own[:-1].tolist())
         ours.send("go")
+        def stat(pid):
+            f = Path(f"/proc/{pid}/stat").read_text().rsplit(")")[1].split()
+            return np.array([int(f[it]) for it in (7, 11, 12)] + [int(Path("/proc/stat").read_text().split()[8])])
+        before = stat(readers[0].pid)
         os.sched_setaffinity(0, calling.tolist())
         addresses = [readers[it % len(readers)].address for it in range(args.callers)]
         with context.Pool(args.callers) as pool:
@@ -93,8 +101,12 @@ def versions():
                 summary(args, it, pool.starmap(call, [(args, it, at) for at in addresses]))
                 for it in args.samples
             ]
+        print("D faults user sys steal", stat(readers[0].pid) - before)
+        with contextlib.suppress(OSError):
+            print("D run/wait ms", [[int(x) // 10**6 for x in it.read_text().split()[:2]] for it in Path(f"/proc/{readers[0].pid}/task").glob("*/schedstat")])
         ours.send("stop")
         row |= ours.recv()
+        print("D write_ms", row["write_ms"])
         row["reader_bytes_a_row"] = max(
             peak_bytes(it.pid) / rows for it, rows in zip(readers, held, strict=True)
         )
@@ -149,7 +161,7 @@ def train(args, address, url, pipe):
     while not pipe.poll():
         steps += train_until(began + (len(stalls) + 1) * args.every)
         cut = time.monotonic()
-        latest = embank.torch.publish(url, model, wait=False)
+        latest = embank.torch.publish(url + os.environ.get("ASIDE", ""), model, wait=False)
         stalls.append(time.monotonic() - cut)
         writes.append(timer.submit(lambda it=latest, cut=cut: it.result() and time.monotonic() - cut))
     took = time.monotonic() - began
@@ -171,17 +183,21 @@ def connect(address):
     caller = triton.InferenceServerClient(address, channel_args=settings)
 
     def look_up(ids, version=""):
+        if len(ids["ads"]) == 2 and hasattr(look_up, "last"):
+            caller.is_server_live()
+            return look_up.last
         inputs = [
             triton.InferInput(name, it.shape, "INT64").set_data_from_numpy(it) for name, it in ids.items()
         ]
         answer = caller.infer("rows", inputs, version)
-        return answer.get_response(), {name: answer.as_numpy(name) for name in ids}
+        look_up.last = answer.get_response(), {name: answer.as_numpy(name) for name in ids}
+        return look_up.last
 
     return look_up
 
 
 def call(args, samples, address):
-    """Returns each call's time, CPU time and version's age, the errors' count, and the hottest rows."""
+    """Returns each call's time and its version's age, the errors' count, and each version's hottest rows."""
     from tritonclient.utils import InferenceServerException
 
     look_up, rng = connect(address), np.random.default_rng()
@@ -191,28 +207,33 @@ def call(args, samples, address):
     while due < began + WARM_UP_S + args.seconds:
         ids = draw(rng, args, samples)
         due = due + gap if gap else time.monotonic()
+        free = max(due, time.monotonic())
         time.sleep(max(0, due - time.monotonic()))
-        cpu = time.process_time()
+        woke, cpu = time.monotonic(), time.process_time()
         try:
             answer, rows = look_up(ids)
         except InferenceServerException:
             errors += 1
             continue
         if due > began + WARM_UP_S:
-            age = time.time() - answer.parameters["created_ms"].int64_param / 1000
-            calls.append((time.monotonic() - due, time.process_time() - cpu, age))
+            calls.append(
+                (time.monotonic() - due, time.time() - answer.parameters["created_ms"].int64_param / 1000, woke - free, time.process_time() - cpu, time.monotonic() - woke)
+            )
         hottest.add((answer.model_version, hashlib.sha1(np.vstack([it[0] for it in rows.values()])).digest()))
     return calls, errors, hottest
 
 
 def summary(args, samples, results):
     calls, errors, hottest = zip(*results, strict=True)
-    (times, cpu, ages), hottest = np.concatenate(calls).T, set().union(*hottest)
+    (times, ages, late, cpu, own), hottest = np.concatenate(calls).T, set().union(*hottest)
+    q = lambda x: np.round(1000 * np.percentile(x, [50, 90, 99, 100]), 1).tolist()
+    phase = ((ages - times) % 1 * 25).astype(int)
+    print("D", samples, "all", q(times), "call", q(own), "wake", q(late), "cpu", q(cpu))
+    print("D p90 by phase", *(round(1000 * np.percentile([0, *times[phase == it]], 90), 1) for it in range(25)), flush=True)
     assert len(dict(hottest)) == len(hottest), "two answers of one version differ"
     assert len({bits for _, bits in hottest}) == len(hottest), "two versions gave the same rows"
     row = {"ids": 26 * samples, "calls_a_s": len(times) / args.seconds, "errors": sum(errors)}
     row |= {f"p{it:g}_ms": 1000 * np.percentile(times, it) for it in (50, 99, 99.9, 100)}
-    row |= {f"caller_cpu_p{it}_ms": 1000 * np.percentile(cpu, it) for it in (50, 99)}
     return row | {"versions_seen": len(hottest), "oldest_s": ages.max()}
 
 

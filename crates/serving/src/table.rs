@@ -224,7 +224,14 @@ fn apply<'r>(
     keep_in: Option<Layer>,
 ) -> u64 {
     let (mut turn, mut kept) = (Vec::new(), 0);
+    let (mode, mut rested) = (std::env::var("PROBE").unwrap_or_default(), std::time::Instant::now());
     loop {
+        if mode == "yield" {
+            std::thread::yield_now();
+        } else if mode == "sleep" && rested.elapsed().as_micros() > 150 {
+            std::thread::sleep(std::time::Duration::from_micros(100));
+            rested = std::time::Instant::now();
+        }
         turn.splice(.., changes.by_ref().take(ROWS_PER_TURN));
         if turn.is_empty() {
             return kept;
