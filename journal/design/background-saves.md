@@ -37,7 +37,7 @@ On one quiet machine of 32 cores, with 4 hosts and the saves on the servers' own
 | The same with the longest leases | 1 | 77 ms | 3.2 | 9.6 | 0.96, 1.01 | 12 s |
 | 40 million rows | 1 | 98 ms | 11.7 | 10.3 | 0.89 for all rows, 0.96 for changes | 50 s, 18 s |
 
-**The mark without a drain is missed, and both are at 40 million rows.** The call itself took 0.20 to 0.26 s without a drain at either size, and 0.41 to 0.54 s with one. So the larger table's stall lies in the steps
+That missed the mark without a drain, and all three at 40 million rows. [Later figures](#pacing-from-the-cut-on) are below. The call itself took 0.20 to 0.26 s without a drain at either size, and 0.41 to 0.54 s with one. So the larger table's stall lies in the steps
 after the call. Our guess is that shards which start before the next round has closed do not yet know of any training, and so neither wait nor rest. That run's machine also waited 180 s for its processors.
 Every run's last save had the rows of its cut, in the 200,000 rows that were compared.
 
@@ -51,6 +51,19 @@ The designs were compared in single runs of a development build with 2 hosts and
 
 In a call of 140 ms without a drain, the last round took 63 ms to close, the cut 32 ms, and the collectives 17 ms. The wait for the round is a bubble in the pipeline. To be rid of it, the cut would have to travel in the
 round itself, as a flag on the last part.
+
+## Pacing from the cut on
+
+A server learnt that it was being trained only by looking at one shard twice. So the shards that began before the next round all ran at once, and so could the checks of files afterwards.
+It is now told of every push, and a cut counts as one. That change alone, in one run with 40 million rows and no drain (`e0d2c6dd` has the timers):
+
+| Save | Stall, steps | Speed | Upload | The call | Waiting for the round | The cut | The dense state |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| All rows, before | 11.7 | 0.89 | 50 s | | | | |
+| All rows | 2.95 | 0.94 | 62 s | 271 ms | 100 | 63 | 35 |
+| Changes | 1.92 | 0.97 | 29 s | 230 ms | 88 | 48 | 33 |
+
+Most of the rest of the call is small collectives. A server cut its 120 shards one after another, and now does so side by side.
 
 ## Object stores
 

@@ -71,7 +71,27 @@ The answer is 666 kB, which memory copies in under 0.1 ms. Half of the median is
 - **Tried, in two runs of 4 s each on the disturbed host, against a 99th percentile of 14 and 30 ms:** one thread for calls (28, 30), two cores of its own for each
   reader (18, 26), the following thread at `SCHED_IDLE` (11, 17) or at nice 10 (11, 19). None cured it, and the last two would starve a busy reader of versions.
 
-**These changes did not move the 99th percentile.** The mark of 5 ms is missed, and the cause is still unknown.
+**These changes did not move the 99th percentile.** We had blamed the lock.
+
+### Where the tail came from
+
+Sorting calls by the age of their version showed that the slow ones all fell in the 0.2 s in which a reader takes the next. These are single runs of 10 s with 2,600 ids, on 32 cores with nothing else running. `e0d2c6dd` has the probes.
+
+| Run | Median, ms | 99th percentile, ms |
+|---|--:|--:|
+| As it was. This run's host was disturbed | 3.8 | 13.3 |
+| The same client, asking only whether the server lives | 1.3 | 3.4 |
+| The job publishes elsewhere, so no version arrives | 3.5 | 6.0 |
+| The following thread pinned to one core, and those for calls to the other three | 3.3 | 6.0 |
+| It sleeps 0.1 ms after each 0.15 ms of work | 3.7 | 7.7 |
+| **It yields its core before each 256 rows** | 3.7 | 7.0 |
+
+So with a core of its own a version costs lookups nothing, locks and page faults included. The kernel was waking them on the follower's core, though others were idle. This one is set to pack
+threads onto few virtual processors, and we have tried no other. Pinning would take a quarter of the cores from lookups, and put the followers of all readers on a machine on one core. So the follower yields,
+for at most half of its time.
+
+Of the 6 ms that remain, Triton's Python client takes 1.6 ms of CPU at the median and 2.7 at the 99th percentile. The four readers together take about 3 ms of CPU for a call, partly side by side.
+Their largest item is the hash tables' cache misses, at 18% in a profile on a busy machine.
 
 ## Not built
 
