@@ -32,6 +32,20 @@ At `30c7de4f` it took **652 s** in a fresh clone on a quiet machine of that size
 The stages then run in turn. A random 180 of the Python tests and three of the 14 fault injections passed on two cores, in 9 minutes. Memory was not limited, and the Rust tests were not tried.
 The whole run uses 220 CPU-minutes, so expect two hours or more.
 
+At `182601c6` another random 110 of the Python tests passed there in 4 minutes, and at `92f56d1b` 72 of the 919 Rust tests did in 3.6. Other work shared those cores, the builds had more, and memory was again not limited.
+
+## `make check`
+
+These are single runs on a machine with a load of 120 to 270, so the processor's time says more than the clock's.
+
+| After | Seconds | Processor's seconds |
+|---|--:|--:|
+| One line in `cli`, on 8 shared cores | 67 | 85 |
+| One line in `embank.torch`, on the same | **210** | 382 |
+| One line in `cli` and a merge of other crates, with no incremental state, on all cores at low priority | **256** | 1,378 |
+
+The aim is 180 s. In the second case 862 scenarios take nearly all of the time. In the third the product is compiled twice, for the package and for the tests.
+
 ## What is left
 
 The 12 quiet cores idle for the last 280 s. Giving them to the other stages then might save a minute and a half.

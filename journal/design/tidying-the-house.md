@@ -45,4 +45,4 @@ and took about 60 lines. A smaller product would have to drop features.
 
 ## The internals
 
-They went from 15,500 words to 5,200. Most of what was cut already stood in the modules' opening comments, and the rest moved there.
+They went from 15,500 words to 5,200. Much of what was cut already stood in the modules' opening comments, and the rest moved there.

@@ -2,6 +2,14 @@
 //!
 //! A hold is an empty file called `restoring-NUMBER-KEY.RANDOM`, and lasts for a day. A restore adds one every hour under
 //! a key of its own, which no other ends. After a failure or a kill a hold stays, so that the restore can be repeated.
+//!
+//! A checkpoint is also held for a day if:
+//!
+//! - its restore left out a table that the cluster lacks;
+//! - it is the last of another cluster, or the last before an accepted loss, or has updates that the cluster's disks
+//!   lack;
+//! - it is the last before a table was dropped or replaced. A repeat of the same replacement, as by an hourly import,
+//!   holds no further one that day. Nor does `embank.torch.save` hold any in its own folder.
 
 use std::collections::BTreeSet;
 use std::sync::mpsc::{RecvTimeoutError, channel};
