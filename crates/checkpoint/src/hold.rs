@@ -8,7 +8,7 @@
 //! - its restore left out a table that the cluster lacks;
 //! - it is the last of another cluster, or the last before an accepted loss, or has updates that the cluster's disks
 //!   lack;
-//! - it is the last before a table was dropped or replaced. A repeat of the same replacement, as by an hourly import,
+//! - it is the last before a table was dropped, closed or replaced. A repeat of the same replacement, as by an hourly import,
 //!   holds no further one that day. Nor does `embank.torch.save` hold any in its own folder.
 
 use std::collections::BTreeSet;
