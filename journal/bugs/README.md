@@ -170,6 +170,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### Arithmetic, repeatability and model quality
 
+- [The `compact` bits after a drain depended on timing](jobs/bits-after-a-drain-depended-on-timing.md)
 - [Adam over all rows threw its weights far with `betas=(0, 0)`](jobs/adam-with-a-second-beta-of-zero.md)
 - [The defaults cost 0.2% of log loss where the learning rate is far too low](jobs/defaults-miss-the-aim-at-a-low-rate.md)
 - [Evaluating inside a loop over `prefetch` changed the bits of training](jobs/evaluation-changes-the-bits.md)

@@ -31,6 +31,11 @@ fn a_solo_job_trains_as_one_plain_process_would() {
 }
 
 #[test]
+fn the_seed_in_which_a_drain_came_before_its_step_was_prepared_is_repeatable() {
+    assert_eq!(Mode::ManyTables.run(1_520_000_029).map(drop), Ok(()));
+}
+
+#[test]
 fn a_synchronous_job_gives_the_bits_of_a_calm_run_through_any_fault() {
     let counters = run_seeds(Mode::Repeatable, 200);
     assert!(counters["runs compared with a calm one to the end"] > 150);

@@ -20,6 +20,8 @@ use crate::lane::writing::{self, Round};
 impl Shard {
     /// Takes so many empty `steps`. The last round must be over.
     pub(super) fn drain(&mut self, lane: &mut Common, round: Round<'_>, steps: u32) {
+        // The step may have been prepared, which does this too. No later read may depend on whether there was time for that.
+        self.expected.settle(lane, self.step);
         // Rows that were read ahead are good only together with a peek.
         answers::void(lane, self, |_| true);
         self.joints.iter_mut().for_each(|joint| joint.has_unread_rows = true);
