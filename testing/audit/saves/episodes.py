@@ -149,7 +149,8 @@ class SavingJob:
             raise RuntimeError("no roll-back has shut out an earlier reader")
 
     def _await_progress(self) -> None:
-        """The three waits run side by side."""
+        """The three waits run side by side, once PyTorch is loaded."""
+        await_ready(self._ranks)
         saved = partial(self._await, self._ranks[0], "save has ended")
         published = partial(self._await, self._ranks[0], "publish has ended", after=saved)
         self._await(self._scorer, "a new version is served", after=published)

@@ -53,6 +53,7 @@ class Rank:
     def run(self, address: str, goes_far_back: bool) -> None:
         try:
             self._join(address)
+            print("ready", flush=True)
             self._resume(goes_far_back)
             self._train()
         except Exception:
