@@ -68,6 +68,10 @@ impl Pair {
             writer_expiry: EXPIRY,
             ..ReplicaConfig::default()
         };
+        Self::with_config(config, machines, reserve_bytes)
+    }
+
+    fn with_config(config: ReplicaConfig, machines: [&str; 2], reserve_bytes: u64) -> Self {
         let open = |server| {
             let (disk, found) =
                 Disk::open(SimFs::default(), DiskConfig { log_file_bytes: 1024, reserve_bytes }).unwrap();
@@ -382,7 +386,10 @@ fn a_flush_that_finds_no_room_goes_on_when_there_is_some() {
 
 /// A pair whose table has these rows, each pushed once.
 fn pair_with_rows(rows: u64, reserve_bytes: u64, before_the_last_fifth: impl FnOnce(&mut Pair)) -> Pair {
-    let mut pair = Pair::with(["one", "other"], USUAL_LOG_BYTES, reserve_bytes);
+    fill(Pair::with(["one", "other"], USUAL_LOG_BYTES, reserve_bytes), rows, before_the_last_fifth)
+}
+
+fn fill(mut pair: Pair, rows: u64, before_the_last_fifth: impl FnOnce(&mut Pair)) -> Pair {
     let (writer, mut hook) = (pair.open(), Some(before_the_last_fifth));
     for first in (0..rows).step_by(100) {
         hook.take_if(|_| first >= rows / 5 * 4).into_iter().for_each(|hook| hook(&mut pair));
@@ -657,17 +664,22 @@ fn digest_after_a_restart(fs: SimFs) -> u64 {
 
 #[test]
 fn a_replica_that_is_out_of_memory_gives_back_that_of_however_few_rows_go() {
-    let mut pair = pair_with_rows(20_000, 0, |_| {});
-    pair.replicas.iter_mut().for_each(|it| it.0.set_headroom(Headroom { memory: false, disk: true }));
-    // A removal makes it save all rows, whose addresses take some memory in blocks as small as these.
-    delete(&mut pair, 1..2);
-    pair.wait(Duration::from_secs(1));
-    let before = pair.replicas.each_ref().map(|it| it.0.memory_bytes());
-    delete(&mut pair, (0..20_000).step_by(10));
-    pair.wait(Duration::from_secs(1));
-    for ((replica, _), before) in pair.replicas.iter().zip(before) {
-        // A row takes 40 bytes, and its id is remembered in 8.
-        assert!(replica.memory_bytes() < before - 2000 * 20, "{before} to {}", replica.memory_bytes());
+    let config = ReplicaConfig { min_in_memory: 1.0, ..ReplicaConfig::default() };
+    let usual = fill(Pair::with_config(config, ["one", "other"], 0), 20_000, |_| {});
+    for (mut pair, has_tiny_blocks) in [(usual, false), (pair_with_rows(20_000, 0, |_| {}), true)] {
+        pair.replicas.iter_mut().for_each(|it| it.0.set_headroom(Headroom { memory: false, disk: true }));
+        if has_tiny_blocks {
+            // A removal makes it save all rows, and each block's address takes some memory.
+            delete(&mut pair, 1..2);
+            pair.wait(Duration::from_secs(1));
+        }
+        let before = pair.replicas.each_ref().map(|it| it.0.memory_bytes());
+        delete(&mut pair, (0..20_000).step_by(10));
+        pair.wait(Duration::from_secs(1));
+        for ((replica, _), before) in pair.replicas.iter().zip(before) {
+            // A row takes 40 bytes, and its id is remembered in 8.
+            assert!(replica.memory_bytes() < before - 2000 * 20, "{before} to {}", replica.memory_bytes());
+        }
     }
 }
 
