@@ -20,7 +20,8 @@ def call_on_the_first_rank(table, rank):
         "save_tables": lambda it: embank.torch.save_tables(model, folder, group=it),
     }
     for name, call in calls.items():
-        group = dist.new_group()
+        dist.barrier()
+        group = dist.new_group(timeout=timedelta(seconds=20))  # PyTorch 2.6 cannot shorten it afterwards.
         dist.distributed_c10d._set_pg_timeout(timedelta(seconds=1), group)
         if rank == 0:
             with (
