@@ -140,6 +140,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A save of large tables outlasted the process group's timeout](torch/long-save-times-out-the-ranks.md)
 - [With look-ahead, a job that rolled back gave other bits than the one that went on](torch/look-ahead-changed-a-resumed-job.md)
 - [Three faults of `save` and `publish` in plain scripts](torch/three-faults-of-saving-in-plain-scripts.md)
+- [`resume` left out the steps that its own process held](torch/resume-left-out-held-steps.md)
 - [A new optimizer kept the rows' state](torch/new-optimizer-keeps-the-rows-state.md)
 - [An earlier version's distributed checkpoint was refused](torch/old-distributed-checkpoint-refused.md)
 - [An optimizer's state that was loaded after `resume` had returned was refused](torch/optimizer-loaded-after-resume-is-refused.md)
@@ -169,6 +170,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### Arithmetic, repeatability and model quality
 
+- [The `compact` bits after a drain depended on timing](jobs/bits-after-a-drain-depended-on-timing.md)
 - [Adam over all rows threw its weights far with `betas=(0, 0)`](jobs/adam-with-a-second-beta-of-zero.md)
 - [The defaults cost 0.2% of log loss where the learning rate is far too low](jobs/defaults-miss-the-aim-at-a-low-rate.md)
 - [Evaluating inside a loop over `prefetch` changed the bits of training](jobs/evaluation-changes-the-bits.md)
@@ -203,6 +205,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### Steps, closing and failures
 
+- [A lookup lacked a refused step before its loss was counted](jobs/lookup-overtook-its-loss.md)
 - [`close()` beside a training thread lost updates, or called applied ones refused](jobs/close-beside-a-training-thread.md)
 - [In an outage `close` waited for `timeout` once for each job](jobs/close-waits-for-each-job.md)
 - [A cluster and a copy of its folder shared agents](jobs/copied-cluster-shares-agents.md)
@@ -249,6 +252,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### Expiry that was judged by timers
 
+- [One trainer's early call dated its host's step on every shard](retention/early-call-dated-every-shard.md)
 - [A row expired while its update was cut off, and the worker was not told](retention/expiry-in-a-cut-went-untold.md)
 - [A worker that was paused as its step returned was not told that its row had expired](retention/expiry-untold-after-a-pause-at-a-steps-return.md)
 - [A worker without news of its shard was not told that a row had expired under its update](retention/expiry-untold-to-a-worker-without-news.md)
@@ -372,6 +376,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### Syncs, disk errors and formats
 
+- [One bad block put all rows of a shard's only copy out of reach](storage/damaged-only-copy-had-no-salvage.md)
 - [A disk error often ended in a panic](storage/disk-error-ended-in-a-panic.md)
 - [The earlier build restored a table with another Adam](storage/earlier-build-misread-adam.md)
 - [An earlier development build refused the map after a power cut](storage/earlier-build-refuses-the-map.md)

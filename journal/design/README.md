@@ -103,16 +103,19 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [speed-after-the-fixes](speed-after-the-fixes.md): what those fixes cost in speed.
 - [speed-of-the-flat-step](speed-of-the-flat-step.md): the flat step and the trainer's path against `ab2880d4`, mark by mark.
 - [following-the-bottleneck](following-the-bottleneck.md): every byte of a step, what untouched memory costs, small gains and dead ends, and why some digests differ from `ab2880d4`.
+- [sockets-left-unwatched](sockets-left-unwatched.md): a server that did not listen while a shard computed, the profile of `many-tables`, a rank's step in microseconds, and a cut that a reply hid.
 - [speed-of-the-new-rules](speed-of-the-new-rules.md): what watermarks, generations and the new PyTorch layer cost in speed.
 - [young-storm](young-storm.md): why the hot-row storm misses its mark in the first 600 steps.
 - [twin-test](twin-test.md): random jobs beside plain PyTorch, what they found, and what they catch.
 - [simulating-the-rules](simulating-the-rules.md): checking expiry, loads and outside writes in the simulator.
 - [tests-changed-with-the-new-rules](tests-changed-with-the-new-rules.md): a second reading of the tests that were rewritten or deleted.
+- [last-second-reading](last-second-reading.md): two losses in prunes beside partial checkpoints, and three checks that came back.
 - [tests-changed-with-the-flat-step](tests-changed-with-the-flat-step.md): the same for the new wire, lanes and PyTorch path.
 - [scenarios-and-the-sweep](scenarios-and-the-sweep.md): checking the PyTorch layer against PyTorch itself.
 - [old-data-fixtures](old-data-fixtures.md): pinning what earlier releases stored.
 - [quick-test-run](quick-test-run.md): from 50 minutes to 11, with every check kept.
 - [tidying-the-house](tidying-the-house.md): the server as a driver, circles of imports, shared durations, and how little dead code there was.
+- [a-newcomers-walk](a-newcomers-walk.md): the manual followed without the source, what held, and what misled.
 - [audit-runs](audit-runs.md): the audit's runs up to version 0.2.
 - [performance-of-0.2](performance-of-0.2.md): every measurement of speed up to version 0.2.
 - [changes-up-to-0.2](changes-up-to-0.2.md): every change up to version 0.2.
