@@ -159,7 +159,7 @@ def measure_line(testbed, job, line, rivals):
         forms["all-to-all"].append(SYNCHRONOUS)
         forms["torchrec"].append(Contender("torchrec", "f32", hops=1))
         forms["usual-torchrec"].append(Contender("torchrec", "f32"))
-    runs = {"synchronous": testbed.run(job, SYNCHRONOUS, 0)}
+    runs = {} if rivals == ["none"] else {"synchronous": testbed.run(job, SYNCHRONOUS, 0)}
     for name in filter(forms.get, rivals):
         runs[name] = min((testbed.run(job, it, line.host_mbit) for it in forms[name]), key=lambda it: it.ms)
     if (kind := "embank.torchrec") in rivals:
@@ -177,7 +177,7 @@ def describe_line(name, seeds):
         return run.ms / runs["embank"].ms
 
     def rise(run, runs):
-        return run.log_loss / runs["synchronous"].log_loss - 1
+        return run.log_loss / runs["synchronous"].log_loss - 1 if "synchronous" in runs else None
 
     forms = [runs["all-to-all"].contender for runs in seeds if "all-to-all" in runs]
     return {
