@@ -63,7 +63,7 @@ It is now told of every push, and a cut counts as one. That change alone, in one
 | All rows | 2.95 | 0.94 | 62 s | 271 ms | 100 | 63 | 35 |
 | Changes | 1.92 | 0.97 | 29 s | 230 ms | 88 | 48 | 33 |
 
-Most of the rest of the call is small collectives. A server cut its 120 shards one after another, and now does so side by side.
+Most of the rest of the call is small collectives. A server cut its 120 shards one after another, and now does so side by side. These figures are from before that.
 
 ## Object stores
 

@@ -88,7 +88,7 @@ Sorting calls by the age of their version showed that the slow ones all fell in 
 
 So with a core of its own a version costs lookups nothing, locks and page faults included. The kernel was waking them on the follower's core, though others were idle. This one is set to pack
 threads onto few virtual processors, and we have tried no other. Pinning would take a quarter of the cores from lookups, and put the followers of all readers on a machine on one core. So the follower yields,
-for at most half of its time.
+for at most half of its time. The run above had no such bound.
 
 Of the 6 ms that remain, Triton's Python client takes 1.6 ms of CPU at the median and 2.7 at the 99th percentile. The four readers together take about 3 ms of CPU for a call, partly side by side.
 Their largest item is the hash tables' cache misses, at 18% in a profile on a busy machine.
