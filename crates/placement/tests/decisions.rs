@@ -1,7 +1,7 @@
 //! A coordinator among servers that do at once whatever the map says. Faults are the simulator's job.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::time::Duration;
 
 use embank_placement::{
@@ -11,6 +11,7 @@ use embank_placement::{
 };
 use embank_rows::{Init, Optimizer, ShardId, TableId, TableSpec};
 use embank_wire::{ClusterId, Epoch, LogIndex, Retention, ServerId, Staleness, TableInfo, Time, frame};
+use rustix::time::{ClockId, clock_gettime};
 
 const SHARD_BYTES: u64 = 1000;
 const INIT: Change = Change::Init { cluster: ClusterId(1) };
@@ -822,17 +823,14 @@ fn a_primary_vouches_for_a_map_only_together_with_its_backup() {
 #[test]
 fn a_failover_of_the_most_shards_is_decided_before_callers_give_up() {
     let mut cluster = Cluster::new(4096, 3, 1);
-    let (decided, is_decided) = mpsc::channel();
+    // The thread's own time, since it never waits, and other tests may take its core.
+    let worked = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let began = worked();
     cluster.servers.remove(&0);
-    std::thread::spawn(move || {
-        while cluster.copies_on(0) > 0 {
-            cluster.run(1);
-            let _ = decided.send(());
-        }
-    });
-    let outcome =
-        std::iter::repeat_with(|| is_decided.recv_timeout(Duration::from_secs(3))).find_map(Result::err);
-    assert!(outcome == Some(mpsc::RecvTimeoutError::Disconnected), "the coordinator is frozen");
+    while cluster.copies_on(0) > 0 {
+        cluster.run(1);
+        assert!(worked() - began < Duration::from_secs(3), "the coordinator is frozen");
+    }
 }
 
 #[test]

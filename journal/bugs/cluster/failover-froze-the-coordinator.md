@@ -16,3 +16,5 @@ At first each candidate's replicas were still searched for a stalled disk. That 
 ## The test
 
 `a_failover_of_the_most_shards_is_decided_before_callers_give_up` in `crates/placement/tests/decisions.rs`.
+It allowed 3 s of the clock for each simulated second, and failed again with nine runnable threads to a core, though all of it takes 0.5 s of CPU.
+It now allows 3 s of its own thread's CPU for the whole failover.
