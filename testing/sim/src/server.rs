@@ -624,7 +624,8 @@ impl Hosted {
 
     /// Follows every turn of the replica, since each may count the time since the last.
     fn note_service(&self, shard: ShardId, env: &mut Env) {
-        if self.replica.is_serving() {
+        if let Some(state) = self.replica.shard().filter(|_| self.replica.is_serving()) {
+            env.rules.generations.iter_mut().for_each(|it| it.note_service(env.now, shard, state, &env.plan));
             env.retention.iter_mut().for_each(|watch| watch.service.note(shard, env.now, &env.plan));
             env.rules.expiry.iter_mut().for_each(|expiry| expiry.service.note(shard, env.now, &env.plan));
         }

@@ -1,14 +1,14 @@
 //! No gradient from before a load lands after it, and nobody is shut out needlessly or from only some shards.
 //!
 //! A host's *training* of a table runs from its first update until it reopens the table. A load shuts out each training
-//! that had begun before the load did, and none that begins once every shard has announced it. In between, either is
-//! right. A synchronous job begins when its last host does.
+//! that had begun before the load did, and none that begins once every shard announces it or any enforces it. In between,
+//! either is right. A synchronous job begins when its last host does.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embank_rows::{RowId, ShardId, TableId};
-use embank_shard::LogEntry;
+use embank_shard::{LogEntry, Shard};
 use embank_wire::{FenceStage, Generation, Refusal, Reply, ReplyBody, TableInfo, Time};
 
 use super::CacheId;
@@ -57,6 +57,14 @@ impl Generations {
         self.trainings.entry((cache, table)).or_default().iter_mut().for_each(|it| it.is_over = true);
     }
 
+    /// Notes the `state` of a primary in service. Its backup may apply an entry first, but announces it to nobody.
+    pub fn note_service(&mut self, now: Time, shard: ShardId, state: &Shard, plan: &Plan) {
+        for (&(table, generation), load) in self.loads.iter_mut().filter(|it| it.1.announced.is_none()) {
+            load.announced_on.extend((state.announced(table) >= generation).then_some(shard));
+            load.announced = (load.announced_on.len() == plan.settings.shards as usize).then_some(now);
+        }
+    }
+
     pub(super) fn accept_step(
         &mut self,
         now: Time,
@@ -91,19 +99,16 @@ impl Generations {
         let (shard, is_round) = (committed.shard, matches!(committed.entry, LogEntry::Round(_)));
         if let LogEntry::Fence(fence) = &committed.entry {
             for &table in &fence.tables {
+                let is_first = !self.loads.contains_key(&(table, fence.generation));
                 let new = Load { began: now, announced_on: BTreeSet::new(), announced: None };
                 let load = self.loads.entry((table, fence.generation)).or_insert(new);
-                let is_first = load.announced_on.is_empty();
                 assert!(
                     is_first == (fence.stage == FenceStage::Draw),
                     "shared: two loads draw generation {}",
                     fence.generation
                 );
-                load.announced_on.insert(shard);
-                if load.announced_on.len() == plan.settings.shards as usize {
-                    load.announced.get_or_insert(now);
-                }
                 if fence.stage >= FenceStage::Enforce {
+                    load.announced.get_or_insert(now);
                     let enforced = self.enforced.entry((shard, table)).or_default();
                     assert!(fence.generation >= *enforced, "overwritten: a load goes on after a later one");
                     *enforced = fence.generation;

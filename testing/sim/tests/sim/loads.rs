@@ -90,6 +90,11 @@ fn a_lookup_lacks_a_refused_step_only_once_its_loss_is_counted() {
 }
 
 #[test]
+fn the_seed_in_which_a_backup_applied_a_draw_long_before_its_primary_keeps_the_promises() {
+    assert_eq!(Mode::Loads.run(1_700_000_145).map(drop), Ok(()));
+}
+
+#[test]
 fn a_worker_that_sleeps_through_a_load_is_shut_out_until_it_reopens() {
     map_seeds(SEEDS, |seed| {
         let mut world = World::new(Plan { workers: 1, ..Plan::calm(seed, 3, 3) });
