@@ -100,3 +100,35 @@ it named one or two servers in 5 of 14 runs. Those machines may well have been s
 | A server with 0.2 GB | The same | No step took twice the usual | Two copies within 2.5 s |
 
 That run also showed that `top` counted all hosts of a torchft job as one, which is fixed.
+
+## The last runs
+
+These are of `d0dd4807`, on a third set of machines, with the builds in turn. Every native run passed its count of updates.
+
+| Question | `ab2880d4`, or the rival | Ours | Result |
+|---|--:|--:|---|
+| 1. A step, ms | 196, 243, 175 | 182, 165, 169 | **0.83** of the time beyond the model, by the medians |
+| 2. At 625 Mbit/s, against two hops, ms | 355, 338, 538 | 196, 210, 279 | **1.82, 1.61 and 1.93** times. Free rows took 135 |
+| 2. With no cap, once | 396 | 281 | 1.41 times |
+| 6. Million samples a second | 5.02, 3.62, 3.55 | 5.26, 5.66, 4.35 | **1.05, 1.56 and 1.22** times |
+| 6. On a fourth set, at `6a29b1d3`, with hosts of 6 cores | 2.33 | 3.99 | 1.71 times |
+
+**All three marks stay missed.** I took the first pair of question 6, with its 1.71, for the gain. It was mostly the machines: the two builds' best runs differ by 13%.
+Its job is `native --servers 60 --servers-a-machine 2 --workers 16` on 55 hosts, with `--rows 200M --fill --slack 0.025 --batch 2048 --step-ms 0 --steps 120 --warmup 25% --cache-threads 5`.
+Both builds gave one digest. Hosts and servers were a third to half busy, so it too waits for the chain. The drain fell from 8.9 s to 1.2 s in the first pair.
+
+Question 2's better ratio is no gain of ours, either: the rival was slower on these machines, and we were as before. The uncapped runs were no quicker, so again the cap was not the limit.
+Our loss was 0.01% below synchronous training's. All-to-all in one hop came last, and had not ended when my limit of eight minutes for all nine runs did.
+
+| Destroyed | In | Stall | Result |
+|---|---|--:|---|
+| A server with 5 GB | Question 1's job | 1.07 s | The calm digest. A slow server was relieved in the same second, so 16 copies were rebuilt. 10 were whole 32 s later, when the job ended |
+| A machine of two servers, with 2 GB | Question 6's, on the fourth set | 2.8 s, where a step took 0.5 | The calm digest |
+| A trainer host | torchft, 62 hosts of 4 ranks, timeouts of 5 s | 9.7 s, where a step took 1.4 | No update was counted as abandoned, on a table some 35 steps old |
+
+So **the time to regain two copies still has no clean figure:** it is over half a minute for 5 GB on these links.
+The rule for slow servers acted in 7 of our 11 runs whose logs I read, and left some shard rebuilding for up to four fifths of a run. Its verdicts often came in pairs with neighbouring ids, as two servers of one machine would.
+Whether they helped is still unknown.
+
+**A storm of hot rows.** 496 workers used the same 10,000 rows in every step, and others from 10,000 more. Over steps 300 to 600, 4,000 rows moved for each worker and step. The hot rows alone would be 20,000 with no cache.
+Nearly all of that saving is the sharing among a host's eight workers: on so young a table 83% of rows are urgent, and leases saved 1.16 times.
