@@ -44,7 +44,8 @@ PARTS = {
     "mixed": ["cost mixed-26 mixed-800"] * NEW,
     "800": ["cost 800-tables"],
     "fan-in": ["cost fan-in"],
-    "base": ["waits 480-shards-3 clicks standin longtail mature"],
+    "base": ["waits clicks mature"],
+    "heavy": ["waits 480-shards-3 standin longtail"],
     "quick": ["waits quick-clicks quick-standin quick-longtail lone failover"],
     "threads": ["waits 480-shards-16 threads-3 threads-16 solo-3 solo-16"] * NEW,
     "keys": ["waits 100-billion"],
@@ -167,7 +168,7 @@ def summarise_line(name, part, host, server, mark):
     print(f"{name} [{mark}] loss {loss:+.3%} ms: old", *ms("start", "embank"), "new", *new, end="")
     for rival in "all-to-all", "torchrec", "free":
         if forms := {it["contender"] for it in runs("candidate", rival)}:
-            quickest = min((ms("candidate", it) for it in forms), key=median)
+            quickest = [min(run) for run in zip(*(ms("candidate", it) for it in forms), strict=False)]
             print(f" | {rival}", *quickest, f"= {median(quickest) / median(new):.2f}", end="")
     print()
 

@@ -20,7 +20,7 @@ and a step whose verdict is open when the host leaves is void. Each of seven wea
 
 ## Measured
 
-[performance.md](../../docs/reference/performance.md#losing-hosts) has the figures and their commands.
+[earlier-figures](earlier-figures.md#losing-hosts) has the figures and their commands.
 The simulator's `members` mode passed seeds 0 to 749, with over 75,000 regroups. The audit's three `change_members` scenarios held on two seeds, one of them under TLS.
 
 ## What went wrong

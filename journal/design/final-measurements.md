@@ -1,0 +1,59 @@
+# The final measurements
+
+These are all the runs behind [the page on performance](../../docs/reference/performance.md), the spoilt ones too. Unless said, each group had a fresh virtual machine of 32 AMD EPYC cores to itself.
+We touched 96 GB of its memory first, because a first touch is so slow there that it once cost a line a third of its speed.
+
+## The scoreboard
+
+`bdaff0b1`, which has the product of `9afc272a`, ran in turn with `ab2880d4`, on PyTorch 2.16. These are milliseconds a step, in runs 1, 2 and 3.
+
+| Line | `ab2880d4` | Now | All-to-all | TorchRec | Loss |
+|---|--:|--:|--:|--:|--:|
+| `equal-250` | 34.2, 32.2, 35.2 | 32.3, 33.1, 32.0 | 57.8, 60.4, 57.6 | 60.3, 65.3, 58.1 | +0.012% |
+| `equal-1000` | 29.8, 30.1, 35.2 | 28.3, 27.1, 23.3 | 33.3, 33.4, 30.2 | 39.0, 41.8, 36.6 | +0.012% |
+| `equal-uncapped` | 30.0, 30.5, 31.2 | 29.2, 26.8, 22.8 | 29.4, 30.0, 25.1 | 39.0, 36.6, 34.1 | +0.012% |
+| Bags | 146, 153, 134 | 95.3, 90.3, 91.5 | 228, 224, 226 | | +0.000% |
+| `many-tables` | 182, 184, 173 | 103, 101, 89.3 | 153, 140, 137 | | +0.006% |
+| `gpu-pace` | 37.1, 38.0, 35.1 | 31.0, 33.6, 27.3 | 50.2, 54.5, 52.5 | | -0.009% |
+| `exact` | 132, 130, 129 | 73.9, 73.8, 73.7 | 88.5, 86.8, 82.0 | | -0.003% |
+| `uncapped` | 43.0, 44.5, 45.2 | 40.8, 58.9, 34.5 | Free rows: 34.8, 31.7, 26.1 | | -0.039% |
+
+- The machine's own host was busy for a while. Its cores waited 129 s in all during our second run, 105 s during `ab2880d4`'s third, and 3 to 23 s in the others. That probably explains 58.9 ms, and it flatters our gain over `ab2880d4`.
+- Of a rival's third run we kept only the form with the best median. Another form may have been quicker, so that pair's ratio is an upper bound.
+- **`gpu-pace` does not repeat its 2.14,** which was a single run.
+- `equal-250` is bound by its link, which needs 27.8 ms of the step. In `many-tables`, a host's cache and server take 350 to 380 ms of CPU a step, on six cores that two ranks also use.
+
+## A grown-up table
+
+One run of `grown` at `0ce5faba`, with seed 0. The references, at `be7fc1a0`, ended with these held-out losses. The rate was chosen on the seed that is judged, which favours the reference.
+
+| Rate | 0.0283 | 0.04 | 0.0566 | 0.08 | 0.113 | embank at 0.04 |
+|---|--:|--:|--:|--:|--:|--:|
+| `clicks` | 0.467128 | 0.467103 | 0.468047 | 0.470199 | 0.475058 | 0.467103 |
+| `visits` | 0.380193 | 0.379587 | 0.379974 | 0.381497 | 0.385135 | 0.379799 |
+
+Pulls fell 2.19 and 2.42 times, and pushes 2.17 and 2.38. Hosts peeked at 1.7% and 2.0% of their rows. The simulation had foreseen 1.3 to 2.6 times.
+**`visits` misses the 0.05% by a tenth.** Its true weights keep turning, so an old row still has something to learn, while its age earns it a long lease. That is a guess: we tried no second seed and no smaller `slack`.
+
+A user's host has a batch of 4,096, and not 64, and its saving may differ. Nothing larger fitted in a quarter of an hour: the references took 878 s, and embank 846 s beside the gate.
+A first try, with two servers, 16 shards and the caches' default threads, had not ended after 480 s. On a busy machine, one server, 8 shards and one thread in each cache took half the CPU of two, 16 and eight. So the run has no second copy.
+
+## The gate at 125 hosts, and the three failures
+
+These ran once at `0ce5faba`. The upper 95% limits of the loss were +0.025% on `clicks`, +0.008% on `shop`, +0.015% on `search` and +0.001% on `news`.
+The stragglers' p99 wait was 306 ms in calm and 258 ms with faults. With a barrier it was 118 and 12,157 ms.
+The part `timers` ran out of time, and `storm` at 500 workers would take about an hour on one machine.
+
+## Twelve minutes with losses
+
+The first run of `steady --batch 256 --calm-seconds 15`, at `be7fc1a0`, had 17 cores, and the references above had the other 15. **Separate cores did not keep them apart.** The calm speed was 40,687 samples a second before
+and 48,060 afterwards, and the job kept 44,293. That is 92% of the better one, which says little. Its longest stall was 2.26 s.
+
+## An hour of calm load
+
+`ailing calm --server-mb 100 --full-mbit 25` ran on a shared machine, with a `dev` build of `9d726184`. Its 32 cores were 94% busy, with a load average of 194, and up to 528.
+The links were 88% full, and the counts exact. **Pairs changed 47 times, where the mark is none.** The logs ended with the run, so we do not know why.
+
+## Not run
+
+`ailing`'s faults, `regroup` on a mature table, and `tier` have no figure on the final code. [Earlier figures](earlier-figures.md) has what else left the page.
