@@ -118,7 +118,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [a-newcomers-walk](a-newcomers-walk.md): the manual followed without the source, what held, and what misled.
 - [audit-runs](audit-runs.md): the audit's runs up to version 0.2.
 - [final-measurements](final-measurements.md): every run behind the page on performance, and the spoilt ones.
-- [earlier-figures](earlier-figures.md): native workers, a thousand processes and lost hosts, on earlier code.
+- [earlier-figures](earlier-figures.md): native workers and lost hosts, on earlier code.
 - [performance-of-0.2](performance-of-0.2.md): every measurement of speed up to version 0.2.
 - [changes-up-to-0.2](changes-up-to-0.2.md): every change up to version 0.2.
 - [changes-in-0.3](changes-in-0.3.md): what 0.3 added, changed and fixed, in more detail than the changelog.

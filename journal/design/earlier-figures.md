@@ -34,31 +34,6 @@ These are medians and ranges of three runs of `9106b23`, on a quiet 32-core virt
 With no cap on the links, embank has [1.1 to 2 times the peer's speed](performance-of-0.2.md#where-the-network-is-no-limit), and `wire="int8"` is about 15% quicker than `compact`.
 The journal also has [a host's wait between steps](performance-of-0.2.md#a-hosts-step), and [hot rows, flushes and stragglers at 500 workers](performance-of-0.2.md#three-failures-that-show-only-at-scale).
 
-## A thousand processes
-
-At `0b39f17`, 120 servers and 880 native workers trained `standin` on 116 virtual machines, as one synchronous job at batch 2,048. All 200 million rows were written,
-replicated and on disk. The servers shared 60 machines of 4 cores, and the workers 55 of 6. Their network is a tunnel that runs on those same cores. Each figure is a single run.
-
-| | |
-|---|---|
-| Speed over five minutes | 4.61 million samples/s, at 701 bytes a sample |
-| A step's wait, median and p99 | 355 and 575 ms |
-| Speed for each server, over that in a cluster of 16 | 0.87 |
-| With a machine of two servers destroyed | A stall of 1.2 s, and the same bits as a calm run. Fully redundant within 17 s |
-| Free-running hosts | 3.14 million samples/s |
-| Servers' machines capped at 250 Mbit/s | 1.38 million samples/s, with only 51% of the links used |
-
-One thread does a shard's work on a round, so **give each server four shards**: one gave 2.8 million samples/s, two 4.0, four 4.6 and eight 4.2.
-[The journal](performance-of-0.2.md#a-thousand-processes) has the aims that these runs missed.
-
-To repeat it, [start a cluster](../../docs/operate/deployment.md) of 120 servers, each with `--threads 2`, and with the default of 480 shards. Then:
-
-    # on one machine, which collects the figures
-    embank bench --cluster COORDINATOR:PORT --listen 0.0.0.0:7100 --insecure --json --workload standin --fill --slack 0.025 \
-        --workers 880 --hosts 55 --barrier --batch 2048 --heldout 200k --cache-threads 5 --seconds 325 --warmup 7%
-    # on each of 55 others
-    embank bench --join COLLECTOR:7100 --workers 16
-
 ## Losing hosts
 
 At `3e81a922`, DeepFM trained under torchft on 8 hosts of 2 trainers. Each of these ran once, on 10 or 12 cores of a 32-core machine.
