@@ -116,7 +116,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [quick-test-run](quick-test-run.md): from 50 minutes to 11, with every check kept.
 - [tidying-the-house](tidying-the-house.md): the server as a driver, circles of imports, shared durations, and how little dead code there was.
 - [a-newcomers-walk](a-newcomers-walk.md): the manual followed without the source, what held, and what misled.
-- [audit-runs](audit-runs.md): the audit's runs up to version 0.2.
+- [audit-runs](audit-runs.md): the audit's past runs, and their seeds.
 - [final-measurements](final-measurements.md): every run behind the page on performance, and the spoilt ones.
 - [earlier-figures](earlier-figures.md): native workers and lost hosts, on earlier code.
 - [performance-of-0.2](performance-of-0.2.md): every measurement of speed up to version 0.2.

@@ -1,6 +1,8 @@
-# The audit's runs up to version 0.2
+# The audit's runs
 
-**After the last fixes,** on one busy machine. [The verdicts](../../testing/audit/verdicts.md) go through every promise, and name those that a known issue breaks. These commits differ only in `embank.torch`, tests and documents.
+[The verdicts](../../testing/audit/verdicts.md) have the latest.
+
+**After the last fixes of version 0.2,** on one busy machine. These commits differ only in `embank.torch`, tests and documents.
 
 | What | Commit | Result | Repeat it |
 |---|---|---|---|
@@ -93,3 +95,43 @@ At `4d2048f6`, `python -m testing.audit chaos DIR --seed 9400 --runs 5 --jobs 5 
 It has no scenario for background saves, versions or TorchRec.
 
 An earlier short run had caught the restore in place: while a restore of all tables had them closed, old workers got `TableDropped` in place of `HistoryChanged`. The new history now begins at the closing.
+
+## Other runs before the last audit of 0.3
+
+| Commit | Run | Result |
+|---|---|---|
+| `c0754832` | The last audit of every line: 25 runs of scenes with 379 faults, a drill, and 155 reproductions | No wrong row. One scene had late lookups, and three reproductions failed on overloaded cores |
+| `b78af1a4` to `f02c4079` | 39,100 simulated clusters, from seed 420000500 | One failed, by a mistake in a new check |
+| `afe3d64d` | The short fault injections, on an overloaded machine | One of 14 refuted promise 9, by a wait of 2.6 s |
+| `30c7de4f` | `chaos --seed 990200 --runs 3 --jobs 3 --deal` | Every promise held through 133 faults |
+
+## The last audit of 0.3
+
+The audit had nothing for background saves, roll-backs, versions, `int16` or half-broken servers. To judge a save by the records of all steps before it would mean following each roll-back's branch.
+So the new job keeps the totals that its rows must hold in its dense state, and a save, a version or a table is right only if it equals that ledger.
+
+Our list of promises had also drifted: C4, V3 and D2 had been reworded to fit the product. They have their first words again.
+Lines that used to be held "as the documents qualify it" now count as narrowed, which is why there are so many more of those.
+
+**The rehearsals,** mostly on `9d726184`, with 12 cores:
+
+| Seeds | Run | Result |
+|---|---|---|
+| 40902 to 40905, 41000 to 41003 | At a load of 340, since `nice` does not count between sessions under Linux's autogroups | Useless: late calls, ranks that never started, and a starved server that was not relieved among starved peers. No wrong row. We stopped the four long ones |
+| 40912 to 40914 | Three new scenarios alone | Versions seemed to name a wrong step after a roll-back. The audit's own job had not resumed its count |
+| 41020 to 41022 | 137 faults | One run ended because the new job, which drew its kinds of save at random, made no second background save in time. It now takes them in turn |
+| 41030 to 41035 | 175 faults with rows on disk, at half the load | **Seed 41032 refuted promise 9:** see below |
+| 41040, 41041, 41050, 41051 | 125 faults at `92f56d1b`, four runs at once | In 41041, loading PyTorch took 37 s of the minute for a save. Ranks now get the same time to start as other processes |
+| 41052, 41060, 41070 | | Stopped to free the cores |
+| 4101; 4100 | Each scene; a drill | One scene took `torchrun`'s own SIGTERM for a failed resume. It now excuses that if the other rank was killed |
+| | 53 planted bugs | Each was noticed. We had expected `loaded-row-looks-unchanged` to spoil a version, but it fails a later roll-back first, so its trial now expects promise 8 |
+
+**A connection that was never dialled again.** In seed 41032 a host was cut off for 9 s, and its job stalled for 5.4 s more. One connection had stayed up for 14.3 s, which is where TCP's sixth retry falls.
+Any reply stopped the client's timer for silence, even if a later request had been lost, and keepalive does not run while bytes are unacknowledged.
+Three simple cuts failed to reproduce it, because those clients sent something again, which restarts the timer. `c05fe9f8` fixed it, and that seed held on `9afc272a`.
+
+**Cores.** A run with all jobs takes about 3.3 cores while it plays, and half the load saves little. Four at once on 12 cores made every scenario slower.
+So most faults of the last audit had a third of the jobs beside them, by `--declare`, on 2.3 cores a run.
+
+**Its seeds** were 52000 to 52013 with all jobs, 52100 to 52102 and 52110 to 52114 with rows on disk, and 52200 to 52215; 52101 to 52105 for the scenes; and 5200 to 5211 for the drills.
+The trial of `no-wait-for-backup` passed in the rehearsal and missed promise 1 then. Its trainers flush in one step of twenty, and the stranded primary acknowledged for about a second, so we infer that no flush covered a lost update. The record was not kept. They should flush after every step, as in `depose_primary_amid_flushes`.
