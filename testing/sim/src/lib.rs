@@ -51,6 +51,6 @@ pub use plan::{Objections, Plan, Trace, Training};
 pub use tier::TierPlan;
 pub use world::World;
 
-/// The C library's takes a sixth of a run's time.
+/// The C library's takes an eighth of a run's time.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
