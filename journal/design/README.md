@@ -117,6 +117,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [tidying-the-house](tidying-the-house.md): the server as a driver, circles of imports, shared durations, and how little dead code there was.
 - [a-newcomers-walk](a-newcomers-walk.md): the manual followed without the source, what held, and what misled.
 - [audit-runs](audit-runs.md): the audit's runs up to version 0.2.
+- [plain-use-of-0.3](plain-use-of-0.3.md): the twins, old programs, fresh installs and the new features together.
 - [final-measurements](final-measurements.md): every run behind the page on performance, and the spoilt ones.
 - [earlier-figures](earlier-figures.md): native workers and lost hosts, on earlier code.
 - [performance-of-0.2](performance-of-0.2.md): every measurement of speed up to version 0.2.
