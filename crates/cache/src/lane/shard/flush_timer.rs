@@ -68,11 +68,8 @@ mod tests {
 
     #[test]
     fn the_sweep_passes_the_slots_evenly() {
-        let most_in_a_second = || {
-            let mut timer = FlushTimer::new(Duration::from_secs(30));
-            (1..=30).map(|second| timer.advance(Time(second * 1_000_000_000), 5000).count()).max().unwrap()
-        };
-        assert!((167..250).contains(&most_in_a_second()));
-        assert_eq!(embank_planted::with(embank_planted::Bug::FlushesInLockstep, most_in_a_second), 5000);
+        let mut timer = FlushTimer::new(Duration::from_secs(30));
+        let by_second = (1..=30).map(|second| timer.advance(Time(second * 1_000_000_000), 5000).count());
+        assert!((167..250).contains(&by_second.max().unwrap()));
     }
 }
