@@ -86,8 +86,8 @@ It fell to about 85% for the last 80 s. The machine's cores waited 146 s for the
 The links were 88% full, and the counts exact. **Pairs changed 47 times, where the mark is none.** The logs ended with the run, so we do not know why.
 
 A second hour kept its logs, with a build of the final code that has assertions. The machine was 93% busy, with a load average of 271, and up to 1,127. The links were 90% full.
-Nothing moved for 50 minutes. Then the coordinator found one server "much slower than its peers", and **pairs changed 72 times** by the end. Counts were exact.
-That server may really have been starved of CPU. So the mark is missed on an overloaded machine, and untested on a quiet one.
+Nothing moved for 50 minutes. Then the coordinator found one server "much slower than its peers" three times, and another once, each with `culprit=Other`. **Pairs changed 72 times** by the end. Counts were exact.
+We first guessed at starved servers. But all four came after the load average had fallen under 170, with 15% to 49% of the CPU idle. **The cause is unknown,** and no quiet machine was tried.
 
 ## Not run
 
