@@ -8,8 +8,8 @@ A seed counts once all three of its tests have passed. No case failed. The mark 
 
 | PyTorch | Commit | Whole seeds | Drawn from |
 |---|---|--:|---|
-| The newest | `9afc272a` | 189 | 91000, 92000 and 93000 on |
-| 2.6 | `9afc272a` | 101 | 82000 on |
+| The newest | `9afc272a` | 288 | 91000, 92000 and 93000 on |
+| 2.6 | `9afc272a` | 175 | 82000 on |
 | 2.6 | `9b501407` | 100 | 81000 to 81099 |
 | The newest | `d0dd4807` | None, but 365 single cases | 90000 to 90999 |
 
