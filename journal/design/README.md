@@ -108,6 +108,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [young-storm](young-storm.md): why the hot-row storm misses its mark in the first 600 steps.
 - [twin-test](twin-test.md): random jobs beside plain PyTorch, what they found, and what they catch.
 - [simulating-the-rules](simulating-the-rules.md): checking expiry, loads and outside writes in the simulator.
+- [last-seeds-and-fuzzing](last-seeds-and-fuzzing.md): a cheaper simulator, and what it and the fuzzers found in the final code.
 - [tests-changed-with-the-new-rules](tests-changed-with-the-new-rules.md): a second reading of the tests that were rewritten or deleted.
 - [last-second-reading](last-second-reading.md): two losses in prunes beside partial checkpoints, and three checks that came back.
 - [tests-changed-with-the-flat-step](tests-changed-with-the-flat-step.md): the same for the new wire, lanes and PyTorch path.
