@@ -23,7 +23,7 @@ Of them 1,706 fetched rows from disk: 804 with slow reads, 522 with failed ones,
 | Failure | Cause |
 |---|---|
 | `loads`, 1700000145: "needless" | The checker. It took a generation for announced once the backup had applied it, 0.2 s before the slow primary did and the loader was told. It now goes by serving primaries, and the seed is pinned |
-| `half-broken`, 1700000913: "false alarm: unrepeatable events" | **Open, and not traced.** The job gave the bits of its calm run, but a host counted an unrepeatable event. It has no test or known issue |
+| `half-broken`, 1700000913: "false alarm: unrepeatable events" | **Open.** An operator accepted a shard's loss while the job's last drain waited. Hosts left that round, and rightly counted it. But the drain returned without `HistoryChanged`, so the checker took the run for uncut. The bits were those of the calm run. Either such a drain should raise, or the checker should go by the history. It has no test or known issue |
 
 Another 5,000 or so, from 1500000000 to 1540000199, ran on the day's earlier code. They found [one bug](../bugs/jobs/bits-after-a-drain-depended-on-timing.md), which the final code has fixed.
 
