@@ -91,7 +91,7 @@ The latest figure for each mark. Bold figures miss it. The final product code is
 | Ten minutes for each changed decoder | 15 targets, with no failure. **A manifest gained a field afterwards** |
 | `f32` and `int8` digests of `ab2880d4`; stored data of formats 4 to 8 | In `make test`. Jobs that mix exact and leased tables [may differ](design/following-the-bottleneck.md) |
 | `crates/` under 76,933 lines; the layer about 6,000 | **103,000; 12,200** |
-| `.ci/run` in under 15 minutes; `make check` in 3 | 14 to **17;** 1 to **4** on a crowded machine |
+| `.ci/run` in under 15 minutes; `make check` in 3 | 12.4; 1 to **4** on a crowded machine |
 | A changelog of 1,000 words; a manual of 25,000 | 980; **28,000** |
 | Restructurings; no circle of over three files | A to D, and most of E and F; **`shard` has one of 22, and the cache's lane one of 21** |
 
@@ -106,7 +106,6 @@ None of these has a test that is expected to fail.
 - [The second reading](design/last-second-reading.md) lists two more doubts about restores.
 - A free-running step of 1.2 million new ids under a `min_count` takes a quarter longer than under `ab2880d4`.
 - The first step after a drained save reads table by table: 234 ms of CPU against 55, with 400 tables.
-- [The cause](bugs/cluster/returning-server-caused-thousands-of-handovers.md) that we found for `benchmarks control`'s failure is fixed, but that benchmark has not run since.
 - A save from before the first step claims the optimizer's unfrozen tables that nobody has trained yet, even if another job trains one later.
 - A bad path between two servers alone, or between one server and the trainers, is not found. Under `in_backward`, `top` takes the all-reduce for loading.
 - Each new table still takes its own call to the coordinator.

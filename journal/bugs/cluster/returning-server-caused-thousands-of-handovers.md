@@ -19,6 +19,8 @@ The search starts from all the busiest servers at once. In a model of the coordi
 | 480, 30 | 70 | 16 |
 | 1,200, 40 | 156 | 30 |
 
+In one run of `benchmarks control --restarts 3`, on another machine than the 89 s, a restart then took 9.6 s.
+
 ## The test
 
 `a_server_that_returns_empty_gets_its_primaries_by_one_handover_each` in `crates/placement/tests/decisions.rs`.
