@@ -213,6 +213,8 @@ impl TransferService {
                 outcome.inspect_err(|_| self.end(id))
             }
             TransferRequest::Load { table, rows } => {
+                // A block may need no entry, and a replica that is behind must not be the judge of that.
+                primary.submit(LogEntry::Epoch).map_err(refused)?;
                 loading::load(&*primary, table, &RowBlock::from_bytes(rows)).map(|()| TransferReply::Done)
             }
             TransferRequest::Undo { job: id, tables, mark } => {
