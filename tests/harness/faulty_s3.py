@@ -17,7 +17,8 @@ class FaultyS3(http.server.ThreadingHTTPServer):
     """As much of S3 as embank uses, in memory, with one bucket of any name.
 
     `fault(method, key, stage)` may return a status, which is then the answer. The stage is "before" the
-    request has had its effect, or "after".
+    request has had its effect, or "after". `answer(method, key, query, body)` may return a status, a body and
+    headers, and the request then has no effect.
     """
 
     daemon_threads = True
@@ -29,6 +30,8 @@ class FaultyS3(http.server.ThreadingHTTPServer):
         self.lock = threading.Lock()
         self.bytes_a_second: int | None = None  # Of each download.
         self.fault: Callable[[str, str, str], int | None] = lambda *_: None
+        self.answer: Callable[..., tuple[int, bytes, dict[str, object]] | None] = lambda *_: None
+        self.ignores_conditions = False
         self.env = {
             "AWS_ENDPOINT": f"http://127.0.0.1:{self.server_port}",
             "AWS_ACCESS_KEY_ID": "tester",
@@ -56,8 +59,8 @@ class _Handler(http.server.BaseHTTPRequestHandler):
         key = unquote(url.path).lstrip("/").partition("/")[2]
         query = {name: it[0] for name, it in parse_qs(url.query, keep_blank_values=True).items()}
         body = self.rfile.read(int(self.headers.get("Content-Length") or 0))
-        answer = None
-        if not (status := self.server.fault(self.command, key, "before")):
+        answer, status = self.server.answer(self.command, key, query, body), None
+        if not answer and not (status := self.server.fault(self.command, key, "before")):
             with self.server.lock:
                 answer = self.carry_out(key, query, body)
             status = self.server.fault(self.command, key, "after")
@@ -88,6 +91,9 @@ class _Handler(http.server.BaseHTTPRequestHandler):
                 "<LastModified>2100-01-01T00:00:00.000Z</LastModified></Contents>"
                 for it in names
             )
+            deeper = (it for it in objects if it.startswith(prefix) and "/" in it[len(prefix) :])
+            for it in sorted({it[: it.index("/", len(prefix)) + 1] for it in deeper}):
+                listed += f"<CommonPrefixes><Prefix>{escape(it)}</Prefix></CommonPrefixes>"
             return 200, f"<ListBucketResult>{listed}</ListBucketResult>".encode(), {}
         if "delete" in query:
             names = re.findall("<Key>(.*?)</Key>", body.decode())
@@ -110,7 +116,8 @@ class _Handler(http.server.BaseHTTPRequestHandler):
             objects[key] = b"".join(parts[number] for number in sorted(parts))
             return 200, b"<Result><ETag>whole</ETag></Result>", {}
         if self.command == "PUT":
-            if self.headers.get("If-None-Match") == "*" and key in objects:
+            is_conditional = self.headers.get("If-None-Match") == "*" and not self.server.ignores_conditions
+            if is_conditional and key in objects:
                 return 412, b"<Error><Code>PreconditionFailed</Code></Error>", {}
             objects[key] = body
             return 200, b"", tag

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use embank_checkpoint::manifest::{self, Checkpoint, ROWS};
 use embank_checkpoint::row_file;
-use embank_checkpoint::{Location, WriteLock};
+use embank_checkpoint::{INVITATION, Location, WriteLock};
 use embank_rows::ShardId;
 use embank_shard::RowBlock;
 use embank_wire::transfer::RowFile;
@@ -245,20 +245,23 @@ fn remove_old(
         kept.push(checkpoint.map_err(refuse)?);
     }
     keep_last_whole(&mut old, &mut kept);
+
+    lock.renew()?;
+    let mut gone = void.into_iter().chain(old.iter().map(|it| it.0));
+    gone.try_for_each(|id| manifest::remove(location, id, &notes))?;
+    // A restore may have begun since the holds were read, and still have found its manifest.
+    let (held, first_back) = (location.held_checkpoints()?, kept.len());
+    kept.extend(old.extract_if(.., |(id, it)| held.contains(id) && it.is_ok()).flat_map(|it| it.1));
+    keep_last_whole(&mut old, &mut kept);
+    kept[first_back..].iter().rev().try_for_each(|checkpoint| checkpoint.put_back(location, lock))?;
+
+    let mut pruned = PruneSummary { checkpoints: old.iter().map(|it| it.0).collect(), bytes: 0 };
     let needed: BTreeSet<_> = kept.iter().flat_map(Checkpoint::files).map(|file| &file.name).collect();
     let released: BTreeSet<_> =
         old.iter().flat_map(|(_, old)| old).flat_map(Checkpoint::files).map(|file| &file.name).collect();
-
-    lock.renew()?;
-    let mut pruned = PruneSummary::default();
-    void.into_iter().try_for_each(|id| manifest::remove(location, id, &notes))?;
-    for &(id, _) in &old {
-        manifest::remove(location, id, &notes)?;
-        pruned.checkpoints.push(id);
-    }
+    let is_ours = |name: &str| name.ends_with(".rows") || name.ends_with(INVITATION);
     let is_needless = |name| !needed.contains(name) && (released.contains(name) || abandoned.contains(name));
-    let needless =
-        Vec::from_iter(files.iter().filter(|file| file.name.ends_with(".rows") && is_needless(&file.name)));
+    let needless = Vec::from_iter(files.iter().filter(|file| is_ours(&file.name) && is_needless(&file.name)));
     let pool = TaskPool { show_progress: false, interrupted };
     pool.run("prune", needless.len(), REMOVALS_AT_ONCE, |number, _| location.remove(&needless[number].name))?;
     pruned.bytes = needless.iter().map(|file| file.bytes).sum();

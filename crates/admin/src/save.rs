@@ -146,16 +146,16 @@ impl Transfers {
         needed: Option<&Needed>,
     ) -> Result<Option<Checkpoint>> {
         let created = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-        let earlier = latest_readable(location)?;
+        let earlier = readable_in_force(location, needed)?;
         // A job saves for the sake of its own tables, which are there.
-        let superseded = earlier.as_ref().filter(|_| needed.is_none());
+        let superseded = earlier.first().filter(|_| needed.is_none());
         let check_supersedes = |names: Vec<&str>| {
             superseded.map_or(Ok(()), |earlier| self.check_supersedes(location, earlier, &names))
         };
         check_supersedes(at_first.tables.iter().map(|table| &*table.name).collect())?;
         // Whether it has been restored since cannot be told from the tables, which a trainer may have made or imported.
         let is_apart = |it: &&Checkpoint| it.cluster != self.id || it.history < at_first.last_loss;
-        if let Some(Checkpoint { id, cluster, .. }) = earlier.as_ref().filter(is_apart) {
+        for Checkpoint { id, cluster, .. } in earlier.iter().filter(is_apart) {
             location.hold(*id)?;
             let why = if *cluster == self.id {
                 "a loss has been accepted since"
@@ -185,19 +185,10 @@ impl Transfers {
         let base = base.filter(|base| can_add_to(base, &catalog) && !base.tables.iter().any(is_left_out));
         let prefix = format!("{ROWS}/{created}-{:08x}-", embank_link::random::<u32>());
         let id = latest.unwrap_or_default() + 1;
-        let (earlier, is_behind) =
-            (earlier.as_ref().filter(|it| !is_apart(it) && !replaces_earlier), AtomicBool::default());
-        let mut save = Save {
-            transfers: self,
-            location,
-            id,
-            catalog,
-            base,
-            earlier,
-            is_behind,
-            prefix,
-            is_direct: !relay,
-        };
+        let earlier = earlier.iter().filter(|it| !is_apart(it) && !replaces_earlier);
+        let earlier = earlier.map(|checkpoint| Earlier { checkpoint, is_ahead: false.into() }).collect();
+        let mut save =
+            Save { transfers: self, location, id, catalog, base, earlier, prefix, is_direct: !relay };
 
         let written = save.write_passes(created, needed.is_some());
         let written = written.and_then(|new| {
@@ -211,7 +202,7 @@ impl Transfers {
         // A table may have been dropped meanwhile, to make room for its restore.
         let written = written.and_then(|new| {
             check_supersedes(new.tables.iter().map(|table| &*table.name).collect())?;
-            save.hold_unless_superseded(&new).map(|()| new)
+            save.earlier.iter().try_for_each(|it| save.hold_unless_superseded(it, &new)).map(|()| new)
         });
         // A lost lock comes first, since it explains any file that has gone missing.
         let written = lock.renew().and(written);
@@ -298,20 +289,20 @@ impl Transfers {
     }
 }
 
-/// The latest manifest that is not damaged. One that cannot be read just now is an error, since it may need a hold.
-fn latest_readable(location: &Location) -> Result<Option<Checkpoint>> {
-    for id in manifest::ids(location)?.into_iter().rev() {
-        match Checkpoint::read(location, id) {
-            Err(Error::Refused(Cause::File { fault: FileFault::Damaged | FileFault::Missing, .. })) => {}
-            read => {
-                let advice = "Try again, or if only that manifest stays unreadable, move it away";
-                return read
-                    .map(Some)
-                    .map_err(|error| error.reword_file_error(|why| format!("{why}. {advice}")));
-            }
-        }
-    }
-    Ok(None)
+/// The checkpoints that a restore would take the `needed` tables from, or else all tables, but for damaged manifests.
+///
+/// One that cannot be read just now is an error, since it may need a hold.
+fn readable_in_force(location: &Location, needed: Option<&Needed>) -> Result<Vec<Checkpoint>> {
+    let wanted = needed.map(|needed| Vec::from_iter(needed.0.iter().map(|(name, ..)| name.as_str())));
+    let readable = Checkpoint::each_before(location, u64::MAX)?.filter(|read| {
+        !matches!(
+            read,
+            Err(Error::Refused(Cause::File { fault: FileFault::Damaged | FileFault::Missing, .. }))
+        )
+    });
+    let advice = "Try again, or if only that manifest stays unreadable, move it away";
+    Checkpoint::in_force(readable, wanted.as_deref())
+        .map_err(|error| error.reword_file_error(|why| format!("{why}. {advice}")))
 }
 
 fn can_add_to(base: &Checkpoint, catalog: &Catalog) -> bool {
@@ -330,13 +321,18 @@ struct Save<'a> {
     id: u64,
     catalog: Catalog,
     base: Option<Checkpoint>,
-    /// The latest checkpoint so far, unless that is held already or is to go.
-    earlier: Option<&'a Checkpoint>,
-    /// Whether some shard's log lacks what `earlier` has of it.
-    is_behind: AtomicBool,
+    /// The checkpoints that are in force so far, but for those that are held already or are to go.
+    earlier: Vec<Earlier<'a>>,
     /// How the names of this checkpoint's own files start.
     prefix: String,
     is_direct: bool,
+}
+
+struct Earlier<'a> {
+    /// With only the tables whose latest rows it has.
+    checkpoint: &'a Checkpoint,
+    /// Whether it has some part of a shard's log that the shard lacks.
+    is_ahead: AtomicBool,
 }
 
 impl Save<'_> {
@@ -357,24 +353,28 @@ impl Save<'_> {
     }
 
     /// Whoever has dropped a table, or has brought old disks back, may be about to restore what `new` lacks.
-    fn hold_unless_superseded(&self, new: &Checkpoint) -> Result<()> {
-        let Some(earlier) = self.earlier else { return Ok(()) };
+    fn hold_unless_superseded(&self, earlier: &Earlier<'_>, new: &Checkpoint) -> Result<()> {
+        let Earlier { checkpoint: earlier, is_ahead } = earlier;
         let successor = |old: &SavedTable| new.tables.iter().find(|it| it.name == old.name);
         let is_imported = |id| self.catalog.table(id).is_some_and(|it| it.is_imported);
         // A restore of all tables gives them new ids.
         let is_restored = |id| new.history > earlier.history && is_imported(id);
-        // Each with how it was replaced, so that a roll-back does not use up the hold of a table that is emptied.
         let replaced = BTreeSet::from_iter(earlier.tables.iter().filter_map(|old| {
             let it = successor(old).filter(|it| it.id != old.id && !is_restored(it.id))?;
             Some((&old.name, is_imported(it.id), it.rows < old.rows / 2))
         }));
         let id = earlier.id;
-        let why = if self.is_behind.load(Relaxed) || new.history < earlier.history {
+        let why = if is_ahead.load(Relaxed) || new.history < earlier.history {
             self.location.hold(id)?;
             "it has updates that the cluster lacks".to_owned()
         } else if let Some(table) = earlier.tables.iter().find(|old| successor(old).is_none()) {
             self.location.hold(id)?;
             format!("its table {:?} has been dropped, is closed, or is not the saving job's", table.name)
+        } else if let Some((name, ..)) =
+            replaced.iter().find(|&&(_, is_imported, has_shrunk)| !is_imported || has_shrunk)
+        {
+            self.location.hold(id)?;
+            format!("its table {name:?} has been replaced")
         } else if let Some((name, ..)) = replaced.first()
             // Tables that are imported afresh every hour must not keep a day's checkpoints.
             && self.location.hold_once(id, frame::checksum(format!("replaced {replaced:?}").as_bytes()))?
@@ -394,6 +394,9 @@ impl Save<'_> {
     fn write_passes(&mut self, created: u64, needs_all: bool) -> Result<Checkpoint> {
         // The tables that were there at the start. One that has come since need not be in the checkpoint.
         let names = BTreeSet::from_iter(self.catalog.tables.iter().map(|table| table.name.clone()));
+        if self.is_direct {
+            self.location.invite(&self.prefix)?;
+        }
         let mut passes = 1;
         loop {
             let (checkpoint, dropped) = self.write_rows(created)?;
@@ -524,10 +527,11 @@ impl Save<'_> {
                 if is_reset && !snapshot_info.is_whole {
                     return Ok(None);
                 }
-                if let Some(saved) = self.earlier.and_then(|it| it.shards.get(shard.0 as usize)) {
+                for Earlier { checkpoint, is_ahead } in &self.earlier {
+                    let Some(saved) = checkpoint.shards.get(shard.0 as usize) else { continue };
                     let is_forked =
                         snapshot_info.lineage.mark_at(saved.position).is_some_and(|it| it != saved.mark);
-                    self.is_behind.fetch_or(is_forked || snapshot_info.position < saved.position, Relaxed);
+                    is_ahead.fetch_or(is_forked || snapshot_info.position < saved.position, Relaxed);
                 }
                 let name = format!("{}shard-{:05}-{:08x}.rows", self.prefix, shard.0, job.id.0 as u32);
                 let (file, dropped) = job.write(self.location, name, self.is_direct, on_progress)?;

@@ -8,8 +8,11 @@
 //! - its restore left out a table that the cluster lacks;
 //! - it is the last of another cluster, or the last before an accepted loss, or has updates that the cluster's disks
 //!   lack;
-//! - it is the last before a table was dropped, closed or replaced. A repeat of the same replacement, as by an hourly import,
-//!   holds no further one that day. Nor does `embank.torch.save` hold any in its own folder.
+//! - it is the last before a table was dropped, closed or replaced. A table that is imported again and again, with at least
+//!   half of its rows, holds only one a day. `embank.torch.save` holds none in its own folder.
+//!
+//! A restore adds its hold and then looks for the manifest. A prune removes the manifest and then looks for holds, before
+//! it removes any rows. So of two that race, either the restore fails before it begins, or the prune puts the manifest back.
 
 use std::collections::BTreeSet;
 use std::sync::mpsc::{RecvTimeoutError, channel};
@@ -19,7 +22,7 @@ use bytes::Bytes;
 use embank_wire::{Cause, FileFault};
 
 use crate::location::{FileInfo, Location};
-use crate::manifest::ABANDONED_AFTER;
+use crate::manifest::{self, ABANDONED_AFTER};
 use crate::{Error, Result};
 
 const PREFIX: &str = "restoring-";
@@ -57,7 +60,9 @@ impl Location {
                     let _ = add(own_key);
                 }
             });
-            restore().inspect_err(|error| self.note_interrupt(error))
+            self.check_not_pruned(ids)
+                .and_then(|()| restore())
+                .inspect_err(|error| self.note_interrupt(error))
         });
         // A store that has just timed out would only do so again.
         let is_out_of_reach =
@@ -88,6 +93,14 @@ impl Location {
             }
         }
         Ok(held)
+    }
+
+    fn check_not_pruned(&self, ids: &[u64]) -> Result<()> {
+        let left = manifest::ids(self)?;
+        ids.iter().find(|id| !left.contains(id)).map_or(Ok(()), |&id| {
+            let (url, latest) = (self.to_string(), left.last().copied());
+            Err(Cause::CheckpointNotFound { url, checkpoint: Some(id), latest }.into())
+        })
     }
 
     fn add_hold(&self, stem: &str) -> Result<()> {

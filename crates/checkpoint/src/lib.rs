@@ -15,7 +15,7 @@ pub mod safetensors;
 mod service;
 
 use embank_wire::{Error, Result};
-pub use location::{CheckpointRoots, FileInfo, Location, Upload, interrupt};
+pub use location::{CheckpointRoots, FileInfo, INVITATION, Location, Upload, interrupt};
 pub use lock::WriteLock;
 pub use manifest::Checkpoint;
 pub use moment::TableMoment;

@@ -38,6 +38,7 @@ impl Location {
         interrupted: fn() -> bool,
         write: impl FnOnce(&WriteLock<'_>) -> Result<T>,
     ) -> Result<T> {
+        self.check_exclusive()?;
         let lock = &WriteLock::acquire(self, interrupted)?;
         std::thread::scope(|scope| {
             let (until_done, done) = channel::<()>();

@@ -35,6 +35,8 @@ const FORMAT: u32 = 3;
 const FORMAT_OF_EXACT_ADAM: u32 = 4;
 /// The same, for a release that reads only up to [`FORMAT_OF_EXACT_ADAM`].
 const FORMAT_OF_UNCORRECTED_ADAM: u32 = 5;
+/// Such a release would also take a [partial](Checkpoint::is_partial) checkpoint for a whole one, and prune for its sake.
+const FORMAT_OF_PARTIAL: u32 = 5;
 
 /// A file that no manifest names may belong to a checkpoint that is still being taken, until it is this old.
 pub const ABANDONED_AFTER: Duration = Duration::from_secs(24 * 3600);
@@ -200,22 +202,36 @@ impl Checkpoint {
     /// As [`Self::load`], but with no `id` a [partial](Self::is_partial) one is followed by those that have the latest rows of
     /// other tables, back to the last of the whole cluster or until all the `wanted` are found. Each keeps only such tables.
     pub fn load_in_force(location: &Location, id: Option<u64>, wanted: Option<&[&str]>) -> Result<Vec<Self>> {
-        let mut found = vec![Self::load(location, id)?];
-        if id.is_some() || !found[0].is_partial {
-            return Ok(found);
+        let first = Self::load(location, id)?;
+        if id.is_some() {
+            return Ok(vec![first]);
         }
-        let (latest, notes) = (found[0].id, unconfirmed(location)?);
-        let mut names = BTreeSet::from_iter(found[0].tables.iter().map(|table| table.name.clone()));
-        let mut is_partial = true;
-        for id in ids(location)?.into_iter().rev().filter(|&id| id < latest) {
+        let earlier = Self::each_before(location, first.id)?;
+        Self::in_force(std::iter::once(Ok(first)).chain(earlier), wanted)
+    }
+
+    /// Reads the checkpoints with numbers below `end` one by one, the latest first.
+    pub fn each_before(location: &Location, end: u64) -> Result<impl Iterator<Item = Result<Self>>> {
+        let (ids, notes) = (ids(location)?, unconfirmed(location)?);
+        let read = move |id| (!is_void(location, id, &notes)?).then(|| Self::read(location, id)).transpose();
+        Ok(ids.into_iter().rev().filter(move |&id| id < end).map(read).filter_map(Result::transpose))
+    }
+
+    /// Takes from `latest_first` what [`Self::load_in_force`] describes.
+    pub fn in_force(
+        latest_first: impl Iterator<Item = Result<Self>>,
+        wanted: Option<&[&str]>,
+    ) -> Result<Vec<Self>> {
+        let (mut found, mut names) = (Vec::new(), BTreeSet::new());
+        for checkpoint in latest_first {
+            let mut checkpoint = checkpoint?;
+            checkpoint.tables.retain(|table| names.insert(table.name.clone()));
+            let is_partial = checkpoint.is_partial;
+            if found.is_empty() || !checkpoint.tables.is_empty() {
+                found.push(checkpoint);
+            }
             if !is_partial || wanted.is_some_and(|wanted| wanted.iter().all(|&name| names.contains(name))) {
                 break;
-            }
-            if !is_void(location, id, &notes)? {
-                let mut earlier = Self::read(location, id)?;
-                earlier.tables.retain(|table| names.insert(table.name.clone()));
-                is_partial = earlier.is_partial;
-                found.extend(Some(earlier).filter(|it| !it.tables.is_empty()));
             }
         }
         Ok(found)
@@ -352,6 +368,12 @@ impl Checkpoint {
         location.remove(&note).and(outcome)
     }
 
+    /// Writes the manifest again, for a prune that has just removed it and has yet to remove any of its files.
+    pub fn put_back(&self, location: &Location, lock: &WriteLock<'_>) -> Result<()> {
+        lock.renew()?;
+        location.publish(&name(self.id), self.text().into()).map(drop)
+    }
+
     /// Whether a manifest counts although it may have appeared after its writer had lost the lock.
     ///
     /// Only a later checkpoint lets a prune take this one's files. Without one it has to stay, since a prune may have
@@ -392,7 +414,7 @@ impl Checkpoint {
             optimizer if optimizer.is_exact_adam() => FORMAT_OF_EXACT_ADAM,
             _ => FORMAT,
         });
-        let format = formats.max().unwrap_or(FORMAT);
+        let format = formats.fold(if self.is_partial { FORMAT_OF_PARTIAL } else { FORMAT }, u32::max);
         format!("{{\"format\": {format}, \"checksum\": {checksum}, \"checkpoint\": {checkpoint}}}\n")
     }
 }

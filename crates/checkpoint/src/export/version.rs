@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Dtype;
 use super::index::{seal, unseal};
-use crate::{FileInfo, Location, Result};
+use crate::{FileInfo, INVITATION, Location, Result};
 
 /// The folder that holds all but the manifests.
 pub const FILES: &str = "files";
@@ -142,7 +142,7 @@ impl Version {
         let needed = BTreeSet::from_iter(self.files().map(|file| &file.name));
         let number_of = |name: &str| name[FILES.len() + 1..].split_once('-')?.0.parse::<u64>().ok();
         for FileInfo { name, .. } in location.list(FILES)? {
-            let is_ours = name.ends_with(".rows") || name.ends_with("-dense.safetensors");
+            let is_ours = [".rows", "-dense.safetensors", INVITATION].iter().any(|it| name.ends_with(it));
             if is_ours && number_of(&name).is_some_and(|it| it <= self.number) && !needed.contains(&name) {
                 location.remove(&name)?;
             }

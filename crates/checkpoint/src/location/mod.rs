@@ -2,9 +2,11 @@
 
 mod folder;
 pub mod interrupt;
+mod invitation;
 mod no_links;
 mod roots;
 mod s3;
+mod s3_answers;
 
 use std::fmt;
 use std::io;
@@ -17,6 +19,7 @@ use bytes::Bytes;
 use embank_wire::{Cause, FileFault};
 
 use self::interrupt::Interrupt;
+pub use self::invitation::INVITATION;
 pub use self::roots::CheckpointRoots;
 use crate::{Error, Result};
 
@@ -29,6 +32,8 @@ pub struct Location {
     url: Url,
     backend: Box<dyn Backend>,
     interrupt: Arc<Interrupt>,
+    /// Whether a server has opened it for a caller.
+    is_for_caller: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -54,6 +59,10 @@ trait Backend: Send + Sync {
     fn create(&self, name: &str, most_bytes: u64) -> io::Result<Box<dyn FileWriter>>;
     /// Makes a small file appear whole and durable, or fails with `AlreadyExists`.
     fn publish(&self, name: &str, contents: Bytes) -> io::Result<()>;
+    /// Fails if `publish` would replace a file.
+    fn check_exclusive(&self) -> io::Result<()> {
+        Ok(())
+    }
     fn size(&self, name: &str) -> io::Result<u64>;
     fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes>;
     /// A whole file, which is mapped if it can be.
@@ -89,6 +98,7 @@ impl Location {
 
     fn open_within(url: &str, roots: Option<CheckpointRoots>) -> Result<Self> {
         let (url, interrupt) = (Url::parse(url)?, Arc::<Interrupt>::default());
+        let is_for_caller = roots.is_some();
         let backend: Box<dyn Backend> = match &url {
             Url::Folder(path) => Box::new(folder::Folder { path: path.clone(), roots }),
             Url::S3 { bucket, prefix } => Box::new(
@@ -96,7 +106,7 @@ impl Location {
                     .map_err(|cause| failed("open", &url, cause))?,
             ),
         };
-        Ok(Self { url, backend, interrupt })
+        Ok(Self { url, backend, interrupt, is_for_caller })
     }
 
     /// Has this thread ask `interrupted` while it waits for S3. After a yes, no thread waits long for this location again.
@@ -124,6 +134,9 @@ impl Location {
 
     /// The same for a file that may come to about so many bytes.
     pub fn create_large(&self, name: &str, most_bytes: u64) -> Result<Upload> {
+        if self.is_for_caller {
+            self.check_invited(name)?;
+        }
         let writer = self.attempt("create", name, |backend| backend.create(name, most_bytes))?;
         Ok(Upload { path: self.path(name), writer })
     }
@@ -138,6 +151,10 @@ impl Location {
                 format!("it would take {length} bytes, and no more than {MAX_SMALL_BYTES} are read back");
             return Err(failed("write", self.path(name), io::Error::other(why)));
         }
+        // Holds are empty files, so what is in such a store can still be restored safely.
+        if length > 0 {
+            self.check_exclusive()?;
+        }
         self.attempt("write", name, |backend| match backend.publish(name, contents.clone()) {
             // S3 and NFS repeat a request whose answer was lost, and the repeat then finds the first one's file.
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
@@ -146,6 +163,11 @@ impl Location {
             }
             result => result.map(|()| true),
         })
+    }
+
+    /// Refuses a store in which two writers could both publish under one name.
+    pub(crate) fn check_exclusive(&self) -> Result<()> {
+        self.backend.check_exclusive().map_err(|cause| failed("write", &self.url, cause))
     }
 
     /// The length of a file.
@@ -209,6 +231,11 @@ impl Location {
     pub fn damaged(&self, name: &str, why: impl fmt::Display) -> Error {
         let path = self.path(name);
         Cause::File { detail: format!("{path} is damaged: {why}"), fault: FileFault::Damaged, path }.into()
+    }
+
+    /// Whether it is `folder` or lies under it, wherever links lead.
+    pub fn is_within(&self, folder: &Path) -> bool {
+        folder.canonicalize().is_ok_and(|folder| roots::contains(&Url::Folder(folder), &self.url))
     }
 
     /// The absolute URL of a file.
@@ -298,8 +325,8 @@ impl Url {
                         .into(),
                 ));
             }
-            None => url,
-            Some(("file", path)) if path.starts_with('/') => path,
+            None => url.into(),
+            Some(("file", path)) if path.starts_with('/') => decode(path)?,
             Some(("s3", rest)) => {
                 let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
                 let is_plain = |c: char| c.is_ascii_alphanumeric() || "-._".contains(c);
@@ -321,7 +348,7 @@ impl Url {
                 )));
             }
         };
-        let path = std::path::absolute(Path::new(path));
+        let path = std::path::absolute(path);
         path.map(Self::Folder)
             .map_err(|cause| Error::Invalid(format!("{url:?} is not a folder's path: {cause}")))
     }
@@ -334,6 +361,18 @@ impl fmt::Display for Url {
             Self::S3 { bucket, prefix } => write!(f, "s3://{bucket}/{prefix}"),
         }
     }
+}
+
+/// The folder that the `path` of a `file://` URL names. One with the escapes in its name may hold the saves that are meant.
+fn decode(path: &str) -> Result<PathBuf> {
+    let decoded = percent_encoding::percent_decode_str(path).decode_utf8();
+    let decoded = decoded.map_err(|why| Error::Invalid(format!("cannot decode file://{path}: {why}")))?;
+    if decoded != path && Path::new(path).exists() {
+        return Err(Error::Invalid(format!(
+            "file://{path} names {decoded:?}, but there is also {path:?}: give the one that you mean as a plain path"
+        )));
+    }
+    Ok(decoded.into_owned().into())
 }
 
 /// Whether the last part of `path` could be a URL's scheme. The rest may be a working folder that was put before it.

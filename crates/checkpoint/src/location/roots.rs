@@ -61,7 +61,7 @@ impl CheckpointRoots {
     }
 }
 
-fn contains(root: &Url, url: &Url) -> bool {
+pub(super) fn contains(root: &Url, url: &Url) -> bool {
     match (root, url) {
         (Url::Folder(root), Url::Folder(path)) => {
             resolve(root).zip(resolve(path)).is_some_and(|(root, path)| path.starts_with(root))
@@ -115,25 +115,43 @@ mod tests {
         let top = tempfile::tempdir().unwrap();
         let at = |path: &str| format!("{}/{path}", top.path().display());
         std::fs::create_dir(at("elsewhere")).unwrap();
-        for name in ["elsewhere/secret", "elsewhere/begun"] {
+        for name in ["elsewhere/secret", "elsewhere/1-a-begun"] {
             std::fs::write(at(name), "secret").unwrap();
         }
         let roots = CheckpointRoots::new(&[at("allowed")]).unwrap();
-        let location = roots.open(&at("allowed"), ["rows/begun", "rows/new", "rows/secret"]).unwrap();
-        let begun = location.create("rows/begun").unwrap();
+        let location = roots.open(&at("allowed"), ["rows/1-a-begun", "rows/1-a-new", "rows/secret"]).unwrap();
+        let caller = Location::open(&at("allowed")).unwrap();
+        caller.invite("rows/1-a-").unwrap();
+        let begun = location.create("rows/1-a-begun").unwrap();
 
         std::fs::rename(at("allowed/rows"), at("allowed/moved")).unwrap();
         symlink(at("elsewhere"), at("allowed/rows")).unwrap();
-        assert!(location.create("rows/new").is_err());
+        assert!(location.create("rows/1-a-new").is_err());
         assert!(location.size("rows/secret").is_err() && location.read("rows/secret", 0..6).is_err());
         drop(begun);
         assert_eq!(std::fs::read_dir(at("elsewhere")).unwrap().count(), 2);
 
         // A link that stays under the root is still followed.
         symlink("moved", at("allowed/inner")).unwrap();
-        location.create("inner/new").unwrap().finish().unwrap();
-        assert_eq!(location.size("inner/new").unwrap(), 0);
+        caller.invite("inner/1-a-").unwrap();
+        location.create("inner/1-a-new").unwrap().finish().unwrap();
+        assert_eq!(location.size("inner/1-a-new").unwrap(), 0);
         assert!(!location.exists("inner/absent").unwrap() && !location.exists("absent/absent").unwrap());
+    }
+
+    #[test]
+    fn only_invited_files_are_made() {
+        let top = tempfile::tempdir().unwrap();
+        let url = top.path().to_str().unwrap();
+        Location::open(url).unwrap().invite("rows/1-a-").unwrap();
+        let location = CheckpointRoots::new(&[url.into()]).unwrap().open(url, []).unwrap();
+        for name in
+            ["rows/1-b-0.rows", "rows/1-a-0/0.rows", "checkpoint-000001.json/rows/1-a-0.rows", "0.rows"]
+        {
+            assert!(location.create(name).is_err(), "{name}");
+        }
+        location.create("rows/1-a-0.rows").unwrap().finish().unwrap();
+        assert_eq!(std::fs::read_dir(url).unwrap().count(), 1);
     }
 
     #[test]

@@ -2,6 +2,7 @@
 //!
 //! A call fails once S3 has been silent for 30 s, or `AWS_TIMEOUT`. All parts of an upload but the last have one size.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -14,10 +15,12 @@ use object_store::{
     BackoffConfig, ClientConfigKey, MultipartUpload, ObjectStore, ObjectStoreExt, PutMode, PutPayloadMut,
     RetryConfig,
 };
+use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
 
 use super::interrupt::{INTERRUPT_CHECK_INTERVAL, Interrupt};
+use super::s3_answers::CheckingConnector;
 use super::{Backend, FileInfo, FileWriter};
 use crate::Error;
 
@@ -39,7 +42,12 @@ const NO_TIMEOUT: &str = "365days";
 const PROBE_INTERVAL: Duration = Duration::from_secs(10);
 const SLOWEST_UPLOAD_BYTES_PER_S: usize = 16 << 10;
 
+/// The buckets that have refused this process a second file of one name.
+static EXCLUSIVE: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
+
 pub(super) struct S3 {
+    /// With its endpoint.
+    bucket: String,
     /// Its requests fail once S3 has been silent for a while, and not because they take long.
     store: AmazonS3,
     /// For writes, during which S3 is silent until it has the last byte. They are timed by [`Watch`].
@@ -53,12 +61,11 @@ impl S3 {
     pub fn new(bucket: &str, prefix: &str, interrupt: Arc<Interrupt>) -> io::Result<Self> {
         // It is an error only if some other part of the process has chosen already.
         let _ = Arc::unwrap_or_clone(embank_link::crypto_provider()).install_default();
-        let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
+        let builder =
+            AmazonS3Builder::from_env().with_bucket_name(bucket).with_http_connector(CheckingConnector);
         let endpoints = [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint];
-        let names_http = endpoints
-            .iter()
-            .filter_map(|key| builder.get_config_value(key))
-            .any(|it| it.starts_with("http://"));
+        let endpoints = Vec::from_iter(endpoints.iter().filter_map(|key| builder.get_config_value(key)));
+        let names_http = endpoints.iter().any(|it| it.starts_with("http://"));
         let builder = if names_http { builder.with_allow_http(true) } else { builder };
         let backoff = BackoffConfig { max_backoff: LONGEST_BACKOFF, ..BackoffConfig::default() };
         let retry = RetryConfig { retry_timeout: RETRY_TIMEOUT, max_retries: 1000, backoff };
@@ -76,6 +83,7 @@ impl S3 {
             .enable_all()
             .build()?;
         Ok(Self {
+            bucket: format!("{endpoints:?}/{bucket}"),
             store,
             uploads: OnceLock::new(),
             uploads_builder,
@@ -181,6 +189,27 @@ impl Backend for S3 {
         let (path, bytes) = (self.path(name)?, contents.len());
         let put = self.uploads()?.put_opts(&path, contents.into(), PutMode::Create.into());
         self.waiter.wait(self.watch(name)?.send(bytes, put))?.map(drop)
+    }
+
+    fn check_exclusive(&self) -> io::Result<()> {
+        if EXCLUSIVE.lock().contains(&self.bucket) {
+            return Ok(());
+        }
+        let name = format!("probe-{:016x}", embank_link::random::<u64>());
+        let is_exclusive = match (0..2).try_for_each(|_| self.publish(&name, Bytes::from_static(b"probe"))) {
+            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
+            written_twice => written_twice.is_err(),
+        };
+        // An export needs no right to remove files.
+        let _ = self.remove(&name);
+        if !is_exclusive {
+            return Err(io::Error::other(
+                "this S3 server ignores conditional writes (If-None-Match), so one save could replace another. Use a \
+                 server that supports them, or a folder",
+            ));
+        }
+        EXCLUSIVE.lock().insert(self.bucket.clone());
+        Ok(())
     }
 
     fn size(&self, name: &str) -> io::Result<u64> {

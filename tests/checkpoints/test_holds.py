@@ -1,0 +1,98 @@
+"""No prune takes a checkpoint that somebody may be about to restore, or is restoring."""
+
+import json
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from trained import IDS, contents, train
+
+import embank
+import embank.torch
+from harness import NO_CACHE
+from harness.faulty_s3 import FaultyS3
+from harness.process import PATIENCE_S
+
+
+@pytest.fixture
+def client():
+    with embank.local(shards=1, cache=NO_CACHE) as client:
+        for name in "ads", "other":
+            train(client, 1, IDS[:100], name)
+        yield client
+
+
+def save_ads(client, url):
+    embank.torch.save_tables(embank.torch.Embedding(client.table("ads")), str(url))
+
+
+def end_holds(url):
+    for hold in url.glob("restoring-*"):
+        hold.unlink()
+
+
+def left_by_a_timer(client, url):
+    client.checkpoint(url)
+    embank.prune_checkpoints(url, keep=1)
+    return [it.id for it in embank.list_checkpoints(url)]
+
+
+def test_the_last_checkpoint_before_each_drop_of_a_day_stays(client, tmp_path):
+    for _ in range(3):
+        last = client.checkpoint(tmp_path).id
+        client.drop_table("ads")
+        train(client, 2, IDS[:100], "ads")
+        assert last in left_by_a_timer(client, tmp_path)
+
+
+def test_a_dropped_tables_checkpoint_stays_though_a_jobs_save_has_followed_it(client, tmp_path):
+    client.checkpoint(tmp_path)
+    save_ads(client, tmp_path)
+    end_holds(tmp_path)
+    client.drop_table("other")
+    assert left_by_a_timer(client, tmp_path) == [1, 3]
+
+
+def test_all_that_is_in_force_of_another_cluster_stays(client, tmp_path):
+    client.checkpoint(tmp_path)
+    save_ads(client, tmp_path)
+    end_holds(tmp_path)
+    with embank.local(shards=1, cache=NO_CACHE) as second:
+        train(second, 2, IDS[:100], "ads")
+        assert left_by_a_timer(second, tmp_path) == [1, 2, 3]
+
+
+def test_a_release_that_knows_no_partial_checkpoints_cannot_take_one_for_whole(client, tmp_path):
+    client.checkpoint(tmp_path)
+    save_ads(client, tmp_path)
+    # Release 0.2 reads up to format 4, and 0.3.0 up to 5.
+    assert [json.loads(it.read_text())["format"] for it in sorted(tmp_path.glob("checkpoint-*"))] == [3, 5]
+
+
+def test_a_prune_spares_a_checkpoint_whose_restore_began_during_its_first_removal(client, monkeypatch):
+    url, saved = "s3://models/saved", contents(client, "ads")
+    is_removing, is_reading, has_pruned = (threading.Event() for _ in range(3))
+    with FaultyS3() as s3, ThreadPoolExecutor() as pool:
+        for name, value in s3.env.items():
+            monkeypatch.setenv(name, value)
+        client.checkpoint(url)
+        train(client, 2, IDS[:100], "ads")
+        client.checkpoint(url, full=True)
+
+        def dawdle(method, key, query, body):
+            if "delete" in query and b"checkpoint-" in body:
+                is_removing.set()
+                is_reading.wait(PATIENCE_S)
+            elif method == "GET" and key.endswith(".rows") and is_removing.is_set():
+                is_reading.set()
+                has_pruned.wait(PATIENCE_S)
+
+        s3.answer = dawdle
+        prune = pool.submit(embank.prune_checkpoints, url, keep=1)
+        prune.add_done_callback(lambda _: has_pruned.set())
+        assert is_removing.wait(PATIENCE_S)
+        client.restore(url, checkpoint=1, overwrite=True)
+        prune.result()
+        assert contents(client, "ads") == saved
+        assert [it.id for it in embank.list_checkpoints(url)] == [1, 2]
+        s3.shutdown()
