@@ -17,6 +17,7 @@ use tonic::server::Grpc;
 use tonic::{Code, Status};
 use tonic_prost::ProstCodec;
 
+use super::health::HealthChecks;
 use super::messages::{
     InferRequest, InferResponse, ModelMetadata, ModelName, Parameter, ServerMetadata, Tensor, Verdict,
 };
@@ -55,17 +56,16 @@ pub(super) async fn answer(
     reader: &Reader,
     request: Request<Incoming>,
     permission: Result<(), Status>,
+    checks: HealthChecks,
 ) -> Response<Body> {
     let forwarded = request.headers().get(FORWARDED).and_then(|it| it.to_str().ok()?.parse().ok());
     let (call, uri) = (&Call { reader, forwarded, room: OnceLock::new() }, request.uri().clone());
     let is_ready = || !reader.versions.held().is_empty();
     let verdict = |value: u32| std::future::ready(Ok(Verdict { value }));
     let response = match (uri.path().trim_start_matches("/inference.GRPCInferenceService/"), permission) {
-        ("/grpc.health.v1.Health/Check", _) => {
-            unary(request, |()| verdict(if is_ready() { 1 } else { 2 })).await
-        }
-        ("ServerLive", _) => unary(request, |()| verdict(1)).await,
-        ("ServerReady", _) => unary(request, |()| verdict(is_ready().into())).await,
+        ("/grpc.health.v1.Health/Check", _) => checks.answer(request, if is_ready() { 1 } else { 2 }).await,
+        ("ServerLive", _) => checks.answer(request, 1).await,
+        ("ServerReady", _) => checks.answer(request, is_ready().into()).await,
         (_, Err(refusal)) => refusal.into_http(),
         ("ServerMetadata", _) => {
             let describe = async |()| {
@@ -82,6 +82,11 @@ pub(super) async fn answer(
         }
     };
     let Some(room) = call.room.get().cloned() else { return response };
+    holding(room, response)
+}
+
+/// Has `response` keep its `room` until it has been sent.
+pub(super) fn holding(room: Arc<OwnedSemaphorePermit>, response: Response<Body>) -> Response<Body> {
     let with_room = move |bytes| Bytes::from_owner(Unsent { bytes, _room: room.clone() });
     response.map(|body| Body::new(body.map_frame(move |frame| frame.map_data(&with_room))))
 }

@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use super::health::HealthChecks;
 use super::{Reader, calls};
 
 /// Further callers wait in the kernel's queue.
@@ -49,10 +50,13 @@ async fn serve_connection(reader: Arc<Reader>, stream: TcpStream, mut stopped: w
         return;
     };
     let is_proven = AtomicBool::new(reader.config.security.may_read(""));
+    let checks = HealthChecks::new();
     let service = service_fn(|request| {
         let (reader, permission) = (reader.clone(), calls::check_token(&reader, request.headers()));
         is_proven.fetch_or(permission.is_ok(), Relaxed);
-        async move { Ok::<_, Infallible>(calls::answer(&reader, request, permission).await) }
+        // Only callers without a token take turns.
+        let checks = if permission.is_ok() { HealthChecks::new() } else { checks.clone() };
+        async move { Ok::<_, Infallible>(calls::answer(&reader, request, permission, checks).await) }
     });
     let mut http = http2::Builder::new(TokioExecutor::new());
     http.timer(TokioTimer::new())

@@ -5,6 +5,7 @@
 
 mod calls;
 mod following;
+mod health;
 mod inputs;
 mod listening;
 mod lookup;
