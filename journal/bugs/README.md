@@ -303,6 +303,8 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### Security and misbehaving callers
 
+- [The workers' token could write among the operator's backups](cluster/workers-token-writes-among-backups.md)
+- [Health checks without a token filled a reader's memory](cluster/health-checks-fill-a-reader.md)
 - [Workers' connections used up a node's open files](cluster/connections-use-up-open-files.md)
 - [Every user of a machine could read its data folders](cluster/data-folders-open-to-all.md)
 - [etcd's password crossed the network in the clear](cluster/etcd-password-in-the-clear.md)
@@ -376,6 +378,9 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### Syncs, disk errors and formats
 
+- [`salvage` passed over a closed table](storage/salvage-skips-unfinished-tables.md)
+- [`salvage` was silent about a log whose end was missing](storage/salvage-misses-the-logs-end.md)
+- [`salvage` deleted log files of the last copy](storage/salvage-deletes-log-files.md)
 - [One bad block put all rows of a shard's only copy out of reach](storage/damaged-only-copy-had-no-salvage.md)
 - [A disk error often ended in a panic](storage/disk-error-ended-in-a-panic.md)
 - [The earlier build restored a table with another Adam](storage/earlier-build-misread-adam.md)
@@ -390,6 +395,11 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### Saving, restoring and object stores
 
+- [A `file://` URL named another folder](checkpoints/file-url-not-decoded.md)
+- [Another program's key with `//` failed every listing](checkpoints/foreign-key-fails-listings.md)
+- [One passing S3 error ended a save](checkpoints/passing-errors-under-other-statuses.md)
+- [A gateway's page was taken for an empty prefix](checkpoints/page-taken-for-a-listing.md)
+- [Two saves replaced each other on a store without conditional writes](checkpoints/store-ignores-conditional-writes.md)
 - [Checkpoints and deltas were wrong after a data folder was put back from a copy](checkpoints/checkpoint-after-a-folder-was-put-back.md)
 - [A checkpoint saved an accepted loss as if nothing had happened](checkpoints/checkpoint-hid-an-accepted-loss.md)
 - [A checkpoint was returned, and could never be restored](checkpoints/checkpoint-of-a-large-round-was-unreadable.md)
@@ -429,6 +439,10 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### Pruning
 
+- [Release 0.2 pruned for the sake of a partial checkpoint](checkpoints/old-prune-and-partial-manifests.md)
+- [A slow prune took the checkpoint that was being restored](checkpoints/prune-overtakes-a-restore.md)
+- [Holds went by the latest manifest alone](checkpoints/holds-go-by-one-manifest.md)
+- [The checkpoint before a day's second drop was pruned](checkpoints/second-drop-of-a-day.md)
 - [A trainer's own tables passed for a restore](checkpoints/new-tables-passed-for-a-restore.md)
 - [A failed restore's hold made a later import pass for a restore](checkpoints/old-hold-passes-for-a-restore.md)
 - [`--keep` deleted the sound checkpoints and kept those built on a damaged file](checkpoints/prune-keeps-damaged-checkpoints.md)

@@ -4,7 +4,7 @@ use std::error::Error as AnyError;
 use std::path::Path;
 
 use embank_shard::{Loader, LogEntry, RowBlock, SaveConfig, Shard, ShardConfig};
-use embank_store::{RealFs, Remains};
+use embank_store::{ReadOnlyFs, Remains};
 use embank_wire::{Cause, LogIndex, TableInfo};
 
 use crate::parts::{FILE_BYTES, ShardWriter};
@@ -14,7 +14,7 @@ use crate::{Error, Location, Result};
 /// What [`salvage`] has found.
 #[derive(Debug)]
 pub struct Salvaged {
-    /// Each table's name, and how many of its rows were written.
+    /// Each table's folder, and how many of its rows were written.
     pub tables: Vec<(String, u64)>,
     /// What could not be read. Unless this is empty, some rows may be missing, lack updates, or be back after a removal.
     pub damage: Vec<String>,
@@ -23,17 +23,34 @@ pub struct Salvaged {
 /// Writes the rows in a shard's `folder` to an empty `location`, as a folder of safetensors files for each table.
 pub fn salvage(folder: &Path, location: &Location) -> Result<Salvaged> {
     let failed = |why| Error::from(Cause::Other(format!("cannot salvage {}: {why}", folder.display())));
-    let (mut shard, damage) = load(folder).map_err(failed)?;
-    let tables = Vec::from_iter(shard.catalog().tables.iter().filter(|table| !table.loading).cloned());
-    for TableInfo { name, .. } in &tables {
-        TableInfo::check_name(name)?;
-        if !location.list(name).unwrap_or_default().is_empty() {
+    let (mut shard, mut damage) = load(folder).map_err(failed)?;
+    if location.is_within(folder) {
+        return Err(Error::Invalid(format!("{location} is in the folder that is salvaged: name another")));
+    }
+    let mut tables = Vec::new();
+    for table in shard.catalog().tables.iter() {
+        TableInfo::check_name(&table.name)?;
+        // It may share its name with the table that it was to replace.
+        let name = match table.loading {
+            true => format!("{}@unfinished-{}", table.name, table.id.0),
+            false => table.name.clone(),
+        };
+        if table.loading {
+            damage.push(format!("a restore or an import had not finished with the rows in {name}"));
+        }
+        if !location.list(&name)?.is_empty() {
             return Err(Error::Invalid(format!("{location} already has {name}: name an empty folder")));
         }
+        tables.push((name, table.clone()));
     }
-    let written = tables.into_iter().map(|table| {
-        let rows = write(&mut shard, &table, location).map_err(failed)?;
-        Ok((table.name, rows))
+    // Only a table that is in use can be read.
+    let mut catalog = shard.catalog().clone();
+    catalog.revision += 1;
+    catalog.tables.iter_mut().for_each(|table| table.loading = false);
+    shard.apply(shard.applied().next(), &LogEntry::Catalog(catalog));
+    let written = tables.into_iter().map(|(name, table)| {
+        let rows = write(&mut shard, &table, location, &name).map_err(failed)?;
+        Ok((name, rows))
     });
     Ok(Salvaged { tables: written.collect::<Result<_>>()?, damage })
 }
@@ -44,7 +61,7 @@ fn load(folder: &Path) -> Result<(Shard, Vec<String>), Box<dyn AnyError>> {
     if !is_orphan && folder.with_file_name("identity").exists() {
         return Err("a server may be using it. Name an orphan, or a copy of this folder".into());
     }
-    let mut remains = Remains::open(RealFs::open(folder)?)?;
+    let mut remains = Remains::open(ReadOnlyFs(folder))?;
     // No row's bits depend on which shard has it.
     let config = ShardConfig::new(Default::default(), 1, embank_link::random());
     let mut shard = Shard::new(config);
@@ -71,9 +88,14 @@ fn load(folder: &Path) -> Result<(Shard, Vec<String>), Box<dyn AnyError>> {
     Ok((shard, remains.damage))
 }
 
-fn write(shard: &mut Shard, table: &TableInfo, location: &Location) -> Result<u64, Box<dyn AnyError>> {
+fn write(
+    shard: &mut Shard,
+    table: &TableInfo,
+    location: &Location,
+    folder: &str,
+) -> Result<u64, Box<dyn AnyError>> {
     let (snapshot, layout) = (shard.snapshot(&[(table.id, LogIndex(0))])?, &StateLayout::new(table.spec));
-    let (stem, floats) = (format!("{}/rows", table.name), table.spec.row_floats());
+    let (stem, floats) = (format!("{folder}/rows"), table.spec.row_floats());
     let mut writer = ShardWriter { location, table, layout, stem, files: Vec::new() };
     let (mut rows, mut count) = (layout.no_rows(), 0);
     while let Some((_, block)) = shard.next_rows(&snapshot)? {

@@ -13,7 +13,8 @@ use crate::print_line;
 /// and optimizer's state in safetensors files, which `embank import` takes.
 ///
 /// It reads past damaged extents, and names them. The rows that they held may then be missing, lack updates, or be
-/// back after a removal. All others are exact. If the log is damaged, all rows are as of their last flush.
+/// back after a removal. All others are exact. If the log is damaged, rows lack the updates from there on.
+/// It changes nothing in the folder, which may be read-only.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:

@@ -18,7 +18,7 @@ pub use fetch::{
     Span, SpareFiles,
 };
 pub use fs::{
-    Fs, Lender, RealFs, SimFs, close_to_others, create_folder, is_full, sync_folder_and_parents,
+    Fs, Lender, ReadOnlyFs, RealFs, SimFs, close_to_others, create_folder, is_full, sync_folder_and_parents,
     wait_for_room,
 };
 pub use memory::{

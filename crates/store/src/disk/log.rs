@@ -263,7 +263,7 @@ impl DiskLog {
     }
 }
 
-fn serials(fs: &mut impl Fs) -> io::Result<Vec<u64>> {
+pub(super) fn serials(fs: &mut impl Fs) -> io::Result<Vec<u64>> {
     let mut serials: Vec<u64> = fs.list()?.iter().filter_map(|name| LogFile::serial_of(name)).collect();
     serials.sort_unstable();
     Ok(serials)

@@ -102,6 +102,12 @@ impl LogFile {
 
     /// As [`Self::open`], of a file that has these `bytes`.
     pub fn parse_all(serial: u64, bytes: &[u8], marks: &mut Watermarks) -> io::Result<Self> {
+        let file = Self::parse_start(serial, bytes, marks)?;
+        file.check_end(bytes).map(|()| file)
+    }
+
+    /// The records in a file's `bytes`, up to the first that fails its checks.
+    pub fn parse_start(serial: u64, bytes: &[u8], marks: &mut Watermarks) -> io::Result<Self> {
         let name = Self::name(serial);
         let header = checked::unwrap(&name, &bytes[..FILE_HEADER_BYTES.min(bytes.len())])?;
         let header = FileHeader::read_from_bytes(header).map_err(|_| damage("a header is cut short"))?;
@@ -117,16 +123,21 @@ impl LogFile {
             }
             file.push(&header);
         }
-        let last = file.last().1.0;
-        let rest = &bytes[file.bytes() as usize..];
+        Ok(file)
+    }
+
+    /// Makes sure that nothing after the last record in the file's `bytes` had been synced.
+    pub fn check_end(&self, bytes: &[u8]) -> io::Result<()> {
+        let (name, last) = (&self.name, self.last().1.0);
+        let rest = &bytes[self.bytes() as usize..];
         let claims_later_sync = |header: RecordHeader| {
             let (synced, index) = (header.synced.get(), header.index.get());
-            last < synced && synced < index && index - last <= rest.len() as u64 && file.is_intact(&header)
+            last < synced && synced < index && index - last <= rest.len() as u64 && self.is_intact(&header)
         };
         if rest.windows(RECORD_HEADER_BYTES).flat_map(RecordHeader::read_from_bytes).any(claims_later_sync) {
             return Err(damage(format_args!("record {} in {name} was synced but is corrupt", last + 1)));
         }
-        Ok(file)
+        Ok(())
     }
 
     /// Makes the records after `synced` durable, and returns the file as the disk then holds it.
@@ -179,6 +190,12 @@ impl LogFile {
     /// The same, with a seal after that record.
     pub fn sealed_bytes(&self) -> u64 {
         self.bytes() + RECORD_HEADER_BYTES as u64
+    }
+
+    /// The index of the record that ends at `offset`, or the base's if the header does.
+    pub fn index_ending_at(&self, offset: u64) -> Option<LogIndex> {
+        let number = self.boundaries.binary_search_by_key(&offset, |end| end.offset).ok()?;
+        Some(LogIndex(self.base.0 + number as u64))
     }
 
     /// The epoch and index of each record.

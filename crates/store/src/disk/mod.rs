@@ -16,6 +16,7 @@ mod extent;
 mod extent_set;
 mod log;
 mod log_file;
+mod log_remains;
 mod manifest;
 mod remains;
 mod reserve;

@@ -8,10 +8,8 @@ use embank_wire::LogIndex;
 
 use super::checked::{damage, is_damage};
 use super::extent::{ExtentFile, ExtentReader};
-use super::log::DiskLog;
+use super::log_remains::LogRemains;
 use crate::{ExtentId, ExtentPlace, Fs, Manifest, Record};
-
-const READ_BYTES: usize = 16 << 20;
 
 /// The files of a replica that no server has open.
 pub struct Remains<F> {
@@ -20,25 +18,22 @@ pub struct Remains<F> {
     pub manifest: Option<Manifest>,
     /// What has been passed over so far.
     pub damage: Vec<String>,
-    log: Option<DiskLog>,
+    log: LogRemains,
     unread: Vec<(ExtentId, ExtentFile)>,
     reader: Option<(ExtentId, String, ExtentReader)>,
 }
 
 impl<F: Fs> Remains<F> {
-    /// Cuts a torn write off the log, as a restart would. The manifest must be sound.
+    /// Changes no file. The manifest must be sound.
     pub fn open(mut fs: F) -> io::Result<Self> {
-        if !fs.list()?.iter().any(|name| name.starts_with("log-")) {
+        if !fs.list()?.iter().any(|name| name.starts_with("log-") || name.starts_with("extent-")) {
             return Err(damage("it has no log, so it is not the folder of a shard"));
         }
         let (manifest, files) = Manifest::read(&mut fs)?.unzip();
-        let log = DiskLog::open(&mut fs).and_then(|(log, _)| match &manifest {
-            Some(manifest) if !log.covers(manifest) => Err(damage("it does not cover the manifest")),
-            _ => Ok(log),
-        });
         let ids = manifest.iter().flat_map(|manifest| manifest.extents.iter().copied());
         let (unread, mut damage) = (ids.zip(files.unwrap_or_default()).collect(), Vec::new());
-        let log = unless_damaged(log, "the log", &mut damage)?;
+        let span = manifest.as_ref().map(|it| (it.position, it.consistent_at)).unwrap_or_default();
+        let log = LogRemains::open(&mut fs, span, &mut damage)?;
         Ok(Self { fs, manifest, damage, log, unread, reader: None })
     }
 
@@ -65,13 +60,17 @@ impl<F: Fs> Remains<F> {
         }
     }
 
-    /// Some of the log's records `from` there on. A damaged log has none.
+    /// Some of the log's records `from` there on. There are none after a damaged one.
     pub fn records(&mut self, from: LogIndex) -> io::Result<Vec<Record>> {
-        self.log.as_ref().map_or(Ok(Vec::new()), |log| log.read(&mut self.fs, from, READ_BYTES))
+        self.log.read(&mut self.fs, from)
     }
 }
 
-fn unless_damaged<T>(read: io::Result<T>, name: &str, damage: &mut Vec<String>) -> io::Result<Option<T>> {
+pub(super) fn unless_damaged<T>(
+    read: io::Result<T>,
+    name: &str,
+    damage: &mut Vec<String>,
+) -> io::Result<Option<T>> {
     match read {
         Err(error) if is_damage(&error) || error.kind() == io::ErrorKind::NotFound => {
             damage.push(format!("cannot read all of {name} ({error})"));

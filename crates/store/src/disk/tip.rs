@@ -23,16 +23,23 @@ pub(super) fn write(fs: &mut impl Fs, last: LogIndex) -> io::Result<()> {
     }
 }
 
-/// Makes sure that a log which ends at `last` has lost nothing since a clean stop. A damaged note proves nothing.
+/// Makes sure that a log which ends at `last` has lost nothing since a clean stop.
 pub(super) fn check(fs: &mut impl Fs, last: LogIndex) -> io::Result<()> {
-    let read = fs.read(TIP, 0, size_of::<u64>() + WRAPPING_BYTES);
-    match read.and_then(|bytes| Ok(checked::unwrap(TIP, &bytes)?.try_into().map_or(0, u64::from_le_bytes))) {
-        Ok(tip) if tip > last.0 => Err(damage(format_args!(
+    match read(fs)? {
+        Some(tip) if tip > last => Err(damage(format_args!(
             "the log ends at record {last}, but had {tip} when the server stopped: put it back from a copy, \
              or delete the file {TIP:?} to go on without the rest"
         ))),
-        Err(error) if error.kind() != io::ErrorKind::NotFound && !is_damage(&error) => Err(error),
         _ => Ok(()),
+    }
+}
+
+/// The last record at a clean stop. A damaged note proves nothing.
+pub(super) fn read(fs: &mut impl Fs) -> io::Result<Option<LogIndex>> {
+    let read = fs.read(TIP, 0, size_of::<u64>() + WRAPPING_BYTES);
+    match read.and_then(|bytes| Ok(checked::unwrap(TIP, &bytes)?.try_into().ok().map(u64::from_le_bytes))) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound || is_damage(&error) => Ok(None),
+        tip => Ok(tip?.map(LogIndex)),
     }
 }
 

@@ -12,6 +12,7 @@
 use std::io;
 use std::ops::Range;
 
+use embank_wire::LogIndex;
 use zerocopy::little_endian::U64;
 use zerocopy::{FromBytes, IntoBytes};
 
@@ -20,7 +21,7 @@ use super::log_file::{LogFile, Watermarks};
 use crate::Fs;
 
 const NOTE: &str = "unsynced";
-const PAGE_BYTES: u64 = 4096;
+pub(super) const PAGE_BYTES: u64 = 4096;
 
 /// Writes the note, unless the disk has no room for it.
 #[derive(Default)]
@@ -78,10 +79,18 @@ pub(super) fn cut_if_unreadable(fs: &mut impl Fs, serial: u64) -> io::Result<()>
     if file.bytes() >= unsynced.start { fs.truncate(&name, file.bytes()) } else { Ok(()) }
 }
 
+/// Whether the last sync that was noted ended at a record of `file`, no earlier than `synced`. This holds in a copy too.
+pub(super) fn is_about(fs: &mut impl Fs, file: &LogFile, synced: LogIndex) -> bool {
+    read(fs).and_then(|[_, start, _]| file.index_ending_at(start)).is_some_and(|index| index >= synced)
+}
+
 /// A note that is missing, damaged or of another boot says nothing.
 fn noted(fs: &mut impl Fs, serial: u64) -> Option<Range<u64>> {
-    let bytes = fs.read(NOTE, 0, size_of::<[U64; 3]>() + WRAPPING_BYTES).ok()?;
-    let [of, start, end] =
-        <[U64; 3]>::read_from_bytes(checked::unwrap(NOTE, &bytes).ok()?).ok()?.map(U64::get);
+    let [of, start, end] = read(fs)?;
     (of == serial ^ fs.boot_id()? && end < u64::MAX / 2).then_some(start..end)
+}
+
+fn read(fs: &mut impl Fs) -> Option<[u64; 3]> {
+    let bytes = fs.read(NOTE, 0, size_of::<[U64; 3]>() + WRAPPING_BYTES).ok()?;
+    Some(<[U64; 3]>::read_from_bytes(checked::unwrap(NOTE, &bytes).ok()?).ok()?.map(U64::get))
 }

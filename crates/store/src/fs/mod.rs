@@ -2,12 +2,14 @@
 //! and on a simulated one that tears writes.
 
 mod folders;
+mod read_only;
 mod real;
 mod simulated;
 
 use std::io::{self, IoSlice};
 
 pub use folders::{close_to_others, create_folder, sync_folder_and_parents};
+pub use read_only::ReadOnlyFs;
 pub(crate) use real::with_handle;
 pub use real::{Lender, RealFs, wait_for_room};
 pub use simulated::SimFs;

@@ -120,12 +120,7 @@ impl RealFs {
 
 impl Fs for RealFs {
     fn list(&mut self) -> io::Result<Vec<String>> {
-        let mut names = Vec::new();
-        for entry in with_handle(|| fs::read_dir(&self.folder))? {
-            names.extend(entry?.file_name().into_string().ok());
-        }
-        names.sort();
-        Ok(names)
+        list_folder(&self.folder)
     }
 
     fn create(&mut self, name: &str) -> io::Result<()> {
@@ -141,16 +136,7 @@ impl Fs for RealFs {
     }
 
     fn read(&mut self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-        let length = self.size(name)?.saturating_sub(offset).min(length as u64);
-        let mut file = self.file(name)?;
-        file.seek(SeekFrom::Start(offset))?;
-        let mut bytes = Vec::with_capacity(length as usize);
-        // The file has opened, so what fails now is not a lack of permission or of handles, but its sectors.
-        file.take(length).read_to_end(&mut bytes).map_err(|error| match error.kind() {
-            io::ErrorKind::OutOfMemory => error,
-            _ => io::Error::new(io::ErrorKind::InvalidData, format!("{name} cannot be read: {error}")),
-        })?;
-        Ok(bytes)
+        read_file(self.file(name)?, name, offset, length)
     }
 
     fn write(&mut self, name: &str, mut offset: u64, mut parts: &mut [IoSlice<'_>]) -> io::Result<()> {
@@ -222,6 +208,27 @@ impl Fs for RealFs {
     fn boot_id(&mut self) -> Option<u64> {
         self.boot_id
     }
+}
+
+pub(super) fn list_folder(folder: &Path) -> io::Result<Vec<String>> {
+    let mut names = Vec::new();
+    for entry in with_handle(|| fs::read_dir(folder))? {
+        names.extend(entry?.file_name().into_string().ok());
+    }
+    names.sort();
+    Ok(names)
+}
+
+pub(super) fn read_file(mut file: &File, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+    let length = file.metadata()?.len().saturating_sub(offset).min(length as u64);
+    file.seek(SeekFrom::Start(offset))?;
+    let mut bytes = Vec::with_capacity(length as usize);
+    // The file has opened, so what fails now is not a lack of permission or of handles, but its sectors.
+    file.take(length).read_to_end(&mut bytes).map_err(|error| match error.kind() {
+        io::ErrorKind::OutOfMemory => error,
+        _ => io::Error::new(io::ErrorKind::InvalidData, format!("{name} cannot be read: {error}")),
+    })?;
+    Ok(bytes)
 }
 
 /// Repeats a `change` of names for as long as it finds the disk full. A new folder, file or name may need a block.

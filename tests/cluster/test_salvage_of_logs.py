@@ -1,0 +1,82 @@
+"""`embank salvage` changes nothing that it reads, and names all that it cannot give."""
+
+import hashlib
+import os
+import re
+import shutil
+
+import numpy as np
+import pytest
+from safetensors.numpy import load_file
+
+import embank
+from harness import NO_CACHE, Cluster, run_embank
+from harness.process import PATIENCE_S
+
+BATCH, DIM = 1000, 1024
+
+
+@pytest.fixture(scope="module")
+def left(tmp_path_factory):
+    """A killed server's shard with three log files, and how many rows it has."""
+    with (
+        Cluster(tmp_path_factory.mktemp("left"), servers=1, shards=1) as cluster,
+        embank.connect(cluster.address, cache=NO_CACHE, timeout=PATIENCE_S) as client,
+    ):
+        table = client.table("t", dim=DIM, optimizer=embank.Sgd(lr=1))
+        shard, rows, files = cluster.servers[0].data / "shard-0", 0, 0
+        while files < 3:
+            files = len(list(shard.glob("log-*")))
+            table.update(np.arange(rows, rows := rows + BATCH), np.ones((BATCH, DIM), np.float32))
+            table.flush()
+    yield shard, rows
+    shutil.rmtree(shard)
+
+
+def state(folder):
+    files = {it.name: hashlib.sha1(it.read_bytes()).digest() for it in folder.iterdir()}
+    return files, [it.stat().st_ctime_ns for it in [folder, *sorted(folder.iterdir())]]
+
+
+HARMS = {
+    "none": lambda logs: None,
+    "a middle file is missing": lambda logs: logs[-2].unlink(),
+    "the newest file is missing": lambda logs: logs[-1].unlink(),
+    "the newest file is cut short": lambda logs: os.truncate(logs[-1], 100_000),
+}
+
+
+@pytest.mark.parametrize("harm", HARMS)
+def test_the_folder_stays_as_it_is_and_a_loss_is_told(left, tmp_path, harm):
+    folder = shutil.copytree(left[0], tmp_path / "copy")
+    folder.chmod(0o755)
+    HARMS[harm](sorted(folder.glob("log-*")))
+    before = state(folder)
+    done = run_embank("salvage", folder, tmp_path / "out")
+    assert state(folder) == before
+    assert done.returncode == 0, done.stderr
+    rows = int(re.match(r"t: (\d+) rows", done.stdout)[1])
+    assert rows > 0 and (rows < left[1]) == ("may be missing" in done.stdout) == (harm != "none"), done.stdout
+    shutil.rmtree(tmp_path)
+
+
+def test_it_refuses_to_write_into_the_folder(left, tmp_path):
+    folder = shutil.copytree(left[0], tmp_path / "copy")
+    assert "name another" in run_embank("salvage", folder, folder / "out").stderr
+    shutil.rmtree(folder)
+
+
+def test_a_table_that_was_being_loaded_comes_out_beside_the_live_one(tmp_path):
+    with Cluster(tmp_path, servers=1, shards=1) as cluster, embank.connect(cluster.address) as client:
+        table = client.table("t", dim=2, optimizer=embank.Sgd(lr=1))
+        table.update([1], np.ones((1, 2), np.float32))
+        table.flush()
+        importing = client.begin_import(client.tables(), overwrite=True)
+        importing.add("t", np.full((3, 2), 7.0))
+        importing.flush()
+    done = run_embank(
+        "salvage", (cluster.servers[0].data / "shard-0").rename(tmp_path / "copy"), tmp_path / "out"
+    )
+    [file] = tmp_path.glob("out/t@unfinished-*/*")
+    assert "t: 1 rows" in done.stdout and f"not finished with the rows in {file.parent.name}" in done.stdout
+    assert load_file(file)["weights"].tolist() == [[7, 7]] * 3
