@@ -76,10 +76,7 @@ pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<
             }
             ServerCall::BeginDelete { cluster, shard } => begin_delete(server, cluster, shard).await,
             ServerCall::IsHeld { cluster, shard, table, job } => {
-                replica(server, cluster, shard).and_then(|it| {
-                    let is_held = it.drive(|replica, _| replica.holds_up_load(table, job)).flatten();
-                    is_held.map(ServerAnswer::Held).ok_or(Refusal::NotPrimary)
-                })
+                is_held(server, cluster, shard, table, job).await
             }
             ServerCall::IsTrained { cluster, shard, table } => {
                 is_trained(server, cluster, shard, table).await
@@ -145,6 +142,20 @@ async fn cut(
         |(&shard, stats): (_, &Vec<_>)| (shard, TableStats::fingerprint(tables.iter().copied().zip(stats)));
     let sums = (0..tables.len()).map(|place| counted.values().map(|stats| &stats[place]).sum());
     Ok(ServerAnswer::Cut(counted.iter().map(fingerprint).collect(), sums.collect()))
+}
+
+async fn is_held(
+    server: &Server,
+    cluster: ClusterId,
+    shard: ShardId,
+    table: TableId,
+    job: Option<embank_wire::JobId>,
+) -> Result<ServerAnswer, Refusal> {
+    // A primary that has been deposed would know of no writers.
+    let hosted = replica(server, cluster, shard)?;
+    hosted.confirm().await?;
+    let is_held = hosted.drive(|replica, _| replica.holds_up_load(table, job)).flatten();
+    is_held.map(ServerAnswer::Held).ok_or(Refusal::NotPrimary)
 }
 
 async fn is_trained(
