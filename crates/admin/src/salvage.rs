@@ -7,6 +7,7 @@ use embank_shard::{Loader, LogEntry, RowBlock, SaveConfig, Shard, ShardConfig};
 use embank_store::{ReadOnlyFs, Remains};
 use embank_wire::{Cause, LogIndex, TableInfo};
 
+use crate::import::name_to_be;
 use crate::parts::{FILE_BYTES, ShardWriter};
 use crate::state::StateLayout;
 use crate::{Error, Location, Result};
@@ -29,11 +30,12 @@ pub fn salvage(folder: &Path, location: &Location) -> Result<Salvaged> {
     }
     let mut tables = Vec::new();
     for table in shard.catalog().tables.iter() {
-        TableInfo::check_name(&table.name)?;
+        let name = name_to_be(table).unwrap_or(&table.name);
+        TableInfo::check_name(name)?;
         // It may share its name with the table that it was to replace.
         let name = match table.loading {
-            true => format!("{}@unfinished-{}", table.name, table.id.0),
-            false => table.name.clone(),
+            true => format!("{name}@unfinished-{}", table.id.0),
+            false => name.into(),
         };
         if table.loading {
             damage.push(format!("a restore or an import had not finished with the rows in {name}"));
@@ -67,6 +69,16 @@ fn load(folder: &Path) -> Result<(Shard, Vec<String>), Box<dyn AnyError>> {
     let mut shard = Shard::new(config);
     if let Some(manifest) = remains.manifest.take() {
         let mut loader = Loader::new(config, SaveConfig::default(), manifest.header)?;
+        // Rows of a table that the header lacks are left to the replay. If that cannot bring them, it only makes the tables.
+        if remains.records(manifest.consistent_at)?.is_empty() {
+            while let records @ [_, ..] = &remains.records(loader.applied().next())?[..] {
+                for record in records {
+                    let entry = Some(LogEntry::decode(&record.payload)?)
+                        .filter(|it| matches!(it, LogEntry::Catalog(_) | LogEntry::CatalogChange(_)));
+                    loader.apply(record.index, &entry.unwrap_or(LogEntry::Epoch));
+                }
+            }
+        }
         while let Some((place, block)) = remains.next_block()? {
             loader.add_saved(place, &block)?;
         }

@@ -14,7 +14,7 @@ It opened the log as a restart does, which removes leftovers, cuts the tail and 
 
 ## The fix
 
-It reads through `ReadOnlyFs`, on which every change fails, and `LogRemains`, which replays up to the first missing or damaged record. It refuses to write its output into the folder.
+It reads through `ReadOnlyFs`, on which every change fails, and `LogRemains`, which replays up to the first missing or damaged record. If that comes before the first flush, the log still gives the tables and the extents their rows, where 0.3.0 gave nothing. It refuses to write its output into the folder.
 
 ## What it cost
 
