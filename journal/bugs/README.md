@@ -219,6 +219,14 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [`client.job` raised a `KeyboardInterrupt` that nobody had sent](jobs/job-raises-keyboard-interrupt.md)
 - [Lookups ended with the container of the trainer that had started the agent](jobs/lookups-end-with-the-agents-container.md)
 - [Lost updates left the exit status 0 after any restore or `accept-loss`](jobs/lost-updates-exit-with-status-0.md)
+- [An exit swallowed the loss of a dead agent's updates](jobs/exit-swallowed-a-dead-agents-loss.md)
+- [A second notice of pre-emption ended the close](jobs/second-notice-ended-the-close.md)
+- [An exit beside a paused agent took two timeouts](jobs/exit-beside-a-paused-agent-took-two-timeouts.md)
+- [`reopen` changed the bits without being counted](jobs/reopen-changed-the-bits-uncounted.md)
+- [`reopen` of a replaced table jammed its job's step](jobs/reopen-jammed-a-jobs-step.md)
+- [A failing trainer gave its peer `HostMissing`](jobs/failing-trainer-gave-its-peer-host-missing.md)
+- [`reopen` dropped accepted updates in silence](jobs/reopen-dropped-updates-in-silence.md)
+- [Updates from an iterator were dropped in silence](jobs/updates-from-an-iterator-were-dropped.md)
 - [A paused agent made calls outlive their timeout, and was misreported](jobs/paused-agent-outlasts-the-timeout.md)
 - [Trainers in different PID namespaces could not share a cache](jobs/pid-namespaces-cannot-share.md)
 - [`read` waited out its timeout if the table's bounds changed meanwhile](jobs/read-hangs-when-bounds-change.md)

@@ -6,6 +6,7 @@ import os
 import sys
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import replace
@@ -116,6 +117,7 @@ class Client:
         self._before_close: set[Callable[[Client], None]] = set()  # They may still read.
         self._announced_loads: dict[str, AnnouncedLoad] = {}
         self._restores = Restores()
+        self._replacements: Counter[str] = Counter()  # How often it has restored or imported each table.
         self._listings: dict[int, _native.Listing] = {}  # By thread.
         self._last_write = object()  # A new one after each write outside a job's steps.
         self._last_reopening = object()  # A new one whenever a handle moves to another table.
@@ -460,6 +462,7 @@ class Client:
         )
         restored = _checkpoints.parse(summary)
         self._restores.note(restored.tables, identity)
+        self._replacements.update(list(restored.tables))
         return restored
 
     def export(
@@ -565,7 +568,9 @@ class Client:
                 _imports.choose_tensors(tensor, ids, state),
                 (optimizer, init, storage, overwrite),
             )
-            return self._transfers(progress).import_files(name, os.fspath(source), choice, settings)
+            rows = self._transfers(progress).import_files(name, os.fspath(source), choice, settings)
+            self._replacements[name] += 1
+            return rows
         weights = as_weights(source)
         if optimizer is None:
             raise ValueError("name an optimizer: the weights do not say how they are trained")
@@ -573,19 +578,23 @@ class Client:
         with Import(_native.Import.begin(self._transfers(progress), [table], overwrite, False)) as importing:
             importing.add(name, weights, ids=ids, state=state)
             receipt = importing.flush()
-        return importing.finish([receipt])[name]
+        rows = importing.finish([receipt])[name]
+        self._replacements[name] += 1
+        return rows
 
     # `out`, here and in `read_many`, is off by default: see `Table.lookup` in _table.py.
     def lookup_many(
-        self, wanted: Sequence[tuple[Table, Ids]], *, out: Sequence[Values | None] | None = None
+        self, wanted: Iterable[tuple[Table, Ids]], *, out: Sequence[Values | None] | None = None
     ) -> list[Values]:
         """Do `table.lookup(ids, out=...)` for each pair, in one exchange with each server."""
+        wanted = list(wanted)
         return self._restores.following(wanted, lambda: _native.fetch(wanted, out, False, False))[0]
 
     def read_many(
-        self, wanted: Sequence[tuple[Table, Ids]], *, out: Sequence[Values | None] | None = None
+        self, wanted: Iterable[tuple[Table, Ids]], *, out: Sequence[Values | None] | None = None
     ) -> list[tuple[Values, Versions]]:
         """Do `table.read(ids)` for each pair, in one exchange with each server. `out` takes the values."""
+        wanted = list(wanted)
         found = self._restores.following(wanted, lambda: _native.fetch(wanted, out, True, True))
         return list(zip(*found, strict=True))
 
@@ -595,17 +604,20 @@ class Client:
         The tables must be different ones of one client, and all in the same job or all in none. Their pushes
         share frames, but each shard applies each table's push on its own.
         """
+        receipts = getattr(updates, "receipts", [])
+        updates, lr = list(updates), None if lr is None else list(lr)
         if job := next((table.job for table, _, _ in updates if table.job), None):
             return job._add(updates, lr)
         tables = [table for table, _, _ in updates]
         owner = tables[0].client if tables else self
         prepared = owner._prepare(tables, lambda: _native.Updates(updates, lr))
-        self._update(prepared, getattr(updates, "receipts", []))
+        self._update(prepared, receipts)
 
-    def prefetch_many(self, wanted: Sequence[tuple[Table, Ids]], steps_ahead: int = 1) -> None:
+    def prefetch_many(self, wanted: Iterable[tuple[Table, Ids]], steps_ahead: int = 1) -> None:
         """Do `table.prefetch(ids, steps_ahead)` for each pair, in one exchange with each server."""
         if not 0 <= operator.index(steps_ahead) < 2**32:
             raise ValueError(f"steps_ahead is negative or too large: {steps_ahead}")
+        wanted = list(wanted)
         self._restores.following(wanted, lambda: _native.prefetch(wanted, steps_ahead))
 
     def flush(self, tables: Sequence[Table] | None = None) -> None:
@@ -625,7 +637,8 @@ class Client:
         """Leave every job, flush, then disconnect. Closing again does nothing.
 
         An update that another thread makes meanwhile is either flushed too, or raises and is not accepted.
-        If another thread is closing the client or one of its jobs, this waits for it.
+        If another thread is closing the client or one of its jobs, this waits for it. What a signal's handler
+        raises meanwhile is raised after the flush. Only Ctrl-C ends that early.
 
         Raises:
             UpdatesLost: The flush failed. It counts the updates refused and of unknown outcome.
@@ -677,12 +690,17 @@ class Client:
         self._jobs = {table: other for table, other in self._jobs.items() if other is not job}
 
     def _close(self, cause: BaseException | None) -> None:
-        while self._before_close and cause is None and self._connection:
-            try:
+        try:
+            while self._before_close and cause is None and self._connection:
                 self._before_close.pop()(self)
-            except BaseException as error:
-                self._close(error)
-                raise
+            self._disconnect(cause)
+        except BaseException as error:
+            # A signal's handler may raise before the flush has begun, and no exit handler need follow.
+            if self._connection and not (self._closed and isinstance(error, Error)):
+                self._disconnect(error)
+            raise
+
+    def _disconnect(self, cause: BaseException | None) -> None:
         self._closed = True
         if (connection := self._connection) is None:
             return

@@ -66,7 +66,7 @@ class Connection:
             return
         timeout = _SECONDS_AFTER_CTRL_C if isinstance(cause, KeyboardInterrupt) else math.inf
         try:
-            close_and_report(lambda: self._close_native(timeout), self.open_steps, cause)
+            close_and_report(lambda: self._close_native(cause is not None, timeout), self.open_steps, cause)
         finally:
             with self._closing:
                 if self.native.is_closed() and not (self._is_closing or self._is_released):
@@ -77,7 +77,7 @@ class Connection:
 
         def close_native() -> None:
             with self._closing:
-                step.job.close()
+                step.job.close(cause is not None)
 
         if self.native.is_forked():
             return
@@ -88,12 +88,12 @@ class Connection:
                 with suppress(ValueError):
                     self.open_steps.remove(step)
 
-    def _close_native(self, timeout: float) -> None:
+    def _close_native(self, at_once: bool, timeout: float) -> None:
         with self._closing:
             was_closing = self._is_closing  # Then this is a signal handler, in the middle of the flush.
             try:
                 self._is_closing = True
-                self.native.close(timeout)
+                self.native.close(at_once, timeout)
             finally:
                 self._is_closing = was_closing
 

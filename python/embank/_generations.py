@@ -107,10 +107,10 @@ def shut_out(name: str) -> Conflict:
     )
 
 
-def discard_refused_updates(table: "Table") -> bool:
+def settle_refused_updates(table: "Table") -> bool:
     """For a worker that asks to go on from other rows. Return whether it had been shut out."""
     if is_shut_out := _is_shut_out(table):
-        _is_accepted(table.flush)
+        table._open().deliver()
     return is_shut_out
 
 

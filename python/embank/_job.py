@@ -1,7 +1,7 @@
 """One trainer's part in a job: the workers that train one model together."""
 
 import operator
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from types import TracebackType
 from typing import TYPE_CHECKING, NoReturn
 
@@ -16,7 +16,7 @@ from embank._table import Table
 if TYPE_CHECKING:
     from embank._client import Client
 
-Updates = Sequence[tuple[Table, Ids, ArrayLike]]
+Updates = Iterable[tuple[Table, Ids, ArrayLike]]
 
 # Beyond this, so many hosts' steps come between a lookup and its update that quality suffers.
 _MOST_FREE_RUNNING_HOSTS = 64
@@ -210,7 +210,9 @@ class Job:
         )
 
     def _declare(self, first_step: int) -> None:
-        self._native = self._connection.native.job(self, [table._open() for table in self.tables], first_step)
+        opened = [table._open() for table in self.tables]
+        self._identities = {it.identity() for it in opened}
+        self._native = self._connection.native.job(self, opened, first_step)
         self._step = OpenStep(self.name, self._native)
 
     def _withdraw(self, cause: BaseException) -> None:
@@ -218,7 +220,7 @@ class Job:
         if hasattr(self, "_step"):
             self._close(cause)
         elif hasattr(self, "_native"):
-            self._native.close()
+            self._native.close(True)
 
     def _step_alone(self, updates: Updates, lr: Sequence[float | None] | None) -> None:
         """Take the term's last step without the other hosts. Only `regroup` or `close` can follow."""
@@ -230,10 +232,16 @@ class Job:
 
     def _prepare(self, updates: Updates, lr: Sequence[float | None] | None) -> _native.Updates:
         self._check_open()
+        updates, lr = list(updates), None if lr is None else list(lr)
         tables = [table for table, _, _ in updates]
         for table in tables:
             if table.job is not self:
                 raise ValueError(f"table {table.name!r} is not in the job {self.name!r}")
+            if table._open().identity() not in self._identities:
+                raise ValueError(
+                    f"table {table.name!r} is not in the job {self.name!r}, which began with other rows of "
+                    "that name: close the job, and declare another"
+                )
         return self._client._prepare(tables, lambda: _native.Updates(updates, lr))
 
     def _check_open(self) -> None:

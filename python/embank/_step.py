@@ -2,7 +2,6 @@
 
 import threading
 from collections.abc import Callable, Sequence
-from contextlib import suppress
 
 from embank import _native
 from embank._errors import Error, UpdatesLost, warn
@@ -23,6 +22,7 @@ class OpenStep:
         self.name, self.job = name, job
         self.is_closed = False
         self._buffer: tuple[int, list[_native.Updates]] = 0, []
+        self._discarded = 0
         self._lock = threading.RLock()
         # Whoever gets the lock and finds one of these true is a signal handler, in the middle of that call.
         self._is_adding = self._is_stepping = False
@@ -62,13 +62,22 @@ class OpenStep:
             finally:
                 self._is_stepping = False
 
+    def discard(self, table: str) -> None:
+        """Let the step go on without the updates of a table that has been replaced. `close` reports them."""
+        with self._lock:
+            self._check_idle()
+            handovers, entries = self.job.handovers(), self.entries()
+            rest = [others for it in entries if len(others := it.without(table))]
+            count = _native.count_updates(entries) - _native.count_updates(rest)
+            self._buffer, self._discarded = (handovers, rest), self._discarded + count
+
     def close(self, lost: list[Unstepped]) -> None:
         """Take no more updates. Those that waited go to `lost`, with no call in between for a signal."""
         with self._lock:
-            count = _native.count_updates(self.entries())
-            self._buffer, self.is_closed = (0, []), True
-            if count:
-                lost += [(self.name, (0, count) if self._is_stepping else (count, 0))]
+            count, refused = _native.count_updates(self.entries()), self._discarded
+            self._buffer, self._discarded, self.is_closed = (0, []), 0, True
+            if count or refused:
+                lost += [(self.name, (refused, count) if self._is_stepping else (refused + count, 0))]
 
     def _check_idle(self) -> None:
         if self._is_adding or self._is_stepping:
@@ -89,11 +98,7 @@ def close_and_report(
     report: UpdatesLost | None = None
     try:
         try:
-            try:
-                if cause is not None:
-                    _leave_rounds(steps)
-            finally:
-                close()
+            close()
         except UpdatesLost as lost:
             report = lost
         if more := _close_steps(steps, unstepped):
@@ -101,7 +106,7 @@ def close_and_report(
                 report.args, unstepped = (f"{report}; and {more}",), []
                 report.refused += more.refused
                 report.unknown += more.unknown
-            elif cause is None:
+            elif not is_failure(cause):
                 report, unstepped = more, []
             else:  # That exception is the likely reason why there was no step, so it must not be replaced.
                 warn(str(more), RuntimeWarning)
@@ -118,11 +123,9 @@ def close_and_report(
         report = None  # Its traceback holds this frame.
 
 
-def _leave_rounds(steps: Sequence[OpenStep]) -> None:
-    """Have a close wait for no other host or trainer. After an error, those may never come."""
-    for step in list(steps):
-        with suppress(Error):  # The close reports whatever is wrong.
-            step.job.leave_rounds()
+def is_failure(cause: BaseException | None) -> bool:
+    """Whether this exception on its way up keeps the program from ending with status 0."""
+    return cause.code not in (None, 0) if isinstance(cause, SystemExit) else cause is not None
 
 
 def _close_steps(steps: Sequence[OpenStep], lost: list[Unstepped]) -> UpdatesLost | None:

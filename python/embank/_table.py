@@ -39,6 +39,7 @@ class Table:
         self._named.update(named or {})
         self._opened: _native.Table | None = None
         self._opened_after = client._restores.latest(info.name)
+        self._replacements = client._replacements[info.name]
 
     @property
     def client(self) -> "Client":
@@ -254,8 +255,12 @@ class Table:
         """Move this handle to the table that now has its name, with the bounds that it now has.
 
         This is the way on after a restore, or an import that replaced the table. The old rows' cache and
-        counts are discarded, and with them any updates that the cache held, as a restore or import intends.
-        It also lets a worker train on whom another process has shut out, by a load or by `reset_state`.
+        counts are discarded. It also lets a worker train on whom another process has shut out, by a load or
+        by `reset_state`. A table that was replaced can be trained only in a new job.
+
+        Updates that had not reached the old rows are lost, and the next `update`, `flush` or `close` raises
+        `UpdatesLost` for them, once. If they were a job's, its `close` does. The exception is a table that
+        this client has replaced itself, with `restore` or `import_table`, and so has meant to discard.
 
         Each load gives the table a new *generation*, and shards refuse the updates of an older one. A client
         takes the generation at its first update, and keeps it through jobs and saves until it calls this.
@@ -264,21 +269,29 @@ class Table:
         synchronous job, take theirs together when the last of them first steps the table, so that one may
         still load it.
         """
+        is_intended = self._replacements != self._client._replacements[self.name]
         old, self._opened, self._client._last_reopening = self._opened, None, object()
-        new = self._open()
-        if old is not None:
-            self._client._connect().forget_if_superseded(old, new)
-        was_shut_out = _generations.discard_refused_updates(self)
+        try:
+            new = self._open()
+            if old is not None:
+                self._client._connect().forget_if_superseded(old, new, is_intended)
+        except BaseException:
+            self._opened = old  # Its losses have yet to pass to the new one.
+            raise
+        if (job := self.job) and new.identity() not in job._identities:
+            job._step.discard(self.name)
+        was_shut_out = _generations.settle_refused_updates(self)
         self._rejoin(after_load=was_shut_out)
 
     @contextmanager
     def _as_if_reopened(self) -> Iterator[None]:
         """For reading the table that now has this name, before deciding whether to move to it."""
-        old, self._opened, self._client._last_reopening = (self._opened, self._info), None, object()
+        old = self._opened, self._info, self._replacements
+        self._opened, self._client._last_reopening = None, object()
         try:
             yield
         finally:
-            (self._opened, self._info), self._client._last_reopening = old, object()
+            (self._opened, self._info, self._replacements), self._client._last_reopening = old, object()
 
     def _rejoin(self, *, after_load: bool = True) -> None:
         """Drop the cached rows, and have the next update take the table's latest generation."""
@@ -309,6 +322,7 @@ class Table:
             if self._opened is None:
                 raise TableDropped(f"the table {self.name!r} was dropped", table=self.name)
             self._info, self._opened_after = self._opened.info(), self._client._restores.latest(self.name)
+            self._replacements = self._client._replacements[self.name]
         return self._opened
 
     def __reduce__(self) -> tuple[Any, ...]:

@@ -49,7 +49,8 @@ def publish(
         full: Write every row, so that the version needs no older file.
     """
     options = checked_options(dtype, keep, full)
-    if isinstance(tables, Table | str) or not tables or not all(isinstance(it, Table) for it in tables):
+    tables = [] if isinstance(tables, Table) else list(tables)
+    if not tables or not all(isinstance(it, Table) for it in tables):
         raise TypeError("tables must be a list of at least one table, as from client.table(name)")
     client = tables[0].client
     if any(it.client is not client for it in tables):

@@ -57,9 +57,9 @@ pub enum Control {
     StepsAllRows(Vec<(Handle, u64)>),
     /// Waits until all that was sent is acknowledged, and changes nothing.
     Settle,
-    /// Forgets a table that was dropped or replaced on purpose, and gives up its updates without reporting them.
-    /// The handle of its `successor` is spared, since a restore may keep a table's id.
-    Abandon { table: TableId, successor: Option<Handle> },
+    /// Forgets a table that was dropped or replaced, and gives up its updates. Unless that `is_intended`, they are a
+    /// loss, which calls on its `successor` report too. That handle is spared, since a restore may keep a table's id.
+    Abandon { table: TableId, successor: Option<Handle>, is_intended: bool },
     /// Ends the trainer's part in its job, and so the job, and then flushes. No more of its updates are accepted.
     Leave,
     /// Has the host stop waiting for the job's other hosts, and send its open parts as plain pushes. Each trainer may
@@ -69,6 +69,8 @@ pub enum Control {
     Regroup(Term),
     /// Waits until it is known whether anybody has objected to the trainer's latest step: [`Outcome::Verdict`].
     Verdict,
+    /// Flushes a table, but leaves any loss for a later call to report.
+    Deliver(Handle),
 }
 
 impl From<Control> for Call {

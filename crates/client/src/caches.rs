@@ -17,7 +17,7 @@ use crate::control::ControlClient;
 use crate::errands::Errands;
 use crate::error::{Error, Result, worse};
 use crate::host::{RunningHost, Trainer};
-use crate::session::{Answer, Counts, Operation, Session};
+use crate::session::{Answer, Counts, Departure, Operation, Session};
 use crate::side_by_side;
 
 /// A restore may keep a table's id, but never its history.
@@ -241,13 +241,19 @@ impl Caches {
     }
 
     /// Closes a job's cache, unless that is done, and gives its tables back to the client's own.
-    pub fn end_job(&self, name: &str, session: &Arc<dyn Session>, timeout: Duration) -> Result<()> {
+    pub fn end_job(
+        &self,
+        name: &str,
+        session: &Arc<dyn Session>,
+        departure: Departure,
+        timeout: Duration,
+    ) -> Result<()> {
         let is_open = |state: &State| state.jobs.get(name).is_some_and(|open| Arc::ptr_eq(open, session));
         if !is_open(&self.state.lock()) {
             return Ok(());
         }
         let untold = self.errands.hurry().err();
-        let closed = session.call(&Operation::Close, &mut [], timeout).err();
+        let closed = session.call(&Operation::Close(departure), &mut [], timeout).err();
         let closed = closed.into_iter().chain(untold).reduce(worse).map_or(Ok(()), Err);
         let mut state = self.state.lock();
         if is_open(&state) {
@@ -272,14 +278,19 @@ impl Caches {
     }
 
     /// Forgets a table in every cache, with its updates. The table that has replaced it may have the same id.
-    pub fn abandon(&self, table: TableId, successor: Option<TableKey>) -> Result<()> {
+    pub fn abandon(&self, table: TableId, successor: Option<TableKey>, is_intended: bool) -> Result<()> {
         let state = self.state.lock();
         let spared = successor.map(|key| state.all_routes(key)).unwrap_or_default();
         let sessions = state.sessions();
         drop(state);
         sessions.iter().try_for_each(|session| {
             let successor = spared.iter().find(|route| Arc::ptr_eq(&route.0, session)).map(|route| route.1);
-            self.call_unless_closing(&**session, Control::Abandon { table, successor }, self.timeout())
+            let abandon = Control::Abandon { table, successor, is_intended };
+            match self.call_unless_closing(&**session, abandon, self.timeout()) {
+                // That cache is gone already, and its session keeps the loss.
+                Err(Error::Refused(Cause::AgentLost { .. })) => Ok(()),
+                answer => answer,
+            }
         })
     }
 
@@ -332,7 +343,7 @@ impl Caches {
     }
 
     /// Closes every cache, and waits for any that is being closed already. If updates are lost, the error counts them all.
-    pub fn close(&self, timeout: Duration) -> Result<()> {
+    pub fn close(&self, departure: Departure, timeout: Duration) -> Result<()> {
         let mut state = self.state.lock();
         state.is_closed = true;
         self.errands.close();
@@ -340,8 +351,8 @@ impl Caches {
         let all = Vec::from_iter(jobs.chain(state.own.clone().map(|own| (None, own))));
         drop(state);
         side_by_side::for_each(&all, self.control.options().interrupted, |(job, session)| match job {
-            Some(name) => self.end_job(name, session, timeout),
-            None => session.call(&Operation::Close, &mut [], timeout).map(drop),
+            Some(name) => self.end_job(name, session, departure, timeout),
+            None => session.call(&Operation::Close(departure), &mut [], timeout).map(drop),
         })
     }
 
@@ -349,7 +360,7 @@ impl Caches {
     fn call_unless_closing(&self, session: &dyn Session, control: Control, timeout: Duration) -> Result<()> {
         match session.call(&Operation::Control(control), &mut [], timeout) {
             Err(Error::Closed) if !self.is_closed() => {
-                session.call(&Operation::Close, &mut [], timeout).map(drop)
+                session.call(&Operation::Close(Departure::Orderly), &mut [], timeout).map(drop)
             }
             answer => answer.map(drop),
         }

@@ -15,7 +15,7 @@ use crate::error::{Error, Result};
 use crate::host::{RunningHost, Trainer};
 use crate::job::Job;
 use crate::options::Options;
-use crate::session::Session;
+use crate::session::{Departure, Session};
 use crate::table::Table;
 
 /// One trainer's connections to a cluster. Any number of threads may share it.
@@ -138,7 +138,7 @@ impl Client {
 
     /// Deletes a table from the cluster, and with it any updates to it that this client's caches still hold.
     pub fn drop_table(&self, name: &str) -> Result<()> {
-        self.caches.abandon(self.control().drop_table(name)?.id, None)
+        self.caches.abandon(self.control().drop_table(name)?.id, None, true)
     }
 
     /// Calls that are off the data path, made with this client's address and token.
@@ -151,17 +151,19 @@ impl Client {
         self.caches.flush()
     }
 
-    /// Frees the cache of `table` if a restore or an import has replaced it with `successor`, and gives up its
-    /// updates without a word. That is what a caller wants who carries on with the new rows.
-    pub fn forget_if_superseded(&self, table: &Table, successor: &Table) {
-        if table.key != successor.key {
-            let _ = self.caches.abandon(table.key.0, Some(successor.key));
+    /// Frees the cache of `table` if a restore or an import has replaced it with `successor`. Unless this client has
+    /// done that itself, so that it `is_intended`, the successor's next write or flush reports the updates given up.
+    pub fn forget_if_superseded(&self, table: &Table, successor: &Table, is_intended: bool) -> Result<()> {
+        if table.key == successor.key {
+            return Ok(());
         }
+        self.caches.route(successor.key)?;
+        self.caches.abandon(table.key.0, Some(successor.key), is_intended)
     }
 
     /// Leaves every job, flushes every table and disconnects. If updates are lost, the error counts them.
     pub fn close(&self) -> Result<()> {
-        self.close_within(Duration::MAX)
+        self.close_within(Departure::Orderly, Duration::MAX)
     }
 
     /// Whether closing has begun.
@@ -170,8 +172,8 @@ impl Client {
     }
 
     /// Closes, but gives up on unacknowledged updates after `timeout`, if that is sooner than usual.
-    pub fn close_within(&self, timeout: Duration) -> Result<()> {
-        self.caches.close(timeout.min(self.caches.timeout()))
+    pub fn close_within(&self, departure: Departure, timeout: Duration) -> Result<()> {
+        self.caches.close(departure, timeout.min(self.caches.timeout()))
     }
 }
 

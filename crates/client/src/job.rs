@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use crate::caches::Caches;
 use crate::calls::{Update, route_updates};
 use crate::error::{Error, Result};
-use crate::session::{Answer, Operation, Session};
+use crate::session::{Answer, Departure, Operation, Session};
 use crate::table::Table;
 
 /// A job, as [`crate::Client::job`] has declared it. Dropping it closes it.
@@ -98,7 +98,10 @@ impl Job {
     pub fn step_with(&self, updates: &[Update<'_>], objection: Objection) -> Result<()> {
         let not_in_job = |update: &Update<'_>| {
             let (table, job) = (&update.table.description.name, &self.name);
-            Err(Error::Invalid(format!("table {table:?} is not in the job {job:?}")))
+            Err(Error::Invalid(format!(
+                "table {table:?} is not in the job {job:?}. If it has been replaced since the job began, close the job and \
+                 declare another"
+            )))
         };
         if let Some(update) = updates.iter().find(|it| !Arc::ptr_eq(&it.table.caches, &self.caches)) {
             return not_in_job(update);
@@ -194,7 +197,12 @@ impl Job {
     /// Leaves the job, which then takes no more steps on this host, and flushes. Its tables go back to the client's
     /// own cache. Drain first if the last bits matter. If updates are lost, the error counts them.
     pub fn close(&self) -> Result<()> {
-        self.caches.end_job(&self.name, &self.session, self.caches.timeout())
+        self.close_with(Departure::Orderly)
+    }
+
+    /// The same, with a choice of whom to wait for.
+    pub fn close_with(&self, departure: Departure) -> Result<()> {
+        self.caches.end_job(&self.name, &self.session, departure, self.caches.timeout())
     }
 }
 

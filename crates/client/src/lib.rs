@@ -42,5 +42,5 @@ pub use embank_wire::{Histogram, Lost};
 pub use error::{Error, Result};
 pub use job::Job;
 pub use options::{INTERRUPT_CHECK_INTERVAL, Options};
-pub use session::{AgentStats, Counts, NetworkStats, Rows};
+pub use session::{AgentStats, Counts, Departure, NetworkStats, Rows};
 pub use table::Table;

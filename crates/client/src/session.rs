@@ -72,7 +72,16 @@ pub enum Operation {
     /// For [`Answer::AllCounts`], likewise.
     AllCounts,
     /// Leaves the job, flushes, and reports all that is lost. The session takes no further calls.
-    Close,
+    Close(Departure),
+}
+
+/// How a trainer leaves its job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Departure {
+    /// It gives the other trainers and hosts time to take its last step too.
+    Orderly,
+    /// It waits for none of them, as after an error, when they may never come.
+    AtOnce,
 }
 
 impl Operation {
@@ -84,6 +93,20 @@ impl Operation {
             Self::Control(control) => !is_declaring(control),
             other => !matches!(other, Self::Counts(_) | Self::AllCounts),
         }
+    }
+
+    /// Whether it is a write, flush, drain or close. A loss is kept until one of those has returned it.
+    #[cfg(target_os = "linux")]
+    pub(crate) fn reports_losses(&self) -> bool {
+        matches!(
+            self,
+            Self::Step(_)
+                | Self::Overwrite
+                | Self::StepsToDrain
+                | Self::Drain
+                | Self::Control(Control::Flush(_) | Control::Settle | Control::Regroup(_))
+                | Self::Close(_)
+        )
     }
 
     /// That of a step.
@@ -106,7 +129,7 @@ impl Operation {
             Self::Overwrite if gradients.len() == 1 => Call::Overwrite(gradients.remove(0)),
             Self::Overwrite => return Err(Error::Invalid("one call overwrites rows of one table".into())),
             Self::Control(control) => control.into(),
-            Self::Close => Control::Leave.into(),
+            Self::Close(_) => Control::Leave.into(),
             Self::StepsToDrain | Self::Counts(_) | Self::AllCounts => return Ok(None),
         }))
     }

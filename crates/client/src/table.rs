@@ -78,6 +78,12 @@ impl Table {
         flush_many(&[self])
     }
 
+    /// Returns once every update accepted so far has met its fate, and leaves any loss for a later call to report.
+    pub fn deliver(&self) -> Result<()> {
+        let (session, table) = self.route()?;
+        session.call(&Operation::Control(Control::Deliver(table)), &mut [], self.caches.timeout()).map(drop)
+    }
+
     /// Replaces the values of these rows, after every update that this cache has accepted, and returns once that is
     /// acknowledged. It also drops the cache's copies of the table, even if the batch is empty.
     ///

@@ -13,7 +13,7 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
 use crate::config::{self, field};
-use crate::errors::{Unforked, detached, interrupted};
+use crate::errors::{Unforked, closing, detached, interrupted};
 use crate::job::Job;
 use crate::table::Table;
 
@@ -207,17 +207,20 @@ impl Client {
         detached(py, || client.flush())
     }
 
-    fn forget_if_superseded(&self, py: Python<'_>, table: &Table, successor: &Table) -> PyResult<()> {
+    fn forget_if_superseded(
+        &self,
+        py: Python<'_>,
+        table: &Table,
+        successor: &Table,
+        is_intended: bool,
+    ) -> PyResult<()> {
         let (client, table, successor) = (self.0.get()?, table.0.get()?, successor.0.get()?);
-        detached(py, || {
-            client.forget_if_superseded(table, successor);
-            Ok(())
-        })
+        detached(py, || client.forget_if_superseded(table, successor, is_intended))
     }
 
-    fn close(&self, py: Python<'_>, timeout: f64) -> PyResult<()> {
+    fn close(&self, py: Python<'_>, at_once: bool, timeout: f64) -> PyResult<()> {
         let (client, timeout) = (self.0.get()?, config::seconds("timeout", timeout)?);
-        detached(py, || client.close_within(timeout))
+        closing(py, at_once, |departure| client.close_within(departure, timeout))
     }
 
     fn is_closed(&self) -> PyResult<bool> {

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 
+use embank_client::Departure;
 use embank_wire::{Cause, DeltaFault, Error, FileFault, Full};
 use pyo3::exceptions::{PyKeyboardInterrupt, PyValueError};
 use pyo3::prelude::*;
@@ -12,12 +13,34 @@ pub(crate) use crate::unforked::Unforked;
 thread_local! {
     /// What a signal handler raised, on its way up through the client as [`Error::Interrupted`].
     static INTERRUPTION: Cell<Option<PyErr>> = const { Cell::new(None) };
+    /// Whether the call that this thread is in is a close.
+    static IS_CLOSING: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Runs Python's signal handlers, and says whether one raised.
+/// Runs Python's signal handlers, and says whether one has raised something that ends this thread's call.
 pub(crate) fn interrupted() -> bool {
-    let raised = Python::try_attach(|py| py.check_signals().err()).flatten();
-    raised.map(|error| INTERRUPTION.set(Some(error))).is_some()
+    // A handler may make calls of its own, which must not take what an earlier one has raised.
+    let (is_closing, mut raised) = (IS_CLOSING.replace(false), INTERRUPTION.take());
+    let ends_call = Python::try_attach(|py| {
+        let Err(error) = py.check_signals() else { return false };
+        raised.insert(error).is_instance_of::<PyKeyboardInterrupt>(py) || !is_closing
+    });
+    IS_CLOSING.set(is_closing);
+    INTERRUPTION.set(raised);
+    ends_call == Some(true)
+}
+
+/// [`detached`] for a `close`. It is the last chance to deliver, so only Ctrl-C ends it before its timeout. What other
+/// signals' handlers raise, as at a second notice of pre-emption, is raised afterwards.
+pub(crate) fn closing(
+    py: Python<'_>,
+    at_once: bool,
+    close: impl FnOnce(Departure) -> Result<(), Error> + Send,
+) -> PyResult<()> {
+    IS_CLOSING.set(true);
+    let closed = detached(py, || close(if at_once { Departure::AtOnce } else { Departure::Orderly }));
+    IS_CLOSING.set(false);
+    closed
 }
 
 /// Runs `call` without the GIL, and raises its error.

@@ -4,7 +4,7 @@ use embank_client::{Objection, Term};
 use embank_wire::Step;
 use pyo3::prelude::*;
 
-use crate::errors::{Unforked, detached};
+use crate::errors::{Unforked, closing, detached};
 use crate::table::Table;
 use crate::updates::{Updates, by_table, hand_over};
 
@@ -88,8 +88,8 @@ impl Job {
         detached(py, || job.regroup(Term { number, host, hosts, first_step: Step(first_step) }))
     }
 
-    fn close(&self, py: Python<'_>) -> PyResult<()> {
+    fn close(&self, py: Python<'_>, at_once: bool) -> PyResult<()> {
         let job = self.0.get()?;
-        detached(py, || job.close())
+        closing(py, at_once, |departure| job.close_with(departure))
     }
 }

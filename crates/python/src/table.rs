@@ -46,6 +46,11 @@ impl Table {
         detached(py, || table.overwrite(&batch.0, values))
     }
 
+    fn deliver(&self, py: Python<'_>) -> PyResult<()> {
+        let table = self.0.get()?;
+        detached(py, || table.deliver())
+    }
+
     fn evict(&self, py: Python<'_>) -> PyResult<()> {
         let table = self.0.get()?;
         detached(py, || table.evict())

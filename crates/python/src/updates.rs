@@ -87,15 +87,15 @@ impl Updates {
             };
             entries.iter().map(copy).collect::<Result<Vec<_>, _>>()
         })?;
-        let kept = entries.iter().zip(copies).map(|(Entry { named, lr, scale, .. }, copy)| {
-            let named = Named {
-                table: named.table.clone_ref(py),
-                batch: named.batch.clone(),
-                shape: named.shape.clone(),
-            };
-            Entry { named, floats: Floats::Copied(copy), lr: *lr, scale: *scale }
-        });
-        Ok(Self(Unforked::new(kept.collect())))
+        Ok(Self(Unforked::new(
+            entries.iter().zip(copies).map(|(entry, copy)| entry.with(py, copy)).collect(),
+        )))
+    }
+
+    /// A copy of those that are for other tables than the one of this `name`.
+    fn without(&self, py: Python<'_>, name: &str) -> PyResult<Self> {
+        let others = self.0.get()?.iter().filter(|it| it.named.table.get().1.name.bind(py) != name);
+        Ok(Self(Unforked::new(others.map(|it| it.with(py, it.floats().to_vec())).collect())))
     }
 
     /// Enters each table under its name among the `trained`, and raises its number of `updates`. Returns those that are
@@ -231,6 +231,12 @@ fn add_up(group: &[&Entry], joint: &Batch, sums: &mut [f32]) -> Result<(), Error
 }
 
 impl Entry {
+    fn with(&self, py: Python<'_>, floats: Vec<f32>) -> Self {
+        let Named { table, batch, shape } = &self.named;
+        let named = Named { table: table.clone_ref(py), batch: batch.clone(), shape: shape.clone() };
+        Self { named, floats: Floats::Copied(floats), lr: self.lr, scale: self.scale }
+    }
+
     fn floats(&self) -> &[f32] {
         match &self.floats {
             Floats::Given(array, range) => &array.get()[range.clone()],

@@ -182,6 +182,14 @@ impl Group {
         self.take_step_if_due(now);
     }
 
+    /// The same for one that waits for nobody. The job ends in the same instant as its rounds, so no other trainer
+    /// takes the host for one that is between two terms.
+    pub fn depart_at_once(&mut self, now: Time, rank: Rank) {
+        self.leave_rounds();
+        self.handle_departure(now, rank);
+        self.end_job(now, format!("trainer {rank} left it"));
+    }
+
     /// Stops waiting for the other trainers and hosts, on behalf of a trainer that is leaving and has no more time.
     /// What was handed over is still delivered, though not as part of a joint step or a round.
     pub fn leave_now(&mut self, now: Time, rank: Rank) {
@@ -361,6 +369,7 @@ impl Group {
                 self.handle_history(*history);
                 let (handle, opened) = self.tables.open(table, *history, &self.config)?;
                 if let Some(table) = opened {
+                    self.note_dropped_copies(handle);
                     self.generations.open(handle);
                     self.out.send(Order::Open(table));
                     self.abandon_fetches(handle);
@@ -382,9 +391,15 @@ impl Group {
                 named.iter().flatten().try_for_each(|&table| self.tables.for_writing(table).map(drop))?;
                 self.tables.check_flushed(rank, &tables, earlier_reports)?;
             }
+            Control::Deliver(table) => {
+                let tables = vec![self.tables.get(*table)?.handle];
+                ready!(self.await_shards(rank, progress, |ticket| Order::Flush { ticket, tables }));
+                self.discard_early_rows(*table);
+            }
             Control::Evict(tables) => {
                 tables.sort();
                 tables.iter().try_for_each(|&table| self.tables.get(table).map(drop))?;
+                tables.iter().for_each(|&table| self.note_dropped_copies(table));
                 self.forget_batches(tables);
                 self.out.send(Order::Evict(tables.clone()));
             }
@@ -403,8 +418,8 @@ impl Group {
                 ready!(self.await_shards(rank, progress, Order::Settle));
                 self.tables.check_flushed(rank, &self.tables.handles(), earlier_reports)?;
             }
-            Control::Abandon { table, successor } => {
-                for handle in self.tables.abandon(*table, *successor) {
+            Control::Abandon { table, successor, is_intended } => {
+                for handle in self.tables.abandon(*table, *successor, *is_intended) {
                     self.drop_table(handle);
                 }
             }
@@ -414,7 +429,7 @@ impl Group {
             Control::Leave => {
                 self.handle_departure(now, rank);
                 if self.terms.has_left {
-                    self.end_job(now, format!("trainer {rank} left it"));
+                    self.depart_at_once(now, rank);
                 }
                 let tables = self.tables.handles();
                 ready!(self.await_shards(rank, progress, |ticket| Order::Flush { ticket, tables }));
@@ -422,6 +437,13 @@ impl Group {
             }
         }
         Poll::Ready(Ok(Outcome::Done))
+    }
+
+    /// Ending leases outside a round makes a synchronous job depend on timing. After a drain there are none.
+    fn note_dropped_copies(&mut self, table: Handle) {
+        if self.config.mode() == Mode::Synchronous && self.steps.may_have_leases {
+            self.tables.count_broken_leases(table);
+        }
     }
 
     /// What was handed over of an incomplete step is delivered all the same.

@@ -30,6 +30,8 @@ pub(super) struct Steps {
     objection: Objection,
     /// Whether what has been handed over is a drain.
     pub is_drain: bool,
+    /// Whether a step has been taken since the term began, and since the last drain.
+    pub may_have_leases: bool,
     /// The shards that have not yet said that they can take another step.
     unready: BTreeSet<ShardId>,
     /// For the shards whose open rounds have been said to wait: the step, and the hosts that it waits for.
@@ -67,6 +69,7 @@ impl Steps {
             tables: ByTable::default(),
             objection: Objection::None,
             is_drain: false,
+            may_have_leases: false,
             unready: BTreeSet::new(),
             waiting: BTreeMap::new(),
             full: BTreeMap::new(),
@@ -78,6 +81,7 @@ impl Steps {
 
     pub fn begin_term(&mut self, config: &HostConfig) {
         (self.host, self.next) = (config.job.as_ref().map(|job| job.host), config.first_step());
+        self.may_have_leases = false;
     }
 
     /// The step that a trainer is in: one ahead of the host while it waits for the others.
@@ -232,6 +236,7 @@ impl Steps {
         let (number, is_drain) = (self.next, self.is_drain);
         let step = JointStep { parts, tables, objection, steps_to_drain, is_drain, ..JointStep::default() };
         (self.next, self.has_asked) = (number + step.steps(), false);
+        self.may_have_leases = !is_drain;
         (number, step, updates)
     }
 

@@ -36,6 +36,8 @@ struct OpenTable {
     are_bounds_changed: bool,
     /// Its losses are intended.
     is_abandoned: bool,
+    /// The tables that it has replaced, whose losses are told with its own.
+    predecessors: Vec<Handle>,
     stats: Stats,
     lanes: Vec<Arc<LaneCounts>>,
     /// For each trainer, the losses that it has not been told of. A push does not say whose updates it holds, so
@@ -75,6 +77,7 @@ impl Tables {
                 failure: None,
                 are_bounds_changed: false,
                 is_abandoned: false,
+                predecessors: Vec::new(),
                 stats: Stats::default(),
                 lanes: Vec::new(),
                 untold: vec![None; config.trainers() as usize],
@@ -189,14 +192,26 @@ impl Tables {
         std::mem::take(&mut self.is_history_in_use).then(|| usable.map(fail).collect())
     }
 
-    /// Stops reporting a table's losses, and returns its handles.
-    pub fn abandon(&mut self, table: TableId, successor: Option<Handle>) -> Vec<Handle> {
+    /// Returns a table's handles. Their losses pass to the `successor`, or are not reported if that `is_intended`.
+    pub fn abandon(&mut self, table: TableId, successor: Option<Handle>, is_intended: bool) -> Vec<Handle> {
         let is_meant = |it: &&mut OpenTable| it.table.info.id == table && Some(it.table.handle) != successor;
-        let abandon = |it: &mut OpenTable| {
-            it.is_abandoned = true;
-            it.table.handle
-        };
-        self.all.iter_mut().filter(is_meant).map(abandon).collect()
+        let (mut handles, mut earlier) = (Vec::new(), Vec::new());
+        for open in self.all.iter_mut().filter(is_meant) {
+            open.is_abandoned |= is_intended;
+            handles.push(open.table.handle);
+            earlier.append(&mut open.predecessors);
+        }
+        if let Some(successor) = successor.and_then(|it| self.all.get_mut(it.0 as usize)) {
+            successor.predecessors.extend(earlier.iter().chain(&handles));
+        }
+        handles
+    }
+
+    /// Counts an unrepeatable event, unless no row of the table can have had a lease.
+    pub fn count_broken_leases(&mut self, handle: Handle) {
+        let OpenTable { table, stats, .. } = &mut self.all[handle.0 as usize];
+        let is_used = stats.lookups + stats.updates_accepted > 0;
+        stats.unrepeatable_events += u64::from(is_used && table.longest_lease > 0);
     }
 
     pub fn lose(&mut self, handle: Handle, lost: Lost) {
@@ -220,7 +235,9 @@ impl Tables {
     }
 
     pub fn take_lost(&mut self, rank: Rank, tables: &[Handle]) -> Option<Lost> {
-        let untold = tables.iter().filter_map(|handle| {
+        let replaced =
+            Vec::from_iter(tables.iter().flat_map(|it| &self.all[it.0 as usize].predecessors).copied());
+        let untold = replaced.iter().chain(tables).filter_map(|handle| {
             let open = &mut self.all[handle.0 as usize];
             let lost = open.untold[rank.0 as usize].take().filter(|_| !open.is_abandoned)?;
             self.reports += 1;

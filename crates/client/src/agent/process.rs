@@ -1,17 +1,14 @@
 //! The agent's process: it accepts trainers, gives each connection a thread, and ends after the last.
 
 use std::cell::OnceCell;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::net::Shutdown;
 use std::os::fd::AsFd;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::process::{Command, Stdio};
-use std::sync::atomic::{
-    AtomicBool, AtomicU64, AtomicUsize,
-    Ordering::{Relaxed, SeqCst},
-};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -67,8 +64,8 @@ struct Agent {
     cluster: OnceLock<(String, Routes)>,
     /// Every trainer that has ever joined.
     trainers: Mutex<HashMap<Rank, Joined>>,
-    /// How many of them have closed, and so been told how their updates ended.
-    closed: AtomicUsize,
+    /// Those whose close has run to its end. The agent goes on delivering for the others.
+    closed: Mutex<HashSet<Rank>>,
 }
 
 /// Runs `agent`, a command that calls [`serve`], with nothing of this process's but its standard input.
@@ -104,7 +101,7 @@ pub fn serve(name: String) -> io::Result<()> {
     accept_until_idle(starter, listener, &agent)?;
     let Some((host, _)) = agent.host.lock().take() else { return Ok(()) };
     let leave_note = |text: &String| note::leave(&agent.name, text);
-    if agent.closed.load(Relaxed) < agent.trainers.lock().values().filter(|it| it.2.load(SeqCst)).count() {
+    if agent.closed.lock().len() < agent.trainers.lock().values().filter(|it| it.2.load(SeqCst)).count() {
         match host.deliver(ORPHANS_TIMEOUT) {
             Ok(0) => {}
             Ok(lost) => leave_note(&format!(
@@ -178,14 +175,16 @@ impl Agent {
                         (Operation::Step(_), Reply { answer: Ok(Answer::Accepted { .. }), .. }) => {
                             _ = steps.fetch_add(1, SeqCst)
                         }
-                        (Operation::Close, _) => self.write_receipts(),
+                        (Operation::Close(_), _) => self.write_receipts(),
                         _ => {}
                     }
                 }
                 channel.send(&reply, None)?;
+                let is_close = matches!(request, Request::Call { operation: Operation::Close(_), .. });
+                if is_close && !is_cut_short(&reply.answer) {
+                    self.closed.lock().insert(hello.rank);
+                }
             }
-            let is_close = matches!(request, Request::Call { operation: Operation::Close, .. });
-            self.closed.fetch_add(is_close.into(), Relaxed);
         }
     }
 
@@ -285,6 +284,13 @@ impl Agent {
              original: give their jobs different names",
             hello.identity.job, hello.address
         )))
+    }
+}
+
+fn is_cut_short(answer: &Result<Answer>) -> bool {
+    match answer {
+        Err(Error::UpdatesLost(lost)) => *lost.reason == Error::Interrupted,
+        other => matches!(other, Err(Error::Interrupted)),
     }
 }
 

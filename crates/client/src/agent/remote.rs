@@ -26,7 +26,7 @@ use super::wait::Wait;
 use super::{AgentCommand, discovery, note};
 use crate::caches::{Caches, TableKey};
 use crate::error::{Error, Result, worse};
-use crate::session::{Answer, Counts, Floats, Operand, Operation, Session};
+use crate::session::{Answer, Counts, Departure, Floats, Operand, Operation, Session};
 
 /// An agent may be on its way out.
 const ATTEMPTS: u32 = 8;
@@ -62,7 +62,7 @@ struct State {
     steps: u64,
     /// A write that is no step has failed, so it may be under way without any receipt's knowing.
     has_failed_write: bool,
-    /// The losses that the agent has reported to calls which were given up.
+    /// The losses that no call has returned: those told to calls which were given up, and that of the agent itself.
     untold: Option<Error>,
     /// What every call fails with, once the agent is lost or the session closed.
     ended: Option<Error>,
@@ -130,7 +130,7 @@ impl Session for AgentSession {
         match operation {
             Operation::Counts(table) => Ok(Answer::Counts(self.last_counts(*table, timeout).into())),
             Operation::AllCounts => Ok(Answer::AllCounts(self.all_counts(timeout))),
-            Operation::Close => self.close(timeout).map(|()| Answer::Done),
+            Operation::Close(departure) => self.close(*departure, timeout).map(|()| Answer::Done),
             Operation::Control(Control::Flush(_)) => match self.exchange(operation, operands, timeout) {
                 Err(Error::Refused(Cause::AgentLost { .. })) if self.state.lock().has_receipt() => {
                     Ok(Answer::Done)
@@ -188,11 +188,16 @@ impl AgentSession {
             }
             state.accepted
         };
-        let answer = match self.send(operation, operands, timeout) {
-            Ok(answer) => answer,
-            Err(error) => return Err(self.lose_agent(&error, updates)),
-        };
+        let sent = self.send(operation, operands, timeout);
+        let answer = sent.unwrap_or_else(|error| Err(self.lose_agent(&error, updates)));
         let mut state = self.state.lock();
+        if let Err(error) = &answer
+            && let Some(reason) = state.loss_of_agent().cloned()
+            && let Some(untold) = state.untold.take_if(|_| operation.reports_losses())
+        {
+            let has_counted = matches!(error, Error::UpdatesLost(_));
+            return Err(worse(if has_counted { error.clone() } else { in_doubt(updates, reason) }, untold));
+        }
         match (operation, &answer) {
             (Operation::Control(Control::Open { table, .. }), &Ok(Answer::Opened(handle))) => {
                 _ = state.dims.insert(handle, table.spec.dim)
@@ -226,7 +231,7 @@ impl AgentSession {
         let is_lost = || self.state.lock().loss_of_agent().is_some();
         let wait = &mut Wait::new(timeout, self.interrupted, &is_lost);
         // A close has no later call to leave the news of its updates to.
-        let is_close = matches!(operation, Operation::Close);
+        let is_close = matches!(operation, Operation::Close(_));
         let memory = self.state.lock().memory.clone();
         let prepared = match self.dims(operands) {
             Ok(dims) => match self.connection(wait)? {
@@ -258,15 +263,9 @@ impl AgentSession {
     /// Fails a call that was cancelled before it began, or that the agent would have told of an untold loss.
     fn check_before_sending(&self, operation: &Operation, wait: &Wait<'_>) -> Result<()> {
         match operation {
-            Operation::Close => Ok(()),
+            Operation::Close(_) => Ok(()),
             _ if wait.is_cancelled() => Err(wait.error()),
-            Operation::Step(_)
-            | Operation::Drain
-            | Operation::Overwrite
-            | Operation::Control(Control::Flush(_))
-            | Operation::Control(Control::Settle | Control::Regroup(_)) => {
-                self.state.lock().untold.take().map_or(Ok(()), Err)
-            }
+            _ if operation.reports_losses() => self.state.lock().untold.take().map_or(Ok(()), Err),
             _ => Ok(()),
         }
     }
@@ -359,14 +358,14 @@ impl AgentSession {
         }
     }
 
-    fn close(&self, timeout: Duration) -> Result<()> {
+    fn close(&self, departure: Departure, timeout: Duration) -> Result<()> {
         let mut state = self.state.lock();
         if !state.is_confirmed {
             state.end(Error::Closed);
             return Ok(());
         }
         drop(state);
-        let closed = match self.exchange(&Operation::Close, &mut [], timeout) {
+        let closed = match self.exchange(&Operation::Close(departure), &mut [], timeout) {
             // A loss has been reported already, or there was none.
             Err(Error::Closed | Error::Refused(Cause::AgentLost { .. })) | Ok(_) => None,
             Err(Error::UpdatesLost(lost @ Lost { refused: 0, unknown: 0, .. }))
@@ -388,8 +387,7 @@ impl AgentSession {
         closed.into_iter().chain(state.untold.take()).reduce(worse).map_or(Ok(()), Err)
     }
 
-    /// Ends the session. The first call to find the agent gone reports the updates in doubt, and every call that was
-    /// under way reports its own `updates`.
+    /// Ends the session, and keeps the loss of the updates in doubt. The error counts only the call's own `updates`.
     fn lose_agent(&self, error: &io::Error, updates: u64) -> Error {
         let detail = match note::read(&discovery::name_of(&self.hello.identity), self.pid) {
             _ if error.kind() == ErrorKind::TimedOut => "has stopped answering".to_owned(),
@@ -412,13 +410,14 @@ impl AgentSession {
             for Counts { table, .. } in state.counts.values_mut() {
                 table.updates_acknowledged += table.updates_pending();
             }
-            return if updates == 0 { reason } else { in_doubt(updates, reason) };
+        } else {
+            for Counts { table, .. } in state.counts.values_mut() {
+                table.updates_unknown += table.updates_pending();
+            }
+            let lost = in_doubt(state.accepted - state.settled, reason.clone());
+            state.untold = Some(state.untold.take().into_iter().fold(lost, worse));
         }
-        for Counts { table, .. } in state.counts.values_mut() {
-            table.updates_unknown += table.updates_pending();
-        }
-        let lost = in_doubt(state.accepted - state.settled + updates, reason);
-        state.untold.take().into_iter().fold(lost, worse)
+        if updates == 0 { reason } else { in_doubt(updates, reason) }
     }
 }
 

@@ -12,7 +12,9 @@ use rustix::time::{ClockId, clock_gettime};
 use super::step_clocks::StepClocks;
 use super::{ONLY_RANK, RunningHost};
 use crate::error::{Error, Result, worse};
-use crate::session::{AgentStats, Answer, Calls, Counts, Floats, Given, Operand, Operation, Rows, Session};
+use crate::session::{
+    AgentStats, Answer, Calls, Counts, Departure, Floats, Given, Operand, Operation, Rows, Session,
+};
 
 /// A trainer of a [`RunningHost`]. If it is dropped without being closed, its job ends, but a shared cache still
 /// delivers its updates.
@@ -93,8 +95,11 @@ impl Trainer {
         outcome
     }
 
-    fn close(&self, timeout: Duration) -> Result<()> {
+    fn close(&self, departure: Departure, timeout: Duration) -> Result<()> {
         let (shared, is_alone) = (&self.host.shared, self.trainers() == 1);
+        if departure == Departure::AtOnce {
+            shared.change(|state| state.group.depart_at_once(shared.now(), self.rank));
+        }
         let failure = shared.call(self.rank, Call::Control(Control::Leave), timeout).err();
         if is_alone {
             self.host.stop(failure.clone().unwrap_or(Error::Closed));
@@ -128,14 +133,14 @@ impl Calls for Trainer {
         let answer = match operation {
             Operation::Counts(table) => Answer::Counts(self.counts(*table).into()),
             Operation::AllCounts => Answer::AllCounts(self.all_counts()),
-            Operation::Close if self.is_closed.swap(true, Relaxed) => {
+            Operation::Close(_) if self.is_closed.swap(true, Relaxed) => {
                 // The first close may still be flushing, as when a signal handler makes this one.
                 match shared.call(self.rank, Call::Control(Control::Leave), timeout) {
                     Ok(_) | Err(Error::Closed) => Answer::Done,
                     Err(error) => return Err(error),
                 }
             }
-            Operation::Close => self.close(timeout).map(|()| Answer::Done)?,
+            Operation::Close(departure) => self.close(*departure, timeout).map(|()| Answer::Done)?,
             _ if self.is_closed.load(Relaxed) => return Err(Error::Closed),
             _ => match operation.to_call(given)? {
                 None => Answer::StepsToDrain(shared.state.lock().group.steps_to_drain()),
