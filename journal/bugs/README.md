@@ -165,6 +165,9 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [PyTorch's usual resume restarted the rows' optimizer state](torch/usual-resume-forgets-rows-state.md)
 - [What was written to a state dict reached the dense weights and not the rows](torch/write-to-state-dict-is-lost.md)
 - [With `ZeroRedundancyOptimizer`, no optimizer state was saved](torch/zero-optimizer-state-not-saved.md)
+- [A job exited with 0 though its background save had failed](torch/failed-background-save-exited-with-0.md)
+- [An exit cut a background save short](torch/exit-cut-a-background-save-short.md)
+- [A finished background save raised on other ranks](torch/finished-save-raised-on-other-ranks.md)
 
 ## Jobs and caches
 
@@ -222,6 +225,9 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [An exit swallowed the loss of a dead agent's updates](jobs/exit-swallowed-a-dead-agents-loss.md)
 - [A second notice of pre-emption ended the close](jobs/second-notice-ended-the-close.md)
 - [An exit beside a paused agent took two timeouts](jobs/exit-beside-a-paused-agent-took-two-timeouts.md)
+- [A drain and a close succeeded after an accepted loss](jobs/drain-succeeded-after-an-accepted-loss.md)
+- [A loss just before a close paged nobody](jobs/loss-before-a-close-paged-nobody.md)
+- [Copies from before a job were served after it](jobs/copies-outlived-a-job.md)
 - [`reopen` changed the bits without being counted](jobs/reopen-changed-the-bits-uncounted.md)
 - [`reopen` of a replaced table jammed its job's step](jobs/reopen-jammed-a-jobs-step.md)
 - [A failing trainer gave its peer `HostMissing`](jobs/failing-trainer-gave-its-peer-host-missing.md)

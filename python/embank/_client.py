@@ -17,6 +17,7 @@ from typing import Any, Literal
 from numpy.typing import ArrayLike
 
 from embank import _checkpoints, _imports, _native, _tuning
+from embank._background import Background
 from embank._batch import Ids, Values, Versions, as_weights
 from embank._checkpoints import Checkpoint, Url
 from embank._closing import Connection
@@ -114,6 +115,7 @@ class Client:
         self._jobs: dict[str, Job] = {}  # By the names of their tables.
         self._named: dict[str, dict[str, Any]] = {}  # For each table, the settings that callers have given.
         self._harms = Harms()
+        self._background = Background()
         self._before_close: set[Callable[[Client], None]] = set()  # They may still read.
         self._announced_loads: dict[str, AnnouncedLoad] = {}
         self._restores = Restores()
@@ -462,6 +464,8 @@ class Client:
         )
         restored = _checkpoints.parse(summary)
         self._restores.note(restored.tables, identity)
+        for job in self._jobs.values() if tables is None else ():
+            job._step.is_undone_on_purpose = True
         self._replacements.update(list(restored.tables))
         return restored
 
@@ -642,6 +646,8 @@ class Client:
 
         Raises:
             UpdatesLost: The flush failed. It counts the updates refused and of unknown outcome.
+            HistoryChanged: As for `Job.close`.
+            Error: A save or version has failed in the background, and its `result()` has not raised that.
         """
         self._close(None)
 
@@ -693,6 +699,8 @@ class Client:
         try:
             while self._before_close and cause is None and self._connection:
                 self._before_close.pop()(self)
+            if connection := self._connection:
+                connection.await_background(cause)  # While a save can still make calls.
             self._disconnect(cause)
         except BaseException as error:
             # A signal's handler may raise before the flush has begun, and no exit handler need follow.
@@ -723,7 +731,9 @@ class Client:
                     native = _native.Client(
                         self._address, token=self._token, command=_command(), **self._options
                     )
-                    connection = self._connection = Connection(native, self, self._harms, self._on_close)
+                    connection = self._connection = Connection(
+                        native, self, self._harms, self._background, self._on_close
+                    )
                     if self._closed:  # By another thread, which found nothing to close.
                         self._close(None)
         if connection is None or self._closed:

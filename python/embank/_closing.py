@@ -9,10 +9,11 @@ import threading
 import traceback
 import weakref
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from typing import Any, TextIO
 
 from embank import _native
+from embank._background import Background
 from embank._harms import Harms
 from embank._step import OpenStep, close_and_report
 
@@ -37,9 +38,14 @@ class Connection:
     """
 
     def __init__(
-        self, native: _native.Client, owner: object, harms: Harms, on_close: Callable[[], None] | None
+        self,
+        native: _native.Client,
+        owner: object,
+        harms: Harms,
+        background: Background,
+        on_close: Callable[[], None] | None,
     ) -> None:
-        self.native, self.harms = native, harms
+        self.native, self.harms, self._background = native, harms, background
         self.open_steps: list[OpenStep] = []
         self._on_close = on_close
         self._is_released = self._is_closing = False
@@ -66,11 +72,27 @@ class Connection:
             return
         timeout = _SECONDS_AFTER_CTRL_C if isinstance(cause, KeyboardInterrupt) else math.inf
         try:
-            close_and_report(lambda: self._close_native(cause is not None, timeout), self.open_steps, cause)
+            self.await_background(cause)
         finally:
-            with self._closing:
-                if self.native.is_closed() and not (self._is_closing or self._is_released):
-                    self._release()
+            try:
+                close_and_report(
+                    lambda: self._close_native(cause is not None, timeout), self.open_steps, cause
+                )
+            finally:
+                with self._closing:
+                    if self.native.is_closed() and not (self._is_closing or self._is_released):
+                        self._release()
+        self._background.raise_failure()
+
+    def await_background(self, cause: BaseException | None) -> None:
+        """Let the saves that are under way end, unless the `cause` of the close is Ctrl-C."""
+        if self.is_closed or isinstance(cause, KeyboardInterrupt) or not self._background.is_busy():
+            return
+        with ExitStack() as stack:
+            stack.callback(self._background.wait)
+            # After a notice of pre-emption there may be time to deliver the updates, but not for the save.
+            for step in list(self.open_steps) if cause else ():
+                stack.callback(self.close_job, step, cause)
 
     def close_job(self, step: OpenStep, cause: BaseException | None) -> None:
         """Leave the job that `step` is of, and flush."""
@@ -195,7 +217,7 @@ class _FailsItsLastFlush:
     def flush(self) -> None:
         self._stream.flush()
         if sys.is_finalizing():
-            raise OSError("updates to an embank table were lost")
+            raise OSError("updates to an embank table, or a save, were lost")
 
 
 def _set_childs_exit_status(_: object = None) -> None:

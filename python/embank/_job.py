@@ -134,6 +134,7 @@ class Job:
             ValueError: Gradients were given to `update` since the last `step`.
             Unavailable: A shard, host or trainer, which it names, did not answer in time.
             JobEnded: As for `step`.
+            HistoryChanged: A restore or an accepted loss may have undone steps that were acknowledged.
             UpdatesLost: Earlier updates were refused.
         """
         self._check_open()
@@ -189,6 +190,8 @@ class Job:
 
         Raises:
             UpdatesLost: The flush failed, or gradients were given to `update` since the last `step`.
+            HistoryChanged: Another's restore, or an accepted loss, may have undone the job's steps, and no
+                lookup, step or drain has raised that.
         """
         self._close(None)
 

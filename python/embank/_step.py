@@ -4,7 +4,7 @@ import threading
 from collections.abc import Callable, Sequence
 
 from embank import _native
-from embank._errors import Error, UpdatesLost, warn
+from embank._errors import Error, HistoryChanged, UpdatesLost, warn
 
 # A job's name, and how many updates its close has left refused, and how many of unknown outcome.
 Unstepped = tuple[str, tuple[int, int]]
@@ -21,6 +21,7 @@ class OpenStep:
     def __init__(self, name: str, job: _native.Job) -> None:
         self.name, self.job = name, job
         self.is_closed = False
+        self.is_undone_on_purpose = False  # By a restore of its own client.
         self._buffer: tuple[int, list[_native.Updates]] = 0, []
         self._discarded = 0
         self._lock = threading.RLock()
@@ -101,6 +102,9 @@ def close_and_report(
             close()
         except UpdatesLost as lost:
             report = lost
+        except HistoryChanged:
+            if not (isinstance(cause, HistoryChanged) or all(it.is_undone_on_purpose for it in steps)):
+                raise
         if more := _close_steps(steps, unstepped):
             if report:
                 report.args, unstepped = (f"{report}; and {more}",), []

@@ -71,6 +71,8 @@ pub enum Control {
     Verdict,
     /// Flushes a table, but leaves any loss for a later call to report.
     Deliver(Handle),
+    /// Gives the cluster's history, as a coordinator has just told it.
+    History(History),
 }
 
 impl From<Control> for Call {

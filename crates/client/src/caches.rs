@@ -20,6 +20,9 @@ use crate::host::{RunningHost, Trainer};
 use crate::session::{Answer, Counts, Departure, Operation, Session};
 use crate::side_by_side;
 
+/// How long a drain waits for a coordinator's word on the history. A job must be able to do without one.
+const HISTORY_TIMEOUT: Duration = Duration::from_millis(500);
+
 /// A restore may keep a table's id, but never its history.
 pub(crate) type TableKey = (TableId, History);
 
@@ -84,6 +87,18 @@ impl Caches {
 
     pub fn routes(&self) -> Routes {
         self.state.lock().routes.clone()
+    }
+
+    /// Tells a cache the cluster's history, if a coordinator answers in a moment. One with nothing to send would hear
+    /// of a new one only in its own time.
+    pub fn refresh_history(&self, session: &dyn Session) -> Result<()> {
+        match self.control.with_timeout(HISTORY_TIMEOUT)?.routes() {
+            Ok(routes) if routes.cluster == self.routes().cluster => session
+                .call(&Operation::Control(Control::History(routes.history)), &mut [], self.timeout())
+                .map(drop),
+            Err(Error::Interrupted) => Err(Error::Interrupted),
+            _ => Ok(()),
+        }
     }
 
     pub fn shards(&self) -> u32 {
@@ -271,7 +286,10 @@ impl Caches {
                 }
             }
             if let Some(own) = state.own.as_ref().filter(|_| !state.is_closed) {
-                return closed.and(self.give_claims(&**own, claims));
+                // Another thread may have looked rows up there while the job was being declared.
+                let evict = Operation::Control(Control::Evict(claims.iter().map(|it| it.0).collect()));
+                let evicted = own.call(&evict, &mut [], timeout);
+                return closed.and(evicted).and(self.give_claims(&**own, claims));
             }
         }
         closed

@@ -142,7 +142,15 @@ impl Job {
     /// A synchronous job takes empty steps until all row leases have ended, so it stays repeatable. It sends them all at
     /// once, and the timeout starts anew while updates are being acknowledged. If the call fails, it can be repeated.
     /// Other jobs simply flush.
+    ///
+    /// It fails if the job's history is over, since what was acknowledged may then be gone.
     pub fn drain(&self) -> Result<()> {
+        self.deliver_all()?;
+        self.caches.refresh_history(&*self.session)?;
+        self.settle()
+    }
+
+    fn deliver_all(&self) -> Result<()> {
         self.caches.catch_up()?;
         let call = |operation| self.session.call(&operation, &mut [], self.caches.timeout());
         let Answer::StepsToDrain(Some(steps)) = call(Operation::StepsToDrain)? else {

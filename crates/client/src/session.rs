@@ -104,7 +104,9 @@ impl Operation {
                 | Self::Overwrite
                 | Self::StepsToDrain
                 | Self::Drain
-                | Self::Control(Control::Flush(_) | Control::Settle | Control::Regroup(_))
+                | Self::Control(
+                    Control::Flush(_) | Control::Settle | Control::Regroup(_) | Control::History(_)
+                )
                 | Self::Close(_)
         )
     }

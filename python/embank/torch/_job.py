@@ -269,6 +269,8 @@ def end_jobs(jobs: Sequence[Job], ranks: Ranks, *, drain: bool, may_lose: bool =
         for job in jobs:
             try:
                 job.close()
+            except embank.HistoryChanged:  # Its tables go on raising that until they are reopened.
+                pass
             except embank.UpdatesLost:
                 if not may_lose:
                     raise

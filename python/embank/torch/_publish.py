@@ -94,8 +94,11 @@ def publish(  # type: ignore[misc]
         # The job's own count has the empty steps of its drains in it.
         step = max(it.steps for it in cut.moments.values())
         with stack:
-            return cut.transfers.publish(place, cut.needed, dense.pop(), (*options, step))
+            number = cut.transfers.publish(place, cut.needed, dense.pop(), (*options, step))
+        tables[0].client._background.make_good(what)
+        return number
 
+    what = f"a version for {place}"
     with ranks.in_step(), ExitStack() as unless_begun:
         if ranks.on_first(is_busy) and earlier:
             return earlier
@@ -114,7 +117,7 @@ def publish(  # type: ignore[misc]
         stack = unless_begun.pop_all()
         if wait:
             return ranks.on_first(write) or 0
-        _IN_BACKGROUND[place] = Saving(write, f"a version for {place}", tables[0].client, ranks)
+        _IN_BACKGROUND[place] = Saving(write, what, tables[0].client, ranks)
         return _IN_BACKGROUND[place]
 
 

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import logging
-import os
 import pickle
 import threading
 import time
@@ -20,29 +19,38 @@ from embank.torch._ranks import Ranks, default_store
 
 T = TypeVar("T")
 
-_UNDER_WAY: dict[Future[Any], Client] = {}
+_POLL_SECONDS = 0.5
+# The store may end with the first rank's process, which stays so long for ranks that have yet to read it.
+_SECONDS_FOR_OTHERS = 10
 
 
 class Saving(Generic[T]):
     """What is being written in the background. Any rank may ask about it, at any time and by itself.
 
-    Closing the client waits for it, and so does the end of the program. A failure is also logged.
+    Closing the client waits for it, and so does the end of the program. A failure is logged at once.
+    Unless :meth:`result` has raised it on the first rank, closing that rank's client does.
     """
 
     __module__ = "embank.torch"
 
     def __init__(self, work: Callable[[], T], what: str, client: Client, ranks: Ranks) -> None:
         self._future: Future[T] = Future()
+        self._background, self._asking = client._background, threading.RLock()
         self._key = f"embank/saving/{uuid.uuid4().hex}"
         store = default_store() if dist.is_initialized() and ranks.size > 1 else None
-        self._store = None if ranks.is_first else store
+        self._store, others = None if ranks.is_first else store, ranks.size - 1
 
         def tell(result: T | None, error: BaseException | None) -> None:
             with suppress(RuntimeError):  # The other ranks may have gone, and the store with them.
                 if store is not None:
                     store.set(self._key, pickle.dumps((result, error and ranks.portable(error))))
             self._settle(result, error)
-            del _UNDER_WAY[self._future]
+            deadline = time.monotonic() + _SECONDS_FOR_OTHERS
+            with suppress(RuntimeError):
+                while store is not None and time.monotonic() < deadline:
+                    if store.add(f"{self._key}/heard", 0) >= others:
+                        break
+                    time.sleep(_POLL_SECONDS / 10)
 
         def run() -> None:
             try:
@@ -54,15 +62,19 @@ class Saving(Generic[T]):
                 tell(result, None)
 
         if ranks.is_first:
-            _UNDER_WAY[self._future] = client
-            client._before_close.add(_await_all)
+            self._background.add(self._future, what)
             threading.Thread(target=run, name="embank-save", daemon=False).start()
         self._key = ranks.from_first(self._key)
+        if self._store is not None:
+            threading.Thread(
+                target=self._listen, args=[self._store], name="embank-save", daemon=False
+            ).start()
 
     def done(self) -> bool:
         """Whether it has succeeded or failed."""
-        if not self._future.done() and self._store is not None and self._store.check([self._key]):
-            self._settle(*pickle.loads(self._store.get(self._key)))
+        with self._asking:
+            if not self._future.done() and self._store is not None and self._store.check([self._key]):
+                self._settle(*pickle.loads(self._store.get(self._key)))
         return self._future.done()
 
     def result(self, timeout: float | None = None) -> T:
@@ -75,19 +87,19 @@ class Saving(Generic[T]):
         while not self.done():
             if timeout is not None and time.monotonic() - began >= timeout:
                 raise TimeoutError(f"it is still being written after {timeout} s")
-            time.sleep(min(0.005 + (time.monotonic() - began) / 20, 0.5))
+            time.sleep(min(0.005 + (time.monotonic() - began) / 20, _POLL_SECONDS))
+        self._background.note_told(self._future)
         return self._future.result()
+
+    def _listen(self, store: Any) -> None:
+        """Fetches the outcome while the store is still there, unless this rank's program ends first."""
+        with suppress(RuntimeError):  # Whoever asks for the result meets that too.
+            while not self.done() and threading.main_thread().is_alive():
+                time.sleep(_POLL_SECONDS)
+            store.add(f"{self._key}/heard", 1)
 
     def _settle(self, result: Any, error: BaseException | None) -> None:
         if error is None:
             self._future.set_result(result)
         else:
             self._future.set_exception(error)
-
-
-def _await_all(client: Client) -> None:
-    for future in [future for future, its in list(_UNDER_WAY.items()) if its is client]:
-        future.exception()
-
-
-os.register_at_fork(after_in_child=_UNDER_WAY.clear)

@@ -63,6 +63,8 @@ pub struct Group {
     fetches: Fetches,
     /// For each flush under way, the shards that are not done with it.
     unfinished: BTreeMap<Ticket, BTreeSet<ShardId>>,
+    /// Why the job's acknowledged steps may be gone, once its history is over, and the trainers that know of that.
+    undone: Option<(Error, BTreeSet<Rank>)>,
     out: Orders,
     has_news: bool,
 }
@@ -102,6 +104,7 @@ impl Group {
             batches: (0..config.trainers()).map(|_| Batches::new(&config)).collect(),
             fetches: Fetches::default(),
             unfinished: BTreeMap::new(),
+            undone: None,
             out: Orders::default(),
             has_news: false,
             config,
@@ -117,6 +120,18 @@ impl Group {
     /// or an overwrite must also be polled now and then, since its turn may come with time.
     pub fn poll(&mut self, now: Time, pending: &mut PendingCall) -> Poll<Result<Outcome>> {
         let polled = self.advance(now, pending);
+        if let Some((_, told)) = &mut self.undone {
+            let is_told = match pending.call {
+                Call::Control(Control::Abandon { .. }) => true,
+                // These may be made on the way to a close, by code that can do without their tables.
+                Call::Prefetch { .. } | Call::Read(_) | Call::Control(Control::Flush(_)) => false,
+                _ => matches!(polled, Poll::Ready(Err(_))),
+            };
+            told.extend(
+                (is_told || matches!(polled, Poll::Ready(Err(Error::UpdatesLost(_)))))
+                    .then_some(pending.rank),
+            );
+        }
         if polled.is_ready() {
             self.end(pending);
         }
@@ -417,6 +432,9 @@ impl Group {
             Control::Settle => {
                 ready!(self.await_shards(rank, progress, Order::Settle));
                 self.tables.check_flushed(rank, &self.tables.handles(), earlier_reports)?;
+                if let Some((reason, _)) = &self.undone {
+                    return Poll::Ready(Err(reason.clone()));
+                }
             }
             Control::Abandon { table, successor, is_intended } => {
                 for handle in self.tables.abandon(*table, *successor, *is_intended) {
@@ -424,6 +442,7 @@ impl Group {
                 }
             }
             Control::Verdict => return self.await_verdict(rank, progress).map(Ok),
+            Control::History(history) => self.handle_history(*history),
             Control::LeaveRounds => self.leave_rounds(),
             Control::Regroup(term) => ready!(self.regroup(now, rank, *term, progress))?,
             Control::Leave => {
@@ -434,6 +453,12 @@ impl Group {
                 let tables = self.tables.handles();
                 ready!(self.await_shards(rank, progress, |ticket| Order::Flush { ticket, tables }));
                 self.tables.check_flushed(rank, &self.tables.handles(), earlier_reports)?;
+                if let Some((reason, told)) = &self.undone
+                    && !told.contains(&rank)
+                    && self.all_stats().any(|it| it.updates_acknowledged > 0)
+                {
+                    return Poll::Ready(Err(reason.clone()));
+                }
             }
         }
         Poll::Ready(Ok(Outcome::Done))
@@ -468,6 +493,7 @@ impl Group {
         self.out.send(Order::EndHistory);
         tables.iter().for_each(|&table| self.abandon_fetches(table));
         if self.config.job.is_some() {
+            self.undone.get_or_insert((reason.clone(), BTreeSet::new()));
             self.end_job_with(Time::default(), reason);
         }
         self.forget_batches(&tables);

@@ -26,9 +26,11 @@ pub(super) struct Reporter {
 impl Reporter {
     /// What has happened since the last report, if the next is due.
     pub fn poll(&mut self, shared: &Shared) -> Option<WorkerReport> {
-        if shared.now() < self.due {
-            return None;
-        }
+        (shared.now() >= self.due).then(|| self.take(shared))
+    }
+
+    /// The same at any time.
+    pub fn take(&mut self, shared: &Shared) -> WorkerReport {
         self.due = shared.now() + REPORT_INTERVAL;
         let (times, step_wait_us) = {
             let mut clocks = shared.step_clocks.lock();
@@ -56,7 +58,7 @@ impl Reporter {
         let done = total.since(&self.reported);
         self.reported = total;
         let hosts = Vec::from_iter(job.map(|job| HostSteps::new(&job.name, job.host, times)));
-        Some(WorkerReport { done, held, hosts, tables: self.unreported(tables) })
+        WorkerReport { done, held, hosts, tables: self.unreported(tables) }
     }
 
     fn unreported(&mut self, totals: BTreeMap<TableId, TableTraffic>) -> BTreeMap<TableId, TableTraffic> {

@@ -13,17 +13,18 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use super::event::Event;
-use super::report::Reporter;
 use super::shared::Shared;
 use crate::error::{Error, Result, link_error};
 use crate::options::backoff;
 
 /// Three missed heartbeats. A coordinator may die with a primary, and then this is part of the stall.
 const SILENCE_TIMEOUT: Duration = ROUTES_HEARTBEAT.saturating_mul(3);
+/// How long a cache that has stopped tries to report its losses.
+const LAST_REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Sends the coordinators' news of the cluster to the router, for as long as the runtime lives.
 pub(super) async fn watch(shared: Arc<Shared>, coordinators: Vec<String>, events: mpsc::Sender<Event>) {
-    let mut watch = Watch { shared, events, reporter: Reporter::default(), failures: 0 };
+    let mut watch = Watch { shared, events, failures: 0 };
     for address in coordinators.iter().cycle() {
         // Once all have failed, the fault is more likely slowness than silence.
         let rounds = watch.failures / coordinators.len() as u32;
@@ -35,10 +36,32 @@ pub(super) async fn watch(shared: Arc<Shared>, coordinators: Vec<String>, events
     }
 }
 
+/// Reports any losses that are news, for a cache that has stopped. A trainer usually closes as soon as it hears of one.
+pub(super) async fn report_last_losses(shared: &Shared, coordinators: &[String]) {
+    let report = shared.reporter.lock().take(shared);
+    let send = async |address: &str| -> Result<bool, embank_link::Error> {
+        let mut link = embank_link::connect(address, &shared.options.security, Role::Worker).await?;
+        link.sender.send(&Call::Watch).await?;
+        let is_ours =
+            matches!(link.receiver.receive().await?, Answer::Routes(it) if it.cluster == shared.cluster);
+        if is_ours {
+            link.sender.send(&report).await?;
+        }
+        Ok(is_ours)
+    };
+    if report.done.updates_lost == 0 {
+        return;
+    }
+    for address in coordinators {
+        if let Ok(Ok(true)) = timeout(LAST_REPORT_TIMEOUT / coordinators.len() as u32, send(address)).await {
+            return;
+        }
+    }
+}
+
 struct Watch {
     shared: Arc<Shared>,
     events: mpsc::Sender<Event>,
-    reporter: Reporter,
     /// Connections since the last sign of life.
     failures: u32,
 }
@@ -59,7 +82,8 @@ impl Watch {
                 Answer::Alive => self.failures = 0,
                 other => return Err(with.trouble(&format!("it answered {other:?}"))),
             }
-            if let Some(report) = self.reporter.poll(&self.shared) {
+            let report = self.shared.reporter.lock().poll(&self.shared);
+            if let Some(report) = report {
                 with.wait(link.sender.send(&report)).await?;
             }
         }

@@ -7,7 +7,7 @@ use tokio::sync::mpsc;
 
 use super::event::Event;
 use super::queues::Message;
-use super::route_watch::watch;
+use super::route_watch::{report_last_losses, watch};
 use super::shared::Shared;
 
 /// Runs until the cache is stopped.
@@ -17,12 +17,12 @@ pub(super) async fn run(
     routes: Routes,
     mut inbox: mpsc::Receiver<Event>,
 ) {
-    tokio::spawn(watch(shared.clone(), coordinators, shared.router.clone()));
+    tokio::spawn(watch(shared.clone(), coordinators.clone(), shared.router.clone()));
     let mut routes = publish(&shared, routes);
     loop {
         let event = tokio::select! {
             Some(event) = inbox.recv() => event,
-            () = shared.stop_router.notified() => return,
+            () = shared.stop_router.notified() => return report_last_losses(&shared, &coordinators).await,
         };
         match event {
             Event::Coordinator(trouble) => shared.state.lock().coordinator_trouble = trouble,

@@ -14,6 +14,7 @@ use tokio::sync::{Notify, mpsc};
 
 use super::event::Event;
 use super::queues::{Lanes, Message};
+use super::report::Reporter;
 use super::step_clocks::StepClocks;
 use crate::error::{Error, Result, timed_out};
 use crate::options::{INTERRUPT_CHECK_INTERVAL, Options};
@@ -32,6 +33,7 @@ pub(super) struct Shared {
     pub router: mpsc::Sender<Event>,
     pub traffic: Mutex<NetworkStats>,
     pub step_clocks: Mutex<StepClocks>,
+    pub reporter: Mutex<Reporter>,
     pub stop_router: Notify,
     origin: Instant,
 }
@@ -68,6 +70,7 @@ impl Shared {
             router,
             traffic: Mutex::default(),
             step_clocks: Mutex::default(),
+            reporter: Mutex::default(),
             stop_router: Notify::new(),
             origin: Instant::now(),
         }

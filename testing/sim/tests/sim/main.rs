@@ -1,5 +1,6 @@
 //! Random seeds, staged scenarios and planted bugs. They share one executable, so the product is linked once.
 
+mod accepted_loss;
 mod authors;
 mod expiry;
 mod failure_detection;

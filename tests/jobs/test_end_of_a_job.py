@@ -1,0 +1,63 @@
+"""What a job's last calls tell, and what its end leaves behind."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from trainers import IDS, ONES, declare_job, open_table, step
+
+import embank
+from harness import Cluster, wait_until
+
+
+@pytest.mark.parametrize("last_call", ["drain", "close"])
+@pytest.mark.parametrize("kind", ["host", "trainer"])
+def test_a_job_whose_history_is_over_does_not_end_well(tmp_path, name, kind, last_call):
+    with embank.local() as operator:
+        places = [{kind: it, f"{kind}s": 2} for it in range(2)]
+        tables = [declare_job(embank.connect(operator.address), name, **it) for it in places]
+        operator.checkpoint(tmp_path)
+        step(*tables)
+        for table in tables:
+            table.flush()
+        operator.restore(tmp_path, overwrite=True)
+        for table in tables:
+            if last_call == "close":
+                with pytest.raises(embank.HistoryChanged):  # Its cache has heard.
+                    wait_until(lambda: table.prefetch([]), "it raises")  # noqa: B023
+            with pytest.raises(embank.HistoryChanged):
+                getattr(table.job, last_call)()
+            table.client.close()
+
+
+def test_a_job_that_its_own_client_has_rolled_back_closes_quietly(tmp_path, name):
+    with embank.local() as client:
+        step(table := declare_job(client, name))
+        client.checkpoint(tmp_path)
+        client.restore(tmp_path, overwrite=True)
+        with pytest.raises(embank.HistoryChanged):
+            wait_until(lambda: table.prefetch([]), "it raises")
+        table.job.close()
+
+
+def test_a_loss_just_before_the_close_reaches_the_metrics(tmp_path, name):
+    with Cluster(tmp_path, servers=1, shards=1) as cluster:
+        with pytest.raises(embank.UpdatesLost), embank.connect(cluster.address) as client:
+            table = open_table(client, name)
+            table.read(IDS)
+            cluster.servers[0].kill()
+            table.update(IDS, ONES)
+            raise KeyboardInterrupt
+        metrics = cluster.coordinators[0].metrics
+        wait_until(lambda: metrics()["embank_worker_updates_lost_total"] == len(IDS), "the loss is counted")
+
+
+def test_no_copy_from_before_a_job_is_served_after_it(connect, name):
+    table = open_table(connect(), name, staleness=embank.Staleness(adaptive=False))
+    peer = open_table(connect(), name)
+    with ThreadPoolExecutor() as pool:
+        declaring = pool.submit(table.client.job, name, [table], trainers=2)  # It starts an agent.
+        while not declaring.done():
+            table.lookup(IDS)
+    with declaring.result(), peer.client.job(name, [peer], trainer=1, trainers=2):
+        step(table, peer)
+    assert (table.lookup(IDS) == 2).all()
