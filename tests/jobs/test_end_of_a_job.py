@@ -1,12 +1,14 @@
 """What a job's last calls tell, and what its end leaves behind."""
 
+import re
 from concurrent.futures import ThreadPoolExecutor
+from urllib.request import urlopen
 
 import pytest
 from trainers import IDS, ONES, declare_job, open_table, step
 
 import embank
-from harness import Cluster, wait_until
+from harness import Cluster, free_port, wait_until
 
 
 @pytest.mark.parametrize("last_call", ["drain", "close"])
@@ -40,15 +42,21 @@ def test_a_job_that_its_own_client_has_rolled_back_closes_quietly(tmp_path, name
 
 
 def test_a_loss_just_before_the_close_reaches_the_metrics(tmp_path, name):
-    with Cluster(tmp_path, servers=1, shards=1) as cluster:
+    page = f"127.0.0.1:{free_port()}"
+    with Cluster(tmp_path, servers=1, shards=1, coordinator_flags=["--metrics-listen", page]) as cluster:
         with pytest.raises(embank.UpdatesLost), embank.connect(cluster.address) as client:
             table = open_table(client, name)
             table.read(IDS)
             cluster.servers[0].kill()
             table.update(IDS, ONES)
             raise KeyboardInterrupt
-        metrics = cluster.coordinators[0].metrics
-        wait_until(lambda: metrics()["embank_worker_updates_lost_total"] == len(IDS), "the loss is counted")
+
+        def is_counted():
+            with urlopen(f"http://{page}/metrics") as metrics:
+                counts = re.findall(r"(?m)^embank_worker_updates_lost_total\S* (.+)", metrics.read().decode())
+            return sum(map(float, counts)) == len(IDS)
+
+        wait_until(is_counted, "the loss is counted")
 
 
 def test_no_copy_from_before_a_job_is_served_after_it(connect, name):

@@ -251,7 +251,9 @@ def test_a_trainer_reads_nothing_in_place_of_its_dead_agents_note(start, tmp_pat
     }[planted]()
     kill(agent)
     began = time.monotonic()
-    with pytest.raises(embank.UpdatesLost, match="has died") as lost:
+    with pytest.raises(embank.AgentLost, match="has died") as found:
         trainer.run("table.lookup([1])")
+    with pytest.raises(embank.UpdatesLost, match="has died") as lost:
+        trainer.run("table.flush()")
     assert time.monotonic() - began < 4
-    assert "hunter2" not in str(lost.value)
+    assert "hunter2" not in f"{found.value} {lost.value}"
