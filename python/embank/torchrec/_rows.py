@@ -22,6 +22,7 @@ from embank.torch._table_checkpoint import banks_of
 from embank.torchrec import _moving
 from embank.torchrec._creating import Maker
 from embank.torchrec._entries import Entries
+from embank.torchrec._optimizer_state import TableState
 from embank.torchrec._sharded import Remote
 from embank.torchrec._sharders import choosing, default_sharders
 from embank.torchrec._steps import Steps
@@ -243,11 +244,9 @@ class Rows(nn.Module):
         self._entries.with_rows = partial(exported, name=_moving.WEIGHTS)
         with ExitStack() as undo:
             undo.callback(setattr, self._entries, "with_rows", None)
-            for remote in self._remotes.values():
-                undo.callback(remote.rates.state.clear)
-                for it in remote.moved:
-                    state = {key: exported(it, name) for name, key in _moving.state_keys(it).items()}
-                    remote.rates.state[remote.rates.params[it.key]] = state
+            for it, state in self._states().items():
+                undo.callback(setattr, state, "exported", None)
+                state.exported = {key: exported(it, name) for name, key in _moving.state_keys(it).items()}
             yield
 
     def __getstate__(self) -> Any:
@@ -276,6 +275,9 @@ class Rows(nn.Module):
             raise ValueError(f"`tables` has {sorted(unknown)}, which are not among the tables on the cluster")
         return {key: it for key, it in found.items() if names is None or it.config.name in names}
 
+    def _states(self) -> dict[Moved, TableState]:
+        return {it: state for remote in self._remotes.values() for it, state in remote.rates.states.items()}
+
     def _before_export(self) -> None:
         if self._maker.unbounded:
             raise ValueError("TorchRec cannot hold the ids of unbounded tables. Use Client.export_parts.")
@@ -288,7 +290,7 @@ class Rows(nn.Module):
         if not is_training:
             return self._steps.drain()
         self._steps.finish()
-        if self._awaits_optimizer and not any(it.rates.was_loaded for it in self._remotes.values()):
+        if self._awaits_optimizer and not any(it.was_loaded for it in self._states().values()):
             raise RowsMismatch(
                 "restore() has brought back the rows' optimizer state, but the fused optimizer has loaded "
                 "none. Give it optimizer_state=False to start afresh, or optimizer_state=True to keep that."

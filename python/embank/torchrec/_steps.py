@@ -7,7 +7,6 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import Any
 
-import torch
 from torch import nn
 from torchrec.distributed import comm_ops
 from torchrec.optim.fused import FusedOptimizer
@@ -15,6 +14,7 @@ from torchrec.optim.fused import FusedOptimizer
 import embank.torch
 from embank.torch._ranks import Ranks
 from embank.torch._tracing import backward_pass
+from embank.torchrec._optimizer_state import TableState
 from embank.torchrec._tables import Moved
 
 
@@ -95,9 +95,8 @@ class Rates(FusedOptimizer):  # type: ignore[misc]
         self._tables, self._finish = list(by_rule.values()), finish
         self._rates = [float(its[0].settings["learning_rate"]) for its in self._tables]
         self._passes, self._latest_pass = 0, object()
-        self.was_loaded = False
-        """Since the last backward pass."""
-        stand_ins = {it.key: torch.empty(0) for it in moved}
+        self.states = {it: TableState() for it in moved}
+        stand_ins = {it.key: state.stand_in() for it, state in self.states.items()}
         groups = zip(self._tables, self._rates, strict=True)
         super().__init__(
             stand_ins, {}, [{"params": [stand_ins[it.key] for it in its], "lr": lr} for its, lr in groups]
@@ -110,9 +109,6 @@ class Rates(FusedOptimizer):  # type: ignore[misc]
     def zero_grad(self, set_to_none: bool = False) -> None:
         self._rates = [float(it["lr"]) for it in self.param_groups]
 
-    def post_load_state_dict(self) -> None:
-        self.was_loaded = True
-
     def set_optimizer_step(self, step: int) -> None:
         self._passes = step
 
@@ -124,7 +120,9 @@ class Rates(FusedOptimizer):  # type: ignore[misc]
     def for_pass(self, number: object) -> list[tuple[str, float]]:
         """Each table's name and rate."""
         self._passes, self._latest_pass = self._passes + (number != self._latest_pass), number
-        rates, self.was_loaded = [], False
+        for state in self.states.values():
+            state.was_loaded = False
+        rates = []
         for its, rate in zip(self._tables, self._rates, strict=True):
             if isinstance(rule := its[0].table.optimizer, embank.Adam):
                 first, second = (1 - beta**self._passes for beta in rule.betas)
