@@ -56,10 +56,13 @@ test-python: ## Run the Python tests, or some: ARGS='tests/client -x'
 test-chaos: ## Run the short fault injections, which need cores that do nothing else
 	$(MAKE) pytest-chaos
 
-# These two test what has been built already.
+# These three test what has been built already.
 CHAOS_TESTS := testing/audit/tests/test_chaos.py
 pytest:
 	$(PY) -m pytest -n $(TEST_JOBS) --dist worksteal --durations 30 --ignore $(CHAOS_TESTS) $(ARGS)
+.PHONY: pytest-known
+pytest-known:
+	$(PY) -m pytest -n $(FAULT_JOBS) --dist worksteal tests/known_issues/run_cases.py $(ARGS)
 pytest-chaos:
 	$(PY) -m pytest -n $(FAULT_JOBS) --maxschedchunk 1 --durations 0 $(CHAOS_TESTS) $(ARGS)
 

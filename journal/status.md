@@ -1,5 +1,20 @@
 # Status
 
+## Bugs
+
+[The README](../README.md#known-issues) lists 159 open bugs: 20 losses, 59 wrong answers, 45 outages and 35 others. [The fixed ones](bugs/README.md) have an entry each.
+
+- Begun, and not in this tree: restores through a hidden twin, ownership in roll-backs and loads, rows that do not age in a pause, imports that miss nothing, and a kill between TorchRec's two saves.
+- No tester has yet tried to break the fixes since `0b440a62`, and their cost is not measured.
+- `test_a_trainer_reads_nothing_in_place_of_its_dead_agents_note` now expects the loss from the flush. It has had no second reader.
+- The cases in `tests/known_issues/cases` are not strict: one that passes, or whose set-up breaks, does not fail the run.
+- Servers refuse the direct saves of 0.3's clients, but the protocol is still 8.
+- A failed background save raises at the close even after a later save has succeeded.
+- Not traced: one failure each, on a busy machine, of the tests of a dropped table's lost updates and of `quarter-cpu`.
+- Not tried: a GPU, an upgrade with real processes, and the brief's three failures with hundreds of workers.
+
+## Marks
+
 The latest figure for each mark. Bold figures miss it. The final product code is that of `9afc272a`, and a dagger marks a figure from well before it.
 
 ## Speed
@@ -82,11 +97,11 @@ The latest figure for each mark. Bold figures miss it. The final product code is
 
 | Mark | Figure |
 |---|---|
-| No known issue gives wrong rows | None of [them](../docs/reference/known-issues.md) does |
+| No known issue gives wrong rows | **[Many do](../README.md#known-issues)** |
 | 1,500 faults; five runs of each scene; 200 power cuts | 1,821, and every rule held; 19 of 20, and the last once it repeats a failed restore; 216 |
 | [The promises](../testing/audit/verdicts.md) | 96 held, 40 narrowed, **8 refuted** by known issues, 3 unchecked |
 | Every planted bug is caught | **One of the audit's 55 was noticed only under other promises than its own** |
-| 50,000 new simulator seeds | **28,350,** of which 1,706 had the tier. [Two failed](design/last-seeds-and-fuzzing.md), with no wrong row: one by the checker's mistake, and one is open |
+| 50,000 new simulator seeds | **28,350,** of which 1,706 had the tier. [Two failed](design/last-seeds-and-fuzzing.md), with no wrong row: one by the checker's mistake, and one is now fixed |
 | 1,000 new twin seeds on two versions | **288** on the newest PyTorch and **175** on 2.6, with no failure |
 | Ten minutes for each changed decoder | 15 targets, with no failure. **A manifest gained a field afterwards** |
 | `f32` and `int8` digests of `ab2880d4`; stored data of formats 4 to 8 | In `make test`. Jobs that mix exact and leased tables [may differ](design/following-the-bottleneck.md) |
@@ -97,12 +112,8 @@ The latest figure for each mark. Bold figures miss it. The final product code is
 
 ## Loose ends
 
-None of these has a test that is expected to fail.
-
-- `--mode half-broken --seed 1700000913` fails. An accepted loss interrupted a job's last drain, which returned without `HistoryChanged`.
 - Sound servers can be taken for slow ones, as in the calm hours above.
 - A restore that fails after it has begun leaves the table closed and its newer rows gone. An outage longer than its timeout is enough, and so is a table that only just fits.
-- An import of a folder passes over subfolders and other endings in silence. `embank salvage` skips closed tables, and cannot tell that the newest log file is missing.
 - [The second reading](design/last-second-reading.md) lists two more doubts about restores.
 - A free-running step of 1.2 million new ids under a `min_count` takes a quarter longer than under `ab2880d4`.
 - The first step after a drained save reads table by table: 234 ms of CPU against 55, with 400 tables.

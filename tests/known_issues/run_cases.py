@@ -1,0 +1,24 @@
+"""Runs the program of each open bug in the README. It exits with 1 while its bug is there."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+HERE = Path(__file__).parent
+
+
+@pytest.mark.xfail
+@pytest.mark.parametrize("case", sorted(HERE.glob("cases/*/[a-z]*.py")), ids=lambda it: it.stem)
+def test_the_behaviour_is_right(case):
+    env = os.environ | {"OMP_NUM_THREADS": "1"}
+    child = subprocess.Popen([sys.executable, case], cwd=HERE.parents[1], env=env, start_new_session=True)
+    try:
+        assert child.wait(400) == 0
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(child.pid, signal.SIGKILL)
