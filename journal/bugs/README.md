@@ -465,6 +465,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A timer pruned the tables that were to be restored next](checkpoints/timer-pruned-between-two-restores.md)
 - [Checkpoints on a timer pruned the one that was being restored](checkpoints/timer-pruned-what-was-being-restored.md)
 - [One run of a timer just before a restore pruned what it was to bring back](checkpoints/timer-prunes-just-before-a-restore.md)
+- [A new primary said that blocks of a restore were loaded, and never logged them](checkpoints/unproven-primary-skipped-loads.md)
 
 ## Testing
 
