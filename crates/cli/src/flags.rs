@@ -137,7 +137,12 @@ impl EtcdArgs {
             None => (std::env::var("EMBANK_ETCD_PASSWORD").ok())
                 .context("--etcd-user needs EMBANK_ETCD_PASSWORD or --etcd-password-file"),
         };
-        let login = |user| anyhow::Ok((user, password()?.trim_end_matches(['\r', '\n']).to_owned()));
+        let login = |user| {
+            anyhow::Ok((
+                user,
+                password()?.trim_start_matches('\u{feff}').trim_end_matches(['\r', '\n']).to_owned(),
+            ))
+        };
         Ok(EtcdConfig {
             login: self.etcd_user.clone().map(login).transpose()?,
             urls: self.etcd,

@@ -33,7 +33,7 @@ pub use http2::Stream;
 pub use listener::{Listener, listen};
 pub use progress::SendProgress;
 pub use security::{Security, SecurityArgs};
-pub use tls::crypto_provider;
+pub use tls::{crypto_provider, read_pem};
 
 /// A connection whose handshake has succeeded. Its halves may go to different tasks.
 pub struct Link {

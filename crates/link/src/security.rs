@@ -211,7 +211,7 @@ fn find_token(file: Option<&Path>, variable: &str) -> Result<Option<Secret>, Err
 
 /// An empty token is an error, not "no token": a secret that failed to load must not open a cluster.
 fn checked_token(token: &str, source: &str) -> Result<Secret, Error> {
-    let token = token.trim();
+    let token = token.trim_start_matches('\u{feff}').trim();
     if token.is_empty() || token.len() > MAX_TOKEN_BYTES {
         return Err(Error::Settings(format!("{source} must hold from 1 to {MAX_TOKEN_BYTES} bytes")));
     }

@@ -31,8 +31,8 @@ pub(crate) fn server_config(
     key: &Path,
 ) -> Result<(Arc<ServerConfig>, CertificateDer<'static>), Error> {
     // The parser's errors quote the offending line, which here would be a line of a private key.
-    let private =
-        PrivateKeyDer::from_pem_file(key).map_err(|_| unusable(key, "no readable PEM private key"))?;
+    let private = PrivateKeyDer::from_pem_slice(&read_pem(key)?)
+        .map_err(|_| unusable(key, "no readable PEM private key"))?;
     let builder = ServerConfig::builder_with_provider(provider()).with_safe_default_protocol_versions();
     let builder = builder.expect("ring supports TLS 1.3").with_no_client_auth();
     let chain = certificates(cert)?;
@@ -76,11 +76,17 @@ pub fn crypto_provider() -> Arc<CryptoProvider> {
 }
 
 fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
-    let found: Result<Vec<_>, _> = CertificateDer::pem_file_iter(path).and_then(Iterator::collect);
+    let found: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(&read_pem(path)?).collect();
     match found {
         Ok(found) if found.is_empty() => Err(unusable(path, "it holds no PEM certificate")),
         found => found.map_err(|error| unusable(path, error)),
     }
+}
+
+/// Reads a PEM file. Parsers skip a section that does not begin its line, as after a byte-order mark or a joined file.
+pub fn read_pem(path: &Path) -> Result<Vec<u8>, Error> {
+    let bytes = std::fs::read(path).map_err(|error| unusable(path, error))?;
+    Ok(String::from_utf8_lossy(&bytes).replace("-----BEGIN", "\n-----BEGIN").into_bytes())
 }
 
 fn unusable(path: &Path, why: impl std::fmt::Display) -> Error {

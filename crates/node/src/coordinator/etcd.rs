@@ -235,8 +235,9 @@ fn is_loopback(url: &str) -> bool {
 }
 
 fn tls(config: &EtcdConfig) -> Result<TlsConfig> {
-    let read =
-        |path: &PathBuf| std::fs::read(path).with_context(|| format!("cannot read {}", path.display()));
+    let read = |path: &PathBuf| {
+        embank_link::read_pem(path).with_context(|| format!("cannot read {}", path.display()))
+    };
     let certificates = |path: &PathBuf| -> Result<Vec<Certificate<'static>>> {
         let items = ureq::tls::parse_pem(&read(path)?).collect::<Result<Vec<_>, _>>()?;
         let certificate = |item| if let PemItem::Certificate(found) = item { Some(found) } else { None };
