@@ -317,6 +317,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### Security and misbehaving callers
 
+- [A byte-order mark spoilt a token or an authority](cluster/byte-order-mark-in-credentials.md)
 - [The workers' token could write among the operator's backups](cluster/workers-token-writes-among-backups.md)
 - [Health checks without a token filled a reader's memory](cluster/health-checks-fill-a-reader.md)
 - [Workers' connections used up a node's open files](cluster/connections-use-up-open-files.md)
@@ -438,6 +439,14 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### Exports, imports and readers
 
+- [An import finished without a rank's receipt](checkpoints/import-finishes-without-a-receipt.md)
+- [An import joined a model's different tables](checkpoints/import-joins-a-models-shards.md)
+- [An import ignored ids that were float32](checkpoints/import-ignores-float-ids.md)
+- [An import skipped parts that were dangling links](checkpoints/import-skips-dangling-links.md)
+- [An import read a file that was longer than its header says](checkpoints/import-of-a-file-that-is-too-long.md)
+- [An import took the older of two exports in a folder](checkpoints/two-exports-in-one-folder.md)
+- [An import missed gaps in the parts' numbers](checkpoints/import-misses-a-gap.md)
+- [An import passed over parts in subfolders or with other endings](checkpoints/import-passes-over-parts.md)
 - [`export --follow` in a long outage deadlocked the surviving server](checkpoints/export-in-an-outage-wedges-the-survivor.md)
 - [A follower that was started during an outage exited](checkpoints/follower-exits-in-an-outage.md)
 - [A follower exited when its folder was away for a few seconds](checkpoints/follower-exits-when-its-folder-is-away.md)

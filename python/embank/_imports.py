@@ -35,6 +35,7 @@ class Receipt:
     rows: dict[str, int]
     _checksums: list[int]
     _ticket: str
+    _parts: frozenset[tuple[str, int, int]]
 
 
 class Import:
@@ -46,6 +47,7 @@ class Import:
     def __init__(self, native: _native.Import) -> None:
         self._native = native
         self._tables = {name: (place, dim) for place, (name, dim) in enumerate(native.tables())}
+        self._parts: set[tuple[str, int, int]] = set()
 
     @property
     def ticket(self) -> str:
@@ -71,6 +73,7 @@ class Import:
         if is_url(source):
             choice = choose_tensors(tensor, ids, state)
             self._native.add_files(self._find(name)[0], os.fspath(source), choice, as_part(part))
+            self._parts.add((name, *as_part(part)))
         elif as_part(part) != (0, 1):
             raise ValueError("`part` is for files; of a matrix, give each process its own rows")
         else:
@@ -80,7 +83,7 @@ class Import:
         """Wait until the shards have all that this process has added, and return the proof for `finish`."""
         added = self._native.flush()
         rows = {name: count for name, (count, _) in zip(self._tables, added, strict=True)}
-        return Receipt(rows, [checksum for _, checksum in added], self.ticket)
+        return Receipt(rows, [checksum for _, checksum in added], self.ticket, frozenset(self._parts))
 
     def finish(self, receipts: Iterable[Receipt] | None = None) -> dict[str, int]:
         """Make all the tables appear at once, and return how many rows each has. One process calls it.
@@ -94,6 +97,13 @@ class Import:
         receipts = [self.flush()] if receipts is None else list(receipts)
         if not all(isinstance(it, Receipt) and it._ticket == self.ticket for it in receipts):
             raise ValueError("each receipt must be what flush() has returned for this import")
+        parts = {part for it in receipts for part in it._parts}
+        for name, number, count in parts:
+            if (name, following := (number + 1) % count, count) not in parts:
+                self.cancel()
+                raise ValueError(
+                    f"no receipt covers part {following} of {count} of {name!r}: give every process's last"
+                )
         added = [list(zip(it.rows.values(), it._checksums, strict=True)) for it in receipts]
         return dict(zip(self._tables, self._native.finish(added), strict=True))
 

@@ -85,13 +85,14 @@ class _Handler(http.server.BaseHTTPRequestHandler):
         tag = {"ETag": f'"{hashlib.md5(body).hexdigest()}"'}
         if "list-type" in query:
             prefix = query.get("prefix", "")
-            names = sorted(it for it in objects if it.startswith(prefix) and "/" not in it[len(prefix) :])
+            below = {it for it in objects if it.startswith(prefix)}
+            deeper = {it for it in below if "delimiter" in query and "/" in it[len(prefix) :]}
+            names = sorted(below - deeper)
             listed = "".join(
                 f"<Contents><Key>{escape(it)}</Key><Size>{len(objects[it])}</Size>"
                 "<LastModified>2100-01-01T00:00:00.000Z</LastModified></Contents>"
                 for it in names
             )
-            deeper = (it for it in objects if it.startswith(prefix) and "/" in it[len(prefix) :])
             for it in sorted({it[: it.index("/", len(prefix)) + 1] for it in deeper}):
                 listed += f"<CommonPrefixes><Prefix>{escape(it)}</Prefix></CommonPrefixes>"
             return 200, f"<ListBucketResult>{listed}</ListBucketResult>".encode(), {}

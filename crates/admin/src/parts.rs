@@ -5,7 +5,7 @@
 //! rows-00002-of-00004-00130-3fa2c1d0-0000.safetensors rows of shard 130: `ids`, `weights` and each `state.NAME`
 //! ```
 
-use embank_checkpoint::export::{IDS, WEIGHTS, row_checksum};
+use embank_checkpoint::export::{IDS, INDEX, WEIGHTS, row_checksum};
 use embank_checkpoint::row_file::{LOAD_BYTES, OnProgress};
 use embank_checkpoint::{Location, safetensors};
 use embank_rows::{RowId, ShardId};
@@ -77,8 +77,9 @@ impl Transfers {
         let ((table, history), index_name) = (self.open_table(name)?, index_name(part));
         let taken =
             |name: &str| Cause::Other(format!("{location} already has {name}: export to an empty folder"));
-        let is_in_the_way =
-            |name: &str| name == index_name || parts_in(name).is_some_and(|parts| parts != part.1);
+        let is_in_the_way = |name: &str| {
+            name == index_name || name == INDEX || parts_in(name).is_some_and(|parts| parts != part.1)
+        };
         if let Some(file) = location.list("")?.iter().find(|file| is_in_the_way(&file.name)) {
             return Err(taken(&file.name).into());
         }
@@ -175,7 +176,7 @@ fn index_name((part, parts): (u32, u32)) -> String {
 }
 
 /// How many parts there are, if `name` is that of a part's index or of one of its files.
-fn parts_in(name: &str) -> Option<u32> {
+pub(crate) fn parts_in(name: &str) -> Option<u32> {
     match Vec::from_iter(name.split(['-', '.']))[..] {
         ["rows", _, "of", parts, "json"] | ["rows", _, "of", parts, _, _, _, "safetensors"] => {
             parts.parse().ok().filter(|&parts| parts > 0)

@@ -65,7 +65,10 @@ impl Tensors {
         if length > MAX_HEADER_BYTES {
             return Err(location.damaged(name, "it is not a safetensors file"));
         }
-        Self::parse(&file.take(length as usize)?, file_bytes).map_err(|why| location.damaged(name, why))
+        let tensors = Self::parse(&file.take(length as usize)?, file_bytes);
+        tensors
+            .and_then(|it| it.check_fills(file_bytes).map(|()| it))
+            .map_err(|why| location.damaged(name, why))
     }
 
     /// Reads the header of a whole `file` that is in memory.
@@ -79,6 +82,18 @@ impl Tensors {
     /// Where in the file `tensor` lies.
     pub fn range(&self, tensor: &Tensor) -> Range<u64> {
         self.data_start + tensor.data_offsets[0]..self.data_start + tensor.data_offsets[1]
+    }
+
+    /// Each byte belongs to one tensor. Bytes to spare may have shifted the others, or be a second file.
+    fn check_fills(&self, file_bytes: u64) -> Result<(), String> {
+        let mut ranges = Vec::from_iter(self.by_name.values().map(|tensor| self.range(tensor)));
+        ranges.sort_by_key(|range| (range.start, range.end));
+        let follow = |end, range: Range<u64>| (range.start == end).then_some(range.end);
+        match ranges.into_iter().filter(|range| !range.is_empty()).try_fold(self.data_start, follow) {
+            Some(end) if end == file_bytes => Ok(()),
+            Some(end) => Err(format!("it is {} bytes longer than its header says", file_bytes - end)),
+            None => Err("its tensors overlap, or have bytes between them".into()),
+        }
     }
 }
 

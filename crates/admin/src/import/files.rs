@@ -1,16 +1,16 @@
 //! Imports one safetensors file, or a folder of them: an export, the parts that [`crate::parts`] wrote, or anybody's.
 
 use embank_checkpoint::Location;
-use embank_checkpoint::export::{ExportIndex, INDEX, delta_numbers};
 use embank_rows::{Init, Optimizer, Storage, TableId, TableSpec};
 use embank_wire::TableInfo;
 
+use super::listing::{Listing, is_safetensors};
+use super::numbering::find_gap;
 use super::weights_file::{IdSource, WeightsFile};
 use super::{Ids, Import, Matrix, chunks};
-use crate::parts::{PartIndex, checksum_of};
+use crate::parts::checksum_of;
 use crate::{Error, Result, Transfers};
 
-const ENDING: &str = ".safetensors";
 /// How many bytes one thread reads at a time. Each read is a request to S3.
 const READ_BYTES: usize = 4 << 20;
 
@@ -96,16 +96,32 @@ struct Source {
 
 impl Source {
     fn open(transfers: &Transfers, url: &str, options: &ImportOptions) -> Result<Self> {
-        let (location, exported, (names, checksums)) = if url.ends_with(ENDING) {
+        let (location, Listing { exported, names, checksums, may_have_gaps }) = if is_safetensors(url) {
             let (folder, name) = url.rsplit_once('/').unwrap_or((".", url));
-            (transfers.open(&format!("{folder}/"))?, None, (vec![name.into()], Vec::new()))
+            (
+                transfers.open(&format!("{folder}/"))?,
+                Listing { names: vec![name.into()], ..Listing::default() },
+            )
         } else {
             let location = transfers.open(url)?;
-            let (exported, files) = list_folder(&location)?;
-            (location, exported, files)
+            let listing = Listing::of_folder(&location, options.tensor.as_deref())?;
+            (location, listing)
         };
         let open = |i: usize| WeightsFile::open(&location, names[i].clone(), options);
         let files = transfers.pool.run("opening", names.len(), super::THREADS, |i, _| open(i))?;
+        if let Some(other) = files.iter().find(|file| file.tensor != files[0].tensor) {
+            return Err(Error::Invalid(format!(
+                "{} has the matrix {:?} and {} has {:?}, so they are not parts of one table: import one file by its \
+                 name, or give --tensor",
+                files[0].name, files[0].tensor, other.name, other.tensor
+            )));
+        }
+        if may_have_gaps && let Some(why) = find_gap(files.iter().map(|file| (&*file.name, file.rows()))) {
+            return Err(Error::Invalid(format!(
+                "{location} has {} parts, but {why}: add those that are missing, or rename them",
+                files.len()
+            )));
+        }
         if let Some(bare) = files.iter().find(|file| !file.has_ids())
             && files.len() > 1
             && !matches!(options.ids, IdSource::Positions)
@@ -176,64 +192,4 @@ impl Source {
             }
         })
     }
-}
-
-/// The names of a folder's files, and their checksums if it has an index.
-type Listed = (Vec<String>, Vec<u64>);
-
-fn list_folder(location: &Location) -> Result<(Option<TableInfo>, Listed)> {
-    let advice = "An import takes the folder of a full export, a file whose name ends in .safetensors, or a folder of such files";
-    let with_advice = |error: Error| error.reword_file_error(|why| format!("{why}. {advice}"));
-    let mut names = Vec::from_iter(location.list("").map_err(with_advice)?.into_iter().map(|file| file.name));
-    if let Some(parts) = PartIndex::read_all(location, &names)? {
-        let files = parts.iter().flat_map(|part| part.files.iter().cloned()).collect();
-        return Ok((Some(parts[0].table.clone()), files));
-    }
-    let is_export = names.iter().any(|name| name == INDEX || crate::export::is_part(name));
-    // Hidden files are those that macOS and copies under way leave.
-    names.retain(|name| name.ends_with(ENDING) && !name.starts_with('.'));
-    if !is_export && !names.is_empty() {
-        names.sort_by_cached_key(|name| natural_order(name));
-        return check_none_is_missing(location, &names).map(|()| (None, (names, Vec::new())));
-    }
-    let exported = ExportIndex::read(location, INDEX).map_err(with_advice)?;
-    if !delta_numbers(location)?.is_empty() {
-        tracing::warn!(
-            "the deltas in {location} are not imported, so the rows are as old as its full export"
-        );
-    }
-    let table = TableInfo::new(TableId(0), exported.table, exported.spec);
-    let files = exported.parts.into_iter().map(|part| (part.name, part.checksum)).collect();
-    Ok((Some(TableInfo { staleness: exported.staleness, ..table }), files))
-}
-
-/// A key by which `part-2` comes before `part-10`.
-fn natural_order(name: &str) -> Vec<(Option<u128>, String)> {
-    let words = name.as_bytes().chunk_by(|a, b| a.is_ascii_digit() == b.is_ascii_digit());
-    let words = words.map(|word| String::from_utf8_lossy(word).into_owned());
-    words.map(|word| word.parse().map_or((None, word), |number| (Some(number), String::new()))).collect()
-}
-
-/// Refuses sorted `names` that show a gap: those that differ in one number, which skips one, or that say "of" more.
-fn check_none_is_missing(location: &Location, names: &[String]) -> Result<()> {
-    let keys = Vec::from_iter(names.iter().map(|name| natural_order(name)));
-    let stated =
-        keys[0].windows(2).find(|pair| pair[0].1.trim_matches(['-', '_']) == "of").and_then(|pair| pair[1].0);
-    let mut varying = (0..keys[0].len()).filter(|&i| keys.iter().any(|key| key.get(i) != keys[0].get(i)));
-    let numbers = varying.next().filter(|_| varying.next().is_none());
-    let numbers = numbers.and_then(|i| keys.iter().map(|key| key.get(i)?.0).collect::<Option<Vec<_>>>());
-    let numbers = numbers.unwrap_or_default();
-    let steps = || numbers.windows(2).map(|pair| pair[1].saturating_sub(pair[0]));
-    let why = match (stated, steps().position(|step| step > 1)) {
-        (Some(all), _) if all != names.len() as u128 => format!("{:?} is one of {all}", names[0]),
-        // Without any step of one, they may be the numbers of the files' first rows.
-        (None, Some(i)) if steps().any(|step| step == 1) => {
-            format!("{:?} follows {:?}", names[i + 1], names[i])
-        }
-        _ => return Ok(()),
-    };
-    Err(Error::Invalid(format!(
-        "{location} has {} parts, but {why}: add those that are missing, or rename them",
-        names.len()
-    )))
 }

@@ -4,6 +4,8 @@
 //! cluster as it was. An imported row counts as having had one update.
 
 mod files;
+mod listing;
+mod numbering;
 mod outbox;
 mod staging;
 mod weights_file;
@@ -186,11 +188,12 @@ impl Import {
         send: impl Fn(usize) -> Result<Sent> + Sync,
     ) -> Result<Vec<u64>> {
         self.unless_failed(|| {
-            transfers.pool.run("import", pieces, THREADS, |piece, on_progress| {
+            let checksums = transfers.pool.run("import", pieces, THREADS, |piece, on_progress| {
                 let Sent { bytes, checksum } = send(piece)?;
                 self.outbox.make_room(transfers)?;
                 on_progress(Progress { share: 1.0, bytes }).map(|()| checksum)
-            })
+            })?;
+            self.outbox.send_first(transfers).map(|()| checksums)
         })
     }
 

@@ -4,7 +4,7 @@
 //! shards times that of the chunks.
 
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use embank_checkpoint::row_file::LOAD_BYTES;
 use embank_rows::{RowId, ShardId, ShardSalt, TableId, Version};
@@ -30,6 +30,8 @@ pub(super) struct Outbox {
     reserved_bytes: AtomicUsize,
     /// Goes round the blocks of all tables, to make room.
     hand: AtomicUsize,
+    /// Whether [`Self::send_first`] has sent rows since the last flush.
+    has_sent: AtomicBool,
 }
 
 struct TableBlocks {
@@ -52,8 +54,15 @@ impl Outbox {
         let blocks =
             |it: &TableInfo| TableBlocks { id: it.id, salt: it.shard_salt(), by_shard: OnceLock::new() };
         let block_bytes = (TABLE_BYTES / shards as usize).clamp(MIN_BLOCK_BYTES, LOAD_BYTES);
-        let (reserved_bytes, hand) = Default::default();
-        Self { tables: tables.iter().map(blocks).collect(), shards, block_bytes, reserved_bytes, hand }
+        let (reserved_bytes, hand, has_sent) = Default::default();
+        Self {
+            tables: tables.iter().map(blocks).collect(),
+            shards,
+            block_bytes,
+            reserved_bytes,
+            hand,
+            has_sent,
+        }
     }
 
     /// Adds a row to the table at some `place`, and sends its block if that is then full.
@@ -91,13 +100,30 @@ impl Outbox {
         Ok(())
     }
 
+    /// Sends one block after each flush. While rows wait here, the shards then have some that no earlier receipt covers.
+    pub fn send_first(&self, transfers: &Transfers) -> Result<()> {
+        if !self.has_sent.load(Relaxed)
+            && let Some(number) = self.waiting().next()
+        {
+            self.has_sent.store(true, Relaxed);
+            self.send(transfers, number)?;
+        }
+        Ok(())
+    }
+
     pub fn flush(&self, transfers: &Transfers) -> Result<()> {
-        let has_rows = |&number: &usize| self.block(number).is_some_and(|it| it.lock().rows.bytes() > 0);
-        let waiting = Vec::from_iter((0..self.count_blocks()).filter(has_rows));
+        self.has_sent.store(false, Relaxed);
+        let waiting = Vec::from_iter(self.waiting());
         transfers
             .pool
             .run("import", waiting.len(), THREADS, |i, _| self.send(transfers, waiting[i]))
             .map(drop)
+    }
+
+    /// The blocks that have rows.
+    fn waiting(&self) -> impl Iterator<Item = usize> {
+        (0..self.count_blocks())
+            .filter(|&number| self.block(number).is_some_and(|it| it.lock().rows.bytes() > 0))
     }
 
     fn send(&self, transfers: &Transfers, number: usize) -> Result<()> {

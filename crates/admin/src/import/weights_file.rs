@@ -27,6 +27,8 @@ pub enum IdSource {
 /// One file's weights, and its ids and optimizer's state if it has any.
 pub(crate) struct WeightsFile {
     pub name: String,
+    /// What it calls the weights.
+    pub tensor: String,
     tensors: Tensors,
     weights: Tensor,
     ids: Option<Tensor>,
@@ -52,9 +54,12 @@ impl WeightsFile {
             return Err(invalid(format!("has {STATE}{key} as {}, where float32 is needed", odd.dtype)));
         }
         let weights = find_weights(&tensors, options.tensor.as_deref()).map_err(invalid)?;
-        let ids = find_ids(&tensors, weights, &options.ids).map_err(invalid)?.cloned();
+        let is_guessing = matches!(options.ids, IdSource::Usual) && !tensors.by_name.contains_key(IDS);
+        let floats = if is_guessing { find_whole_floats(location, &name, &tensors, weights)? } else { None };
+        let ids = find_ids(&tensors, weights, &options.ids, floats).map_err(invalid)?.cloned();
         Ok(Self {
             weights: tensors.by_name[weights].clone(),
+            tensor: weights.into(),
             ids,
             name,
             tensors,
@@ -161,11 +166,35 @@ fn find_weights<'a>(tensors: &'a Tensors, named: Option<&'a str>) -> Result<&'a 
     Ok(chosen)
 }
 
+/// A tensor of floats, one for each row of `weights`, that begins as ids would: with whole numbers, not all 0 or 1.
+fn find_whole_floats<'a>(
+    location: &Location,
+    file: &str,
+    tensors: &'a Tensors,
+    weights: &str,
+) -> Result<Option<&'a str>> {
+    const SAMPLE_BYTES: u64 = 4096;
+    let rows = tensors.by_name[weights].shape[0];
+    let is_candidate = |name: &str, it: &Tensor| ![weights, SCALES].contains(&name) && count(it) == rows;
+    for (name, tensor) in tensors.by_name.iter().filter(|(name, it)| is_candidate(name, it)) {
+        let Range { start, end } = tensors.range(tensor);
+        let sample = as_floats(tensor, &location.read(file, start..end.min(start + SAMPLE_BYTES))?)
+            .unwrap_or_default();
+        // Large ids are infinite as float16.
+        if sample.iter().all(|&it| it == it.trunc() || it.is_nan()) && sample.iter().any(|it| it.abs() > 1.0)
+        {
+            return Ok(Some(name));
+        }
+    }
+    Ok(None)
+}
+
 /// The tensor that holds the ids of the tensor called `weights`, unless their positions do.
 fn find_ids<'a>(
     tensors: &'a Tensors,
     weights: &str,
     source: &IdSource,
+    whole_floats: Option<&str>,
 ) -> Result<Option<&'a Tensor>, String> {
     const ADVICE: &str = "Name the tensor of ids with --ids NAME, or give --no-ids for rows 0, 1, 2 and so on. In \
                           Python that is ids=\"NAME\" or ids=False";
@@ -180,7 +209,10 @@ fn find_ids<'a>(
                 (it.dtype.starts_with(['I', 'U']) || it.dtype == "F64")
                     && (count(it) == rows || it.shape.first() == Some(&rows))
             };
-            return match all.iter().find(|(name, it)| *name != weights && may_be_ids(it)) {
+            return match all
+                .iter()
+                .find(|(name, it)| *name != weights && may_be_ids(it) || whole_floats == Some(name))
+            {
                 Some((name, _)) => {
                     Err(format!("has a tensor {name:?}, which may hold the ids of {weights:?}. {ADVICE}"))
                 }

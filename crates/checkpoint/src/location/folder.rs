@@ -1,5 +1,6 @@
 //! A folder. `object_store` has one too, but it never syncs, and a checkpoint must survive a power cut.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
@@ -111,6 +112,28 @@ impl Backend for Folder {
             }
         }
         Ok(files)
+    }
+
+    fn walk(&self) -> io::Result<Vec<String>> {
+        let (mut names, mut seen) = (Vec::new(), BTreeSet::new());
+        let mut folders = Vec::from_iter(self.path.try_exists()?.then(PathBuf::new));
+        while let Some(folder) = folders.pop() {
+            let path = self.path.join(&folder);
+            // Links may lead in a circle.
+            if !seen.insert(path.canonicalize()?) {
+                continue;
+            }
+            let named = |why: io::Error| io::Error::new(why.kind(), format!("{}: {why}", path.display()));
+            for entry in fs::read_dir(&path).map_err(named)? {
+                let name = entry?.file_name();
+                match folder.join(&name) {
+                    _ if name.as_encoded_bytes().starts_with(b".") || name == "lost+found" => {}
+                    inner if path.join(&name).is_dir() => folders.push(inner),
+                    file => names.push(file.to_string_lossy().into()),
+                }
+            }
+        }
+        Ok(names)
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {

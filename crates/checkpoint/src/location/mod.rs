@@ -71,6 +71,8 @@ trait Backend: Send + Sync {
     }
     /// The files directly in `folder`, which may be empty for the top, and need not exist.
     fn list(&self, folder: &str) -> io::Result<Vec<FileInfo>>;
+    /// See [`Location::names_at_any_depth`].
+    fn walk(&self) -> io::Result<Vec<String>>;
     fn remove(&self, name: &str) -> io::Result<()>;
     /// The least that is worth reading at a time.
     fn read_ahead_bytes(&self) -> u64;
@@ -217,6 +219,13 @@ impl Location {
             self.backend.list(folder).map_err(|cause| failed("list", self.path(folder), cause))?;
         files.sort_by(|one, other| one.name.cmp(&other.name));
         Ok(files)
+    }
+
+    /// The names of all files and dangling links, in order. Hidden ones, as macOS and copies under way leave, are left out.
+    pub fn names_at_any_depth(&self) -> Result<Vec<String>> {
+        let mut names = self.backend.walk().map_err(|cause| failed("list", self.path(""), cause))?;
+        names.sort();
+        Ok(names)
     }
 
     /// Removes a file durably, if it exists.

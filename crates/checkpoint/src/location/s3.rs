@@ -3,6 +3,7 @@
 //! A call fails once S3 has been silent for 30 s, or `AWS_TIMEOUT`. All parts of an upload but the last have one size.
 
 use std::collections::BTreeSet;
+use std::future::poll_fn;
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -94,6 +95,10 @@ impl S3 {
 
     fn path(&self, name: &str) -> io::Result<Path> {
         Path::parse(format!("{}/{name}", self.prefix)).map_err(io::Error::other)
+    }
+
+    fn name_of(&self, path: &Path) -> Option<String> {
+        Some(path.as_ref().strip_prefix(&self.prefix)?.trim_start_matches('/').into())
     }
 
     fn wait<T>(&self, call: impl Future<Output = object_store::Result<T>>) -> io::Result<T> {
@@ -223,10 +228,19 @@ impl Backend for S3 {
     fn list(&self, folder: &str) -> io::Result<Vec<FileInfo>> {
         let objects = self.wait(self.store.list_with_delimiter(Some(&self.path(folder)?)))?.objects;
         let listed = objects.into_iter().filter_map(|object| {
-            let name = object.location.as_ref().strip_prefix(&self.prefix)?.trim_start_matches('/').into();
+            let name = self.name_of(&object.location)?;
             Some(FileInfo { name, bytes: object.size, modified: object.last_modified.into() })
         });
         Ok(listed.collect())
+    }
+
+    fn walk(&self) -> io::Result<Vec<String>> {
+        let (mut objects, mut names) = (self.store.list(Some(&self.path("")?)), Vec::new());
+        while let Some(object) = self.waiter.wait(poll_fn(|context| objects.as_mut().poll_next(context)))? {
+            let name = self.name_of(&object.map_err(io_error)?.location);
+            names.extend(name.filter(|name| !name.split('/').any(|part| part.starts_with('.'))));
+        }
+        Ok(names)
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {

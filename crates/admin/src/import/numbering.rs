@@ -1,0 +1,56 @@
+//! Tells from the numbers in their names in what order parts come, and whether one is missing.
+
+/// Numbers this far apart are taken for times, ids or the like, and not for a count of parts.
+const FAR_APART: u128 = 100;
+
+/// A name as its runs of digits and of other characters.
+type Key = Vec<(Option<u128>, String)>;
+
+struct Part<'a> {
+    name: &'a str,
+    key: Key,
+    rows: u64,
+}
+
+/// A key by which `part-2` comes before `part-10`.
+pub(super) fn natural_order(name: &str) -> Key {
+    let words = name.as_bytes().chunk_by(|a, b| a.is_ascii_digit() == b.is_ascii_digit());
+    let words = words.map(|word| String::from_utf8_lossy(word).into_owned());
+    words.map(|word| word.parse().map_or((None, word), |number| (Some(number), String::new()))).collect()
+}
+
+/// What shows that a part is missing among these `files`, which are in their natural order, each with its count of rows.
+pub(super) fn find_gap<'a>(files: impl Iterator<Item = (&'a str, u64)>) -> Option<String> {
+    let parts = Vec::from_iter(files.map(|(name, rows)| Part { name, key: natural_order(name), rows }));
+    let is_one_of_others = |Part { name, key, .. }: &Part<'_>| {
+        let all = key.windows(2).find(|pair| pair[0].1.trim_matches(['-', '_']) == "of")?[1].0?;
+        (all != parts.len() as u128).then(|| format!("{name:?} is one of {all}"))
+    };
+    parts.iter().find_map(is_one_of_others).or_else(|| find_skip(&parts, 0))
+}
+
+/// Looks for a skipped number among `parts` whose keys agree before `place`.
+fn find_skip(parts: &[Part<'_>], place: usize) -> Option<String> {
+    if parts.len() < 2 || parts.iter().all(|part| part.key.len() <= place) {
+        return None;
+    }
+    let groups = Vec::from_iter(parts.chunk_by(|one, other| one.key.get(place) == other.key.get(place)));
+    let numbers = groups.iter().map(|group| group[0].key.get(place)?.0).collect::<Option<Vec<_>>>();
+    let steps = Vec::from_iter(numbers.unwrap_or_default().windows(2).map(|pair| pair[1] - pair[0]));
+    // They may be the numbers of the files' first rows, or of their last.
+    let spans_rows = |i: usize| {
+        groups[i..=i + 1]
+            .iter()
+            .any(|group| group.iter().map(|it| u128::from(it.rows)).sum::<u128>() == steps[i])
+    };
+    let skip = if steps.contains(&1) && !(0..steps.len()).all(spans_rows) {
+        steps.iter().position(|&step| step > 1)
+    } else if (0..steps.len()).any(|i| spans_rows(i) || steps[i] < FAR_APART) {
+        (0..steps.len()).find(|&i| !spans_rows(i))
+    } else {
+        None
+    };
+    let describe =
+        |i: usize| format!("{:?} follows {:?}", groups[i + 1][0].name, groups[i][groups[i].len() - 1].name);
+    skip.map(describe).or_else(|| groups.iter().find_map(|group| find_skip(group, place + 1)))
+}
