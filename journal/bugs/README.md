@@ -459,6 +459,17 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A follower that was killed in its first export never started again](checkpoints/killed-follower-never-starts-again.md)
 - [A reader died of SIGBUS when its export was deleted on a network file system](checkpoints/reader-dies-when-files-vanish.md)
 - [One error from S3 made the exporter delete a delta that it had published](checkpoints/s3-retry-deletes-a-published-delta.md)
+- [A reader served a random row for `padding_idx`](checkpoints/reader-serves-the-padding.md)
+- [A paused publisher mixed two steps in one version](checkpoints/paused-publisher-mixes-two-steps.md)
+- [A version lacked the other ranks' dense weights](checkpoints/version-lacks-other-ranks-weights.md)
+- [A version carried another job's step](checkpoints/version-has-another-jobs-step.md)
+- [A reader stayed on an old export beside new versions](checkpoints/reader-stays-on-an-export.md)
+- [A lost manifest gave one number to two versions](checkpoints/one-number-for-two-versions.md)
+- [A background version ended a job that had no coordinator](checkpoints/background-version-needs-a-coordinator.md)
+- [A slow store changed a job's trained rows](checkpoints/skipped-version-skips-its-drain.md)
+- [Versions of a shrunk table stayed large](checkpoints/version-of-a-shrunk-table.md)
+- [A full volume stopped versions for good](checkpoints/full-volume-stops-versions.md)
+- [The guide's way to erase a row left it at the URL](checkpoints/full-version-does-not-erase.md)
 
 ### Pruning
 

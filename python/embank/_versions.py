@@ -60,7 +60,7 @@ def publish(
     contents = None if dense is None else to_safetensors(dense)
     client.flush(tables)
     needed = [(table.name, *table._open().identity()) for table in tables]
-    return client._transfers(False).publish(os.fspath(url), needed, contents, (*options, step))
+    return client._transfers(False).publish(os.fspath(url), needed, contents, (*options, step), {})
 
 
 def checked_options(dtype: str, keep: int, full: bool) -> tuple[str, int, bool]:

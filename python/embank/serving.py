@@ -6,6 +6,7 @@
 import os
 import re
 from collections.abc import Mapping
+from copy import deepcopy
 from datetime import datetime, timezone
 from typing import Any
 
@@ -70,14 +71,13 @@ class Reader:
             tables, ids = {name: as_ids(it).reshape(-1) for name, it in ids.items()}, None
         location, checkpoint = url._rows() if isinstance(url, Save) else _find_rows(os.fspath(url))
         number, parts = (0, 1) if part is None else part
-        self._reader = _native.Reader(
-            location,
-            None if deltas is None else os.fspath(deltas),
-            checkpoint,
-            tables,
-            None if ids is None else as_ids(ids).reshape(-1),
-            (number, parts),
-        )
+        chosen = tables, None if ids is None else as_ids(ids).reshape(-1), (number, parts)
+        deltas = None if deltas is None else os.fspath(deltas)
+        self._reader = _native.Reader(location, deltas, checkpoint, *chosen)
+        # A URL that has only saves or checkpoints so far may gain versions.
+        self._awaited = None
+        if not isinstance(url, Save) and self._reader.is_checkpoint():
+            self._awaited = _native.absolute_url(os.fspath(url)), deepcopy(chosen)
         self.refresh()
 
     @property
@@ -159,6 +159,9 @@ class Reader:
         It raises as `apply` does at the first that is bad, and keeps those before that one. The reader goes
         on serving, and a later call tries again.
         """
+        if (awaited := self._awaited) and _has(awaited[0], r"version-\d+"):
+            self._reader, self._awaited = _native.Reader(awaited[0], None, None, *awaited[1]), None
+            return 1
         return self._reader.refresh()
 
     def apply(self, index: Url) -> None:
@@ -171,8 +174,12 @@ class Reader:
         self._reader.apply(os.fspath(index))
 
 
+def _has(url: str, stem: str) -> bool:
+    return any(re.fullmatch(rf"({stem})\.json", it) for it in _native.Files(url).names())
+
+
 def _find_rows(url: str) -> tuple[str, int | None]:
     """Where the rows of `url`'s latest save are, unless it has versions or an export too, or no save."""
-    is_served = any(re.fullmatch(r"(index|version-\d+)\.json", it) for it in _native.Files(url).names())
+    is_served = _has(url, r"index|version-\d+")
     with_rows = [] if is_served else [it for it in saves(url) if it.checkpoint]
     return with_rows[-1]._rows() if with_rows else (url, None)

@@ -15,6 +15,7 @@ from torch.distributed.fsdp import fully_shard
 import embank
 from embank.serving import Reader
 from embank.torch import _publish, publish
+from harness import Cluster
 
 IDS = np.arange(200)
 
@@ -144,3 +145,91 @@ def test_a_lone_trainers_step_goes_on_after_it_has_resumed(client, tmp_path):
         publish(tmp_path / "served", job.model)
         steps.append(Reader(tmp_path / "served").step)
     assert steps[1] == steps[0] + 5
+
+
+def test_a_publisher_that_is_held_up_takes_no_later_rows(client, tmp_path, monkeypatch):
+    job, ask = Job(client.table("ads", 8)), _publish.Cut.ask_shards
+    job.train(3)
+    job.optimizer.drain()
+    rows = job.rows()
+
+    def ask_and_pause(cut, holds=False):
+        moments = ask(cut, holds)
+        with embank.connect(client.address) as successor:
+            successor.table("ads").update(IDS, np.ones((len(IDS), 8), np.float32))
+        return moments
+
+    monkeypatch.setattr(_publish.Cut, "ask_shards", ask_and_pause)
+    publish(tmp_path, job.model, dtype="f32")
+    assert rows_in(Reader(tmp_path)) == rows
+
+
+def test_a_reader_pads_as_the_model_does(client, tmp_path):
+    model = nn.ModuleDict({"plain": nn.Embedding(9, 4, padding_idx=1), "filled": nn.Embedding(9, 4, 2)})
+    nn.init.normal_(model["filled"].weight)
+    embank.torch.convert(model, client)
+    model["own"] = embank.torch.Embedding(client.table("own", 4), padding_idx=-3)
+    model["bag"] = embank.torch.EmbeddingBag(client.table("bag", 4), mode="sum", padding_idx=0)
+    publish(tmp_path, model, dtype="f32")
+    for name, module in model.eval().items():
+        ids = torch.arange(-4 if name == "own" else 0, 9)[:, None]
+        served = Reader(tmp_path).lookup(ids.flatten(), table=module.tables[0].name)
+        assert served.tolist() == module(ids).view(-1, 4).tolist(), name
+
+
+def test_the_step_is_not_that_of_a_frozen_tables_trainer(client, tmp_path):
+    with embank.connect(client.address) as other:
+        Job(other.table("ads.other", 8)).train(9)
+    job = Job(client.table("ads", 8), lambda it: it.embeddings[1].requires_grad_(False) and it)
+    job.train(2)
+    publish(tmp_path, job.model)
+    assert Reader(tmp_path).step == 2
+
+
+def publish_parts(url, table, rank):
+    model = nn.ModuleDict({"ads": embank.torch.Embedding(table)})
+    for name, value in {"shared": 7, "expert": rank, f"only{rank}": 5 + rank}.items():
+        model.register_parameter(name, nn.Parameter(torch.tensor(float(value))))
+    publish(url, model)
+    assert Reader(url).dense() == {"shared": 7, "expert": 0, "rank1.expert": 1, "only0": 5, "only1": 6}
+
+
+def test_a_version_has_every_ranks_dense_weights(make_table, tmp_path):
+    on_ranks(2, partial(publish_parts, tmp_path / "served"), make_table(), tmp_path)
+
+
+def skip_a_version(url, table, rank):
+    job, gate = Job(table, nn.parallel.DistributedDataParallel, rank), hold_back_writing(pytest.MonkeyPatch())
+    try:
+        for _ in range(2):
+            job.train(5)
+            publishing = publish(url, job.model, wait=False, skip_if_busy=True)
+            assert table.job._drained_at == table.job.next_step
+    finally:
+        gate.set()
+    assert publishing.result() == 1
+
+
+def test_a_skipped_version_drains_like_any_other(make_table, tmp_path):
+    on_ranks(
+        2,
+        partial(skip_a_version, tmp_path / "served"),
+        make_table(cache=embank.CacheConfig(shared=False)),
+        tmp_path,
+    )
+
+
+def test_without_a_coordinator_a_background_version_fails_and_the_job_goes_on(tmp_path):
+    with (
+        Cluster(tmp_path / "cluster", servers=1, shards=1) as cluster,
+        embank.connect(cluster.address, timeout=3600) as client,
+    ):
+        job = Job(client.table("ads", 8))
+        job.train(1)
+        cluster.coordinators[0].kill()
+        publishing = publish(tmp_path / "served", job.model, wait=False)
+        job.train(1)
+        with pytest.raises(embank.Unavailable):
+            publishing.result()
+        cluster.coordinators[0].start()
+        assert publish(tmp_path / "served", job.model) == 1

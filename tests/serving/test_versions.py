@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -10,6 +11,7 @@ from published import DIMS, IDS, Model
 import embank
 from embank.serving import Reader, publish
 from harness import NO_CACHE, S3, Cluster
+from harness.faulty_s3 import FaultyS3
 
 
 def manifest(model):
@@ -111,10 +113,71 @@ def test_a_number_that_is_used_again_replaces_the_version_that_had_it(model):
     for share in 1, 0.1:
         model.publish(share)
     reader = Reader(model.url)
-    (model.url / "version-00000002.json").unlink()
+    for name in "version-00000002.json", "number-00000002.taken":  # As when a copy of the folder is put back.
+        (model.url / name).unlink()
     model.latest = 1
     assert model.publish() == 2 and reader.refresh() == 1
     model.check(reader)
+
+
+def test_the_number_of_a_lost_version_is_not_used_again(model):
+    for share in 1, 0.1:
+        model.publish(share)
+    reader = Reader(model.url)
+    for path in model.url / "version-00000002.json", *model.url.glob("files/00000002-*"):
+        path.unlink()
+    assert model.publish() == 3 and reader.refresh() == 1 and reader.versions == [2, 3]
+    model.check(reader)
+
+
+def test_versions_and_an_export_do_not_share_a_url(model):
+    model.publish()
+    model.client.export("ads", exported := model.url.with_name("exported"))
+    with pytest.raises(ValueError, match="has an export"):
+        publish(exported, model.tables)
+    with pytest.raises(embank.Error, match="already has version"):
+        model.client.export("ads", model.url)
+    shutil.copytree(exported, model.url, dirs_exist_ok=True)
+    model.check(Reader(model.url))
+
+
+def test_a_reader_that_finds_only_checkpoints_takes_the_versions_that_come(model):
+    model.client.checkpoint(model.url)
+    reader = Reader(model.url)
+    assert reader.refresh() == 0 and model.publish() and reader.refresh() == 1
+    model.check(reader)
+
+
+def test_a_version_shrinks_with_its_tables(model):
+    ids = np.arange(10_000, 110_000)
+    model.tables[0].update(ids, np.ones((len(ids), 8), np.float32))
+    model.publish(share=1)
+    model.tables[0].delete(ids)
+    model.publish(keep=1)
+    assert size_of(model.url) < 3 * len(IDS) * sum(8 + 4 * dim for dim in DIMS.values())
+    model.check(Reader(model.url))
+
+
+def test_a_version_that_finds_no_room_makes_some_for_the_next(tmp_path, monkeypatch):
+    store = FaultyS3()
+    for name, value in store.env.items():
+        monkeypatch.setenv(name, value)
+    with (
+        Cluster(tmp_path, servers=1, shards=1) as cluster,
+        embank.connect(cluster.address, cache=NO_CACHE) as client,
+    ):
+        model = Model(client, "s3://models/ads")
+        for _ in range(3):
+            model.publish(share=1, full=True)
+        store.objects["ads/files/00000004-0badc0de-00000-0000.rows"] = b"a killed publisher's"
+        store.fault = lambda method, key, stage: (
+            403 if method in ("PUT", "POST") and "files/" in key else None
+        )
+        with pytest.raises(embank.FileError):
+            model.publish(keep=1)
+        assert all("00000003" in it for it in store.objects)
+        model.check(Reader(model.url))
+    store.shutdown()
 
 
 def test_dense_weights_keep_their_types_and_shapes(model):
@@ -187,3 +250,13 @@ def test_versions_on_s3(tmp_path, monkeypatch):
                 model.publish(keep=1)
                 assert reader.refresh()
                 model.check(reader)
+
+
+def test_the_guides_way_to_erase_a_row_does(model):
+    assert "`full=True, keep=1`" in (Path(__file__).parents[2] / "docs/guide/serving.md").read_text()
+    secret = model.rng.standard_normal((1, 8), np.float32)
+    model.tables[0].overwrite([123_456], secret)
+    model.publish()
+    model.tables[0].delete([123_456])
+    model.publish(full=True, keep=1)
+    assert not any(secret.tobytes() in it.read_bytes() for it in model.url.glob("files/*"))

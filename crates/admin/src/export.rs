@@ -288,6 +288,7 @@ fn check_vacant(location: &Location, index: &ExportIndex) -> Result<()> {
             let is_in_the_way = |name: &String| {
                 name == INDEX
                     || name.starts_with("delta-")
+                    || name.starts_with("version-") && name.ends_with(".json")
                     || crate::parts::parts_in(name).is_some()
                     || name.starts_with("part-") && name.ends_with(".safetensors") && !is_part(name)
             };

@@ -5,8 +5,8 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use embank_checkpoint::Location;
-use embank_checkpoint::export::Dtype;
 use embank_checkpoint::export::version::{ChainFile, FILES, ServedTable, Version, worth_keeping};
+use embank_checkpoint::export::{Dtype, INDEX};
 use embank_checkpoint::row_file::{self, OnProgress};
 use embank_rows::{ShardId, TableId};
 use embank_wire::transfer::{Pace, RowFile, SnapshotInfo};
@@ -14,7 +14,10 @@ use embank_wire::{Cause, FileFault, frame};
 
 use crate::export::discard;
 use crate::transfers::Transfers;
-use crate::{Error, Needed, Result};
+use crate::{Error, Needed, Result, TableState};
+
+/// What a shard's file may take beyond its even share of the rows: headers, and a few more rows.
+const SLACK_BYTES: u64 = 16 << 10;
 
 /// What goes into a version besides the rows, and how it is kept.
 #[derive(Clone, Debug)]
@@ -25,7 +28,7 @@ pub struct PublishOptions {
     pub keep: u64,
     // Off by default. Gain: a version that needs no older file. Not measured.
     // Why off: it writes every row, and readers read every row.
-    // Turn on: once, to erase deleted rows from the files or to replace a damaged one.
+    // Turn on: once, to replace a damaged file, or with a `keep` of 1 to erase deleted rows.
     // Journal: journal/design/versions.md.
     /// Write every row.
     pub full: bool,
@@ -33,6 +36,8 @@ pub struct PublishOptions {
     pub step: Option<u64>,
     /// The dense weights, as the contents of a safetensors file.
     pub dense: Option<Bytes>,
+    /// See [`ServedTable::padding`], by the table's name.
+    pub paddings: BTreeMap<String, u64>,
 }
 
 impl Transfers {
@@ -47,9 +52,18 @@ impl Transfers {
             init: table.spec.init,
             salt: table.shard_salt(),
             rows: 0,
+            padding: options.paddings.get(&table.name).copied(),
         });
+        // In this order, a version that another job adds meanwhile is met as a conflict.
+        let number = Version::last_number(location)? + 1;
+        let latest = Version::list(location)?.pop().map(|(latest, _)| latest);
+        if latest.is_none() && location.exists(INDEX)? {
+            return Err(Error::Invalid(format!(
+                "{location} has an export, whose readers would never see a version: publish to another URL"
+            )));
+        }
         let mut version = Version {
-            number: Version::list(location)?.pop().map_or(1, |(latest, _)| latest + 1),
+            number,
             id: embank_link::random(),
             series: embank_link::random(),
             created: SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64(),
@@ -61,17 +75,34 @@ impl Transfers {
             dense: None,
             shards: vec![Vec::new(); self.shards as usize],
         };
-        let base = if options.full { None } else { read_base(location, &version)? };
+        let base = match latest {
+            Some(latest) if !options.full => read_base(location, latest, &version)?,
+            _ => None,
+        };
         let ids = tables.values().map(|table| table.id).collect();
-        let writer = Writer { transfers: self, location, is_direct, ids, base, prefix: version.prefix() };
-        let written = writer.write(&mut version, options.dense).inspect_err(|it| location.note_interrupt(it));
-        written.inspect_err(|_| discard(location, &writer.prefix))?;
+        let bytes = |it: &TableState| it.stats.rows * (12 + it.info.spec.dim * options.dtype.bytes()) as u64;
+        let shard_bytes =
+            self.states(needed)?.iter().map(bytes).sum::<u64>() / u64::from(self.shards) + SLACK_BYTES;
+        let writer =
+            Writer { transfers: self, location, is_direct, ids, base, shard_bytes, prefix: version.prefix() };
+        // On a full volume no version would ever succeed, and so none would prune.
+        let make_room = |error: &Error, last_tried| {
+            if let Error::Refused(Cause::File { fault: FileFault::Inaccessible, .. }) = error {
+                let _ = Version::prune(location, options.keep, last_tried);
+            }
+        };
+        writer.write(&mut version, options.dense).inspect_err(|error| {
+            location.note_interrupt(error);
+            discard(location, &writer.prefix);
+            make_room(error, number);
+        })?;
 
-        if !location.publish(&Version::name(version.number), version.text().into())? {
+        // A manifest that seems to have failed may still appear.
+        if !version.commit(location).inspect_err(|error| make_room(error, number - 1))? {
             discard(location, &writer.prefix);
             return Err(Cause::Conflict(format!("another job is publishing to {location}")).into());
         }
-        if let Err(why) = prune(location, options.keep) {
+        if let Err(why) = Version::prune(location, options.keep, number) {
             tracing::warn!("old versions stay in {location} for now: {why}");
         }
         Ok(version)
@@ -79,8 +110,8 @@ impl Transfers {
 }
 
 /// The version before `next`, if that can build on it. Each of its chains ends before the first file that is lost.
-fn read_base(location: &Location, next: &Version) -> Result<Option<Version>> {
-    let mut base = match Version::read(location, next.number - 1) {
+fn read_base(location: &Location, latest: u64, next: &Version) -> Result<Option<Version>> {
+    let mut base = match Version::read(location, latest) {
         Err(Error::Refused(Cause::File { fault: FileFault::Missing | FileFault::Damaged, .. })) => {
             return Ok(None);
         }
@@ -91,6 +122,10 @@ fn read_base(location: &Location, next: &Version) -> Result<Option<Version>> {
         || !base.tables.iter().zip(&next.tables).all(|(old, new)| old.is_same_as(new))
     {
         return Ok(None);
+    }
+    // Readers may stand at a version whose manifest is lost, and nothing shows which logs that was of.
+    if latest + 1 != next.number {
+        base.series = next.series;
     }
     let sizes = sizes(location)?;
     for chain in &mut base.shards {
@@ -110,12 +145,6 @@ fn sizes(location: &Location) -> Result<BTreeMap<String, u64>> {
     Ok(location.list(FILES)?.into_iter().map(|file| (file.name, file.bytes)).collect())
 }
 
-fn prune(location: &Location, keep: u64) -> Result<()> {
-    let listed = Version::list(location)?;
-    let oldest_kept = listed.iter().rev().take(keep.max(1) as usize).next_back();
-    oldest_kept.map_or(Ok(()), |&(number, _)| Version::read(location, number)?.remove_earlier(location))
-}
-
 struct Writer<'a> {
     transfers: &'a Transfers,
     location: &'a Location,
@@ -123,6 +152,8 @@ struct Writer<'a> {
     /// What the shards call the version's tables.
     ids: Vec<TableId>,
     base: Option<Version>,
+    /// About what a file of all of a shard's rows would take now.
+    shard_bytes: u64,
     prefix: String,
 }
 
@@ -179,8 +210,10 @@ impl Writer<'_> {
         shard: ShardId,
         on_progress: OnProgress<'_>,
     ) -> Result<(Vec<ChainFile>, SnapshotInfo)> {
-        let kept =
-            self.base.as_ref().map_or(&[][..], |it| worth_keeping(&it.shards[shard.0 as usize], shard.0));
+        let kept = self
+            .base
+            .as_ref()
+            .map_or(&[][..], |it| worth_keeping(&it.shards[shard.0 as usize], shard.0, self.shard_bytes));
         let (since, mark) = kept.last().map(|it| (it.position, it.mark)).unwrap_or_default();
         let wanted = Vec::from_iter(self.ids.iter().map(|&id| (id, since)));
         // The time between versions is their rest.

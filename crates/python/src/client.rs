@@ -112,6 +112,12 @@ impl Client {
         detached(py, || client.control().listing()).map(Listing)
     }
 
+    fn await_coordinator(&self, py: Python<'_>, seconds: u64) -> PyResult<()> {
+        let control = self.0.get()?.control();
+        let timeout = std::time::Duration::from_secs(seconds).min(control.options().timeout);
+        detached(py, || control.with_timeout(timeout)?.listing().map(drop))
+    }
+
     fn find_table<'py>(
         &self,
         py: Python<'py>,

@@ -69,6 +69,10 @@ impl Reader {
         })
     }
 
+    fn is_checkpoint(&self) -> bool {
+        matches!(self.source, Source::Checkpoint { .. })
+    }
+
     fn count(&self, py: Python<'_>) -> PyResult<u64> {
         self.with_tables(py, None, |tables, _| Ok(tables.iter().map(Table::count).sum()))
     }
@@ -232,12 +236,12 @@ impl Source {
         selection: Selection,
     ) -> Result<Self> {
         let guard = |step: &mut dyn FnMut()| between_forks(Work::Delta, step);
-        if checkpoint.is_some() || deltas_url.is_none() && !location.exists(INDEX)? {
+        if checkpoint.is_some() || deltas_url.is_none() {
             let versions = Versions::new(selection.clone(), u64::MAX, guard);
             if checkpoint.is_none() && versions.skip_to_latest(location, VERSIONS)? {
                 return Ok(Self::Versions(versions));
             }
-            if checkpoint.is_some() || !manifest::ids(location)?.is_empty() {
+            if checkpoint.is_some() || !location.exists(INDEX)? && !manifest::ids(location)?.is_empty() {
                 let found @ Checkpoint { id, created, .. } = Checkpoint::load(location, checkpoint)?;
                 return Ok(Self::Checkpoint {
                     tables: read_checkpoint(location, &found, &selection)?,

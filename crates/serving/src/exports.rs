@@ -61,6 +61,7 @@ impl Export {
             init: spec.init,
             salt,
             rows,
+            padding: None,
         };
         selection.choose(&[&served.name], &location)?;
         let table = Table::new(&served, dtype, index.cursor.positions.len(), selection, 1);

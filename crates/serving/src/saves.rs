@@ -32,6 +32,7 @@ pub fn read_checkpoint(
             init: spec.init,
             salt: saved.shard_salt(),
             rows,
+            padding: None,
         };
         Table::new(&table, Dtype::F32, checkpoint.shards.len(), selection, chosen.len())
     };

@@ -28,12 +28,15 @@ class Cut:
             round is waited for.
         holds: Whether the shards keep these rows for ``transfers`` while training goes on. If so, call its
             ``end_cut`` afterwards.
+        asks: Turn it off to set ``transfers`` and call :meth:`ask_shards` yourself.
     """
 
     transfers: _native.Transfers
     """Only the first rank has it."""
 
-    def __init__(self, banks: Sequence[Bank], ranks: Ranks, *, drain: bool | None, holds: bool) -> None:
+    def __init__(
+        self, banks: Sequence[Bank], ranks: Ranks, *, drain: bool | None, holds: bool, asks: bool = True
+    ) -> None:
         tables, own = tables_of(banks), set[tuple[Any, ...]]()
 
         def come_to_rest() -> None:
@@ -56,6 +59,8 @@ class Cut:
         self.step: int = max(it[2] for it in self._opened)
         # By id, or the dense state would be saved with whatever rows have taken their tables' names since.
         self.needed: list[tuple[str, int, int]] = sorted({it[0] for it in self._opened})
+        if not asks:
+            return
         found = ranks.on_first(ask_shards)
         assert found is not None
         self.cluster, self.moments = found

@@ -4,24 +4,26 @@ from __future__ import annotations
 
 import os
 import time
-from contextlib import ExitStack
 from typing import Any, Literal, overload
 
-import torch
 import torch.distributed as dist
-from torch import Tensor, nn
+from torch import nn
 
-from embank import _native
-from embank._versions import Dtype, checked_options, to_safetensors
+from embank import Conflict, Unavailable, _native
+from embank._versions import Dtype, checked_options
 from embank.torch import _sharded
 from embank.torch._checkpoint import find_banks
 from embank.torch._cut import Cut, tables_of
-from embank.torch._hollow import Hollow
 from embank.torch._members import members_of
+from embank.torch._ownership import on_any_rank, trained_here
 from embank.torch._ranks import Ranks
 from embank.torch._saving import Saving
+from embank.torch._served import dense_weights, paddings_of
 
 _IN_BACKGROUND: dict[str, Saving[int]] = {}
+# How long a background version lets the job wait for a coordinator, which training does not need.
+_PATIENCE_S = 5
+_CUTS = 4
 
 
 @overload
@@ -59,10 +61,11 @@ def publish(  # type: ignore[misc]
         url: A folder, or ``s3://bucket/prefix``, that no other job publishes to. The servers write the rows
             if it is under their ``--checkpoint-root``. If they have none, the rows pass through rank 0, which
             needs the operator's token.
-        model: Any module that holds ``embank.torch`` modules. Tensors of bfloat16 become float32.
+        model: Any module that holds ``embank.torch`` modules. Tensors of bfloat16 become float32. If
+            ranks have different parameters under one name, rank 1's is called ``rank1.NAME``, and so on.
         wait: Turn it off to hold the ranks only until the dense weights are copied and every shard has begun
             a snapshot. Such a version fails if a primary is lost meanwhile, and the next makes up for it.
-        skip_if_busy: While the last version is still being written, publish nothing and return what that
+        skip_if_busy: While the last version is still being written, only drain, and return what that
             call did. Otherwise this one waits for it. It needs ``wait=False``.
         drain: Turn it off to leave out the gradients that hosts hold back, which is quicker. A job with
             ``members`` must: one of its groups calls this, and some shards' rows may be of the step before.
@@ -81,7 +84,8 @@ def publish(  # type: ignore[misc]
     )
     if skip_if_busy and wait:
         raise ValueError("skip_if_busy needs wait=False")
-    earlier, dense = _IN_BACKGROUND.get(place), list[bytes]()
+    earlier, what = _IN_BACKGROUND.get(place), f"a version for {place}"
+    outages: list[Unavailable] = []
 
     def is_busy() -> bool:
         while earlier and not earlier.done():
@@ -90,43 +94,58 @@ def publish(  # type: ignore[misc]
             time.sleep(0.002)
         return False
 
-    def write() -> int:
+    def hold_rows() -> None:
+        """Also for a version that is waited for: this process may be paused, and its job started anew."""
+        try:
+            if not wait:
+                client._connect().await_coordinator(_PATIENCE_S)
+            cut.transfers = client._transfers(wait)
+            cut.moments = cut.ask_shards(holds=True)
+        except Unavailable as outage:
+            outages.append(outage)
+
+    def write(cuts_left: int = 0) -> int:
+        if outages:
+            raise outages.pop()
         # The job's own count has the empty steps of its drains in it.
-        step = max(it.steps for it in cut.moments.values())
-        with stack:
-            number = cut.transfers.publish(place, cut.needed, dense.pop(), (*options, step))
-        tables[0].client._background.make_good(what)
+        step = max(cut.moments[name].steps for name in own or cut.moments)
+        try:
+            number = cut.transfers.publish(place, cut.needed, dense, (*options, step), paddings)
+        except Conflict:  # A shard that has lost the cut cannot make it again if others write its tables.
+            if not cuts_left or (moments := cut.ask_shards(holds=True)) == cut.moments:
+                raise
+            if not has_members and any(moments[it] != cut.moments[it] for it in own):
+                raise
+            cut.moments = moments
+            return write(cuts_left - 1)
+        finally:
+            cut.transfers.end_cut()
+        client._background.make_good(what)
         return number
 
-    what = f"a version for {place}"
-    with ranks.in_step(), ExitStack() as unless_begun:
-        if ranks.on_first(is_busy) and earlier:
-            return earlier
+    with ranks.in_step():
+        is_skipped = ranks.on_first(is_busy)
         banks, states = find_banks({"model": model}, ranks)
         tables = tables_of(banks)
+        client = tables[0].client
         if (has_members := any(members_of(it.job) for it in tables)) and drain:
             raise ValueError(
                 "a job with `members` cannot be drained: publish from one group, with drain=False"
             )
-        cut = Cut(banks, ranks, drain=None if has_members else drain, holds=not wait)
-        if ranks.is_first:
-            unless_begun.callback(cut.transfers.end_cut)
+        # A skipped version drains too, or the trained rows would depend on how quick the store is.
+        cut = Cut(banks, ranks, drain=None if has_members else drain, holds=True, asks=False)
+        if is_skipped and earlier:
+            return earlier
+        unfrozen = (name for it in banks if it.weight().requires_grad for name in it.names)
+        own = on_any_rank(trained_here(banks), ranks) or on_any_rank(unfrozen, ranks)
+        paddings = paddings_of(model, banks, ranks)
         _sharded.align(states, ranks)
-        whole = _sharded.gather(states["model"], keep=ranks.is_first)
-        ranks.on_first(lambda: dense.append(_dense_weights(whole)))
-        stack = unless_begun.pop_all()
+        dense = dense_weights(model, states["model"], ranks)
+        ranks.on_first(hold_rows)
         if wait:
-            return ranks.on_first(write) or 0
-        _IN_BACKGROUND[place] = Saving(write, what, tables[0].client, ranks)
+            return ranks.on_first(lambda: write(_CUTS - 1)) or 0
+        _IN_BACKGROUND[place] = Saving(write, what, client, ranks)
         return _IN_BACKGROUND[place]
-
-
-def _dense_weights(state: dict[str, Any]) -> bytes:
-    tensors = {
-        name: it for name, it in state.items() if isinstance(it, Tensor) and not isinstance(it, Hollow)
-    }
-    widened = {name: it.float() if it.dtype == torch.bfloat16 else it for name, it in tensors.items()}
-    return to_safetensors({name: it.numpy(force=True) for name, it in widened.items()})
 
 
 os.register_at_fork(after_in_child=_IN_BACKGROUND.clear)

@@ -79,6 +79,7 @@ fn sound(files: u64) -> Vec<u8> {
             init,
             salt: ShardSalt(0),
             rows: 1,
+            padding: None,
         }],
         dense: None,
         shards: vec![(1..=files).map(link).collect()],

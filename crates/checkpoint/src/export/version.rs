@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! version-00000007.json                       the manifest, which is written last
+//! number-00000007.taken                       empty: it keeps the number from being used again if that is lost
 //! files/00000007-9be01c44-00003-5d1f.rows     shard 3's rows that changed, and the ids that it removed
 //! files/00000007-9be01c44-dense.safetensors
 //! ```
@@ -71,6 +72,9 @@ pub struct ServedTable {
     pub salt: ShardSalt,
     /// How many rows it has.
     pub rows: u64,
+    /// An id for which the model gives zeros, whatever its row is.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub padding: Option<u64>,
 }
 
 /// One file of a shard's chain.
@@ -99,6 +103,18 @@ impl Version {
     /// The name of the manifest of the version with this `number`.
     pub fn name(number: u64) -> String {
         format!("version-{number:08}.json")
+    }
+
+    /// The highest number that a version in `location` has had, even if its manifest is lost.
+    pub fn last_number(location: &Location) -> Result<u64> {
+        let listed = Self::list(location)?.pop().map_or(0, |(number, _)| number);
+        Ok(taken_numbers(location)?.into_iter().fold(listed, u64::max))
+    }
+
+    /// Writes its manifest, unless another version has the number. Returns whether it did.
+    pub fn commit(&self, location: &Location) -> Result<bool> {
+        location.publish(&taken_name(self.number), Default::default())?;
+        location.publish(&Self::name(self.number), self.text().into())
     }
 
     /// How the paths of the files that it adds begin.
@@ -134,27 +150,44 @@ impl Version {
         self.shards.iter().flatten().map(|it| &it.file).chain(&self.dense)
     }
 
-    /// Removes the versions before this one, and the files that only they, or attempts at them, needed.
-    pub fn remove_earlier(&self, location: &Location) -> Result<()> {
-        let earlier = Self::list(location)?.into_iter().filter(|&(number, _)| number < self.number);
-        earlier.into_iter().try_for_each(|(_, manifest)| location.remove(&manifest.name))?;
+    /// Removes all but the last `keep` versions, and the files that only they, or attempts up to `last_tried`, needed.
+    pub fn prune(location: &Location, keep: u64, last_tried: u64) -> Result<()> {
+        let listed = Self::list(location)?;
+        let (earlier, kept) = listed.split_at(listed.len().saturating_sub(keep.max(1) as usize));
         // A later version has inherited its older files by way of this one.
-        let needed = BTreeSet::from_iter(self.files().map(|file| &file.name));
+        let oldest = kept.first().map(|&(number, _)| Self::read(location, number)).transpose()?;
+        earlier.iter().try_for_each(|(_, manifest)| location.remove(&manifest.name))?;
+        let needed = BTreeSet::from_iter(oldest.iter().flat_map(Self::files).map(|file| &file.name));
+        let taken = taken_numbers(location)?;
         let number_of = |name: &str| name[FILES.len() + 1..].split_once('-')?.0.parse::<u64>().ok();
+        let is_outside_kept = |number: u64| {
+            kept.first().is_some_and(|it| number <= it.0)
+                || number <= last_tried && kept.last().is_none_or(|it| number > it.0)
+        };
         for FileInfo { name, .. } in location.list(FILES)? {
             let is_ours = [".rows", "-dense.safetensors", INVITATION].iter().any(|it| name.ends_with(it));
-            if is_ours && number_of(&name).is_some_and(|it| it <= self.number) && !needed.contains(&name) {
+            if is_ours && number_of(&name).is_some_and(is_outside_kept) && !needed.contains(&name) {
                 location.remove(&name)?;
             }
         }
-        Ok(())
+        let mut outdated = taken.into_iter().filter(|&number| kept.last().is_some_and(|it| number < it.0));
+        outdated.try_for_each(|number| location.remove(&taken_name(number)))
     }
+}
+
+fn taken_name(number: u64) -> String {
+    format!("number-{number:08}.taken")
+}
+
+fn taken_numbers(location: &Location) -> Result<Vec<u64>> {
+    let number = |file: FileInfo| file.name.strip_prefix("number-")?.strip_suffix(".taken")?.parse().ok();
+    Ok(location.list("")?.into_iter().filter_map(number).filter(|&it| it < u64::MAX).collect())
 }
 
 impl ServedTable {
     /// Whether the two are the same table, at whatever times.
     pub fn is_same_as(&self, other: &Self) -> bool {
-        *self == Self { rows: self.rows, ..other.clone() }
+        *self == Self { rows: self.rows, padding: self.padding, ..other.clone() }
     }
 }
 
@@ -162,11 +195,16 @@ impl ServedTable {
 ///
 /// Once the changes outweigh the first file, the shard starts afresh. Each shard waits for another factor between one
 /// and two, so that they take turns. A chain that is merely long is cut at the file that its successors outweigh most.
-pub fn worth_keeping(chain: &[ChainFile], shard: u32) -> &[ChainFile] {
+/// If the shard has shrunk to `most_bytes` at most, that stands for the first file's size.
+pub fn worth_keeping(chain: &[ChainFile], shard: u32, most_bytes: u64) -> &[ChainFile] {
     let outweighed = |&place: &usize| {
         chain[place + 1..].iter().map(|it| it.file.bytes as f64).sum::<f64>() / chain[place].file.bytes as f64
     };
-    if chain.is_empty() || outweighed(&0) >= 1.0 + mix(shard.into()) as f64 / u64::MAX as f64 {
+    let bytes: f64 = chain.iter().map(|it| it.file.bytes as f64).sum();
+    if chain.is_empty()
+        || bytes / chain[0].file.bytes.min(most_bytes) as f64
+            >= 2.0 + mix(shard.into()) as f64 / u64::MAX as f64
+    {
         return &[];
     }
     let most = (1..chain.len()).max_by(|one, other| outweighed(one).total_cmp(&outweighed(other)));
@@ -190,7 +228,7 @@ mod tests {
         for (shard, change) in (0..).zip([WHOLE / 3, WHOLE / 25, WHOLE / 1000, WHOLE / 100_000]) {
             let (mut chain, mut written) = (vec![file(WHOLE)], 0);
             for _ in 0..300_000 {
-                let kept = worth_keeping(&chain, shard).len();
+                let kept = worth_keeping(&chain, shard, WHOLE).len();
                 let next = if kept == 0 { WHOLE } else { bytes(&chain[kept..]) + change };
                 chain.splice(kept.., [file(next)]);
                 written += next;
