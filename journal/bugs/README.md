@@ -248,6 +248,9 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### Ages, eviction, admission and deletion
 
+- [A row expired under a job's open step](retention/row-expires-under-an-open-step.md)
+- [After a failover, a load overwrote a live job's rows](retention/failover-lets-a-load-past-a-live-job.md)
+- [A pause in training emptied a table with a `ttl`](retention/pause-in-training-empties-a-table.md)
 - [A worker that had not heard of a new history could still delete rows](retention/delete-crossed-into-a-new-history.md)
 - [A removed row's Adam moments came back](retention/deleted-row-kept-adam-moments.md)
 - [A `delete` that met a long eviction stopped all writes of its shard](retention/deletion-starved-by-a-sweep.md)

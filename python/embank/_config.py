@@ -170,7 +170,8 @@ class Retention:
     Attributes:
         min_count: An id gets a row once it has occurred this often in updates. Its updates before that make
             no row. Except under `Sgd`, their largest few values are added to the update that does.
-        ttl: A row is removed once it has had no update for this many seconds. Lookups do not count.
+        ttl: A row is removed once it has had no update for this many seconds. Lookups do not count, and rows
+            do not age while nobody trains their table.
         max_rows: When the table has more rows than this, those that are rare and long unused are removed.
     """
 

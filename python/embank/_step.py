@@ -44,6 +44,8 @@ class OpenStep:
                 _native.check_step(buffer[1])
                 if self.is_closed:
                     raise Error(f"the job {self.name!r} is closed")
+                if copies:
+                    self.job.date_step(updates)
                 self._buffer = buffer
             finally:
                 self._is_adding = False

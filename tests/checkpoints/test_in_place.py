@@ -217,6 +217,7 @@ def test_names_that_cannot_be_given_are_refused(client, tmp_path, tables):
 
 def test_rows_get_back_their_saved_ages_whether_they_stayed_or_were_loaded(client, tmp_path):
     def update(ids):
+        ids = [*ids, *range(100, 200)]  # So every shard knows that the table is still in training.
         client.table("ads", 1).update(ids, np.ones((len(ids), 1), np.float32))
         client.flush()
 

@@ -5,6 +5,7 @@ from harness.etcd import Etcd
 from harness.oracle import Load
 from harness.process import Node, embank_command, free_port, frozen_threads, run_embank, wait_until
 from harness.s3 import S3
+from harness.training import keep_training
 
 __all__ = [
     "NO_CACHE",
@@ -16,6 +17,7 @@ __all__ = [
     "embank_command",
     "free_port",
     "frozen_threads",
+    "keep_training",
     "run_embank",
     "wait_until",
 ]

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import embank
-from harness import Cluster, wait_until
+from harness import Cluster, keep_training, wait_until
 
 LATE_STEP = 20
 OLD_IDS = 10**9 + np.arange(20)
@@ -53,7 +53,7 @@ def test_a_row_does_not_expire_while_its_step_waits_for_a_late_host(cluster, con
     def ages(ids):
         return set(table.read(ids)[1] % 2**36)
 
-    with ThreadPoolExecutor(2) as pool:
+    with ThreadPoolExecutor(2) as pool, keep_training(cluster.address, name):
         list(pool.map(train, (0, 1), [range(LATE_STEP)] * 2))
         for ids in (OLD_IDS, UNUSED_IDS):
             table.update(ids, ones(ids))
@@ -66,6 +66,6 @@ def test_a_row_does_not_expire_while_its_step_waits_for_a_late_host(cluster, con
         time.sleep(4)  # Without the job, the rows would have gone by now.
         finish(1)
         punctual.result()
-    wait_until(lambda: ages(UNUSED_IDS) == {0}, "the rows that the job does not use have expired")
+        wait_until(lambda: ages(UNUSED_IDS) == {0}, "the rows that the job does not use have expired")
     assert ages(OLD_IDS) == {2}
     assert [it.stats().updates_overtaken for it in tables] == [0, 0]

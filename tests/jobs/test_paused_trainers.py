@@ -7,7 +7,7 @@ import pytest
 from trainers import IDS, ONES, open_table
 
 import embank
-from harness import wait_until
+from harness import keep_training, wait_until
 
 TTL = 6
 
@@ -23,14 +23,15 @@ def trained_once(connect, name, ttl):
 def test_rows_wait_beyond_their_ttl_for_an_update_that_was_made_in_time(start, connect, name, trainers):
     first, *others = [start(trainer=rank, trainers=trainers) for rank in range(trainers)]
     table = trained_once(connect, name, TTL)
-    time.sleep(0.7 * TTL)
-    first.run("step(table), time.sleep(0.05)")
-    first.pause()
-    time.sleep(0.7 * TTL)
-    first.signal(signal.SIGCONT)
-    for other in others:
-        other.run("job.step()")
-    first.run("table.flush()")
+    with keep_training(table.client.address, name):
+        time.sleep(0.7 * TTL)
+        first.run("step(table), time.sleep(0.05)")
+        first.pause()
+        time.sleep(0.7 * TTL)
+        first.signal(signal.SIGCONT)
+        for other in others:
+            other.run("job.step()")
+        first.run("table.flush()")
     assert (table.read(IDS)[0] == 2).all()
     assert first.run("table.stats().updates_overtaken") == 0
 
@@ -42,7 +43,8 @@ def test_a_host_that_is_silent_for_longer_than_shards_wait_is_told(start, connec
     first.run("step(table), time.sleep(0.05)")
     first.run(f"pause({agent})")
     try:
-        wait_until(lambda: not table.read(IDS)[0].any(), "the rows have expired")
+        with keep_training(table.client.address, name):
+            wait_until(lambda: not table.read(IDS)[0].any(), "the rows have expired")
     finally:
         first.run(f"os.kill({agent}, signal.SIGCONT)")
     second.run("job.step()")

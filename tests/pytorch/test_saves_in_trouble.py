@@ -15,7 +15,7 @@ from torch.distributed.checkpoint.state_dict import get_model_state_dict, set_mo
 
 import embank
 from embank.torch import Embedding, Optimizer, RowsMismatch, convert, restore_tables, save, save_tables
-from harness import Cluster, wait_until
+from harness import Cluster, keep_training, wait_until
 from harness.process import pause
 from known_issues import STEADY
 
@@ -74,7 +74,8 @@ def client():
 
 
 def wait_for_expiry(client, name):
-    wait_until(lambda: client.table_stats(name)[0] == 0, "the rows have expired")
+    with keep_training(client.address, name):
+        wait_until(lambda: client.table_stats(name)[0] == 0, "the rows have expired")
 
 
 def test_a_state_dict_loads_after_the_restore_of_its_rows_though_they_have_expired(client, tmp_path):

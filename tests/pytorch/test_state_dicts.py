@@ -705,8 +705,10 @@ def test_a_load_gives_up_on_an_earlier_attempt_that_stays(client, monkeypatch):
 
 @pytest.mark.parametrize("restarts_after_the_load", [False, True])
 def test_no_gradient_of_an_earlier_attempt_lands_on_rows_loaded_after_a_failover(
-    tmp_path, restarts_after_the_load
+    tmp_path, monkeypatch, restarts_after_the_load
 ):
+    # As if the hosts were silent for longer than a new primary waits for them.
+    monkeypatch.setattr("embank._generations.await_other_jobs", lambda *_: True)
     best = plain(seed=1).state_dict()
     with Cluster(tmp_path, 1, 2) as cluster, embank.connect(cluster.address) as client:
         with pytest.raises(embank.UpdatesLost, match="loaded a state dict"), earlier_attempt(cluster.address):

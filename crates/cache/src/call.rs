@@ -73,6 +73,9 @@ pub enum Control {
     Deliver(Handle),
     /// Gives the cluster's history, as a coordinator has just told it.
     History(History),
+    /// Says that the trainer has been given gradients for these tables, which its next step will hand over. Expiry waits
+    /// for them from now on.
+    DateStep(Vec<Handle>),
 }
 
 impl From<Control> for Call {

@@ -1,8 +1,9 @@
 //! One trainer's part in a declared job.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use embank_cache::{Control, HostConfig, JobSpec, Objection, Term, check_dense_step};
+use embank_cache::{Control, Handle, HostConfig, JobSpec, Objection, Term, check_dense_step};
 use embank_wire::{Cause, Step};
 use parking_lot::Mutex;
 
@@ -28,6 +29,9 @@ struct Progress {
     /// Whether a drain has been handed over since the last step.
     is_drained: bool,
     handovers: u64,
+    /// The handover that was last dated, and all tables that any has been dated for.
+    dated: Option<u64>,
+    dated_tables: BTreeSet<Handle>,
 }
 
 impl Job {
@@ -40,6 +44,8 @@ impl Job {
                 next_step: spec.first_step,
                 is_drained: false,
                 handovers: 0,
+                dated: None,
+                dated_tables: BTreeSet::new(),
                 spec,
             }),
         }
@@ -84,6 +90,28 @@ impl Job {
         let handles = tables.iter().map(|(table, rows)| Ok((self.caches.route(table.key)?.1, *rows)));
         let operation = Operation::Control(Control::StepsAllRows(handles.collect::<Result<_>>()?));
         self.session.call(&operation, &mut [], self.caches.timeout()).map(drop)
+    }
+
+    /// Says that this trainer keeps gradients for these `tables` until its next step, so that none of their rows expires
+    /// meanwhile. Only a step's first call reaches the cache, and one for a table that is new to it.
+    pub fn date_step(&self, tables: &[&Table]) -> Result<()> {
+        let handles =
+            tables.iter().map(|table| Ok(self.caches.route(table.key)?.1)).collect::<Result<Vec<_>>>()?;
+        let progress = self.progress.lock();
+        let handover = Some(progress.handovers);
+        if progress.dated == handover && handles.iter().all(|it| progress.dated_tables.contains(it)) {
+            return Ok(());
+        }
+        drop(progress);
+        self.session.call(
+            &Operation::Control(Control::DateStep(handles.clone())),
+            &mut [],
+            self.caches.timeout(),
+        )?;
+        let mut progress = self.progress.lock();
+        progress.dated = handover;
+        progress.dated_tables.extend(handles);
+        Ok(())
     }
 
     /// Hands over this trainer's gradients for its current step, if it has any: all of them or, if this fails, none.

@@ -22,6 +22,12 @@ impl Job {
         hand_over(py, &groups, |updates| job.step_with(updates, objection))
     }
 
+    fn date_step(&self, py: Python<'_>, updates: &Updates) -> PyResult<()> {
+        let tables = updates.0.get()?.iter().map(|entry| entry.named.table.get().0.get());
+        let (job, tables) = (self.0.get()?, tables.collect::<PyResult<Vec<_>>>()?);
+        detached(py, || job.date_step(&tables))
+    }
+
     fn is_step_void(&self, py: Python<'_>) -> PyResult<bool> {
         let job = self.0.get()?;
         detached(py, || job.is_step_void())

@@ -511,7 +511,7 @@ impl Replica {
     /// Whether a host of a synchronous job other than `own` may still push gradients that it holds for `table`.
     /// Only a primary knows.
     pub fn holds_up_load(&self, table: TableId, own: Option<JobId>) -> Option<bool> {
-        Some(self.service()?.holds_up_load(table, own))
+        self.service().filter(|_| self.is_serving())?.holds_up_load(table, own, &self.core)
     }
 
     /// The applied state, once the rows are loaded.

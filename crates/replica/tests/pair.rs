@@ -133,7 +133,10 @@ impl Pair {
         self.replicas[at].0.check_invariants();
         let outputs: Vec<Output> = std::iter::from_fn(|| self.replicas[at].0.poll_output()).collect();
         let was_busy = !outputs.is_empty();
-        let tick_bytes = embank_shard::LogEntry::Tick { elapsed_ms: 1000 }.encode().len();
+        let tick_bytes =
+            embank_shard::LogEntry::Tick { elapsed_ms: 1000, idle: embank_wire::TableSet::all(()) }
+                .encode()
+                .len();
         for output in outputs {
             if matches!(&output, Output::Peer(_, message) if message.bytes() > tick_bytes) {
                 self.sendings.push(self.now);

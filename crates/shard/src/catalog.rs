@@ -129,9 +129,10 @@ impl Shard {
         if was_loading && !stats.rewinds.is_pending() {
             stats.loaded_at = self.applied;
         } else if stats.rewinds.is_pending() && !listed.loading {
-            stats
-                .rewinds
-                .end(self.applied, self.timeline.now_ms().saturating_add_signed(stats.time_offset_ms));
+            stats.rewinds.end(
+                self.applied,
+                stats.pauses.time_ms(self.timeline.now_ms()).saturating_add_signed(stats.time_offset_ms),
+            );
         }
         if was_in_use && listed.retention.max_rows.is_some() && table.retention.max_rows.is_none() {
             table.push_stats.limited_ms = Some(self.timeline.now_ms());

@@ -47,7 +47,7 @@ pub use restore::Undo;
 pub use retention::admission::Admission;
 pub use retention::cuts::LoggedCut;
 pub use retention::deletion::Deletion;
-pub use retention::sweep::{Sweep, SweepState};
+pub use retention::sweep::{ExpiryBasis, Sweep, SweepState};
 pub use shard::Shard;
 pub use tier::fetching::FetchWait;
 pub use writers::authors::LastWrites;

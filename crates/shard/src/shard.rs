@@ -6,7 +6,8 @@ use embank_planted::planted;
 use embank_rows::{RowId, TableId, mix};
 use embank_wire::transfer::{ResumedTable, RoundHistory, TableStats};
 use embank_wire::{
-    Catalog, History, Lineage, LogIndex, Push, Refusal, RemovalCause, ReplyBody, Subject, WriterId, frame,
+    Catalog, History, Lineage, LogIndex, Push, Refusal, RemovalCause, ReplyBody, Subject, TableSet, WriterId,
+    frame,
 };
 
 use crate::apply::entry::LogEntry;
@@ -20,6 +21,7 @@ use crate::persist::copy_on_write::Snapshots;
 use crate::read::clocks::JobRounds;
 use crate::read::news::Newest;
 use crate::retention::ages::{Ages, Timeline};
+use crate::retention::pauses::Pauses;
 use crate::table::{ApplyContext, RowBatch};
 use crate::tables::Tables;
 use crate::tier::Tier;
@@ -125,6 +127,11 @@ impl Shard {
     /// may have delivered them since.
     pub fn updates_abandoned(&self) -> u64 {
         self.writers.updates_abandoned
+    }
+
+    /// How many updates an open writer's host held for this shard at its last push.
+    pub fn held_by(&self, id: WriterId) -> u64 {
+        self.writers.held.get(&id).copied().unwrap_or(0)
     }
 
     /// The open writers.
@@ -233,7 +240,7 @@ impl Shard {
                 self.remove(at, *table, ids, *cause);
                 self.note_cut(*table, *cut);
             }
-            LogEntry::Tick { elapsed_ms } => self.tick(index, *elapsed_ms),
+            LogEntry::Tick { elapsed_ms, idle } => self.tick(index, *elapsed_ms, idle),
             LogEntry::Delete(deletion) => self.delete(at, deletion),
             LogEntry::ShortenLeases(table) => self.shorten_leases(*table),
             LogEntry::Fence(fence) => self.fence(fence),
@@ -310,16 +317,29 @@ impl Shard {
     pub(crate) fn ages(&self, table: TableId) -> Ages<'_> {
         let stats = self.tables.get(&table.owner()).map(|it| &it.push_stats);
         let (offset_ms, loaded_at) = stats.map(|it| (it.time_offset_ms, it.loaded_at)).unwrap_or_default();
-        Ages { timeline: &self.timeline, offset_ms, loaded_at, rewinds: stats.map(|it| &it.rewinds) }
+        let pauses = stats.map_or(Pauses::NONE, |it| &it.pauses);
+        Ages { timeline: &self.timeline, pauses, offset_ms, loaded_at, rewinds: stats.map(|it| &it.rewinds) }
     }
 
-    /// The time of a table that is being loaded stands still.
-    fn tick(&mut self, index: LogIndex, elapsed_ms: u32) {
+    /// The time of a table that is idle, or is being loaded, stands still.
+    fn tick(&mut self, index: LogIndex, elapsed_ms: u32, idle: &TableSet) {
+        let (last_tick, then_ms) = (self.timeline.entry_before(Duration::ZERO), self.timeline.now_ms());
         self.timeline.tick(index, elapsed_ms);
         self.sums.trim();
-        for listed in self.catalog.tables.iter().filter(|listed| listed.loading) {
-            let stats = &mut self.tables.get_mut(&listed.id).expect("a listed table exists").push_stats;
-            stats.time_offset_ms = stats.time_offset_ms.saturating_sub(elapsed_ms.into());
+        let now_ms = self.timeline.now_ms();
+        for listed in &self.catalog.tables {
+            let stats = self.tables.stats_at(self.tables.place(listed.id).expect("a listed table exists"));
+            let trained_ms = stats.pauses.time_ms(then_ms);
+            let is_idle = idle.contains(listed.id) && !stats.last_writes.has_any_after(last_tick);
+            if is_idle && !listed.loading {
+                stats.pauses.note_idle(then_ms);
+            } else {
+                stats.pauses.note_training(now_ms, listed.retention.time_to_live());
+            }
+            if listed.loading {
+                let passed_ms = stats.pauses.time_ms(now_ms).saturating_sub(trained_ms);
+                stats.time_offset_ms = stats.time_offset_ms.saturating_sub_unsigned(passed_ms);
+            }
         }
     }
 
@@ -344,7 +364,8 @@ impl Shard {
             let stats = &mut self.tables.get_mut(table).expect("a listed table exists").push_stats;
             (stats.updates, stats.retention, stats.news_at) = (*updates, *retention, self.applied);
             self.histories.change(*table, |ours| *ours = history.clone());
-            stats.time_offset_ms = time_ms.wrapping_sub(self.timeline.now_ms()).cast_signed();
+            stats.time_offset_ms =
+                time_ms.wrapping_sub(stats.pauses.time_ms(self.timeline.now_ms())).cast_signed();
             stats.plain_steps = steps.saturating_sub(history.rounds);
             stats.restore_moment(*moment);
             stats.origin = *origin;

@@ -21,11 +21,10 @@ pub struct Retention {
     pub min_count: Option<u32>,
     // Off by default. Gain: rows that have gone out of use free their memory. Not measured, nor is the cost
     // in quality.
-    // Why off: it removes trained rows at moments that depend on timing, and a pause longer than this empties
-    // the table.
-    // Turn on: if ids go out of use, or you must not keep data for longer.
+    // Why off: it removes trained rows at moments that depend on timing.
+    // Turn on: if ids go out of use.
     // Journal: journal/design/retention.md.
-    /// A row is removed once it has had no update for so many seconds.
+    /// A row is removed once it has had no update for so many seconds of its table's training.
     pub ttl: Option<f64>,
     // Off by default. Gain: bounded memory. Under drifting ids, a limit of a tenth of the rows ended with 512
     // MB of tables in place of 3,641 (docs/guide/retention.md).

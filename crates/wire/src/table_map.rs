@@ -142,6 +142,20 @@ impl<T: Copy + PartialEq> TableMap<T> {
     }
 }
 
+impl TableSet {
+    /// The tables that are in either.
+    #[must_use]
+    pub fn union(&self, other: &Self) -> Self {
+        if self.covers(other, |(), ()| true) { self.clone() } else { self.zip(other, |_, _| Some(())) }
+    }
+
+    /// Those that are not in `other`.
+    #[must_use]
+    pub fn difference(&self, other: &Self) -> Self {
+        self.zip(other, |ours, theirs| ours.filter(|()| theirs.is_none()))
+    }
+}
+
 impl<T> TableMap<T> {
     #[inline]
     fn as_slice(&self) -> &[Run<T>] {

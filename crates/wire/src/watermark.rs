@@ -28,6 +28,10 @@ pub struct Progress {
     pub calls: u64,
     /// What the status calls the host. Without one, the last holds.
     pub name: Option<Arc<str>>,
+    /// Those of the `trained` that its latest steps had no gradients for. Its calls make the rows of the others age.
+    pub resting: TableSet,
+    /// Whether it is in a synchronous job, and may have held gradients when its latest round closed.
+    pub is_undrained: bool,
 }
 
 impl Progress {
@@ -41,6 +45,6 @@ impl Progress {
 
     /// The most that its lists take in a frame.
     pub fn max_bytes(&self) -> usize {
-        self.trained.max_bytes() + self.name.as_ref().map_or(0, |name| name.len())
+        self.trained.max_bytes() + self.resting.max_bytes() + self.name.as_ref().map_or(0, |name| name.len())
     }
 }

@@ -30,7 +30,7 @@ pub(crate) struct Trainer {
     rank: Rank,
     /// It is a second thread of that trainer, and takes no steps.
     pub is_reader: bool,
-    workload: Workload,
+    pub workload: Workload,
     /// The first of them is under way.
     actions: VecDeque<Action>,
     call: Option<Calling>,

@@ -31,7 +31,7 @@ pub(crate) struct Worker {
     /// The shards whose outgoing primaries in that map have refused a request.
     handed_over: BTreeSet<ShardId>,
     pub attempt: Attempt,
-    trainers: Vec<Trainer>,
+    pub trainers: Vec<Trainer>,
     /// All of the attempt's trainers have gone, and the one that is left closes the cache.
     is_closing: bool,
     is_done: bool,

@@ -48,7 +48,7 @@ pub(crate) struct Workload {
     seed: u64,
     job_seed: u64,
     tables: usize,
-    rows: u64,
+    pub rows: u64,
     most_ids: usize,
     training: Training,
     may_flush: bool,

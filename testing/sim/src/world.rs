@@ -60,6 +60,13 @@ impl World {
         self.env.retention = Some(RetentionWatch::default());
     }
 
+    /// Has the present trainers use only their first so many `rows` from now on.
+    pub fn train_only(&mut self, rows: u64) {
+        for trainer in self.workers.iter_mut().flat_map(|worker| &mut worker.trainers) {
+            trainer.workload.rows = rows;
+        }
+    }
+
     /// Holds expiry to the hosts' updates, under the plan's `ttl`. Call it before any time has passed.
     /// In a run that `is_calm`, no host may fall silent.
     pub fn watch_expiry(&mut self, is_calm: bool) {

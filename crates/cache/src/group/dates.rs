@@ -3,14 +3,12 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 
 use embank_rows::ShardId;
 use embank_wire::Time;
 
 use super::Orders;
 use super::by_table::ByTable;
-use crate::batch::Pack;
 use crate::command::{Order, Ticket};
 use crate::config::{Handle, Rank};
 
@@ -36,14 +34,14 @@ impl Dates {
         Self { shards, ..Self::default() }
     }
 
-    /// Dates a `call` that has gradients for these `tables`, whose rows are in these `packs`.
+    /// Dates a `call` that has gradients for these `tables`, on the shards that it `touches`.
     pub fn begin(
         &mut self,
         at: Time,
         rank: Rank,
         call: Ticket,
         tables: impl Iterator<Item = Handle>,
-        packs: &[Arc<Pack>],
+        touches: impl Fn(ShardId) -> bool,
         out: &mut Orders,
     ) {
         let new = Vec::from_iter(tables.filter(|&table| !std::mem::replace(&mut self.trained[table], true)));
@@ -55,11 +53,18 @@ impl Dates {
             self.undated.splice(.., (0..self.shards).map(ShardId));
         }
         let count = self.undated.len();
-        self.undated.retain(|&shard| packs.iter().all(|pack| pack.rows_of(shard).is_empty()));
+        self.undated.retain(|&shard| !touches(shard));
         if latest == call || self.undated.len() < count {
             out.send(Order::Date { call, at, except: self.undated.clone() });
         }
         self.waiting.insert(call, self.failed.remove(&rank).unwrap_or(latest));
+    }
+
+    /// Gives a trainer's next step this date, as if a call with it had failed. Any shard may get some of its rows.
+    pub fn date_next_step(&mut self, at: Time, rank: Rank, tables: &[Handle], out: &mut Orders) {
+        let call = out.ticket();
+        self.begin(at, rank, call, tables.iter().copied(), |_| true, out);
+        self.end(rank, call);
     }
 
     pub fn accept(&mut self, call: Ticket) {

@@ -441,6 +441,10 @@ impl Group {
                     self.drop_table(handle);
                 }
             }
+            Control::DateStep(tables) => {
+                tables.iter().try_for_each(|&table| self.tables.get(table).map(drop))?;
+                self.dates.date_next_step(now, rank, tables, &mut self.out);
+            }
             Control::Verdict => return self.await_verdict(rank, progress).map(Ok),
             Control::History(history) => self.handle_history(*history),
             Control::LeaveRounds => self.leave_rounds(),

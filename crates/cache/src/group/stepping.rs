@@ -45,7 +45,7 @@ impl Group {
                 rank,
                 ticket,
                 gradients.iter().map(|it| it.table),
-                &batches,
+                |shard| batches.iter().any(|it| !it.rows_of(shard).is_empty()),
                 &mut self.out,
             );
             *progress = Progress::Packed(ticket, batches);

@@ -244,6 +244,7 @@ impl Lane {
             known.steps = known.steps.wrapping_add(is_solo.into());
         }
         let known = joint.tables.iter().filter(|it| !self.common.tables[it.table.handle].is_forgotten);
+        let tables = known.clone().map(|it| it.table.info.id).collect();
         let rates =
             if is_solo { Default::default() } else { known.map(|it| (it.table.info.id, it.lr)).collect() };
 
@@ -271,8 +272,17 @@ impl Lane {
         }
 
         let (joint, is_after_leaving) = (joint.clone(), self.has_left);
-        let step =
-            Arc::new(Step { joint, number, cohort, replaced, finished, announced, rates, is_after_leaving });
+        let step = Arc::new(Step {
+            joint,
+            number,
+            cohort,
+            replaced,
+            finished,
+            announced,
+            rates,
+            tables,
+            is_after_leaving,
+        });
         (self.common.are_trainers_waiting, self.common.awaits_verdict) = (!step.joint.next.is_empty(), false);
         self.has_told_verdict = step.joint.verdict().is_some();
         self.for_each_shard(|lane, shard| shard.queue_step(lane, &step));

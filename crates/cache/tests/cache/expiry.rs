@@ -37,7 +37,7 @@ impl Rig {
     }
 
     fn tick(&mut self) {
-        self.commit(shard_of(ROW), LogEntry::Tick { elapsed_ms: 1000 }).unwrap();
+        self.commit(shard_of(ROW), LogEntry::Tick { elapsed_ms: 1000, idle: Default::default() }).unwrap();
     }
 
     fn pass(&mut self, seconds: u64) {

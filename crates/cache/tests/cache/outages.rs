@@ -400,7 +400,7 @@ fn a_worker_whose_writer_was_opened_in_another_log_is_told_though_no_landmark_te
 fn log_ticks(rig: &mut Rig, entries: u32, elapsed_ms: u32) {
     for shard in &mut rig.shards {
         for _ in 0..entries {
-            let entry = LogEntry::Tick { elapsed_ms };
+            let entry = LogEntry::Tick { elapsed_ms, idle: Default::default() };
             shard.apply_logged(shard.applied().next(), &entry, &entry.encode());
         }
     }

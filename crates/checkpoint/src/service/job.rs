@@ -292,7 +292,9 @@ mod tests {
         let snapshot = primary.lock().snapshot(&[]).unwrap();
         let mut reader = SnapshotReader::new(snapshot, primary.lock().applied(), Pace::Gentle);
         let pacer = Pacer::new(&primary);
-        for (entry, rests) in [(LogEntry::Tick { elapsed_ms: 1000 }, false), (round, true)] {
+        for (entry, rests) in
+            [(LogEntry::Tick { elapsed_ms: 1000, idle: Default::default() }, false), (round, true)]
+        {
             let before = [reader.trained_until, pacer.trained_until.get()];
             primary.submit(entry).unwrap();
             reader.take(&primary.lock()).unwrap();

@@ -1,13 +1,15 @@
 //! Gives the log a sense of time, from which the ages of all rows follow.
 //!
 //! The time is logged whether or not a table has a retention, since any table may get one. Only time in service counts:
-//! while nobody can update a row, it must not come nearer to its end.
+//! while nobody can update a row, it must not come nearer to its end. Each tick also says which tables no host has
+//! trained, since a shard may get none of the rows of a table that is in use.
 
 use std::time::Duration;
 
 use embank_planted::planted;
-use embank_shard::LogEntry;
-use embank_wire::{LogIndex, Time};
+use embank_rows::TableId;
+use embank_shard::{LogEntry, Shard};
+use embank_wire::{LogIndex, TableSet, Time};
 
 use crate::Core;
 use crate::replication::primary::Primary;
@@ -37,6 +39,8 @@ pub(crate) struct ServiceTime {
     settled: Duration,
     /// The last entry applied, and since when the next has been waiting.
     progress: (LogIndex, Time),
+    /// The tables that hosts have trained since the last tick.
+    trained: TableSet,
 }
 
 impl ServiceTime {
@@ -78,6 +82,19 @@ impl ServiceTime {
         }
     }
 
+    /// Notes that a host has trained these `tables`, of which the `shard` may have only some.
+    pub fn note_training(&mut self, tables: &TableSet, shard: &Shard) {
+        self.trained = self.trained.union(tables);
+        if self.trained.runs().len() > shard.catalog().tables.len() {
+            self.trained = shard.catalog().tables_in(&self.trained).map(|(table, ())| table.id).collect();
+        }
+    }
+
+    /// Whether anybody has trained `table` since the last tick.
+    pub fn is_trained(&self, table: TableId, shard: &Shard) -> bool {
+        self.trained.contains(table) || shard.is_written_since_tick(table)
+    }
+
     /// All of this primary's time in service.
     pub fn served(&self) -> Duration {
         self.settled + self.unlogged
@@ -108,6 +125,7 @@ impl ServiceTime {
         self.idle = if self.last_tick == core.log.tip() { self.idle + elapsed } else { Duration::ZERO };
         self.unlogged -= elapsed;
         self.settled += elapsed;
-        self.last_tick = primary.log(&LogEntry::Tick { elapsed_ms }, core);
+        let idle = TableSet::all(()).difference(&std::mem::take(&mut self.trained));
+        self.last_tick = primary.log(&LogEntry::Tick { elapsed_ms, idle }, core);
     }
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embank_rows::TableId;
-use embank_shard::{LogEntry, Shard, Sweep, SweepState};
+use embank_shard::{ExpiryBasis, LogEntry, Shard, Sweep, SweepState};
 use embank_wire::{LogIndex, Time};
 
 use crate::Core;
@@ -33,6 +33,8 @@ pub(crate) struct Sweeper {
     next_step: Time,
     /// When each table's latest sweep began.
     swept: BTreeMap<TableId, Time>,
+    /// What that sweep went by. While nobody trains the table, another would find nothing.
+    swept_by: BTreeMap<TableId, ExpiryBasis>,
     postponed: BTreeMap<TableId, Postponement>,
     /// The latest [`LogEntry::ShortenLeases`].
     shortened_at: LogIndex,
@@ -118,7 +120,9 @@ impl Sweeper {
             Stage::Idle if urgent.is_none() && self.interrupted.is_some() => {
                 self.interrupted.take().map_or(Stage::Idle, Stage::Walking)
             }
-            Stage::Idle if is_due && !time.is_pending(core) => self.plan(urgent, time, primary, core),
+            Stage::Idle if is_due && !time.is_pending(core) => {
+                self.plan(urgent, time, watermarks, primary, core)
+            }
             Stage::Walking(sweep)
                 if urgent.is_some_and(|it| it != sweep.table()) && self.interrupted.is_none() =>
             {
@@ -127,7 +131,11 @@ impl Sweeper {
             }
             Stage::Dating(table, tick) if tick <= shard.applied() => {
                 match shard.swept_tables().any(|it| it == table) && !shard.is_limit_new(table) {
-                    true => Stage::Walking(shard.begin_sweep(table, watermarks.cut(shard, table))),
+                    true => {
+                        let cut = watermarks.cut(shard, table);
+                        self.swept_by.insert(table, shard.expiry_basis(table, cut));
+                        Stage::Walking(shard.begin_sweep(table, cut))
+                    }
                     false => Stage::Idle,
                 }
             }
@@ -168,13 +176,20 @@ impl Sweeper {
         &mut self,
         urgent: Option<TableId>,
         time: &mut ServiceTime,
+        watermarks: &Watermarks,
         primary: &mut Primary,
         core: &mut Core,
     ) -> Stage {
         let Some(shard) = core.state.shard() else { return Stage::Idle };
         self.next_step = core.now + CHECK_INTERVAL;
         self.swept.retain(|table, _| shard.catalog().table(table.owner()).is_some());
-        let due = shard.swept_tables().filter(|&table| self.needs_sweep(shard, table, core.now));
+        self.swept_by.retain(|table, _| self.swept.contains_key(table));
+        let may_have_aged = |table: TableId| {
+            time.is_trained(table.owner(), shard)
+                || self.swept_by.get(&table) != Some(&shard.expiry_basis(table, watermarks.cut(shard, table)))
+        };
+        let due =
+            shard.swept_tables().filter(|&table| self.needs_sweep(shard, table, core.now, may_have_aged));
         let Some(table) = urgent.or_else(|| due.min_by_key(|table| self.swept.get(table))) else {
             return Stage::Idle;
         };
@@ -183,11 +198,19 @@ impl Sweeper {
         Stage::Dating(table, core.log.tip())
     }
 
-    fn needs_sweep(&self, shard: &Shard, table: TableId, now: Time) -> bool {
+    fn needs_sweep(
+        &self,
+        shard: &Shard,
+        table: TableId,
+        now: Time,
+        may_have_aged: impl Fn(TableId) -> bool,
+    ) -> bool {
         let ttl = shard.time_to_live(table);
         let is_time = |ttl: Duration| self.swept.get(&table).is_none_or(|&at| now - at >= ttl / SWEEPS_A_TTL);
         let has_rows = || shard.table_stats(table).is_some_and(|stats| stats.rows > 0);
         let is_postponed = shard.is_limit_new(table) || self.postponed.contains_key(&table);
-        !is_postponed && (shard.is_over_limit(table) || (ttl.is_some_and(is_time) && has_rows()))
+        !is_postponed
+            && (shard.is_over_limit(table)
+                || (ttl.is_some_and(is_time) && has_rows() && may_have_aged(table)))
     }
 }

@@ -119,7 +119,7 @@ impl Watermarks {
     /// time back by as much. Otherwise rows in use would look idle once they are restored.
     pub fn undelivered_time(&self, shard: &Shard, table: TableId) -> Duration {
         let Some((watermark, _)) = self.slowest(shard, table) else { return Duration::ZERO };
-        let time = shard.time_since(watermark.max(shard.logged_cut(table.owner()).position));
+        let time = shard.aged_since(table, watermark.max(shard.logged_cut(table.owner()).position));
         match shard.time_to_live(table) {
             // That only says that the host has yet to be heard.
             Some(ttl) if watermark == LogIndex(0) => time.min(ttl),

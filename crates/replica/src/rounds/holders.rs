@@ -1,64 +1,103 @@
 //! The hosts of synchronous jobs that may still hold gradients, which they deliver even after their job has died.
 //!
 //! Whoever is about to replace a table's rows asks first, so that no such gradient lands on the new ones.
-//! This is only the primary's memory of its connections: a host that it has not heard from on one is unknown.
+//!
+//! A host says in each request whether it may hold any. The parts of rounds that it has sent on the same connection are
+//! more recent than that, and so count instead. A host whose connection has closed is gone. A new primary cannot know
+//! that of the writers that it inherits, so it takes each for a holder until it is heard, or has had the time to be.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use embank_rows::TableId;
-use embank_shard::Shard;
-use embank_wire::{JobId, Part, Push, Step, TableSet, WriterId};
+use embank_shard::{Shard, WriterState};
+use embank_wire::timings::{TIME_TO_REDIAL, WRITER_HEARTBEAT};
+use embank_wire::{Author, JobId, Part, Progress, Push, Step, TableSet, Time, WriterId};
 
 use crate::interface::ConnectionId;
 use crate::rounds::Rounds;
 
-#[derive(Default)]
-pub(crate) struct Holders(BTreeMap<ConnectionId, Holder>);
+/// An inherited writer is waited for during [`TIME_TO_REDIAL`], and this long if the log says that it holds updates.
+const TIME_TO_RETURN: Duration = WRITER_HEARTBEAT.saturating_add(TIME_TO_REDIAL);
 
+#[derive(Default)]
+pub(crate) struct Holders {
+    heard: BTreeMap<ConnectionId, Holder>,
+    unheard: BTreeSet<WriterId>,
+    inherited_at: Time,
+}
+
+#[derive(Default)]
 struct Holder {
     job: JobId,
     writer: WriterId,
     tables: TableSet,
+    /// See [`Progress::is_undrained`].
+    is_undrained: bool,
+    steps: Option<Steps>,
+}
+
+/// What a host's parts have shown.
+struct Steps {
     /// By this step it will have pushed all the gradients that it has had.
     drained_at: Step,
-    step: Step,
+    latest: Step,
     /// The first in which it had any.
-    first_step: Step,
+    first: Step,
 }
 
 impl Holders {
+    /// Waits for the writers that were opened under earlier primaries. Call it once their whole log is applied.
+    pub fn inherit(&mut self, unheard: impl Iterator<Item = WriterId>, now: Time) {
+        (self.unheard, self.inherited_at) = (unheard.collect(), now);
+    }
+
+    /// Takes what a request on `connection` says of its host.
+    pub fn hear(&mut self, connection: ConnectionId, writer: WriterId, author: Author, progress: &Progress) {
+        self.unheard.remove(&writer);
+        if progress.is_undrained {
+            let tables = progress.trained.clone();
+            self.heard.entry(connection).or_insert(Holder {
+                job: job_of(author),
+                writer,
+                tables,
+                ..Holder::default()
+            });
+        }
+        if let Some(holder) = self.heard.get_mut(&connection) {
+            holder.is_undrained = progress.is_undrained;
+        }
+    }
+
     /// Notes a part of a round that has come on `connection`.
     pub fn note(&mut self, connection: ConnectionId, part: &Push, shard: &Shard) {
         let Some(tag) = part.tag.as_ref().filter(|tag| tag.part != Part::Free) else { return };
-        // All terms of a job have one author, which is the id of its name.
-        let (job, writer, step) = (JobId(part.author.0), part.writer, tag.step);
-        if !tag.rates.is_empty() {
-            let new = || Holder {
-                job,
-                writer,
-                tables: TableSet::default(),
-                drained_at: step,
-                step,
-                first_step: step,
-            };
-            let holder = self.0.entry(connection).or_insert_with(new);
-            holder.drained_at = holder.drained_at.max(Step(step.0.saturating_add(tag.steps_to_drain.into())));
-            if !holder.tables.covers(&tag.rates, |(), _| true) {
-                holder.tables = holder.tables.zip(&tag.rates, |_, _| Some(()));
-                // A host may name any number of tables that do not exist.
-                if holder.tables.runs().len() > shard.catalog().tables.len() {
-                    let listed = shard.catalog().tables_in(&holder.tables);
-                    holder.tables = listed.map(|(table, ())| table.id).collect();
-                }
-            }
+        let (step, has_gradients) = (tag.step, !tag.rates.is_empty());
+        if !has_gradients && !self.heard.contains_key(&connection) {
+            return;
         }
-        if let Some(holder) = self.0.get_mut(&connection) {
-            (holder.job, holder.writer, holder.step) = (job, writer, holder.step.max(step));
+        let holder = self.heard.entry(connection).or_default();
+        (holder.job, holder.writer) = (job_of(part.author), part.writer);
+        if has_gradients || tag.part == (Part::Drain { steps_left: 0 }) {
+            holder.steps.get_or_insert(Steps { drained_at: step, latest: step, first: step });
+        }
+        let Some(steps) = &mut holder.steps else { return };
+        steps.latest = steps.latest.max(step);
+        if has_gradients {
+            steps.drained_at = steps.drained_at.max(Step(step.0.saturating_add(tag.steps_to_drain.into())));
+        }
+        if !holder.tables.covers(&tag.rates, |(), _| true) {
+            holder.tables = holder.tables.zip(&tag.rates, |_, _| Some(()));
+            // A host may name any number of tables that do not exist.
+            if holder.tables.runs().len() > shard.catalog().tables.len() {
+                let listed = shard.catalog().tables_in(&holder.tables);
+                holder.tables = listed.map(|(table, ())| table.id).collect();
+            }
         }
     }
 
     pub fn disconnect(&mut self, connection: ConnectionId) {
-        self.0.remove(&connection);
+        self.heard.remove(&connection);
     }
 
     /// Whether a host of any job but `own` has had gradients for `table`, and has neither drained nor gone.
@@ -66,10 +105,25 @@ impl Holders {
     /// A host whose first round is still open does not count. It may be waiting for the loader, which has yet to declare
     /// that job. If not, the load's generation stops it.
     pub fn hold_up_load(&self, table: TableId, own: Option<JobId>, rounds: &Rounds) -> bool {
-        let mut others = self.0.values().filter(|it| Some(it.job) != own && it.tables.contains(table));
-        others.any(|it| match rounds.staged(it.writer) {
-            Some(_) => it.step > it.first_step,
-            None => it.step < it.drained_at,
+        let mut others = self.heard.values().filter(|it| Some(it.job) != own && it.tables.contains(table));
+        others.any(|it| match (&it.steps, rounds.staged(it.writer)) {
+            (None, _) => it.is_undrained,
+            (Some(steps), Some(_)) => it.is_undrained || steps.latest > steps.first,
+            (Some(steps), None) => steps.latest < steps.drained_at,
         })
     }
+
+    /// Whether a writer that has yet to be heard may be such a host.
+    pub fn may_be_unheard(&self, table: TableId, shard: &Shard, now: Time) -> bool {
+        let is_awaited = |&writer: &WriterId| {
+            let time = if shard.held_by(writer) > 0 { TIME_TO_RETURN } else { TIME_TO_REDIAL };
+            now < self.inherited_at + time && matches!(shard.writer(writer), WriterState::Open { .. })
+        };
+        shard.round_history(table).is_some_and(|it| it.rounds > 0) && self.unheard.iter().any(is_awaited)
+    }
+}
+
+/// All terms of a job have one author, which is the id of its name.
+fn job_of(author: Author) -> JobId {
+    JobId(author.0)
 }

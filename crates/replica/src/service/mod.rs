@@ -161,6 +161,7 @@ impl WorkerService {
             RequestBody::Open(_) => self.take_write(caller, LogEntry::Open, core),
             RequestBody::Push(mut push, mut attempt) => {
                 push.author = author;
+                self.writes.holders.hear(connection, push.writer, author, &attempt.progress);
                 self.writes.hear(push.writer, connection, std::mem::take(&mut attempt.progress), core);
                 match push.tag {
                     Some(_) if self.is_at_rest(primary, core) => {
@@ -173,6 +174,7 @@ impl WorkerService {
             RequestBody::Close(writer) => self.take_write(caller, LogEntry::Close { writer }, core),
             RequestBody::Read(read) => {
                 if let Some(writer) = read.writer {
+                    self.writes.holders.hear(connection, writer, author, &read.progress);
                     self.writes.hear(writer, connection, read.progress.clone(), core);
                 }
                 let lists_bytes =
@@ -213,6 +215,8 @@ impl WorkerService {
         if let Some(shard) = core.state.shard().filter(|_| primary.is_open(core)) {
             if std::mem::take(&mut self.may_have_rival) {
                 self.reads.notices.inherit(core.now);
+                let unheard = shard.writers().filter(|&it| self.writes.watermarks.of(it).is_none());
+                self.writes.holders.inherit(unheard, core.now);
                 self.writes.watermarks.inherit(shard);
             }
             if core.now >= self.next_lag_check {
@@ -258,8 +262,12 @@ impl WorkerService {
         &self.writes.watermarks
     }
 
-    pub fn holds_up_load(&self, table: TableId, own: Option<JobId>) -> bool {
-        self.writes.holders.hold_up_load(table, own, &self.writes.rounds)
+    pub fn holds_up_load(&self, table: TableId, own: Option<JobId>, core: &Core) -> Option<bool> {
+        let (shard, holders) = (core.state.shard().filter(|_| !self.may_have_rival)?, &self.writes.holders);
+        Some(
+            holders.hold_up_load(table, own, &self.writes.rounds)
+                || holders.may_be_unheard(table, shard, core.now),
+        )
     }
 
     pub fn held_bytes(&self) -> usize {

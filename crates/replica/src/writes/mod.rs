@@ -159,7 +159,13 @@ impl Writes {
                 return;
             }
         }
-        if let Some(WriterState::Open { .. }) = core.state.shard().map(|shard| shard.writer(id)) {
+        if let Some(shard) = core.state.shard()
+            && let WriterState::Open { .. } = shard.writer(id)
+        {
+            // A first report may count calls from long ago.
+            if self.watermarks.of(id).is_some_and(|known| known.serial > 0 && known.calls < progress.calls) {
+                self.time.note_training(&progress.trained.difference(&progress.resting), shard);
+            }
             self.watermarks.hear(id, progress);
         }
     }

@@ -182,3 +182,28 @@ fn a_load_does_not_wait_for_a_job_whose_first_round_may_be_waiting_for_the_loade
     assert_eq!(step(&mut cluster, late, 0), Some(true));
     assert_eq!(step(&mut cluster, early, 1), Some(true));
 }
+
+#[test]
+fn a_new_primary_holds_up_a_load_until_it_has_heard_each_writer_or_waited_for_it() {
+    for says in [Some(true), Some(false), None] {
+        let mut cluster = Cluster::new();
+        let hosts: [Host; 2] = cluster.job(1);
+        for (sequence, part) in [(1, Part::First), (2, Part::Last)] {
+            hosts.iter().for_each(|&host| {
+                _ = cluster.push(host, Push { held: 1, ..host.part(sequence, 0, part, 1.0) })
+            });
+        }
+        cluster.fail_over();
+        cluster.wait(Duration::from_secs(6));
+        assert_eq!(cluster.replica().holds_up_load(TABLE, None), Some(true));
+        for (host, is_undrained) in hosts.into_iter().filter_map(|host| Some((host, says?))) {
+            let trained = [TABLE].into_iter().collect();
+            let progress = embank_wire::Progress { serial: 1, trained, is_undrained, ..Default::default() };
+            let read = Read { progress, ..host.read(ReadKind::Plain, 0, Format::F32, []) };
+            cluster.deliver(host.connection, RequestBody::Read(read));
+        }
+        assert_eq!(cluster.replica().holds_up_load(TABLE, None), Some(says != Some(false)));
+        cluster.wait(Duration::from_secs(40));
+        assert_eq!(cluster.replica().holds_up_load(TABLE, None), Some(says == Some(true)));
+    }
+}

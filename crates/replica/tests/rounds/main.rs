@@ -57,6 +57,8 @@ struct Cluster {
     backed_up: Option<ConnectionId>,
     /// While the disks do nothing, what waits for each.
     stalled_disk: Option<Vec<(usize, Command)>>,
+    /// A host that goes on training the table on other shards, and holds nothing for this one.
+    trainer: Option<Host>,
 }
 
 fn member(server: usize) -> Member {
@@ -130,6 +132,7 @@ impl Cluster {
             submitted,
             is_cut,
             backed_up: None,
+            trainer: None,
             stalled_disk,
         };
         cluster.fail_over();
@@ -182,6 +185,7 @@ impl Cluster {
         }
         for output in outputs {
             match output {
+                Output::Reply(to, _) if self.trainer.is_some_and(|it| it.connection == to) => {}
                 Output::Reply(to, mut reply) => {
                     if let ReplyBody::Waiting { waited_ms, .. } = &mut reply.body {
                         self.last_waited_ms = std::mem::take(waited_ms);
@@ -222,8 +226,25 @@ impl Cluster {
         while self.now < end {
             let wake = self.replicas[0].0.next_wake().min(self.replicas[1].0.next_wake());
             self.now = wake.max(self.now + Duration::from_micros(100)).min(end);
+            self.report_training();
             self.settle();
         }
+    }
+
+    /// The same cluster, whose table is trained from now on, so that its rows age.
+    fn in_training(mut self) -> Self {
+        self.trainer = Some(self.open(JobId(0), 0, 1));
+        self.report_training();
+        self
+    }
+
+    fn report_training(&mut self) {
+        let Some(host) = self.trainer else { return };
+        let (trained, watermark, calls) = ([TABLE].into_iter().collect(), LogIndex(u64::MAX), self.now.0);
+        let progress =
+            embank_wire::Progress { serial: calls, trained, watermark, calls, ..Default::default() };
+        let read = Read { progress, ..host.read(ReadKind::Plain, 0, Format::F32, []) };
+        self.deliver(host.connection, RequestBody::Read(read));
     }
 
     fn disconnect(&mut self, connection: ConnectionId) {

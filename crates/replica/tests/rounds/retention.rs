@@ -51,7 +51,7 @@ impl Cluster {
     /// It has a `ttl` of 200 s, and one row from 190 s ago. The job may hold an update that it has made just now.
     fn with_held_update() -> (Self, [Host; 2]) {
         let fixed = Staleness { slack: Some(1.0), adaptive: false, ..Staleness::default() };
-        let mut cluster = Self::with(SPEC, fixed, ReplicaConfig::default());
+        let mut cluster = Self::with(SPEC, fixed, ReplicaConfig::default()).in_training();
         cluster.set_retention(Some(200.0), None);
         cluster.update(7..8, 1);
         let hosts = cluster.job(1);
@@ -82,7 +82,7 @@ impl Cluster {
 
 #[test]
 fn a_first_ttl_goes_by_the_ages_that_the_rows_have_even_after_a_failover() {
-    let mut cluster = Cluster::new();
+    let mut cluster = Cluster::new().in_training();
     cluster.update(0..100, 1);
     cluster.wait(50 * SECOND);
     cluster.fail_over();
@@ -95,7 +95,7 @@ fn a_first_ttl_goes_by_the_ages_that_the_rows_have_even_after_a_failover() {
 #[test]
 fn a_row_waits_for_an_update_that_may_be_held_and_is_still_only_about_an_eighth_late() {
     for start in 0..10 {
-        let mut cluster = Cluster::new();
+        let mut cluster = Cluster::new().in_training();
         cluster.set_retention(Some(320.0), None);
         cluster.update(100..101, 1);
         cluster.wait(start * 4 * SECOND);
@@ -135,7 +135,7 @@ fn a_primary_confirms_itself_by_its_backups_word_and_logs_nothing() {
 
 #[test]
 fn a_first_limit_evicts_rows_that_are_long_unused_before_rarer_ones_that_are_in_use() {
-    let mut cluster = Cluster::new();
+    let mut cluster = Cluster::new().in_training();
     cluster.update(0..1000, 8);
     cluster.wait(20 * SECOND);
     cluster.update(1000..2000, 4);
@@ -148,7 +148,7 @@ fn a_first_limit_evicts_rows_that_are_long_unused_before_rarer_ones_that_are_in_
 
 #[test]
 fn a_checkpoint_of_an_idle_shard_finds_its_time_up_to_date() {
-    let mut cluster = Cluster::new();
+    let mut cluster = Cluster::new().in_training();
     cluster.update(0..10, 1);
     cluster.wait(300 * SECOND);
     cluster.submit(LogEntry::Epoch);
@@ -172,7 +172,7 @@ fn no_kind_of_outage_ages_rows() {
         |cluster| cluster.now = cluster.now + 60 * SECOND,
     ];
     for (number, outage) in outages.into_iter().enumerate() {
-        let mut cluster = Cluster::new();
+        let mut cluster = Cluster::new().in_training();
         cluster.set_retention(Some(10.0), None);
         cluster.update(0..100, 1);
         cluster.wait(4 * SECOND);
@@ -187,7 +187,7 @@ fn no_kind_of_outage_ages_rows() {
 #[test]
 fn short_lapses_of_the_lease_do_not_stop_rows_from_ageing() {
     for (cut_ms, between_ms) in [(250, 650), (500, 200)] {
-        let mut cluster = Cluster::new();
+        let mut cluster = Cluster::new().in_training();
         cluster.set_retention(Some(10.0), None);
         cluster.update(0..100, 1);
         let start = cluster.now;
@@ -204,7 +204,7 @@ fn short_lapses_of_the_lease_do_not_stop_rows_from_ageing() {
 
 #[test]
 fn cuts_that_outlast_the_failure_timeout_do_not_age_rows_however_often_they_come() {
-    let mut cluster = Cluster::new();
+    let mut cluster = Cluster::new().in_training();
     cluster.set_retention(Some(10.0), None);
     cluster.update(0..100, 1);
     for _ in 0..20 {
@@ -235,7 +235,7 @@ fn an_outage_that_is_shorter_than_the_failure_timeout_does_not_age_rows() {
         },
     ];
     for (number, outage) in outages.into_iter().enumerate() {
-        let mut cluster = Cluster::new();
+        let mut cluster = Cluster::new().in_training();
         cluster.map.settings.failure_timeout = 60 * SECOND;
         cluster.set_retention(Some(20.0), None);
         cluster.update(0..100, 1);
@@ -251,7 +251,7 @@ fn an_outage_that_is_shorter_than_the_failure_timeout_does_not_age_rows() {
 #[test]
 fn stops_of_a_server_without_a_backup_do_not_age_rows_once_they_outlast_the_failure_timeout() {
     for stop_ms in [1050, 1950] {
-        let mut cluster = Cluster::new();
+        let mut cluster = Cluster::new().in_training();
         cluster.map.shards[0].form(member(cluster.primary), None);
         cluster.obey();
         cluster.activate();
@@ -270,7 +270,7 @@ fn stops_of_a_server_without_a_backup_do_not_age_rows_once_they_outlast_the_fail
 /// Each commit takes longer than two failure timeouts, and yet every update is acknowledged.
 #[test]
 fn a_short_failure_timeout_does_not_keep_rows_from_ageing_on_a_slow_disk() {
-    let mut cluster = Cluster::new();
+    let mut cluster = Cluster::new().in_training();
     cluster.map.settings.failure_timeout = SECOND / 10;
     cluster.obey();
     cluster.set_retention(Some(10.0), None);
@@ -290,7 +290,7 @@ fn a_short_failure_timeout_does_not_keep_rows_from_ageing_on_a_slow_disk() {
 
 #[test]
 fn the_time_in_which_a_disk_saves_nothing_does_not_age_rows() {
-    let mut cluster = Cluster::new();
+    let mut cluster = Cluster::new().in_training();
     cluster.set_retention(Some(10.0), None);
     cluster.update(0..100, 1);
     cluster.stalled_disk = Some(Vec::new());
@@ -471,4 +471,26 @@ fn no_row_that_is_read_after_a_limit_was_lifted_is_evicted_later() {
     (0..3).for_each(|_| cluster.let_disks_catch_up());
     replies.extend(cluster.told(reader));
     assert_eq!(row_in(&replies), row_in(&cluster.read(reader, ReadKind::Plain, 0)));
+}
+
+#[test]
+fn a_pause_in_training_ages_rows_by_a_sixteenth_of_their_ttl_whatever_fails_in_it() {
+    let mut cluster = Cluster::new();
+    let train = |cluster: &mut Cluster, seconds| {
+        for _ in 0..seconds / 10 {
+            cluster.wait(10 * SECOND);
+            cluster.update(100..101, 1);
+        }
+    };
+    cluster.set_retention(Some(160.0), None);
+    cluster.update(0..100, 1);
+    train(&mut cluster, 100);
+    for _ in 0..2 {
+        cluster.wait(500 * SECOND);
+        cluster.fail_over();
+    }
+    train(&mut cluster, 50);
+    assert_eq!(cluster.rows(), 101);
+    train(&mut cluster, 50);
+    assert_eq!(cluster.rows(), 1);
 }

@@ -19,7 +19,7 @@ struct Holder {
 impl Holder {
     /// It makes the update when the row is so many seconds old.
     fn at_age(seconds: u32) -> (Cluster, Self) {
-        let mut cluster = Cluster::new();
+        let mut cluster = Cluster::new().in_training();
         cluster.set_retention(Some(TTL), None);
         cluster.update(7..8, 1);
         cluster.wait(seconds * SECOND);
@@ -32,7 +32,14 @@ impl Holder {
         let trained = [TABLE].into_iter().collect();
         self.send(
             cluster,
-            Progress { serial: cluster.now.0, trained, watermark, calls, name: Some("trainer".into()) },
+            Progress {
+                serial: cluster.now.0,
+                trained,
+                watermark,
+                calls,
+                name: Some("trainer".into()),
+                ..Progress::default()
+            },
         )
     }
 
@@ -115,7 +122,7 @@ fn a_row_whose_update_waits_in_a_round_for_another_host_does_not_expire() {
 
 #[test]
 fn a_new_ttl_takes_no_row_whose_update_a_host_holds() {
-    let mut cluster = Cluster::new();
+    let mut cluster = Cluster::new().in_training();
     cluster.update(100..200, 1);
     cluster.wait(20 * SECOND);
     cluster.update(7..8, 1);
@@ -150,7 +157,10 @@ fn failovers_do_not_make_expiry_wait_for_a_dead_host_for_ever() {
         cluster.wait(20 * SECOND);
         cluster.fail_over();
     }
-    assert_eq!((cluster.rows(), cluster.shard().writers().count()), (0, 0));
+    assert_eq!(
+        (cluster.rows(), Vec::from_iter(cluster.shard().writers())),
+        (0, vec![cluster.trainer.unwrap().writer])
+    );
 }
 
 #[test]
@@ -232,7 +242,7 @@ fn a_host_that_comes_back_in_the_middle_of_the_sweep_finds_its_row_or_is_told() 
 fn a_host_that_the_shard_has_never_heard_from_finds_its_row_or_is_told() {
     let mut outcomes = BTreeSet::new();
     for (phase_s, cut_s) in (0..12).flat_map(|phase| [10, 14, 20, 26, 59].map(|cut| (phase, cut))) {
-        let mut cluster = Cluster::new();
+        let mut cluster = Cluster::new().in_training();
         cluster.set_retention(Some(TTL), None);
         cluster.update(100..101, 1);
         cluster.wait(phase_s * SECOND);

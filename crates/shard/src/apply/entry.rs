@@ -7,7 +7,7 @@ use embank_rows::{RowId, TableId};
 use embank_wire::transfer::ResumedTable;
 use embank_wire::{
     Catalog, CatalogChange, EarlierPush, Fence, LogIndex, Malformed, Mark, Push, RemovalCause, Retired,
-    WriterId, frame,
+    TableSet, WriterId, frame,
 };
 use serde::{Deserialize, Serialize};
 
@@ -43,8 +43,9 @@ pub enum LogEntry {
     EarlierRound(EarlierRound),
     /// What restored tables had besides their rows. It may be repeated.
     Resume(Vec<ResumedTable>),
-    /// So much time has passed since the last such entry, not counting any out of service.
-    Tick { elapsed_ms: u32 },
+    /// So much time has passed since the last such entry, not counting any out of service. No host has said that it
+    /// trained the `idle` tables meanwhile, so their rows do not age unless the log has a write to them.
+    Tick { elapsed_ms: u32, idle: TableSet },
     /// Removes rows that a caller has named. Its primary has made sure that it is no repeat.
     Delete(Deletion),
     /// The first entry of an epoch, with the number that tells its entries from those of a copy of the cluster.

@@ -2,7 +2,7 @@
 //!
 //! A row already names the log entry that last changed it. The primary logs how much time has passed, about once a
 //! second. The [`Timeline`] remembers those entries, and so dates every other. A shard's time passes only while it is in
-//! service, and a table's only once it is loaded: neither an outage nor a restore makes a row older.
+//! service, and a table's only while it is [trained](super::pauses): no outage, restore or pause makes a row older.
 //!
 //! Log positions mean nothing after a restore. So a checkpoint replaces each row's position with a *stamp* of its time,
 //! and a restored row keeps that until its next update.
@@ -15,6 +15,8 @@ use std::time::Duration;
 use embank_store::RowHeader;
 use embank_wire::LogIndex;
 use serde::{Deserialize, Serialize};
+
+use crate::retention::pauses::Pauses;
 
 /// With so many marks, even a timeline of years dates an entry to within a few percent of its age.
 const MAX_MARKS: usize = 1024;
@@ -94,14 +96,16 @@ impl Timeline {
         let now = self.now_ms().saturating_add(elapsed_ms.into());
         self.0.push((index, now));
         if self.0.len() > MAX_MARKS {
-            let gap_for_its_age = |&i: &usize| {
-                let (before, after) = (self.0[i - 1].1, self.0[i + 1].1);
-                (u128::from(after.saturating_sub(before)) << 32) / (u128::from(now.saturating_sub(after)) + 1)
-            };
-            let least_missed = (1..self.0.len() - 1).min_by_key(gap_for_its_age).expect("there are many");
+            let gap = |&i: &usize| gap_for_its_age(self.0[i - 1].1, self.0[i + 1].1, now);
+            let least_missed = (1..self.0.len() - 1).min_by_key(gap).expect("there are many");
             self.0.remove(least_missed);
         }
     }
+}
+
+/// How much it would cost to know nothing of the time between `before` and `after`.
+pub(super) fn gap_for_its_age(before: u64, after: u64, now: u64) -> u128 {
+    (u128::from(after.saturating_sub(before)) << 32) / (u128::from(now.saturating_sub(after)) + 1)
 }
 
 /// The restores in place that a table's rows have been through, oldest first.
@@ -151,7 +155,8 @@ impl Rewinds {
 #[derive(Clone, Copy)]
 pub(crate) struct Ages<'a> {
     pub timeline: &'a Timeline,
-    /// The table's time, less the shard's.
+    pub pauses: &'a Pauses,
+    /// The table's time, less its training time on this shard.
     pub offset_ms: i64,
     /// The entry that ended the table's load. A row that came without a stamp counts as changed by it.
     pub loaded_at: LogIndex,
@@ -160,7 +165,17 @@ pub(crate) struct Ages<'a> {
 
 impl Ages<'_> {
     pub fn now_ms(self) -> u64 {
-        self.timeline.now_ms().saturating_add_signed(self.offset_ms)
+        self.trained_ms().saturating_add_signed(self.offset_ms)
+    }
+
+    fn trained_ms(self) -> u64 {
+        self.pauses.time_ms(self.timeline.now_ms())
+    }
+
+    /// The most by which rows have aged since the log ended at `position`.
+    pub fn aged_since(self, position: LogIndex) -> Duration {
+        let then_ms = self.pauses.least_time_ms(self.timeline.time_ms(position));
+        Duration::from_millis(self.trained_ms().saturating_sub(then_ms))
     }
 
     /// How long a row has gone without an update: at least, and most likely.
@@ -186,7 +201,7 @@ impl Ages<'_> {
         }
     }
 
-    /// The same for the entry `index`, by the shard's time.
+    /// The same for the entry `index`, by the training time.
     #[inline]
     fn time_since(self, index: LogIndex) -> (u64, f64) {
         let marks = &self.timeline.0;
@@ -194,7 +209,8 @@ impl Ages<'_> {
         let Some(&(next, latest)) = marks.get(place) else { return (0, 0.0) };
         let (previous, earliest) = place.checked_sub(1).map_or((LogIndex(0), latest), |it| marks[it]);
         let share = next.0.saturating_sub(index.0) as f64 / next.0.saturating_sub(previous.0).max(1) as f64;
-        let least = self.timeline.now_ms().saturating_sub(latest);
+        let (earliest, latest) = (self.pauses.time_ms(earliest), self.pauses.time_ms(latest));
+        let least = self.trained_ms().saturating_sub(latest);
         (least, least as f64 + share * latest.saturating_sub(earliest) as f64)
     }
 
@@ -215,9 +231,14 @@ mod tests {
         assert_eq!(timeline.0.len(), MAX_MARKS);
         for second in 1..=seconds {
             let header = RowHeader { changed_at: LogIndex(2 * second - 1), ..RowHeader::default() };
-            let (least, _) =
-                Ages { timeline: &timeline, offset_ms: 0, loaded_at: LogIndex(0), rewinds: None }
-                    .idle_ms(&header);
+            let (least, _) = Ages {
+                timeline: &timeline,
+                pauses: Pauses::NONE,
+                offset_ms: 0,
+                loaded_at: LogIndex(0),
+                rewinds: None,
+            }
+            .idle_ms(&header);
             let age = (seconds - second) * 1000;
             assert!(least <= age && least >= age / 100 * 97, "{least} ms for {age}");
         }

@@ -58,6 +58,11 @@ impl Shard {
         Duration::from_millis(self.timeline.now_ms().saturating_sub(self.timeline.time_ms(position)))
     }
 
+    /// The most by which a table's rows have aged in that time.
+    pub fn aged_since(&self, table: TableId, position: LogIndex) -> Duration {
+        self.ages(table).aged_since(position)
+    }
+
     pub(crate) fn note_cut(&mut self, table: TableId, position: LogIndex) {
         let ttl = self.time_to_live(table).unwrap_or_default();
         if let Some(table) = self.tables.get_mut(&table).filter(|it| position > it.push_stats.cut.position) {

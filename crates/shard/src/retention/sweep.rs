@@ -14,6 +14,7 @@ use embank_wire::{LogIndex, RemovalCause, Retention, Staleness};
 use crate::apply::entry::LogEntry;
 use crate::apply::lease::RowUsage;
 use crate::retention::ages::{Ages, Timeline, age_when_loaded, changed_at, stamp_of};
+use crate::retention::pauses::Pauses;
 use crate::shard::Shard;
 use crate::table::{ShardTable, fetch_headers};
 use crate::tier::fetching::FetchWait;
@@ -48,6 +49,7 @@ pub struct Sweep {
     threshold: Option<Uselessness>,
     /// The time as it was when the threshold was set. By a later one more and more rows would be beyond it.
     timeline: Timeline,
+    pauses: Pauses,
     to_evict: u64,
     /// A row expires if it was older than its `ttl` at this position.
     cut: LogIndex,
@@ -78,7 +80,23 @@ pub enum SweepState {
     Done,
 }
 
+/// All that decides which of a table's unchanged rows have expired: its time, the age of the cut, and its settings.
+#[derive(Debug, PartialEq)]
+pub struct ExpiryBasis(u64, Duration, Option<(Retention, Staleness)>);
+
 impl Shard {
+    /// What a sweep of `table` with this `cut` would go by.
+    pub fn expiry_basis(&self, table: TableId, cut: LogIndex) -> ExpiryBasis {
+        let settings = self.tables.get(&table).map(|it| (it.retention, it.staleness));
+        ExpiryBasis(self.ages(table).now_ms(), self.aged_since(table, cut), settings)
+    }
+
+    /// Whether `table` has had a write that no [`LogEntry::Tick`] has dated yet.
+    pub fn is_written_since_tick(&self, table: TableId) -> bool {
+        let last_tick = self.timeline.entry_before(Duration::ZERO);
+        self.tables.get(&table).is_some_and(|it| it.push_stats.last_writes.has_any_after(last_tick))
+    }
+
     /// The tables that may have rows to remove: those with a retention, and all tables of candidates.
     pub fn swept_tables(&self) -> impl Iterator<Item = TableId> {
         self.overview.swept.iter().copied()
@@ -137,6 +155,7 @@ impl Shard {
             began,
             threshold: None,
             timeline: self.timeline.clone(),
+            pauses: self.ages(id).pauses.clone(),
             to_evict,
             cut,
             expired: Vec::new(),
@@ -159,7 +178,7 @@ impl Shard {
                 true
             });
         }
-        let ages = Ages { timeline: &sweep.timeline, ..self.ages(sweep.table) };
+        let ages = Ages { timeline: &sweep.timeline, pauses: &sweep.pauses, ..self.ages(sweep.table) };
         let mut sample = Vec::from_iter(headers.iter().map(|row| uselessness(table, ages, sweep.began, row)));
         sample.sort_unstable_by(|a, b| b.0.total_cmp(&a.0).then((b.1, b.2).cmp(&(a.1, a.2))));
         let (rows, to_evict) = (u64::from(table.row_count()), sweep.to_evict);
@@ -181,7 +200,7 @@ impl Shard {
     /// Tells whether even the rarest row could be a victim, if its header said this of its last change.
     fn may_go<'a>(&'a self, table: &'a ShardTable, sweep: &'a Sweep) -> impl Fn(LogIndex) -> bool {
         let has_expired = self.expiry_test(sweep.table, sweep.cut);
-        let first_ages = Ages { timeline: &sweep.timeline, ..self.ages(sweep.table) };
+        let first_ages = Ages { timeline: &sweep.timeline, pauses: &sweep.pauses, ..self.ages(sweep.table) };
         move |changed_at| {
             let rarest = RowHeader { changed_at, ..RowHeader::default() };
             let (idle, entries, _) = uselessness(table, first_ages, sweep.began, &rarest);
@@ -200,7 +219,7 @@ impl Shard {
         // Dating a row takes several times as long as reading it. Most are so recent that even a rare one would stay.
         let latest = latest_entry(began, self.may_go(table, sweep));
         let has_expired = self.expiry_test(sweep.table, sweep.cut);
-        let first_ages = Ages { timeline: &sweep.timeline, ..self.ages(sweep.table) };
+        let first_ages = Ages { timeline: &sweep.timeline, pauses: &sweep.pauses, ..self.ages(sweep.table) };
         let is_useless =
             |row: &RowHeader| threshold.is_some_and(|it| uselessness(table, first_ages, began, row) >= it);
         let (batch_rows, mut rows_left) = (BATCH_BYTES.div_ceil(table.row_bytes()) as usize, SLICE_ROWS);
@@ -263,7 +282,8 @@ impl Shard {
     /// Tells whether a row of `table` was older than its `ttl` at the position `cut`.
     fn expiry_test(&self, table: TableId, cut: LogIndex) -> impl Fn(&RowHeader) -> bool {
         let ttl = self.time_to_live(table).unwrap_or(Duration::MAX);
-        let (ages, longest_ms) = (self.ages(table), ttl.saturating_add(self.time_since(cut)).as_millis());
+        let (ages, longest_ms) =
+            (self.ages(table), ttl.saturating_add(self.aged_since(table, cut)).as_millis());
         move |row| u128::from(ages.idle_ms(row).0) > longest_ms
     }
 

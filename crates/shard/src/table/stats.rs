@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::read::clocks::OwnRises;
 use crate::retention::ages::Rewinds;
 use crate::retention::cuts::LoggedCut;
+use crate::retention::pauses::Pauses;
 use crate::writers::authors::LastWrites;
 use crate::writers::generations::Generations;
 
@@ -56,6 +57,7 @@ pub(crate) struct PushStats {
     /// The entry in which the table inherited its rows, or 0.
     pub closed_at: LogIndex,
     pub rewinds: Rewinds,
+    pub pauses: Pauses,
     /// The latest entry that all its hosts have to hear of, even its author's. It may be too late.
     #[serde(skip)]
     pub news_at: LogIndex,
@@ -75,6 +77,7 @@ impl PushStats {
             loaded_at: if was_never_open { index } else { self.loaded_at },
             closed_at: index,
             rewinds: self.rewinds.begin(time_offset_ms),
+            pauses: self.pauses,
             ..Self::default()
         }
     }

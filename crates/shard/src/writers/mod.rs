@@ -65,7 +65,7 @@ pub(crate) struct Writers {
     /// The shard's time at each open writer's latest [`crate::LogEntry::Silence`], and how long that had lasted.
     pub silences: BTreeMap<WriterId, (u64, Duration)>,
     /// The [`Push::held`] of each open writer's last push, unless that is 0.
-    held: BTreeMap<WriterId, u64>,
+    pub held: BTreeMap<WriterId, u64>,
     /// What writers held when they were closed.
     pub updates_abandoned: u64,
 }

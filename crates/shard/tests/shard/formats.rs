@@ -151,7 +151,7 @@ fn entries_of_retention() -> Vec<LogEntry> {
         LogEntry::Resume(vec![ResumedTable { retention, time_ms: 49, ..Default::default() }]),
         remove(RemovalCause::Expired),
         remove(RemovalCause::Evicted),
-        LogEntry::Tick { elapsed_ms: 51 },
+        LogEntry::Tick { elapsed_ms: 51, idle: Default::default() },
     ]
 }
 

@@ -51,7 +51,7 @@ impl Logged {
     }
 
     fn sweep_after(&mut self, seconds: u32) {
-        self.apply(LogEntry::Tick { elapsed_ms: seconds * 1000 });
+        self.apply(LogEntry::Tick { elapsed_ms: seconds * 1000, idle: Default::default() });
         self.sweep(self.shard.applied());
     }
 
@@ -90,7 +90,7 @@ impl Logged {
     /// The same, if loading takes so many `seconds`.
     fn restored_in(&mut self, seconds: u32) -> Self {
         let mut restored = Self { shard: Shard::new(config()), log: Vec::new() };
-        restored.apply(LogEntry::Tick { elapsed_ms: 123_456_789 });
+        restored.apply(LogEntry::Tick { elapsed_ms: 123_456_789, idle: Default::default() });
         restored.change_catalog(|catalog| {
             catalog.tables = self.shard.catalog().tables.clone();
             catalog.tables[0].loading = true;
@@ -106,7 +106,7 @@ impl Logged {
             assert_eq!(restored.shard.check(&load), Ok(()));
             restored.apply(load);
         }
-        restored.apply(LogEntry::Tick { elapsed_ms: seconds * 1000 });
+        restored.apply(LogEntry::Tick { elapsed_ms: seconds * 1000, idle: Default::default() });
         restored.change_catalog(|catalog| catalog.tables[0].loading = false);
         restored
     }
@@ -240,7 +240,9 @@ fn a_row_expires_only_after_its_ttl_without_an_update() {
 fn a_row_that_is_updated_after_a_sweep_has_chosen_it_stays() {
     let (mut logged, writer) = Logged::with_retention(A_MINUTE);
     logged.touch(writer, 1, [1, 2]);
-    [0, 61_000].into_iter().for_each(|elapsed_ms| logged.apply(LogEntry::Tick { elapsed_ms }));
+    [0, 61_000]
+        .into_iter()
+        .for_each(|elapsed_ms| logged.apply(LogEntry::Tick { elapsed_ms, idle: Default::default() }));
     let mut sweep = logged.shard.begin_sweep(TABLE, logged.shard.applied());
     assert_eq!(logged.shard.advance_sweep(&mut sweep), SweepState::HasVictims);
     logged.touch(writer, 1, [2]);
@@ -330,7 +332,9 @@ fn a_sweep_ends_when_its_retention_is_raised_or_lifted() {
     for ((before, after), slices) in changes.into_iter().flat_map(|it| [(it, 1), (it, 3)]) {
         let (mut logged, writer) = Logged::with_retention(before);
         logged.touch(writer, 1, 0..20_000);
-        [0, 61_000].into_iter().for_each(|elapsed_ms| logged.apply(LogEntry::Tick { elapsed_ms }));
+        [0, 61_000]
+            .into_iter()
+            .for_each(|elapsed_ms| logged.apply(LogEntry::Tick { elapsed_ms, idle: Default::default() }));
         let mut sweep = logged.shard.begin_sweep(TABLE, logged.shard.applied());
         (0..slices).for_each(|_| assert_ne!(logged.shard.advance_sweep(&mut sweep), SweepState::Done));
         logged.set_retention(after);
@@ -380,7 +384,7 @@ fn steps_until_expiry(logged: &mut Logged, ttl: u32, is_used: impl Fn(u64) -> bo
             if is_due { block(TABLE, std::mem::take(&mut held), &[(1, 1.0)]) } else { block(TABLE, 1, &[]) };
         logged.round(writer, (1000 + step, 2), Some(0.1), rows);
         watermark.take_if(|_| is_due);
-        logged.apply(LogEntry::Tick { elapsed_ms: 1000 });
+        logged.apply(LogEntry::Tick { elapsed_ms: 1000, idle: Default::default() });
         logged.sweep(watermark.unwrap_or(logged.shard.applied()));
         (0..2)
             .filter(|&i| logged.stored([i as u64 + 1]).is_empty())
@@ -499,7 +503,7 @@ fn a_slow_eviction_takes_the_same_rows_as_a_quick_one() {
             .take_victims(&mut sweep, logged.shard.applied())
             .into_iter()
             .for_each(|entry| logged.apply(entry));
-        logged.apply(LogEntry::Tick { elapsed_ms: 20_000 });
+        logged.apply(LogEntry::Tick { elapsed_ms: 20_000, idle: Default::default() });
     }
     assert_eq!(logged.stored(0..20_000).len(), 20_000);
     assert!(logged.stats().rows <= 32_000);

@@ -170,7 +170,7 @@ fn about(
     progress: &Progress,
 ) -> (AboutHost, AboutShard) {
     let Request { shard, cluster, history, seen, ref tables, heard, body: _ } = *request;
-    let Progress { serial, ref trained, watermark, calls, ref name } = *progress;
+    let Progress { serial, ref trained, watermark, calls, ref name, ref resting, is_undrained } = *progress;
     (
         AboutHost {
             cluster,
@@ -179,6 +179,8 @@ fn about(
             author,
             trained: trained.clone(),
             name: name.clone(),
+            resting: resting.clone(),
+            is_undrained,
         },
         AboutShard { shard, writer, seen, heard, serial, watermark, calls },
     )

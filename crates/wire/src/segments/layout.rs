@@ -46,6 +46,8 @@ pub(super) struct AboutHost {
     pub author: Author,
     pub trained: TableSet,
     pub name: Option<Arc<str>>,
+    pub resting: TableSet,
+    pub is_undrained: bool,
 }
 
 /// What is usually the same for a step's pushes to all shards.

@@ -159,7 +159,15 @@ impl<'a> Requests<'a> {
 
     fn progress(&self) -> Progress {
         let (AboutShard { serial, watermark, calls, .. }, host) = (self.shard, &self.host);
-        Progress { serial, trained: host.trained.clone(), watermark, calls, name: host.name.clone() }
+        Progress {
+            serial,
+            trained: host.trained.clone(),
+            watermark,
+            calls,
+            name: host.name.clone(),
+            resting: host.resting.clone(),
+            is_undrained: host.is_undrained,
+        }
     }
 
     /// A read may be held for long, and counts only for its own size. So it keeps no view of the frame.

@@ -97,8 +97,13 @@ fn last_part_and_read(shard: u32, step: u64, rows: u64, format: Format, tables: 
         ..RoundTag::default()
     };
     let (writer, sequence, author) = (WriterId(7), Sequence(2 * step), Author(!0));
-    let progress =
-        Progress { serial: step, trained: tables.clone(), watermark: LogIndex(2), calls: 1, name: None };
+    let progress = Progress {
+        serial: step,
+        trained: tables.clone(),
+        watermark: LogIndex(2),
+        calls: 1,
+        ..Progress::default()
+    };
     let push =
         Push { writer, sequence, tag: Some(tag), rows: pushed.finish(), author, is_solo: false, held: rows };
     let claims = PerTable::all(Claim::Settled(Generation(1)));

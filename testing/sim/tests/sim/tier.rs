@@ -7,7 +7,7 @@ use std::panic::catch_unwind;
 
 use embank_planted::Bug;
 use embank_rows::TableId;
-use embank_sim::Host::{Server, Worker};
+use embank_sim::Host::Server;
 use embank_sim::{Fault, Mode, Plan, Stop, TierPlan, Training, World};
 
 use crate::seeds::{all_seeds, assert_caught_in};
@@ -95,9 +95,9 @@ fn rows_expire_on_disk_too() {
         world.run_for(seconds(4.0));
         let primary = world.holders(0)[0];
         assert!(world.replica(primary, 0).unwrap().stats().cold_rows > 50);
-        (0..3).for_each(|worker| world.inject(Fault::Pause(Worker(worker))));
+        world.train_only(1);
         world.run_until(seconds(60.0), |world| {
-            world.replica(primary, 0).unwrap().shard().unwrap().table_stats(TableId(1)).unwrap().rows == 0
+            world.replica(primary, 0).unwrap().shard().unwrap().table_stats(TableId(1)).unwrap().rows == 1
         })
     });
 }

@@ -194,6 +194,7 @@ impl Shard {
 
     /// Takes the stream's requests, and has each say whose it is and how far the host has delivered its updates.
     pub fn poll_requests(&mut self, lane: &mut Common) {
+        self.note_closed_rounds();
         let for_expiry = self.news.trained_limits(&lane.tables).heartbeat;
         let trains_any = !lane.tables.summary().trained.is_empty();
         self.stream.set_heartbeat(for_expiry.or(trains_any.then(|| Retention::default().heartbeat())));

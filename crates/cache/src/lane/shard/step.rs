@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embank_planted::planted;
-use embank_wire::{Error, Lost, Part, Rates, ReadKind, Time};
+use embank_wire::{Error, Lost, Part, Rates, ReadKind, TableSet, Time};
 
 use super::{Shard, claims};
 use crate::batch::BatchId;
@@ -55,6 +55,8 @@ pub(crate) struct Step {
     /// The cohorts whose rows are now to be read, in order of the step that will use them.
     pub announced: Vec<(u64, Arc<Cohort>)>,
     pub rates: Rates,
+    /// The tables that it has gradients for.
+    pub tables: TableSet,
     /// Whether the job had ended before it was complete.
     pub is_after_leaving: bool,
 }
@@ -144,6 +146,7 @@ impl Shard {
             return;
         }
         claims::begin_step(lane, self, &step.joint);
+        self.watermark.note_step(&step.joint, &step.tables);
         self.watermark.finish_calls_before(step.joint.calls.end);
         for &cohort in step.replaced.iter().chain(&step.finished).chain([&step.cohort.id]) {
             self.release(lane, cohort);
@@ -212,6 +215,8 @@ impl Shard {
     pub fn begin_step(&mut self, lane: &mut Common) -> bool {
         let is_due = self.mode != Mode::Synchronous || self.is_round_over();
         let Some(step) = self.queued.take_if(|_| is_due) else { return false };
+        self.note_closed_rounds();
+        self.watermark.note_step(&step.joint, &step.tables);
         self.drop_spoiled_copies(lane);
         if self.mode != Mode::Synchronous {
             // A host that has left its rounds can hear no verdict.
@@ -354,6 +359,14 @@ impl Shard {
         }
         self.changes += 1;
         lane.unfinished_shards -= 1;
+    }
+
+    /// Has requests say whether the host may hold gradients, which a primary cannot know that has seen none of its parts.
+    pub(super) fn note_closed_rounds(&mut self) {
+        let is_synchronous = self.mode == Mode::Synchronous;
+        if !is_synchronous || (self.stepping.is_none() && self.stream.pushes.pending().len() == 0) {
+            self.watermark.note_closed_rounds(is_synchronous);
+        }
     }
 
     /// Nothing is ever more than one round ahead, so a read that is asked again finds the same rows.

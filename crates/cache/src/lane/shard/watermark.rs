@@ -10,7 +10,7 @@ use std::time::Duration;
 use embank_planted::planted;
 use embank_wire::{LogIndex, Progress, TableSet, Time};
 
-use crate::command::Ticket;
+use crate::command::{JointStep, Ticket};
 use crate::date::Date;
 use crate::stream::Pushes;
 
@@ -33,6 +33,11 @@ pub(crate) struct Watermark {
     /// What was last reported, and whether something besides the watermark has changed since.
     progress: Progress,
     has_changed: bool,
+    /// The tables that had gradients in the latest steps, and whether a request has told of those steps.
+    stepped: TableSet,
+    are_steps_reported: bool,
+    /// How many empty steps it would take to end all leases.
+    steps_to_drain: u64,
 }
 
 /// Stands for a date for as long as a row holds updates of it.
@@ -70,6 +75,24 @@ impl Watermark {
             self.calls.insert(self.calls.partition_point(|it| it.0 < call), (call, date));
         }
         (self.progress.calls, self.has_changed) = (self.progress.calls + 1, true);
+    }
+
+    /// Notes that all rounds so far are closed, in a host that `is_synchronous` or has left them.
+    pub fn note_closed_rounds(&mut self, is_synchronous: bool) {
+        if !is_synchronous {
+            self.steps_to_drain = 0;
+        }
+        self.progress.is_undrained = self.steps_to_drain > 0;
+    }
+
+    /// Notes a `step` with gradients for these `tables`, on whichever shards.
+    pub fn note_step(&mut self, step: &JointStep, tables: &TableSet) {
+        self.steps_to_drain = match tables.is_empty() {
+            true => self.steps_to_drain.saturating_sub(step.steps()),
+            false => step.steps_to_drain.into(),
+        };
+        let is_first = std::mem::take(&mut self.are_steps_reported);
+        self.stepped = if is_first { tables.clone() } else { self.stepped.union(tables) };
     }
 
     pub fn first_date_from(&self, call: Ticket) -> Option<Date> {
@@ -141,6 +164,11 @@ impl Watermark {
         planted!(Bug::WatermarkSkipsHeldRows, let held = None);
         let oldest = [self.calls.first().map(|it| it.1), held, pushed].into_iter().flatten().min();
         let watermark = oldest.map_or(seen, |date| date.position);
+        if !std::mem::replace(&mut self.are_steps_reported, true) {
+            let resting = trained.difference(&self.stepped);
+            self.has_changed |= resting != self.progress.resting;
+            self.progress.resting = resting;
+        }
         let is_new =
             self.has_changed || watermark != self.progress.watermark || *trained != self.progress.trained;
         if is_new && !trained.is_empty() {

@@ -1,0 +1,85 @@
+"""A job that takes no step for a while loses no row: not to expiry, and not to another's load."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+
+import numpy as np
+import pytest
+
+import embank
+from harness import Cluster, keep_training, wait_until
+
+COUNTING = {"dim": 1, "optimizer": embank.Sgd(1.0), "init": embank.Zeros()}
+LEASED = embank.Staleness(slack=1, adaptive=False)
+IDS = np.arange(100)
+
+
+@pytest.fixture
+def own(tmp_path):
+    with Cluster(tmp_path, servers=3, shards=2) as cluster:
+        yield cluster
+
+
+def add(table, ids):
+    table.update(ids, -np.ones((len(ids), 1), np.float32))
+
+
+def counts(table, ids=IDS):
+    return set(table.read(ids)[0][:, 0])
+
+
+def test_only_the_tables_that_are_trained_age_and_those_on_every_shard(own, tmp_path):
+    with embank.connect(own.address, timeout=60) as client:
+        frozen = client.table("frozen", **COUNTING, retention=embank.Retention(ttl=4))
+        busy = client.table("busy", **COUNTING, retention=embank.Retention(ttl=7))
+        add(frozen, IDS)
+        add(busy, IDS)
+        client.flush()
+        wait_until(lambda: add(busy, [1000]) or counts(busy) == {0}, "expiry")
+        add(frozen, IDS)
+        client.flush()
+        assert counts(frozen) == {2}
+
+
+def test_an_update_in_a_jobs_open_step_finds_its_row_or_is_reported(own, recwarn):
+    with embank.connect(own.address, timeout=60) as client:
+        table = client.table("ads", **COUNTING, retention=embank.Retention(ttl=6))
+        with keep_training(own.address, "ads"), client.job("run", [table]) as job:
+            add(table, IDS)
+            job.step()
+            job.drain()
+            time.sleep(3.5)
+            alive = counts(table)
+            add(table, IDS[:50])
+            time.sleep(5.5)
+            job.step()
+            job.drain()
+            assert counts(table, IDS[:50]) == {2} or alive != {1} or table.stats().updates_overtaken
+            wait_until(lambda: counts(table, IDS[50:]) == {0}, "the others' expiry")
+
+
+def test_a_load_waits_for_an_idle_job_after_a_failover_until_it_has_drained(tmp_path):
+    with Cluster(tmp_path, servers=3, shards=1) as cluster, ExitStack() as stack:
+        loader, *hosts = (stack.enter_context(embank.connect(cluster.address, timeout=60)) for _ in range(3))
+        jobs = [
+            client.job("run", [client.table("ads", **COUNTING, staleness=LEASED)], host=host, hosts=2)
+            for host, client in enumerate(hosts)
+        ]
+
+        def train(job):
+            for _ in range(5):
+                add(job.tables[0], IDS)
+                job.step()
+            job._native.settle()
+
+        with ThreadPoolExecutor(2) as pool:
+            list(pool.map(train, jobs))
+            assert loader._connect().is_held("ads", None)
+            cluster.holders(0)[0].process.kill()
+            for job in jobs:
+                counts(job.tables[0])
+            assert loader._connect().is_held("ads", None)
+            assert not loader._connect().is_held("ads", "run")
+            list(pool.map(embank.Job.drain, jobs))
+            assert not loader._connect().is_held("ads", None)
