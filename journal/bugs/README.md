@@ -24,6 +24,9 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [The refusal of a table that is too large for `step_all_rows` did not name it](torch/refusal-of-all-rows-names-no-table.md)
 - [`step_all_rows` ended a job of several hosts in its first step](torch/step-all-rows-ends-a-job.md)
 - [A step that raised had moved the tables of one of two clients](torch/step-on-two-clients-is-half-taken.md)
+- [Under torchft, two sets of seats could have one term](torch/torchft-terms-were-not-unique.md)
+- [Under torchft, a new host could keep its first dense weights](torch/torchft-healing-was-left-out.md)
+- [Under torchft, one host's scheduler, second optimizer or death ended sound hosts](torch/torchft-newcomer-ends-the-job.md)
 - [A row under a lease decayed twice for one step if hosts prefetched differently](torch/uneven-prefetch-decays-twice.md)
 - [`weight_decay` on a table's own group was ignored](torch/weight-decay-on-a-tables-group.md)
 

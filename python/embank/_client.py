@@ -34,7 +34,7 @@ from embank._config import (
     TableInfo,
     Uniform,
 )
-from embank._errors import Denied, Error, TableNotFound
+from embank._errors import Denied, Error, HostMissing, TableNotFound
 from embank._generations import AnnouncedLoad
 from embank._harms import Harms
 from embank._imports import Import
@@ -599,7 +599,14 @@ class Client:
     ) -> list[tuple[Values, Versions]]:
         """Do `table.read(ids)` for each pair, in one exchange with each server. `out` takes the values."""
         wanted = list(wanted)
-        found = self._restores.following(wanted, lambda: _native.fetch(wanted, out, True, True))
+        try:
+            found = self._restores.following(wanted, lambda: _native.fetch(wanted, out, True, True))
+        except HostMissing:
+            for job in {table.job for table, _ in wanted if table.job}:
+                if job._on_host_missing is None:
+                    raise
+                job._on_host_missing()
+            found = _native.fetch(wanted, out, True, True)
         return list(zip(*found, strict=True))
 
     def update_many(self, updates: Updates, *, lr: Sequence[float | None] | None = None) -> None:

@@ -1,7 +1,7 @@
 """One trainer's part in a job: the workers that train one model together."""
 
 import operator
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from types import TracebackType
 from typing import TYPE_CHECKING, NoReturn
 
@@ -63,6 +63,8 @@ class Job:
         self.name, self.tables, self.synchronous = name, tuple(tables), synchronous
         self.host, self.hosts, self.trainer, self.trainers = host, hosts, trainer, trainers
         self.term, self.host_timeout = term, host_timeout
+        self._on_host_missing: Callable[[], None] | None = None
+        """Leaves the rounds, if the launcher will regroup by itself. A read then needs no other host."""
         if host_timeout is not None and not 0.001 <= host_timeout <= _LONGEST_HOST_TIMEOUT:
             raise ValueError(
                 f"host_timeout must be from 0.001 to {_LONGEST_HOST_TIMEOUT} s; got {host_timeout}"

@@ -1,44 +1,34 @@
-"""A job whose hosts torchft chooses. Each quorum is a term, and each replica group is one host or several.
-
-The manager's own calls tell us where a step is, whoever makes them: ``start_quorum`` begins it, and
-``should_commit`` ends it. The optimizer makes those that the training loop has not.
-"""
+"""A job whose hosts torchft chooses. Each quorum is a term, and each replica group is one host or several."""
 
 from __future__ import annotations
 
 import hashlib
 import uuid
 from collections.abc import Callable, Sequence
-from enum import Enum, auto
 from typing import Any, TypeVar
 from weakref import WeakKeyDictionary, ref
 
+import torch
+
 from embank import HostMissing, Job, Table
 from embank._launcher import cache_identity
-from embank.torch._healing import leave_tables_out
+from embank.torch._quorums import Quorums
 from embank.torch._ranks import Ranks
 
 T = TypeVar("T")
 
-# A replica that has healed starts to take part within the same quorum, so a term also counts the replicas.
-_TERMS_IN_A_QUORUM = 10_000
 _ROWS_PROBED = 64
 _MEMBERS_OF: WeakKeyDictionary[Job, ref[Members]] = WeakKeyDictionary()
-_NEEDED = "_quorum_id", "_group_world_size", "_user_state_dicts", "_load_state_dict_fns"
-
-
-class _Step(Enum):
-    OVER = auto()
-    ASKED = auto()
-    """The quorum has been asked for."""
-    JOINED = auto()
-    """The job is in the quorum's term, if this replica takes part."""
-    COMMITTED = auto()
-    FAILED = auto()
+_NEEDED = "_client", "_store", "_group_world_size", "_user_state_dicts", "_load_state_dict_fns"
 
 
 class Members:
     """One rank's place among them. All ranks of a replica group must make it at the same point."""
+
+    rates: Callable[[], list[float]]
+    """Each table's."""
+    device: Callable[[], torch.device]
+    has_gradients: Callable[[], bool]
 
     def __init__(
         self,
@@ -56,27 +46,41 @@ class Members:
                 f"has {ranks.size}. Give the optimizer the replica group's process group as `group`."
             )
         self._manager, self._ranks, self._drop_gradients = manager, ranks, drop_gradients
-        self._step, self._is_in_rounds = _Step.OVER, False
+        self._is_in_rounds = self._has_failed = self._has_joined = False
+        self._verdict: bool | None = None
+        """Whether the latest step counts, until this optimizer has taken it or begun another."""
         self.replicas = 1
         """How many replica groups' gradients the latest step averages."""
-        self.default_state: tuple[Callable[[Any], object], Callable[[], Any]] | None = None
-        """How to load and take the state that heals a replica, unless the manager has been told."""
         self.job = self._declare(tables, host_timeout)
         self._hosts_in_group, self._host_in_group = self.job.hosts, self.job.host
         _MEMBERS_OF[self.job] = ref(self)
-        self._start_quorum, manager.start_quorum = manager.start_quorum, self._on_start_quorum
-        self._should_commit, manager.should_commit = manager.should_commit, self._on_should_commit
+        self.job._on_host_missing = self._leave_rounds
+        self._quorums = Quorums.of(manager)
+        self._quorums.followers.append(self)
+
+    def heal_with(self, load: Callable[[Any], object], take: Callable[[], Any]) -> None:
+        """Adds to the manager's state, in place of what an earlier optimizer of these tables has added."""
+        key = " ".join(["embank", *sorted(it.name for it in self.job.tables)])
+        self._manager._load_state_dict_fns[key], self._manager._user_state_dicts[key] = load, take
 
     def begin_step(self) -> None:
         """Asks for the step's quorum, unless that is done."""
-        if self._step not in (_Step.ASKED, _Step.JOINED):
+        self._verdict = None
+        if not (self._quorums.is_in_step and self._has_joined):
             self._manager.start_quorum()
+
+    def on_zero_grad(self) -> None:
+        """Begins the next step, unless another of the manager's optimizers has yet to take the last."""
+        self._verdict = None
+        if not any(
+            it._verdict and not it.job.closed and it.has_gradients() for it in self._quorums.followers
+        ):
+            self.begin_step()
 
     def look_up(self, fetch: Callable[[bool], T], for_training: bool) -> T:
         """Calls ``fetch``. A step that will not count gets the rows as evaluation would, and goes on."""
         if for_training and not self.job.closed:
             self.begin_step()
-            self._join_term()
         try:
             return fetch(for_training and (self._is_in_rounds or self.job.closed))
         except HostMissing as error:
@@ -88,14 +92,14 @@ class Members:
         """Whether the step counts. A step that raises afterwards can be repeated until it has ended."""
         if self.job.closed and not self.job.tables[0].client.closed:
             raise RuntimeError("this optimizer's job is over: a later one has taken over its tables")
-        if self._step not in (_Step.COMMITTED, _Step.FAILED):
+        self.job._check_open()
+        if self._verdict is None:
             self.begin_step()
             self._manager.should_commit()
-        return self._step is _Step.COMMITTED
+        return bool(self._verdict)
 
     def end_step(self) -> None:
-        if self._step is _Step.COMMITTED:
-            self._step = _Step.OVER
+        self._verdict = None
 
     def hand_over(self, step: Callable[[], None]) -> None:
         """Takes the job's ``step``, alone if a host is missing. The dense weights take theirs anyway."""
@@ -147,39 +151,29 @@ class Members:
             for job in declared:
                 job.close()
 
-    def _on_start_quorum(self, *args: Any, **options: Any) -> None:
-        if not self.job.closed:
-            # A host that is cut off from the servers stays here, so the others go on without it.
-            if self._step is _Step.FAILED:
-                self._leave_rounds()
-                self.flush()
-                self.job.tables[0].read(range(_ROWS_PROBED))  # It may have had nothing to flush.
-            if self.default_state and not self._manager._user_state_dicts:
-                self._manager.register_state_dict_fn("embank", *self.default_state)
-            leave_tables_out(self._manager._user_state_dicts, self._manager._load_state_dict_fns)
-        self._start_quorum(*args, **options)
-        self._step = _Step.ASKED
+    def before_quorum(self) -> None:
+        """A host that is cut off from the servers stays here, so the others go on without it."""
+        if self._has_failed:
+            self._leave_rounds()
+            self.flush()
+            self.job.tables[0].read(range(_ROWS_PROBED))  # It may have had nothing to flush.
+        self._verdict, self._has_failed, self._has_joined = None, False, False
 
-    def _on_should_commit(self, *args: Any, **options: Any) -> bool:
-        if not self.job.closed:
-            self._join_term()
-        is_committed = bool(self._should_commit(*args, **options))
-        self._step = _Step.COMMITTED if is_committed else _Step.FAILED
-        if not is_committed:
+    def hear_verdict(self) -> None:
+        self._verdict, self._has_failed = self._quorums.is_committed, not self._quorums.is_committed
+        if self._has_failed:
             self._drop_gradients()
-        return is_committed
 
-    def _join_term(self) -> None:
-        if self._step is not _Step.ASKED:
+    def join_term(self) -> None:
+        """Waits for the quorum, and takes the job into its term if this replica takes part."""
+        if self._has_joined:
             return
         manager = self._manager
         seat, self.replicas = manager.participating_rank(), max(manager.num_participants(), 1)
-        term = manager._quorum_id * _TERMS_IN_A_QUORUM + self.replicas
+        term, first_step = self._quorums.term(), self._quorums.latest.max_step
         if seat is None:
             self._leave_rounds()
         elif term != self.job.term:
-            # One of the group's ranks may have failed to heal, and so be at an earlier step.
-            first_step = max(self._ranks.gather(manager.current_step()))
             host, hosts = (
                 seat * self._hosts_in_group + self._host_in_group,
                 self.replicas * self._hosts_in_group,
@@ -188,7 +182,7 @@ class Members:
             self._is_in_rounds = True
         elif not self._is_in_rounds:  # A step that fails brings a new quorum.
             manager.report_error(HostMissing("this host has stopped waiting for the job's other hosts"))
-        self._step = _Step.JOINED
+        self._has_joined = True
 
     def _leave_rounds(self) -> None:
         self._is_in_rounds = False

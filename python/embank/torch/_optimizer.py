@@ -82,8 +82,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             ``model`` in DDP: the all-reduce then starts without waiting for the rows' gradients.
         members: A ``torchft.Manager``, which then chooses the job's hosts, so that it goes on when some are
             lost. ``group`` is the replica group. :meth:`zero_grad` starts the quorum and :meth:`step` asks
-            whether to commit, unless you have. The tables are left out of the state that heals a replica,
-            which by default is that of ``model`` and this optimizer. See ``docs/guide/losing-hosts.md``.
+            whether to commit, unless you have. It adds ``model`` and this optimizer to the state that heals
+            a replica, and leaves the tables out of all that state. See ``docs/guide/losing-hosts.md``.
         host_timeout: As for :meth:`embank.Client.job`.
     """
 
@@ -243,7 +243,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
     def zero_grad(self, set_to_none: bool = True) -> None:
         """Drops the gradients that have not been pushed."""
         if self._trainer.members:
-            self._trainer.members.begin_step()
+            self._trainer.members.on_zero_grad()
         super().zero_grad(set_to_none)
         for bank in self._banks:
             bank.due, bank.pushed, bank.steps_missed = None, None, 0
@@ -329,7 +329,9 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         members = self._trainer.members = Members(
             manager, self.tables, self._ranks, host_timeout, drop_gradients
         )
-        members.default_state = load, lambda: [model.state_dict(), self.state_dict()]
+        members.heal_with(load, lambda: [model.state_dict(), self.state_dict()])
+        members.rates, members.device = lambda: self._rates().tolist(), lambda: self.join_device
+        members.has_gradients = lambda: any(it.grad is not None for it in model.parameters())
 
     def _join_job(self, synchronous: bool, all_rows: list[Bank], host_timeout: float | None) -> None:
         trainer, first_step = self._trainer, max(it.first_step for it in self._banks)

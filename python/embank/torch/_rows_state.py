@@ -22,6 +22,7 @@ from embank.torch._bank import Bank
 from embank.torch._dense import tables_in
 from embank.torch._errors import RowsMismatch, is_accepting
 from embank.torch._groups import first_table_in
+from embank.torch._members import members_of
 from embank.torch._moments import (
     UNKNOWN,
     TableRecord,
@@ -263,7 +264,7 @@ class RowsState:
         membership = self._membership
         job = membership.open_job() if membership else next((it.job for it in _with_state(self._banks)), None)
         try:
-            if job and has_others(job):
+            if job and (has_others(job) or members_of(job)):
                 self._take_over_together(job)
             for bank in self._banks:
                 bank.saved.state = bank.saved.state or object()
@@ -291,8 +292,14 @@ class RowsState:
             if membership:
                 change_on_ranks(resets, membership, membership.members_by_store)
                 membership.may_reset = False
-            else:
+            elif not members_of(job):
                 change_in_declared_job(resets, job, "a new optimizer has reset the rows' state")
+            elif stale:
+                raise RowsMismatch(
+                    f"a new optimizer would reset the {_rule(stale[0])} state of the table "
+                    f"{stale[0].name!r}, and with `members` every host that joins later would do so again. "
+                    "Make it inside `with embank.torch.accept_current_rows():`, which keeps that state."
+                )
             for bank in self._banks:
                 bank.saved.state = None
         self._to_reset = set()

@@ -1,0 +1,140 @@
+"""The steps of a torchft manager, which all its optimizers share. Each has one quorum and one verdict.
+
+The manager's own calls tell us where a step is, whoever makes them: ``start_quorum`` begins it, and
+``should_commit`` ends it. The optimizers make those that the training loop has not.
+"""
+
+from __future__ import annotations
+
+import hashlib
+import json
+from typing import TYPE_CHECKING, Any
+
+import torch
+import torch.distributed as dist
+
+from embank.torch._errors import WeightError
+from embank.torch._healing import leave_tables_out
+
+if TYPE_CHECKING:
+    from embank.torch._members import Members
+
+_WHO_HEALS = "heal", "recover_src_manager_address", "recover_src_replica_rank", "recover_dst_replica_ranks"
+
+
+class Quorums:
+    latest: Any = None
+    """The lighthouse's answer, of which the manager keeps too little."""
+
+    def __init__(self, manager: Any) -> None:
+        self._manager, self._client = manager, manager._client
+        self.followers: list[Members] = []
+        self.is_in_step = self.is_committed = False
+        self._options: object = None
+        self._steps = 0
+        manager._client = _Amended(manager._client, _quorum=self._ask)
+        self._start_quorum, manager.start_quorum = manager.start_quorum, self._on_start_quorum
+        self._should_commit, manager.should_commit = manager.should_commit, self._on_should_commit
+
+    @staticmethod
+    def of(manager: Any) -> Quorums:
+        if not hasattr(manager, "_embank_quorums"):
+            manager._embank_quorums = Quorums(manager)
+        found: Quorums = manager._embank_quorums
+        return found
+
+    def term(self) -> int:
+        """Changes whenever a seat may have, and is that of no other run.
+
+        Each lighthouse counts from 1, but a replica's id has a random part. Within one quorum the seats move
+        when a replica has healed, which raises the number of those at the latest step, spares included.
+        """
+        quorum = self.latest
+        return _digest(quorum.quorum_id, sorted(quorum.replica_ids), quorum.max_world_size) >> 1
+
+    def _ask(self, **request: Any) -> Any:
+        self.latest = quorum = self._client._quorum(**request)
+        if quorum.max_step or not request["init_sync"]:
+            return quorum
+        # At step 0 torchft picks another replica for each rank to copy, so a group's ranks would differ.
+        store, key = self._manager._store, f"embank/{self.term()}"
+        if request["group_rank"] == 0:
+            store.set(key, json.dumps({it: getattr(quorum, it) for it in _WHO_HEALS}))
+        return _Amended(quorum, **json.loads(store.get(key)))
+
+    def _open_followers(self) -> list[Members]:
+        self.followers = [it for it in self.followers if not it.job.closed]
+        return self.followers
+
+    def _on_start_quorum(self, *args: Any, **options: Any) -> None:
+        if not (followers := self._open_followers()):
+            self.is_in_step = False
+            self._start_quorum(*args, **options)
+        elif not self.is_in_step:  # A second quorum would discard the state that the first has fetched.
+            for it in followers:
+                it.before_quorum()
+            leave_tables_out(self._manager._user_state_dicts, self._manager._load_state_dict_fns)
+            self._start_quorum(*args, **options)
+            self.is_in_step, self._options = True, (args, options)
+        elif (args or options) and (args, options) != self._options:
+            raise RuntimeError(
+                "this step has its quorum already. To give start_quorum() options, call it before the step's "
+                "zero_grad() and forward pass."
+            )
+        for it in followers:  # A host's ranks regroup together, and not all may come to a lookup.
+            it.join_term()
+
+    def _on_should_commit(self, *args: Any, **options: Any) -> bool:
+        followers = self._open_followers()
+        if followers and self._steps and not self.is_in_step:
+            return self.is_committed
+        if followers:
+            self._manager.start_quorum()
+        self._steps += 1
+        if error := self._compare_rates(followers):
+            self._manager.report_error(error)
+        self.is_committed = False
+        try:
+            self.is_committed = bool(self._should_commit(*args, **options))
+        finally:
+            self.is_in_step = False
+            for it in self._open_followers():
+                it.hear_verdict()
+        if error:
+            raise error
+        return self.is_committed
+
+    def _compare_rates(self, followers: list[Members]) -> WeightError | None:
+        """A shard would refuse whichever part came later. Here the replica that has run longest is right."""
+        manager = self._manager
+        if not followers or manager.num_participants() < 2:
+            return None
+        rates = [it.rates() for it in followers]
+        own = [self._steps, _digest(rates) >> 1]
+        everyone = torch.zeros(manager.num_participants(), 2, dtype=torch.int64, device=followers[0].device())
+        if manager.is_participating():
+            everyone[manager.participating_rank()] = torch.tensor(own)
+        manager.allreduce(everyone, reduce_op=dist.ReduceOp.SUM).wait()
+        if manager.errored() or not manager.is_participating():
+            return None
+        if max(everyone.tolist(), key=lambda it: it[0])[1] == own[1]:
+            return None
+        return WeightError(
+            f"this replica's rates for the tables, {rates}, are not those of the replicas that were training "
+            "before it. Have torchft heal whatever sets them, as with manager.register_state_dict_fn("
+            '"scheduler", scheduler.load_state_dict, scheduler.state_dict), and step that only on a commit.'
+        )
+
+
+class _Amended:
+    """One of torchft's native objects, with some attributes replaced."""
+
+    def __init__(self, original: Any, **replaced: Any) -> None:
+        vars(self).update(replaced, _original=original)
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._original, name)
+
+
+def _digest(*values: object) -> int:
+    return int.from_bytes(hashlib.sha256(repr(values).encode()).digest()[:8], "big")
