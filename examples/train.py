@@ -245,7 +245,7 @@ def resume(options: argparse.Namespace, state: dict[str, Any]) -> tuple[int, int
     )
     if not options.checkpoints:
         return 0, 0
-    saved = embank.torch.resume(options.checkpoints, state, tables=options.on_restart)
+    saved = embank.torch.resume(options.checkpoints, state, tables=options.on_restart, trains=[options.table])
     if saved is None:
         save(options, state, 0, 0)  # So that a crash before the first save can be rolled back too.
         return 0, 0

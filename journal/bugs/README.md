@@ -126,6 +126,17 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### State dicts, saves and optimizer state
 
+- [A roll-back filled a table that another job was restoring](torch/roll-back-takes-a-table-being-restored.md)
+- [A roll-back left an expired frozen table empty](torch/roll-back-leaves-an-expired-table-empty.md)
+- [A restart returned to a save that the job had gone behind](torch/restart-returns-to-an-abandoned-save.md)
+- [A save removed the rows of another folder's save](torch/save-prunes-anothers-rows.md)
+- [A save that had just been removed counted towards `keep`](torch/vanished-save-counts-as-kept.md)
+- [Under torchft a restarted host's load took the live rows back](torch/restarted-hosts-load-takes-rows-back.md)
+- [A roll-back on another cluster deleted a live job's save](torch/roll-back-elsewhere-deletes-a-save.md)
+- [A warm start made production's table the experiment's own](torch/warm-start-claims-a-frozen-table.md)
+- [`load_from_checkpoint` rolled the live table back](torch/lightning-load-takes-rows-back.md)
+- [An evaluator's load took a running job's rows back](torch/evaluators-load-takes-rows-back.md)
+- [A save before the first step claimed another job's table](torch/first-save-claims-anothers-table.md)
 - [A damaged `dense.pt` loaded](torch/damaged-dense-file-loads.md)
 - [Any damaged manifest blocked the resume of a sound save](torch/damaged-manifest-blocks-resume.md)
 - [`set_state_dict` could not load a small converted table](torch/distributed-checkpoint-small-tables.md)

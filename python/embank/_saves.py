@@ -55,9 +55,7 @@ def saves(url: Url) -> list[Save]:
     names, found = files.names(), []
     for number in [OLD_NUMBER] * (OLD_FILE in names) + complete(names):
         with suppress(FileMissing):  # A later save has just removed it.
-            manifest = (
-                _old_manifest(files, url) if number == OLD_NUMBER else read_manifest(files, url, number)
-            )
+            manifest = old_manifest(files, url) if number == OLD_NUMBER else read_manifest(files, url, number)
             if not manifest.get("is_called_off"):
                 found.append(describe(url, number, manifest))
     return found
@@ -119,7 +117,8 @@ def read_manifest(files: _native.Files, url: str, number: int) -> dict[str, Any]
     )
 
 
-def _old_manifest(files: _native.Files, url: str) -> dict[str, Any]:
+def old_manifest(files: _native.Files, url: str) -> dict[str, Any]:
+    """Return what a manifest would say of a save of version 0.2."""
     contents, path = files.read(OLD_FILE), f"{url}/{OLD_FILE}"
     try:
         with zipfile.ZipFile(io.BytesIO(contents)) as archive:

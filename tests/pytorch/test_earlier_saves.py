@@ -202,3 +202,15 @@ def test_a_deep_copy_in_a_save_gets_the_rows_that_it_shared(client, folder):
     resume(folder / "save", job.state | {"twin": (twin := deepcopy(job.model.small))}, tables="roll back")
     assert torch.equal(twin.weight, job.model.small.weight)
     assert_goes_on_as_it_did(job, folder)
+
+
+def test_a_save_of_0_3_resumes_and_can_be_saved_over(client, tmp_path):
+    with zipfile.ZipFile(Path(__file__).with_name("save-of-0.3.zip")) as archive:
+        archive.extractall(folder := tmp_path / "one-optimizer")
+    job = new_job(client, folder)
+    for _ in range(2):
+        assert resume(folder / "save", job.state, tables="roll back") == {"step": 3}
+        assert_goes_on_as_it_did(job, folder)
+    assert resume(folder / "save", job.state, tables="keep going").steps_ahead == 3
+    later = save(folder / "save", job.state)
+    assert embank.saves(folder / "save") == [later]

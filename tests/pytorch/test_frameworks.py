@@ -1,5 +1,6 @@
 """Training and checkpoints through Lightning and `torch.distributed.checkpoint`, as the guide shows them."""
 
+from contextlib import nullcontext
 from functools import partial
 
 import lightning
@@ -131,7 +132,8 @@ def train_with_distributed_checkpoint(folder, small_table_bytes, is_first_run, t
                 load()
             dist.barrier()
             embank.torch.restore_tables(model, saved["tables"])
-        load()
+        with embank.torch.replace_current_rows() if small_table_bytes else nullcontext():
+            load()
     ids, targets = (it.view(10, ranks, -1, *it.shape[1:])[:, rank] for it in data(120))
     for step in range(0 if is_first_run else 5, 10):
         dense.zero_grad()

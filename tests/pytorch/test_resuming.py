@@ -69,7 +69,7 @@ def test_keeping_going_refuses_rows_that_were_loaded_since(client, tmp_path, loa
     save(tmp_path, state)
     if after_a_roll_back:
         resume(tmp_path, state, tables="roll back")
-    with embank.connect(client.address) as other:
+    with embank.connect(client.address) as other, embank.torch.replace_current_rows():
         (model if loader == "itself" else start(other)[0]).load_state_dict(early)
     before = outputs(model)
     with pytest.raises(RowsMismatch, match="has set since"):
@@ -331,7 +331,7 @@ def test_a_reopened_table_trains_on_with_the_padding_that_was_loaded(client, is_
     model, rows = padded(client), torch.ones(len(IDS), 4)
     optimizer, forward = Optimizer(model), torch.compile(model, backend="aot_eager") if is_compiled else model
     train(forward, optimizer)
-    with embank.connect(client.address) as other:
+    with embank.connect(client.address) as other, embank.torch.replace_current_rows():
         padded(other).load_state_dict({"0.weight": rows})
     model[0].table.reopen()
     (found := forward(IDS)).sum().backward()

@@ -85,7 +85,7 @@ def test_one_that_has_not_changed_needs_no_word_and_keeps_its_other_workers(clie
     assert counts(client) == [2, 0]
 
 
-def test_a_table_that_was_trained_and_then_frozen_comes_back_in_every_later_attempt(client, tmp_path):
+def test_a_table_that_was_trained_and_then_frozen_comes_back_only_if_it_is_named(client, tmp_path):
     with embank.connect(client.address) as attempt:
         (model := Experiment(attempt, reads="and trains")).step()
         model.base.requires_grad_(False)
@@ -93,7 +93,10 @@ def test_a_table_that_was_trained_and_then_frozen_comes_back_in_every_later_atte
     for _ in range(2):
         train_production(client)
         with embank.connect(client.address) as attempt:
-            resume(tmp_path, state := {"model": Experiment(attempt)}, tables="roll back")
+            with pytest.raises(RowsMismatch, match="'ads'"):
+                resume(tmp_path, state := {"model": Experiment(attempt)}, tables="roll back")
+            assert counts(attempt) == [2, 1]
+            resume(tmp_path, state, tables="roll back", trains=["ads", "trial"])
             save(tmp_path, state)
         assert counts(client) == [1, 1]
 
@@ -164,7 +167,8 @@ def test_a_frozen_model_with_no_optimizer_overwrites_trained_rows_only_once_it_i
         with pytest.raises(RowsMismatch, match="'ads' frozen"):
             model.load_state_dict(state)
         assert client.table("ads").read(IDS)[0].tolist() == [[1]] * 10
-        model.requires_grad_(True).load_state_dict(state)
+        with embank.torch.replace_current_rows():
+            model.requires_grad_(True).load_state_dict(state)
     assert client.table("ads").read(IDS)[0].tolist() == [[7]] * 10
 
 

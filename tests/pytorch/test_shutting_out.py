@@ -39,7 +39,8 @@ def add_one(model, optimizer):
 
 
 def load(model, value):
-    model.load_state_dict({"0.weight": torch.full((64, 2), float(value))})
+    with embank.torch.replace_current_rows():
+        model.load_state_dict({"0.weight": torch.full((64, 2), float(value))})
 
 
 def values(client):
@@ -419,7 +420,8 @@ def test_a_shard_that_it_first_needs_in_the_middle_of_a_load_shuts_it_out_too(
             wake()
             with pytest.raises(embank.torch.RowsMismatch, match="Load it again"):
                 Optimizer(loaded)
-            loaded.load_state_dict(rows)
+            with embank.torch.replace_current_rows():
+                loaded.load_state_dict(rows)
         before = client.table("0").read(IDS)[0]
         with shut_out():
             wake()
@@ -578,7 +580,8 @@ def step_on_a_host_after_only_rank_0_has(folder, table, rank):
             for _ in range(saves):
                 save(folder, {"model": model})
             if loader == "job":
-                model.load_state_dict({f"{it}.weight": torch.zeros(64, 2) for it in range(2)})
+                with embank.torch.replace_current_rows():
+                    model.load_state_dict({f"{it}.weight": torch.zeros(64, 2) for it in range(2)})
                 save(folder, {"model": model})
             elif loader == "another" and rank == 0:
                 load(other, 10 + saves)

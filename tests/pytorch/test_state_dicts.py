@@ -143,6 +143,11 @@ def test_a_distributed_state_does_not_pass_for_whole_either(client, new_cluster,
     assert torch.equal(later(ids), expected)
 
 
+def load_over_others(model, state):
+    with embank.torch.replace_current_rows():
+        return model.load_state_dict(state)
+
+
 def test_revert_does_not_leave_rows_behind_unasked(client):
     model, optimizer = start(client)
     train(model, optimizer, IDS + FAR)
@@ -685,7 +690,7 @@ def test_a_load_waits_for_the_gradients_of_an_earlier_attempt(client, end):
     best = plain(seed=1).state_dict()
     with earlier_attempt(client.address) as jobs, ThreadPoolExecutor(3) as pool:
         restarted = convert(plain(), client, if_exists="keep")
-        loaded = pool.submit(restarted.load_state_dict, best)
+        loaded = pool.submit(load_over_others, restarted, best)
         wait([loaded], timeout=0.5)  # Time in which it must not get ahead of them.
         list(pool.map(methodcaller(end), jobs))
         loaded.result()
@@ -697,9 +702,9 @@ def test_a_load_gives_up_on_an_earlier_attempt_that_stays(client, monkeypatch):
         restarted, other = (convert(plain(), client, if_exists="keep", prefix=it) for it in ("", "other"))
         before = restarted.state_dict()["0.weight"].clone()
         monkeypatch.setitem(client._options, "timeout", 0.1)  # For this wait alone.
-        other.load_state_dict(plain(seed=1).state_dict())
+        load_over_others(other, plain(seed=1).state_dict())
         with pytest.raises(embank.Conflict, match="another job may still hold"):
-            restarted.load_state_dict(plain(seed=1).state_dict())
+            load_over_others(restarted, plain(seed=1).state_dict())
         assert torch.equal(restarted.state_dict()["0.weight"], before)
 
 
@@ -715,7 +720,7 @@ def test_no_gradient_of_an_earlier_attempt_lands_on_rows_loaded_after_a_failover
             cluster.servers[0].kill()
             cluster.servers[0].start()
             restarted = convert(plain(), client, if_exists="keep")
-            restarted.load_state_dict(best)
+            load_over_others(restarted, best)
             if restarts_after_the_load:
                 cluster.servers[0].kill()
                 cluster.servers[0].start()
@@ -754,7 +759,7 @@ def test_a_load_shuts_out_any_job_that_was_cut_off_but_not_its_other_tables(tmp_
                 step(settles=True)
             cluster.servers[0].kill()
             cluster.servers[0].start()
-            model.load_state_dict(best)
+            load_over_others(model, best)
         assert torch.equal(model.state_dict()["0.weight"], best["0.weight"])
         assert (client.table("other").read(IDS)[0] == 3).all()
 
@@ -765,7 +770,7 @@ def test_a_load_that_changes_no_row_costs_a_worker_that_trains_on_no_update(clie
     model.load_state_dict(zeros)
     with holding_host(client.address, **job) as step:
         step()
-        model.load_state_dict(zeros)
+        load_over_others(model, zeros)
         step()
     assert model.state_dict()["0.weight"].eq(2).all()
 
@@ -776,7 +781,7 @@ def test_one_that_changes_rows_costs_it_its_updates_and_says_so(client, job):
     lost = pytest.raises(embank.UpdatesLost, match="loaded a state dict")
     with lost, holding_host(client.address, **job) as step:
         step(settles=True)
-        model.load_state_dict(zeros)
+        load_over_others(model, zeros)
         step()
     assert model.state_dict()["0.weight"].eq(0).all()
 
@@ -813,7 +818,7 @@ def load_while_a_trainer_is_paused(client, job, then):
         trainer.send_signal(signal.SIGSTOP)
         try:
             time.sleep(3.5)  # Less than any restart takes.
-            model.load_state_dict(best)
+            load_over_others(model, best)
         finally:
             trainer.send_signal(signal.SIGCONT)
         printed = trainer.communicate("\n".join(then))[0]
@@ -849,7 +854,7 @@ def test_an_evaluators_load_costs_a_synchronous_job_no_step(client, steps_alone)
         list(pool.map(step, range(2)))
         list(pool.map(methodcaller("drain"), jobs))
         model[0].table.overwrite(IDS, zeros["0.weight"])  # A load of other rows would shut the whole job out.
-        model.load_state_dict(zeros)
+        load_over_others(model, zeros)
         if steps_alone:
             step(0)
             jobs[0].close()
@@ -984,7 +989,7 @@ def test_aliases_keep_the_rows_of_a_model_that_has_lost_its_table(client, end):
             embank.torch.revert(trial[0])
         elif end != "close":
             train(*start(own, plain(seed=1), if_exists=end.split()[-1]))
-    (model := start(client)[0]).load_state_dict(best)
+    load_over_others(model := start(client)[0], best)
     assert torch.equal(model(IDS), last) and rows.tolist() == expected
 
 

@@ -20,7 +20,7 @@ from embank.torch._collection import EmbeddingBagCollection, KeyedTensor
 from embank.torch._convert import convert
 from embank.torch._converted import revert
 from embank.torch._dense import dense_parameters
-from embank.torch._errors import RowsMismatch, WeightError, accept_current_rows
+from embank.torch._errors import RowsMismatch, WeightError, accept_current_rows, replace_current_rows
 from embank.torch._modules import Embedding, EmbeddingBag
 from embank.torch._optimizer import Optimizer
 from embank.torch._prefetch import prefetch
@@ -46,6 +46,7 @@ __all__ = [
     "dense_parameters",
     "prefetch",
     "publish",
+    "replace_current_rows",
     "restore_tables",
     "resume",
     "revert",

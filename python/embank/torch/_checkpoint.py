@@ -133,7 +133,7 @@ def save(
             cut.moments = ranks.on_first(write_rows) or {}
         elif ranks.is_first:
             stack.callback(cut.transfers.end_cut)
-        notes = Notes.take(banks, cut.moments, cut.cluster, ranks)
+        notes = Notes.take(banks, cut.moments, cut.cluster, url, ranks)
         saved = _gather_dense_state(state, client, notes, ranks)
         if wait:
             done = ranks.on_first(lambda: writer.finish(saved, notes))

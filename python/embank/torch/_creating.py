@@ -18,6 +18,7 @@ from embank._batch import as_weights
 from embank._config import Init, Optimizer, Storage
 from embank._imports import import_converted, new_table
 from embank.torch._converted import Plain
+from embank.torch._moments import record_by_name
 
 _VALUES_COMPARED_AT_ONCE = 4 << 20
 _FIRST_WAIT_S = 30.0
@@ -66,6 +67,8 @@ def create_tables(
             # Another worker is making them too, or our token is a worker's and can make only empty tables.
             for it in group:
                 _create_alone(client, info_of(it), it.parameter, overwrite)
+        for it in group:
+            record_by_name(client, it.name).was_made_here = True
     for it in [] if overwrite else [it for it in weights if it.name in listed]:
         # Like any other call that opens a table, this refuses an `init` of the caller's that is not its own.
         demanded = init if it.parameter.is_meta else None

@@ -1,4 +1,4 @@
-"""The layer's two errors, and the block in which a table's rows are taken as they are."""
+"""The layer's two errors, and the blocks that say what a load does with a table's present rows."""
 
 from __future__ import annotations
 
@@ -11,6 +11,7 @@ import embank
 LEAVE_IT_OUT = "To handle only the other weights, take them from embank.torch.dense_parameters(model)."
 
 _ACCEPTING = ContextVar("accepting", default=False)
+_REPLACING = ContextVar("replacing", default=False)
 
 
 class WeightError(embank.Error, RuntimeError):
@@ -23,6 +24,10 @@ class RowsMismatch(embank.Error, RuntimeError):
     """A model's dense weights were to be loaded, but its table does not hold the rows that go with them."""
 
     __module__ = "embank.torch"
+
+
+class AnothersRows(RowsMismatch, embank.Conflict):
+    """A load would discard another job's steps. It is a ``Conflict`` as when that job holds gradients."""
 
 
 @contextmanager
@@ -41,6 +46,30 @@ def accept_current_rows() -> Iterator[None]:
         yield
     finally:
         _ACCEPTING.reset(token)
+
+
+@contextmanager
+def replace_current_rows() -> Iterator[None]:
+    """Within this block, a load may discard steps that another program has trained into its tables.
+
+    Outside it such a load raises :class:`RowsMismatch`, so that an evaluator cannot take a running job's rows
+    back. Use it if the tables are yours, as when a job restarts from a state dict. :func:`resume` does not
+    need it. A table that this program keeps frozen is still refused.
+
+    Example::
+
+        with embank.torch.replace_current_rows():
+            model.load_state_dict(torch.load("last.pt"))
+    """
+    token = _REPLACING.set(True)
+    try:
+        yield
+    finally:
+        _REPLACING.reset(token)
+
+
+def is_replacing() -> bool:
+    return _REPLACING.get()
 
 
 def is_accepting() -> bool:

@@ -2,6 +2,8 @@
 
 ``load_state_dict`` of a converted model checks all of its tables before it loads anything, and writes them
 together at its end. So the ranks of a job meet once, whichever tables each has.
+
+A load discards only the steps of its own job, unless the caller says otherwise.
 """
 
 from __future__ import annotations
@@ -16,15 +18,17 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor, nn
 
-from embank import Job, Table
+from embank import Job, Moment, Table, _generations
 from embank._batch import as_weights
 from embank.torch import _migration
 from embank.torch._bank import UNBOUNDED, Bank
-from embank.torch._errors import RowsMismatch, is_accepting
+from embank.torch._errors import AnothersRows, RowsMismatch, is_accepting, is_replacing
 from embank.torch._hollow import Hollow
 from embank.torch._job import membership_of
+from embank.torch._members import members_of
 from embank.torch._moments import REPLACED, describe, is_at, is_untrained, moments_of, record_of
-from embank.torch._ranks import awaiting_other_ranks
+from embank.torch._ranks import Ranks, awaiting_other_ranks
+from embank.torch._runs import has_been_updated
 from embank.torch._state_dict import Entry, MomentTensor, current_visit, moment_tensor, snapshot
 from embank.torch._together import change_in_declared_job, change_on_ranks, has_others
 from embank.torch._weight import Weight
@@ -226,7 +230,7 @@ def _check_rows(bank: Bank, rows: Tensor) -> None:
     if not bank.is_small:
         raise _too_large(bank)
     try:
-        if len(_differences(bank, rows)[0]):
+        if len(_differences(bank, rows)[0]) and not _is_judged_together(bank):
             _refuse_if_anothers(bank)
     except REPLACED:
         # Rows that a restore has brought back load. With others a survivor would write over the new job's.
@@ -235,16 +239,73 @@ def _check_rows(bank: Bank, rows: Tensor) -> None:
                 raise
 
 
+def _is_judged_together(bank: Bank) -> bool:
+    """Once a job has stepped, its other trainers may have trained a table for which this one had no ids."""
+    job = bank.tables[0].job
+    is_shared = (
+        membership.is_shared(bank.tables[0]) if (membership := membership_of(job)) else has_others(job)
+    )
+    has_stepped = bank.saved.state is not None and bank.weight().requires_grad
+    return is_shared and has_stepped and not members_of(job)
+
+
+def _has_only_own_steps(table: Table) -> bool:
+    """Whether this program has trained or loaded the table, and no other has taken it over since."""
+    record = record_of(table)
+    if (record.is_own or has_been_updated(table)) and not _generations._is_shut_out(table):
+        return True
+    return record.left_at is not None and [str(record.left_at)] == moments_of([table])
+
+
 def _refuse_if_anothers(bank: Bank) -> None:
-    """A job may destroy only what it trains."""
+    """For a load that would change rows."""
     [table] = bank.tables
-    is_only_read = not (bank.weight().requires_grad or record_of(table).is_own or bank.saved.was_trainable)
-    if is_only_read and not _is_untrained(table):
-        raise RowsMismatch(
+    if _is_untrained(table):
+        return
+    if members_of(table.job):
+        raise AnothersRows(
+            f"with `members` all replica groups train the table {table.name!r}, and loading other rows would "
+            f"discard their steps. {_DENSE_ALONE} To take the rows back too, stop the job and load once."
+        )
+    if _has_only_own_steps(table):
+        return
+    if not (bank.weight().requires_grad or bank.saved.was_trainable):
+        raise AnothersRows(
             f"this job keeps the table {table.name!r} frozen, and loading other rows into it would destroy "
             "another's training. Leave its key out, or call restore_tables with `trains` first. To overwrite "
-            "it even so, load before you freeze it."
+            "it even so, load before you freeze it, inside `with embank.torch.replace_current_rows():`."
         )
+    if not is_replacing():
+        raise AnothersRows(
+            f"another program has trained the table {table.name!r}, and loading other rows would discard its "
+            "steps for good. If the table is yours, as in a restart, load inside "
+            "`with embank.torch.replace_current_rows():`. To evaluate this state dict, load it into a model "
+            f"that is not converted. {_DENSE_ALONE}"
+        )
+
+
+def _refuse_together(values: Mapping[Bank, Tensor | None], ranks: Ranks | None) -> None:
+    """Raises before any table is written. Without ``ranks``, a drain must have told what the job trains."""
+    own = set[str]()
+
+    def find_own() -> None:
+        own.update(
+            it.names[0] for it in values if _is_judged_together(it) and _has_only_own_steps(it.tables[0])
+        )
+
+    def refuse() -> None:
+        for bank, rows in values.items():
+            is_open = _is_judged_together(bank) and bank.names[0] not in own
+            if is_open and rows is not None and len(_differences(bank, rows)[0]):
+                _refuse_if_anothers(bank)
+
+    if ranks:
+        ranks.on_all(find_own)
+        own.update(*ranks.gather(own))
+        ranks.on_all(refuse)
+    else:
+        find_own()
+        refuse()
 
 
 def _is_untrained(table: Table) -> bool:
@@ -302,7 +363,9 @@ def _commit(values: Loads, attends: Iterable[Bank] = ()) -> None:
             writes[bank] = value
     by_job: dict[Job | None, dict[Bank, Tensor | None]] = {}
     for bank, rows in writes.items():
-        if not bank.is_copy:
+        # These are the rows that the table has. Loading them would shut the other replica groups out.
+        is_needless = members_of(bank.tables[0].job) and not _is_untrained(bank.tables[0])
+        if not (bank.is_copy or is_needless):
             by_job.setdefault(bank.tables[0].job, {})[bank] = rows
     for job, its in by_job.items():
         try:
@@ -313,7 +376,8 @@ def _commit(values: Loads, attends: Iterable[Bank] = ()) -> None:
 
 
 def _write(values: Mapping[Bank, Tensor | None], job: Job | None) -> None:
-    changes = {bank.tables[0]: partial(_write_rows, bank, rows) for bank, rows in values.items()}
+    left_at: dict[str, Moment] = {}
+    changes = {bank.tables[0]: partial(_write_rows, bank, rows, left_at) for bank, rows in values.items()}
     membership = membership_of(job)
     if job and membership and any(map(membership.is_shared, changes)):
         timeout = membership.tables[0].client._options["timeout"]
@@ -325,11 +389,15 @@ def _write(values: Mapping[Bank, Tensor | None], job: Job | None) -> None:
             )
         with awaiting_other_ranks("load_state_dict()", timeout):
             membership.members.gather(None)
+        _refuse_together(values, membership.members)
         change_on_ranks(changes, membership, membership.members)
+        for theirs in membership.members.gather(left_at):
+            for table in (it for it in changes if it.name in theirs):
+                record_of(table).left_at = theirs[table.name]
         is_stale = any(it.saved.has_stale_state for it in values)
         membership.may_reset |= any(membership.members.gather(is_stale))
     elif job and not membership and has_others(job) and _has_begun(job, values):
-        change_in_declared_job(changes, job, "load_state_dict()")
+        change_in_declared_job(changes, job, "load_state_dict()", partial(_refuse_together, values, None))
     else:
         for change in changes.values():
             change()
@@ -340,14 +408,15 @@ def _has_begun(job: Job, banks: Iterable[Bank]) -> bool:
     return job._drained_at != job.next_step or any(it.trainer for it in banks)
 
 
-def _write_rows(bank: Bank, rows: Tensor | None) -> None:
+def _write_rows(bank: Bank, rows: Tensor | None, left_at: dict[str, Moment]) -> None:
     if rows is None:
         return
     [table] = bank.tables
     trains = bank.trainer is not None and bank.weight().requires_grad
     if table._load(partial(_differences, bank, rows), trains=trains):
-        record_of(table).named.clear()
-        record_of(table).is_own = bank.saved.was_loaded = True
+        (record := record_of(table)).named.clear()
+        record.is_own, bank.saved.was_loaded = record.is_own or None, True
+        record.left_at = left_at[table.name] = table.client.moments([table.name])[0]
         bank.saved.has_stale_state |= not (bank.saved.state or _is_untrained(table))
 
 

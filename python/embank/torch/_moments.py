@@ -31,7 +31,11 @@ class TableRecord:
     """Rises whenever any record is asked for, and so may change."""
 
     is_own: bool | None = None
-    """Whether the job has changed the rows, in this process or before a save. ``None`` if not known."""
+    """Whether this program has trained it, or has taken it over in a resume. ``None`` if not known."""
+    was_made_here: bool = False
+    """By this program's ``convert``."""
+    left_at: Moment | None = None
+    """By the last load of this program that changed its rows."""
     is_spared: bool = False
     """Whether a roll-back was told that the table is another job's. Loads then leave it alone too."""
     named: set[str] = field(default_factory=set)
@@ -42,7 +46,11 @@ class TableRecord:
     """The one among them that a roll-back has brought back."""
 
     def note_step(self) -> None:
-        self.is_own, self.is_spared, self.resumed = True, False, frozenset()
+        self.is_own, self.is_spared = True, False
+        self.forget_moments()
+
+    def forget_moments(self) -> None:
+        self.resumed = frozenset()
         self.named.clear()
 
     def has_resumed(self, moment: str) -> bool:
@@ -53,9 +61,13 @@ _RECORDS: WeakKeyDictionary[Client, dict[str, TableRecord]] = WeakKeyDictionary(
 
 
 def record_of(table: Table) -> TableRecord:
+    return record_by_name(table.client, table.name)
+
+
+def record_by_name(client: Client, name: str) -> TableRecord:
     TableRecord.visits += 1
-    records = _RECORDS.setdefault(table.client, {})
-    return records.get(table.name) or records.setdefault(table.name, TableRecord())
+    records = _RECORDS.setdefault(client, {})
+    return records.get(name) or records.setdefault(name, TableRecord())
 
 
 def moments_of(tables: Sequence[Table]) -> list[str]:

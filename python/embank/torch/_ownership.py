@@ -4,15 +4,16 @@ from __future__ import annotations
 
 import json
 from collections.abc import Collection, Iterable, Mapping, Sequence
-from dataclasses import asdict, dataclass, replace
+from dataclasses import asdict, dataclass
 from typing import Any, TypeVar
 
-from embank import Client, Moment
+from embank import Checkpoint, Client, Moment
 from embank.torch import _migration
 from embank.torch._bank import Bank
 from embank.torch._errors import RowsMismatch, is_accepting
 from embank.torch._moments import UNKNOWN, is_untrained, record_of
 from embank.torch._ranks import Ranks
+from embank.torch._runs import has_been_updated, join_run, noted_tables, run_at
 
 _NOTES = "; notes "
 
@@ -27,96 +28,124 @@ class Notes:
     aliases: list[str]
     """The moments that state dicts had named since the last step, as Lightning's do before the drain."""
     trained: list[str]
-    to_be_trained: list[str]
-    """Those that nobody had trained, and whose optimizer had yet to take a step."""
     cluster: int | None
+    run: str | None = None
+    """Names the files that list the tables which the job has begun to train since: see ``_runs``."""
 
     @staticmethod
     def take(
-        banks: Sequence[Bank], moments: Mapping[str, Moment], cluster: int | None, ranks: Ranks
+        banks: Sequence[Bank], moments: Mapping[str, Moment], cluster: int | None, url: str, ranks: Ranks
     ) -> Notes:
         tables = [table for it in banks for table in it.tables]
-        to_be_trained = (
-            table.name
-            for bank in banks
-            if bank.weight().requires_grad and not bank.saved.state
-            for table in bank.tables
-            if record_of(table).is_own is None and (bank.trainer or not moments[table.name].updates)
-        )
         aliases = (it for table in tables for it in record_of(table).named - {UNKNOWN})
-        own = (it.name for it in tables), aliases, trained_here(banks), to_be_trained
+        run = run_at(tables[0].client, url)
+        own = (it.name for it in tables), aliases, {*trained_here(banks), *run.trained}
         found = on_any_rank(((kind, it) for kind, its in enumerate(own) for it in its), ranks)
-        names, named, trained, untrained = (
-            [it for at, it in found if at == kind] for kind in range(len(own))
-        )
-
-        def ask_shards() -> list[str]:
-            return [it for it in untrained if is_untrained(tables[0].client, it, str(moments[it]))]
-
-        untrained = (untrained and ranks.on_first(ask_shards)) or []
-        return Notes({name: str(moments[name]) for name in names}, named, trained, untrained, cluster)
+        names, named, trained = ([it for at, it in found if at == kind] for kind in range(len(own)))
+        run = join_run(tables, url, run.id, trained, ranks)
+        return Notes({name: str(moments[name]) for name in names}, named, trained, cluster, run.id)
 
     @staticmethod
-    def read(saved: Mapping[str, Any], banks: Sequence[Bank], ranks: Ranks) -> Notes:
-        """An earlier release's save has none. It is taken to have trained the tables that are not frozen."""
-        if text := saved["details"].partition(_NOTES)[2]:
-            return Notes(**json.loads(text))
-        optimized = [it for it in banks if it.trainer] or banks
-        names = on_any_rank(
-            (name for it in optimized if it.weight().requires_grad for name in it.names), ranks
-        )
-        return Notes({}, _migration.aliases_in(saved["details"]), [], names, None)
+    def read(saved: Mapping[str, Any], url: str, banks: Sequence[Bank], ranks: Ranks) -> Notes:
+        """``trained`` includes the tables that the job has begun to train since this save at ``url``.
+
+        A save of 0.2 has no notes. It is taken to have trained the tables that are not frozen.
+        """
+        if not (text := saved["details"].partition(_NOTES)[2]):
+            return Notes({}, _migration.aliases_in(saved["details"]), trainable(banks, ranks), None)
+        fields = json.loads(text)
+        trained, run = set(fields["trained"]), fields.get("run")
+        if run and not trained.issuperset(fields["moments"]):
+            trained.update(ranks.on_first(lambda: noted_tables(url, run)) or ())
+        return Notes(fields["moments"], fields["aliases"], sorted(trained), fields["cluster"], run)
 
     def __str__(self) -> str:
         return _NOTES + json.dumps(asdict(self), separators=(",", ":"))
 
-    def after_training(self, names: set[str]) -> Notes:
-        """These tables have moved on since the save. If the job was to train one, it is taken to have."""
-        begun = names.intersection(self.to_be_trained)
-        waiting = [it for it in self.to_be_trained if it not in begun]
-        return replace(self, trained=sorted(begun.union(self.trained)), to_be_trained=waiting)
 
-    def own(self, banks: Sequence[Bank], trains: Collection[str] | None, ranks: Ranks) -> set[str]:
-        """The tables that the job is known to train, unless the caller has said which it ``trains``."""
+@dataclass(frozen=True)
+class Ownership:
+    """What a program that takes up a save can prove about its model's tables. All ranks have the same."""
+
+    own: frozenset[str]
+    """The caller has named them, or this program has trained them, or goes on training them."""
+    trainable: frozenset[str]
+    """It may come to train them, which proves nothing."""
+    made_here: frozenset[str]
+    """Its ``convert`` has made them."""
+    left_at: frozenset[tuple[str, str]]
+    """The moments in which its loads have left them."""
+    is_told: bool
+
+    @staticmethod
+    def find(
+        notes: Notes,
+        banks: Sequence[Bank],
+        trains: Collection[str] | None,
+        ranks: Ranks,
+        may_train: bool = True,
+    ) -> Ownership:
+        records = {table.name: record_of(table) for it in banks for table in it.tables}
         if trains is None:
-            return {*self.trained, *self.to_be_trained, *on_any_rank(trained_here(banks), ranks)}
-        own = set(on_any_rank([trains] if isinstance(trains, str) else trains, ranks))
-        if unknown := own.difference(on_any_rank((name for it in banks for name in it.names), ranks)):
-            raise ValueError(f"`trains` has {sorted(unknown)}, which are not among the model's tables")
-        return own
+            unfrozen = set(trainable(banks, ranks) if may_train else ())
+            own = unfrozen.intersection(notes.trained).union(on_any_rank(trained_here(banks), ranks))
+        else:
+            own = unfrozen = set(on_any_rank([trains] if isinstance(trains, str) else trains, ranks))
+            if unknown := own.difference(on_any_rank(records, ranks)):
+                raise ValueError(f"`trains` has {sorted(unknown)}, which are not among the model's tables")
+        made = on_any_rank((name for name, it in records.items() if it.was_made_here), ranks)
+        left = on_any_rank(((name, str(it.left_at)) for name, it in records.items() if it.left_at), ranks)
+        return Ownership(
+            frozenset(own), frozenset(unfrozen), frozenset(made), frozenset(left), trains is not None
+        )
 
-
-def to_roll_back(
-    client: Client, saved: Mapping[str, Moment], own: set[str], cluster: int | None, is_told: bool
-) -> list[str]:
-    """The job's ``own`` tables, and any other whose ``saved`` rows would take the place of nobody's work."""
-    status = client.status()
-    others = sorted({it["name"] for it in status["tables"] if not it["loading"]} & saved.keys() - own)
-    is_elsewhere, spared = cluster not in (None, status["cluster"]), set()
-    for name, now in zip(others, client.moments(others) if others else (), strict=True):
-        if now != saved[name] and not now.updates and (is_elsewhere or not client.table_stats(name)[0]):
-            continue
-        # An old checkpoint cannot name an imported table's moment. The model's fingerprint is checked later.
-        is_same = now == saved[name] or (cluster is None and now.updates == saved[name].updates)
-        if not (is_same or is_told or is_accepting()):
+    def to_roll_back(
+        self, client: Client, names: Collection[str], saved: Checkpoint, notes: Notes
+    ) -> list[str]:
+        """The job's own tables, and any other whose ``saved`` rows would take the place of nobody's work."""
+        listed = client.status()["tables"]
+        present, served = {it["name"] for it in listed}, {it["name"] for it in listed if not it["loading"]}
+        chosen = {it for it in names if it in self.own or it not in present}
+        others = sorted(served.intersection(names) - chosen)
+        changes = dict.fromkeys(sorted(set(names) - served - chosen), "is being restored")
+        for name, now in zip(others, client.moments(others) if others else (), strict=True):
+            then, rows = saved.moments[name], client.table_stats(name)[0]
+            # An old checkpoint cannot name an imported table's moment. Its fingerprint is checked later.
+            is_same = now == then or (notes.cluster is None and now.updates == then.updates)
+            is_blank = not now.updates and (name in self.made_here or not rows)
+            is_own_load = (name, str(now)) in self.left_at and not self.is_told
+            if now != then and (is_blank or is_own_load):
+                chosen.add(name)
+            elif not is_same:
+                changes[name] = "has changed since the save"
+            elif rows < saved.tables[name]:  # Expiry and eviction make no new moment.
+                changes[name] = "has lost rows since the save"
+            elif name in self.trainable and is_untrained(client, name, str(now)):
+                chosen.add(name)  # That shuts out an earlier attempt whose first step is still to come.
+        for name, change in () if self.is_told or is_accepting() else changes.items():
+            own = sorted(self.own.intersection(names))
             raise RowsMismatch(
-                f"the table {name!r} has changed since the save, and this job is not known to train it, so "
-                "rolling it back could destroy another job's work. Name the tables that this job trains, as "
-                f"in trains={sorted(own & saved.keys())}. The others stay as they are."
+                f"the table {name!r} {change}, and this job is not known to train it, so rolling it back "
+                f"could destroy another job's work. Name the tables that this job trains: trains={own} "
+                f"leaves it as it is, and trains={sorted([*own, name])} rolls it back."
             )
-        spared.add(name)
-    return sorted(saved.keys() - spared)
+        return sorted(chosen)
 
 
 def trained_here(banks: Sequence[Bank]) -> list[str]:
-    """By an optimizer or a load, or by the script's own calls of ``update``."""
+    """By an optimizer, or by the script's own calls of ``update``."""
     return [
         table.name
         for bank in banks
         for table in bank.tables
-        if record_of(table).is_own
-        or (bank.weight().requires_grad and table._opened and table._opened.generation() is not None)
+        if record_of(table).is_own or (bank.weight().requires_grad and has_been_updated(table))
     ]
+
+
+def trainable(banks: Sequence[Bank], ranks: Ranks) -> list[str]:
+    """Those that are not frozen, nor left out by the model's optimizers if it has any yet."""
+    optimized = [it for it in banks if it.trainer] or banks
+    return on_any_rank((name for it in optimized if it.weight().requires_grad for name in it.names), ranks)
 
 
 def on_any_rank(names: Iterable[Name], ranks: Ranks) -> list[Name]:

@@ -19,6 +19,7 @@ from embank.torch._dense import tables_in
 from embank.torch._fsdp import is_fsdp_in_use
 from embank.torch._gradient import Sparse, Stage, add_up_terms, gradient_of, largest_of, total
 from embank.torch._in_backward import UNSOUND
+from embank.torch._runs import Claims
 from embank.torch._table_module import TableModule, identity
 from embank.torch._tracing import profiled
 from embank.torch._trainer import Trainer
@@ -54,6 +55,7 @@ class Pusher:
         self.client = _only_client(counted) or self._clients[0]
         """That of the tables that are trained."""
         self.has_pushed = self._has_agreed = False
+        self._claims = Claims(banks)
         self._latest: list[ref[Sparse]] = []
         self._trained_clients = set[Client]()
         self._every_row: dict[tuple[Bank, int | None], Packed] = {}
@@ -154,6 +156,7 @@ class Pusher:
             self._latest = list(map(ref, sources))
 
         self.before_push([it.bank for it in sources if it.has_rows])
+        self._claims.before_push(merged)
         self._count_step(merged)
         for module in self._modules:
             module._calls.forget()

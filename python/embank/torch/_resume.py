@@ -25,7 +25,7 @@ from embank.torch._cut import between_jobs
 from embank.torch._errors import RowsMismatch, is_accepting
 from embank.torch._gaps import take_over_gaps
 from embank.torch._moments import describe, is_at, is_trained_on, moments_of
-from embank.torch._ownership import Notes, on_any_rank
+from embank.torch._ownership import Notes, Ownership, on_any_rank
 from embank.torch._ranks import Ranks
 from embank.torch._save_folder import SaveFolder
 from embank.torch._save_writer import await_background_save
@@ -61,18 +61,16 @@ def resume(
     PyTorch's optimizers need the parameters that they were saved with. So with ``strict=False``, make the
     dense optimizer from :func:`dense_parameters`, or leave it out of ``state``.
 
-    A roll-back restores the tables that the job has trained. From a save before the first step, it restores
-    those of the optimizer's tables that nobody had trained yet. Pass ``trains`` if a table that was trained
-    earlier may get this job's first gradient after a save, as when you unfreeze or fine-tune it. An object in
-    ``state`` may hold a frozen model on another cluster, such as a teacher. Its rows are checked, but not
-    saved.
+    A roll-back restores the tables that the job has trained, before the save or since, unless they are frozen
+    now. If any other has changed, it asks for ``trains``. An object in ``state`` may hold a frozen model on
+    another cluster, such as a teacher. Its rows are checked, but not saved.
 
     Declare a job of your own only after a roll-back. So that ``steps_ahead`` includes steps without a
     gradient for the rows, as after an overflow, rank 0 notes those in a small file beside the save.
 
     Args:
-        folder: As given to :func:`save`, for its latest save, or one of :func:`embank.saves`. Only rank 0
-            reads it.
+        folder: As given to :func:`save`, for its latest save, or one of :func:`embank.saves`. After a
+            roll-back to an earlier save, that one counts as the latest. Only rank 0 reads it.
         state: The objects to load into, under the keys that they were saved with.
         tables: After a crash the cluster is ahead of the dense model, and you must choose.
             ``"roll back"`` restores the tables that the job trains, so that no step counts twice. Any other
@@ -110,8 +108,10 @@ def resume(
     targets = {key: it for key, it in state.items() if hasattr(it, "load_state_dict")}
     _sharded.refuse_unsupported(models_in(targets))
     with ranks.in_step():
-        if (contents := ranks.on_first(lambda: _read_save(url, number, tables == "roll back"))) is None:
+        cluster = _cluster_if_it_matters(url, targets, ranks)
+        if (found := ranks.on_first(lambda: _read_save(url, number, tables == "roll back", cluster))) is None:
             return None
+        number, contents = found
         saved = torch.load(io.BytesIO(contents), map_location="cpu", weights_only=True)
         for key in targets:
             if key not in saved["stateful"]:
@@ -119,21 +119,31 @@ def resume(
         plain = _take_own_part(saved, targets, ranks)
         resuming = _Resuming(url, saved, targets, trains, strict, ranks)
         if tables == "roll back":
-            resuming.roll_back()
+            resuming.roll_back(number)
         else:
             plain.steps_ahead = resuming.keep_going(skips=tables == "skip ahead")
         return plain
 
 
-def _read_save(url: str, number: int | None, needs_rows: bool) -> bytes | None:
+def _cluster_if_it_matters(url: str, targets: Mapping[str, Any], ranks: Ranks) -> int | None:
+    """Finding it asks the objects for their state dicts, which they may lack if there is no save."""
+    if not ranks.on_first(lambda: SaveFolder(url).depends_on_cluster()):
+        return None
+    client = without_guests(find_banks(targets, ranks)[0], targets)[0].client
+    return ranks.on_first(lambda: int(client.status()["cluster"]))
+
+
+def _read_save(
+    url: str, number: int | None, needs_rows: bool, cluster: int | None
+) -> tuple[int, bytes] | None:
     await_background_save(url, to_end=True)
-    contents = (folder := SaveFolder(url)).read(number, needs_rows)
-    if contents is None and needs_rows and folder.read(number, needs_rows=False):
+    found = (folder := SaveFolder(url)).read(number, needs_rows, cluster)
+    if found is None and needs_rows and folder.read(number, False, cluster):
         raise RowsMismatch(
             f"the save in {url} was made with tables=False, so there are no rows to roll back to. "
             'Resume with tables="skip ahead".'
         )
-    return contents
+    return found
 
 
 class _Resuming:
@@ -153,7 +163,7 @@ class _Resuming:
         banks, present = find_banks(targets, ranks)
         self._visit = Visit(is_resuming=True, is_strict=strict, banks=dict.fromkeys(banks))
         self._reference = saved["tables"] | {"url": saved["tables"]["url"] or own_tables(url)}
-        self._notes = Notes.read(self._reference, self._banks(), ranks)
+        self._notes = Notes.read(self._reference, url, self._banks(), ranks)
         if "id" in saved:  # An earlier release's optimizers name their save by that.
             self._notes = replace(self._notes, aliases=[*self._notes.aliases, saved["id"]])
         self._copies = {
@@ -168,10 +178,15 @@ class _Resuming:
         }
         self._wanting_rows = list(self._copies)
 
-    def roll_back(self) -> None:
+    def roll_back(self, number: int) -> None:
         def plan() -> RollBack:
             return RollBack(
-                self._banks(), self._reference, self._notes, self._trains, self._ranks, self._visit.is_strict
+                self._banks(),
+                self._reference,
+                self._notes,
+                self._ownership(),
+                self._ranks,
+                self._visit.is_strict,
             )
 
         roll_back, known = plan(), self._banks()
@@ -180,12 +195,12 @@ class _Resuming:
             roll_back = plan()
         if not self._notes.moments and self._trains is None:
             self._ranks.on_first(lambda: self._check_old_fingerprints(roll_back.names))
-        roll_back.run()
-        self._finish()
+        roll_back.run(self._url)
         status = self._banks()[0].client.status
         self._ranks.on_first(
-            lambda: SaveFolder(self._url).note_roll_back(status()["cluster"], roll_back.names)
+            lambda: SaveFolder(self._url).note_roll_back(number, status()["cluster"], roll_back.names)
         )
+        self._finish()
 
     def keep_going(self, *, skips: bool) -> int:
         """Returns how many steps the rows are ahead."""
@@ -202,7 +217,7 @@ class _Resuming:
         ahead += (self._ranks.on_first(self._take_over_gaps) or 0) if skips else 0
         reference = self._reference | {"step": self._reference.get("step", 0) + (ahead if skips else 0)}
         with between_jobs(banks := self._banks()):
-            go_on_from(banks, reference, self._notes, self._trains, self._ranks)
+            go_on_from(banks, reference, self._url, self._notes, self._ownership(), self._ranks)
         self._finish()
         return ahead
 
@@ -215,6 +230,9 @@ class _Resuming:
     def _take_over_gaps(self) -> int:
         token = self._saved.get("token")
         return take_over_gaps(self._banks()[0].client, self._notes.moments, self._url, token) if token else 0
+
+    def _ownership(self) -> Ownership:
+        return Ownership.find(self._notes, self._banks(), self._trains, self._ranks)
 
     def _banks(self) -> list[Bank]:
         return without_guests(self._visit.banks, self._targets)
@@ -292,7 +310,7 @@ class _Resuming:
     def _steps_ahead(self, banks: Sequence[Bank], skips: bool) -> int:
         """Raises unless these tables are at the save, or have only been trained since."""
         client, saved = self._banks()[0].client, self._notes.moments
-        own = self._notes.own(self._banks(), self._trains, self._ranks)
+        own = {*self._ownership().own, *(self._notes.trained if self._trains is None else ())}
         names = on_any_rank((name for it in banks for name in it.names), self._ranks)
         names = [it for it in names if self._trains is None or it in own]
         if saved and not self._visit.is_strict:
@@ -301,13 +319,12 @@ class _Resuming:
             trainable = (name for it in banks if it.weight().requires_grad for name in it.names)
             own.update(on_any_rank(trainable, self._ranks))
 
-        def compare() -> tuple[int, set[str]]:
-            ahead, moved = 0, set()
+        def compare() -> int:
+            ahead = 0
             for name, now in zip(names, client.moments(names) if names else (), strict=True):
                 if name in saved and now.follows(then := embank.Moment.parse(saved[name])):
                     uncounted = _UNCOUNTED_STEPS if skips and now != then else 0
                     ahead = max(ahead, now.steps - then.steps + uncounted if name in own else 0)
-                    moved.update([name] * (now != then))
                 elif is_accepting() or (not saved and self._continues_old_save(client, name, now)):
                     continue
                 elif saved and name not in saved:
@@ -320,17 +337,15 @@ class _Resuming:
                         'tables="roll back" to bring the saved rows back. If these rows do continue the '
                         f"saved ones, {_ACCEPT}"
                     )
-            return ahead, moved
+            return ahead
 
-        ahead, moved = self._ranks.on_first(compare) or (0, set())
-        self._notes = self._notes.after_training(moved)
-        return ahead
+        return self._ranks.on_first(compare) or 0
 
     def _continues_old_save(self, client: embank.Client, name: str, now: embank.Moment) -> bool:
         if _migration.continues_save(client, name, self._saved, Path(self._url)):
             return True
         with suppress(embank.CheckpointNotFound, KeyError):  # It may have been rolled back to that save.
-            return now.follows(find_checkpoint(self._reference)[1][name])
+            return now.follows(find_checkpoint(self._reference)[1].moments[name])
         return False
 
 

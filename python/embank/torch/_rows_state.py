@@ -98,7 +98,7 @@ class RowsState:
                 bank.saved.warn_of_array(bank)
             if self._noted_at.get(bank) != TableRecord.visits:
                 for record in self._records[bank]:
-                    record.note_step()
+                    record.forget_moments()
                 self._noted_at[bank] = TableRecord.visits
 
     def before_dense_step(self, dense: torch.optim.Optimizer, banks: Sequence[Bank]) -> None:

@@ -8,7 +8,11 @@ None of that needs a lock. A save spares all rows while one with a higher number
 ``.begun`` of a lower one before anything else of it, and a writer looks for its own after its manifest.
 
 A roll-back calls off the unfinished saves of its tables, by taking their manifests' names. A writer makes
-sure that its tables are still there once it has its number, so none is missed.
+sure that its tables are still there once it has its number, so none is missed. Of the finished saves
+that it goes behind, it removes those without rows, and marks the others as abandoned.
+
+Others may keep checkpoints under ``tables/`` too. So one goes only if a file ``save-N.rows-ID`` says that a
+save of this folder has made it, and that save has gone.
 """
 
 from __future__ import annotations
@@ -33,12 +37,15 @@ from embank._saves import (
     encode_manifest,
     file_name,
     numbers,
+    old_manifest,
     own_tables,
     read_manifest,
 )
+from embank.torch._runs import run_of_note
 
 _OLD_FILE_WITHOUT_ROWS = "dense-alone.pt"
 _FOLDER_FLAG = 0x10
+_ROWS_NOTE = re.compile(r"save-(\d{6,})\.rows-(\d+)")
 
 
 class SaveFolder:
@@ -53,6 +60,10 @@ class SaveFolder:
             number += 1
         return number
 
+    def note_rows(self, number: int, checkpoint: int) -> None:
+        """Records that the save of this ``number`` has made a checkpoint under ``tables/``."""
+        self._files.publish(file_name(number, f"rows-{checkpoint}"), b"")
+
     def finish(self, number: int, dense: bytes, manifest: dict[str, Any]) -> bool:
         """Returns whether the save is in force, or else has been called off."""
         self._files.write(file_name(number, "pt"), dense)
@@ -63,18 +74,16 @@ class SaveFolder:
                 raise embank.Conflict(f"a later save to {self.url} has overtaken this one, and is in force")
         return is_published
 
-    def note_roll_back(self, cluster: int, tables: Collection[str]) -> None:
-        """Ends the saves that are unfinished or have no rows, since their steps have been undone."""
-        names = self._files.names()
-        for number in numbers(names, "begun").difference(complete(names)):
-            note = self._about(number)
-            if note.get("cluster") == cluster and not set(note["tables"]).isdisjoint(tables):
-                manifest = {"token": note["token"], "has_rows": False, "is_called_off": True}
-                try:
-                    self._files.publish(file_name(number, "json"), encode_manifest(manifest))
-                except embank.FileError as error:  # A roll-back needs no right to write.
-                    logging.getLogger("embank").warning("save %d cannot be called off: %s", number, error)
-        self._remove_saves_without_rows()
+    def note_roll_back(self, number: int, cluster: int, tables: Collection[str]) -> None:
+        """Gives up the saves after the one of this ``number``, to which these tables have gone back."""
+        try:
+            self._give_up_saves_after(number, cluster, set(tables))
+        except embank.FileError as error:  # A roll-back needs no right to write.
+            logging.getLogger("embank").warning("the later saves in %s stay in force: %s", self.url, error)
+
+    def depends_on_cluster(self) -> bool:
+        """Whether a cluster has gone behind a save that another one had made."""
+        return any(re.fullmatch(r"abandoned-\w+-\d+", it) for it in self._files.names())
 
     def is_overtaken(self, number: int) -> bool:
         return file_name(number, "begun") not in self._files.names()
@@ -89,7 +98,36 @@ class SaveFolder:
         except embank.Error as error:
             logging.getLogger("embank").warning("old saves stay in %s for now: %s", self.url, error)
 
-    def _remove_saves_without_rows(self, before: float = float("inf")) -> None:
+    def _give_up_saves_after(self, number: int, cluster: int, tables: set[str]) -> None:
+        """The latest comes last, so that a kill leaves no save in force that was not before."""
+        names = self._files.names()
+        for it in sorted(it for it in numbers(names, "begun") if it >= number):
+            note = self._first_file(it)
+            if tables.isdisjoint(note.get("tables", ())):
+                continue
+            is_undone = note["cluster"] == cluster
+            mark = _abandoned(note["token"], None if is_undone else cluster)
+            if it == number:
+                if mark in names:
+                    self._files.remove(mark)
+            elif is_undone and self._call_off(it, note["token"], names):
+                continue
+            elif is_undone and not note["has_rows"]:
+                self.remove(it)
+            elif mark not in names:
+                self._files.publish(mark, b"")
+        if tables and _OLD_FILE_WITHOUT_ROWS in names:  # It does not say whose it is.
+            self._files.publish(_abandoned("old", cluster), b"")
+
+    def _call_off(self, number: int, token: str, names: list[str]) -> bool:
+        """Returns false if the save has finished."""
+        if (name := file_name(number, "json")) not in names:
+            self._files.publish(
+                name, encode_manifest({"token": token, "has_rows": False, "is_called_off": True})
+            )
+        return bool(self._about(number).get("is_called_off"))
+
+    def _remove_saves_without_rows(self, before: int) -> None:
         """Those that have followed the last save with rows, which has removed any before it."""
         names = self._files.names()
         for number in sorted((it for it in numbers(names, "begun|json") if it < before), reverse=True):
@@ -104,24 +142,38 @@ class SaveFolder:
             self._files.remove(_OLD_FILE_WITHOUT_ROWS)
 
     def remove(self, number: int) -> None:
-        gaps = self._gaps(self._about(number).get("token", "")).values()
-        for name in file_name(number, "json"), file_name(number, "pt"), *gaps, file_name(number, "begun"):
+        about, names = self._about(number), self._files.names()
+        checkpoint = None if about.get("tables_url") else about.get("checkpoint")
+        if checkpoint and file_name(number, f"rows-{checkpoint}") not in names:  # Version 0.3 wrote none.
+            self.note_rows(number, checkpoint)
+        marks = [it for it in names if re.fullmatch(rf"(gaps|abandoned)-{about.get('token')}(-\d+)?", it)]
+        for name in file_name(number, "json"), file_name(number, "pt"), *marks, file_name(number, "begun"):
             self._files.remove(name)
 
-    def read(self, number: int | None, needs_rows: bool) -> bytes | None:
-        """The dense state of a save, by default of the latest one that will do."""
+    def read(self, number: int | None, needs_rows: bool, cluster: int | None) -> tuple[int, bytes] | None:
+        """The number and dense state of a save, by default of the latest one that will do on ``cluster``."""
         names = self._files.names()
+
+        def is_abandoned(token: str) -> bool:
+            return _abandoned(token, None) in names or _abandoned(token, cluster) in names
+
         if number == OLD_NUMBER:
-            return self._read_checked(OLD_FILE)
+            return number, self._read_checked(OLD_FILE)
         if number is not None and number not in complete(names):
             path = f"{self.url}/{file_name(number, 'json')}"
             raise embank.FileMissing(f"{path} is missing. A later save may have replaced it.", path=path)
+        abandoned = []
         for it in reversed(complete(names)) if number is None else [number]:
             manifest = read_manifest(self._files, self.url, it)
             if manifest["has_rows"] or not (needs_rows or manifest.get("is_called_off")):
-                return self._read_checked(file_name(it, "pt"))
-        old = [OLD_FILE] if needs_rows else [_OLD_FILE_WITHOUT_ROWS, OLD_FILE]
-        return next((self._read_checked(it) for it in old if it in names and number is None), None)
+                if it == number or not is_abandoned(manifest["token"]):
+                    return it, self._read_checked(file_name(it, "pt"))
+                abandoned.append(it)
+        old = [OLD_FILE] if needs_rows or is_abandoned("old") else [_OLD_FILE_WITHOUT_ROWS, OLD_FILE]
+        left = [(OLD_NUMBER, it) for it in old if it in names and number is None]
+        # One that has ended during a roll-back may have replaced the save that the job went back to.
+        left += [(it, file_name(it, "pt")) for it in abandoned]
+        return (left[0][0], self._read_checked(left[0][1])) if left else None
 
     def read_gaps(self, token: str) -> int:
         """See ``_gaps``."""
@@ -145,6 +197,9 @@ class SaveFolder:
         """A save's manifest, or else what little its first file says."""
         with suppress(embank.FileMissing, embank.FileDamaged):
             return read_manifest(self._files, self.url, number)
+        return self._first_file(number)
+
+    def _first_file(self, number: int) -> dict[str, Any]:
         with suppress(embank.FileMissing, ValueError):
             return dict(json.loads(self._files.read(file_name(number, "begun"))))
         return {}
@@ -156,19 +211,44 @@ class SaveFolder:
                 self._files.remove(file_name(it, "begun"))
         names = self._files.names()
         others = {it: self._about(it) for it in sorted(numbers(names, "begun|pt|json") - {number})}
-        earlier = [it for it in complete(names) if it < number and others[it].get("has_rows", True)]
-        kept = earlier[::-1][: keep - 1]
-        for it in others.keys() - kept:
-            if it < number:
+        kept, wanted = {it: about for it, about in others.items() if it > number}, keep - 1
+        for it in sorted(others.keys() - kept.keys(), reverse=True):
+            is_standing = (
+                file_name(it, "json") in names and _abandoned(others[it].get("token", ""), None) not in names
+            )
+            if wanted and is_standing and others[it].get("has_rows", True):
+                kept[it] = others[it]
+                wanted -= "checkpoint" in others[it]  # One whose manifest was not read takes nobody's place.
+            else:
                 self.remove(it)
-        keeps_old = OLD_FILE in names and len(kept) < keep - 1
-        for name in {_OLD_FILE_WITHOUT_ROWS, *([] if keeps_old else [OLD_FILE, "gaps.json"])} & set(names):
+        if OLD_FILE in names and not wanted:
+            self._remove_old_save()
+        if _OLD_FILE_WITHOUT_ROWS in names:
+            self._files.remove(_OLD_FILE_WITHOUT_ROWS)
+        kept[number] = manifest
+        unread = [about for about in kept.values() if not ("checkpoint" in about or "is_called_off" in about)]
+        runs = {None, *(about.get("run") for about in kept.values())}
+        for name in (it for it in names if not (unread or run_of_note(it) in runs)):
             self._files.remove(name)
-        later = [it for it in others if it > number and others[it].get("has_rows", True)]
-        needed = [others[it] for it in kept + later]
-        if not (manifest["tables_url"] or keeps_old) and all("checkpoint" in it for it in needed):
-            checkpoints = [it["checkpoint"] for it in needed if not it["tables_url"]]
-            _native.remove_checkpoints(own_tables(self.url), manifest["checkpoint"], checkpoints)
+        if not (manifest["tables_url"] or any(about.get("has_rows", True) for about in unread)):
+            self._remove_rows(number, manifest["checkpoint"], kept.keys())
+
+    def _remove_old_save(self) -> None:
+        with suppress(embank.FileMissing, embank.FileDamaged):
+            if not (about := old_manifest(self._files, self.url))["tables_url"]:
+                self.note_rows(OLD_NUMBER, about["checkpoint"])
+        for name in OLD_FILE, "gaps.json":
+            self._files.remove(name)
+
+    def _remove_rows(self, number: int, checkpoint: int, kept: Collection[int]) -> None:
+        """Of the saves that have gone, and came before the one with this ``number`` and ``checkpoint``."""
+        notes = filter(None, map(_ROWS_NOTE.fullmatch, self._files.names()))
+        needless = {it[0]: int(it[2]) for it in notes if int(it[1]) < number and int(it[1]) not in kept}
+        url = own_tables(self.url)
+        _native.remove_checkpoints(url, checkpoint, list(set(range(checkpoint)) - set(needless.values())))
+        left = {it.id for it in embank.list_checkpoints(url)} if needless else ()  # A restore may hold one.
+        for name in (name for name, it in needless.items() if it not in left):
+            self._files.remove(name)
 
     def _read_checked(self, name: str) -> bytes:
         """The bytes of a file of ``torch.save``, whose checksums ``torch.load`` ignores."""
@@ -188,6 +268,11 @@ class SaveFolder:
         if problem:
             raise embank.FileDamaged(f"{path} is damaged: {problem}. Resume from another save.", path=path)
         return contents
+
+
+def _abandoned(token: str, cluster: int | None) -> str:
+    """The name of the file that keeps a save from being the latest, on one ``cluster`` or on all."""
+    return f"abandoned-{token}" if cluster is None else f"abandoned-{token}-{cluster}"
 
 
 def with_checksums(contents: Any) -> bytes:

@@ -19,6 +19,7 @@ from embank import Checkpoint, Client, Save, _saves
 from embank.torch import _gaps, _progress, _save_lock
 from embank.torch._cut import Cut
 from embank.torch._ownership import Notes
+from embank.torch._runs import run_at
 from embank.torch._save_folder import SaveFolder, with_checksums
 from embank.torch._table_checkpoint import reference_to, write_rows
 
@@ -50,6 +51,8 @@ class SaveWriter:
             self._has_number.set()
             if self._has_rows:
                 self._checkpoint = write_rows(self._cut, self._client, self._rows_url, not self._tables_url)
+                if not self._tables_url:
+                    self._folder.note_rows(self._number, self._checkpoint.id)
             else:
                 self._cut.transfers.check_tables(self._cut.needed)
             yield
@@ -65,6 +68,7 @@ class SaveWriter:
             "has_rows": self._has_rows,
             "tables_url": self._tables_url,
             "checkpoint": reference["checkpoint"],
+            "run": None if notes.moments.keys() <= set(notes.trained) else notes.run,  # Whose notes it needs.
         }
         try:
             if self._checkpoint and not self._tables_url:  # The earlier rows are about to go.
@@ -85,6 +89,7 @@ class SaveWriter:
 
     def go_to_background(self, notes: Notes) -> None:
         _IN_BACKGROUND[self._url] = self
+        run_at(self._client, self._url).is_being_saved = True
         _gaps.watch_gaps(self._client, notes.moments, self._url, self._token)
 
     def run_in_background(self, saved: dict[str, Any], notes: Notes) -> Save:
@@ -95,6 +100,7 @@ class SaveWriter:
             with _progress.reporting(count), self.begun():
                 return self.finish(saved, notes)
         finally:
+            run_at(self._client, self._url).is_being_saved = False
             self._cut.transfers.end_cut()
             del self._cut  # It has a connection for each shard.
             self._has_number.set()

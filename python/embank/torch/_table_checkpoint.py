@@ -16,7 +16,6 @@ from embank import (
     Checkpoint,
     CheckpointLocked,
     Client,
-    Moment,
     Table,
     TableInfo,
     UpdatesLost,
@@ -32,8 +31,9 @@ from embank.torch._job import (
     refuse_declared_jobs,
 )
 from embank.torch._moments import REPLACED, record_of
-from embank.torch._ownership import Notes, on_any_rank, to_roll_back
+from embank.torch._ownership import Notes, Ownership, on_any_rank
 from embank.torch._ranks import Ranks
+from embank.torch._runs import join_run, run_at
 from embank.torch._table_module import table_modules
 
 
@@ -79,7 +79,7 @@ def save_tables(
         checkpoint = ranks.on_first(lambda: write_rows(cut, banks[0].client, location, False))
         assert checkpoint is not None
         return reference_to(
-            checkpoint, location, Notes.take(banks, checkpoint.moments, cut.cluster, ranks), cut
+            checkpoint, location, Notes.take(banks, checkpoint.moments, cut.cluster, location, ranks), cut
         )
 
 
@@ -119,7 +119,8 @@ def restore_tables(
     The job goes on from the step that was saved, whether its optimizer is made before this call or after.
     Load the model's state dict afterwards, which checks that the rows are its own. Other workers of these
     tables, such as survivors of a crashed job, get an error. Other tables and their workers are left alone.
-    A table that the job only reads comes back only if the cluster has lost it.
+    A table that the job only reads comes back only if the cluster has lost it. A ``LightningModule`` that is
+    not being fitted only reads its tables, unless this program has trained them.
 
     A table's ``staleness``, ``retention`` and rate are the saved ones, unless this client has named others.
 
@@ -127,8 +128,8 @@ def restore_tables(
         model: Any module that holds ``embank.torch`` modules.
         saved: What :func:`save_tables` returned.
         trains: The names of the tables that this job trains. The others stay as they are, also when a state
-            dict is loaded afterwards. It is needed only if a table has changed that the job had not trained
-            by the time of the save.
+            dict is loaded afterwards. It is needed only if a table has changed that is frozen now, or that
+            the job is not known to have trained.
         group: The ranks that train together. By default, all of ``torch.distributed``.
 
     Raises:
@@ -139,7 +140,17 @@ def restore_tables(
     """
     banks, ranks = banks_of(model), Ranks(group, "restore_tables()")
     with ranks.in_step():
-        RollBack(banks, saved, Notes.read(saved, banks, ranks), trains, ranks).run(follows_repeats=True)
+        notes = Notes.read(saved, saved["url"], banks, ranks)
+        ownership = Ownership.find(notes, banks, trains, ranks, may_train=not _is_only_evaluated(model))
+        RollBack(banks, saved, notes, ownership, ranks).run(saved["url"], follows_repeats=True)
+
+
+def _is_only_evaluated(model: nn.Module) -> bool:
+    """Lightning calls the same hook to resume a fit, to test, and in ``load_from_checkpoint``."""
+    if not hasattr(model, "on_load_checkpoint") or getattr(model, "_fabric", True) is not None:
+        return False
+    trainer = getattr(model, "_trainer", None)
+    return trainer is None or bool(trainer.state.fn != "fit")
 
 
 class RollBack:
@@ -150,11 +161,12 @@ class RollBack:
         banks: Sequence[Bank],
         saved: Mapping[str, Any],
         notes: Notes,
-        trains: Collection[str] | None,
+        ownership: Ownership,
         ranks: Ranks,
         is_strict: bool = True,
     ) -> None:
-        self._banks, self._saved, self._notes, self._trains, self._ranks = banks, saved, notes, trains, ranks
+        self._banks, self._saved, self._notes, self._ranks = banks, saved, notes, ranks
+        self._ownership = ownership
         tables = self._tables = tables_of(banks)
         client, changes = tables[0].client, dict[str, dict[str, Any]]()
 
@@ -167,30 +179,33 @@ class RollBack:
                 )
 
         names = on_any_rank((it.name for it in tables), ranks)
-        found, moments = ranks.on_first(lambda: find_checkpoint(saved)) or ({}, {})
+        answer = ranks.on_first(lambda: find_checkpoint(saved))
+        assert answer is not None
+        found, checkpoint = answer
         names = [it for it in names if is_strict or it in found]
         if missing := [it for it in names if it not in found]:
             raise RowsMismatch(
                 f"checkpoint {saved['checkpoint']} in {saved['url']} lacks the tables {missing}. Open them "
                 f"as they were saved: it has {sorted(found)}. If they are new, resume with strict=False."
             )
-        own, is_told = notes.own(banks, trains, ranks), trains is not None
-        wanted = self._moments = {it: moments[it] for it in names}
-        self.names = ranks.on_first(lambda: to_roll_back(client, wanted, own, notes.cluster, is_told)) or []
+        self._moments = {it: checkpoint.moments[it] for it in names}
+        self.names = ranks.on_first(lambda: ownership.to_roll_back(client, names, checkpoint, notes)) or []
         ranks.on_all(check)
         self._settings: dict[str, dict[str, Any]] = {}
         for theirs in ranks.gather({name: it for name, it in changes.items() if it}):
             for name, settings in theirs.items():
                 self._settings.setdefault(name, {}).update(settings)
 
-    def run(self, *, follows_repeats: bool = False) -> None:
-        """Unless it ``follows_repeats``, another's roll-back to the same save shuts this job out."""
+    def run(self, url: str, *, follows_repeats: bool = False) -> None:
+        """Unless it ``follows_repeats``, another's roll-back to this save at ``url`` shuts this job out."""
         ranks, client = self._ranks, self._tables[0].client
 
         def flush() -> None:
             """Updates that were left in a cache would be reported as lost at the next step."""
             with suppress(UpdatesLost, *REPLACED):
-                client.flush(self._tables)
+                client.flush([it for it in self._tables if it.name in self.names])
+            with suppress(*REPLACED):  # Nothing makes up for a loss in the tables that stay.
+                client.flush([it for it in self._tables if it.name not in self.names])
 
         def restore() -> None:
             if self.names:
@@ -211,29 +226,35 @@ class RollBack:
             ranks.on_first(restore)
             end_jobs_of_other_models(self._tables, ranks)
             ranks.on_all(keep_named_rates)
-            go_on_from(self._banks, self._saved, self._notes, self._trains, ranks)
+            go_on_from(self._banks, self._saved, url, self._notes, self._ownership, ranks)
         for table in self._tables:
             record_of(table).restored_at = self._moments.get(table.name)
+            record_of(table).is_own = table.name in self._ownership.own
 
 
-def find_checkpoint(saved: Mapping[str, Any]) -> tuple[dict[str, TableInfo], dict[str, Moment]]:
+def find_checkpoint(saved: Mapping[str, Any]) -> tuple[dict[str, TableInfo], Checkpoint]:
     """The tables of the checkpoint that :func:`save_tables` named. Raises unless it is still there."""
     url, wanted = saved["url"], saved["checkpoint"]
     summary, tables = _native.checkpoint_tables(url, _checkpoints.check_id(wanted) or 0)
     if _details(checkpoint := _checkpoints.parse(summary)) != saved["details"].partition(";")[0]:
         raise RowsMismatch(f"checkpoint {wanted} in {url} was replaced after the model was saved")
-    return {it.name: it for it in tables}, checkpoint.moments
+    return {it.name: it for it in tables}, checkpoint
 
 
 def go_on_from(
     banks: Sequence[Bank],
     saved: Mapping[str, Any],
+    url: str,
     notes: Notes,
-    trains: Collection[str] | None,
+    ownership: Ownership,
     ranks: Ranks,
 ) -> None:
-    """Takes the tables as they are now for those of the save. Every rank calls it, between two jobs."""
-    own, is_told = notes.own(banks, trains, ranks), trains is not None
+    """Takes the tables as they are now for those of the save. Every rank calls it, between two jobs.
+
+    What the save's job has trained passes only to later saves at the same ``url``.
+    """
+    run_id = notes.run or run_at(banks[0].client, url).id
+    join_run(tables_of(banks), url, run_id, ownership.own.intersection(notes.trained), ranks)
     moments = frozenset([*notes.moments.values(), *notes.aliases])
 
     def reopen() -> None:
@@ -242,10 +263,12 @@ def go_on_from(
                 table.reopen()
         for table in tables_of(banks):
             record = record_of(table)
-            if is_told or table.name not in notes.to_be_trained:
-                record.is_own = table.name in own
-            record.is_spared = is_told and table.name not in own
-            record.resumed, record.restored_at, record.named = moments, None, set()
+            if ownership.is_told or table.name not in ownership.own:
+                record.is_own = table.name in ownership.own
+            record.is_spared = ownership.is_told and table.name not in ownership.own
+            is_saved = not notes.moments or table.name in notes.moments  # A save of 0.2 lists none.
+            record.resumed = moments if is_saved else frozenset()
+            record.restored_at, record.named = None, set()
         for bank in banks:
             bank.first_step = saved.get("step", 0)
             bank.saved.has_stale_state = bank.saved.was_loaded = False

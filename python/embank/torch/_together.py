@@ -44,8 +44,11 @@ def change_on_ranks(changes: Changes, membership: Membership, ranks: Ranks) -> N
     ranks.on_all(rejoin)
 
 
-def change_in_declared_job(changes: Changes, job: Job, what: str) -> None:
-    """Every trainer calls it for the same tables. They have no process group, so they meet in empty steps."""
+def change_in_declared_job(changes: Changes, job: Job, what: str, check: Callable[[], object] = bool) -> None:
+    """Every trainer calls it for the same tables. They have no process group, so they meet in empty steps.
+
+    Each may ``check`` the drained tables first. If one raises, nothing is changed.
+    """
     if job.hosts > 1 and not job.synchronous:
         raise ValueError(
             f"the hosts of the job {job.name!r} run freely, so gradients that they hold for "
@@ -58,6 +61,7 @@ def change_in_declared_job(changes: Changes, job: Job, what: str) -> None:
         job.drain()
 
     job.drain()
+    check()
     meet()
     try:
         for action in changes.values() if job.host == job.trainer == 0 else ():
