@@ -27,6 +27,9 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [Under torchft, two sets of seats could have one term](torch/torchft-terms-were-not-unique.md)
 - [Under torchft, a new host could keep its first dense weights](torch/torchft-healing-was-left-out.md)
 - [Under torchft, one host's scheduler, second optimizer or death ended sound hosts](torch/torchft-newcomer-ends-the-job.md)
+- [After one error of the loader, `prefetch` ended the epoch](torch/prefetch-ends-at-a-bad-batch.md)
+- [`prefetch` made Accelerate cut the wrong batch](torch/prefetch-ends-accelerates-loader-early.md)
+- [An unfinished `prefetch` kept every batch of another loop](torch/idle-prefetch-keeps-batches.md)
 - [A row under a lease decayed twice for one step if hosts prefetched differently](torch/uneven-prefetch-decays-twice.md)
 - [`weight_decay` on a table's own group was ignored](torch/weight-decay-on-a-tables-group.md)
 

@@ -2,7 +2,6 @@
 
 import copy
 import gc
-from types import SimpleNamespace
 
 import pytest
 import torch
@@ -284,12 +283,6 @@ def test_two_tables_cannot_share_one_gradient(make_table):
     one(ONE).sum().backward()
     with pytest.raises(embank.torch.WeightError, match="clone"):
         other.weight.grad = one.weight.grad
-
-
-def test_prefetching_refuses_a_loader_whose_last_batch_ends_an_accumulation(model):
-    loader = SimpleNamespace(gradient_state=SimpleNamespace(num_steps=4, sync_with_dataloader=True))
-    with pytest.raises(ValueError, match="sync_with_dataloader=False"):
-        embank.torch.prefetch(loader, model)
 
 
 def test_modules_share_a_compiled_graph_and_each_trains_its_own_table(make_table, device):

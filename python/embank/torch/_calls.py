@@ -15,6 +15,7 @@ from embank.torch._autograd import Wanted, attach
 from embank.torch._kernels import Form
 from embank.torch._lookup import Asked, Call, fetch
 from embank.torch._pooling import form_of_offsets
+from embank.torch._trainer import Trainer
 
 if TYPE_CHECKING:
     from embank.torch._table_module import TableModule
@@ -26,6 +27,8 @@ MAX_BATCHES_AHEAD = 32
 # Reentrant activation checkpointing runs its first pass without a graph that could keep the rows.
 _CALLS_KEPT_WITHOUT_GRAPH = 8
 _DEAD_CALLS_KEPT = 64
+# Several optimizers may step on one batch. After more steps than this, a watch's loop was left unfinished.
+_STEPS_WATCHED = 16
 _new_wanted = partial(tuple.__new__, Wanted)  # Its own constructor runs in Python.
 
 
@@ -42,12 +45,15 @@ class Watch:
         """It takes the place of any that `owner` has on this thread. ``groups`` has the expected calls."""
         self._modules, self.groups, self._only_training = modules, groups, only_training
         self._watchers, self._owner = WATCHERS.by_id, id(owner)
+        self._last_step = Trainer.steps + _STEPS_WATCHED
         self.calls: list[Request] = []
         self.in_train_mode: set[TableModule] = set()
         """The modules that were so at the first of the calls."""
         self._watchers[self._owner] = self
 
     def note(self, request: Request, training: bool) -> None:
+        if Trainer.steps > self._last_step:
+            return
         if request[0]._key in self._modules and (training or not self._only_training):
             if not self.calls:
                 self.in_train_mode = {it for it in self._modules.values() if it.training}

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import sys
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
@@ -39,6 +40,8 @@ def prefetch(
 ) -> Iterable[T]:
     """Yields ``loader``'s batches unchanged, having asked for the rows of the next ones.
 
+    An exception of the loader's comes in its place among the batches, and the loop may go on after it.
+
     Ids are found inside any tuples, lists, dictionaries and dataclasses, and among the features of a
     ``KeyedJaggedTensor``. Under ``torch.compile``, all tables share one exchange with each server only if
     their batches are prefetched.
@@ -64,12 +67,6 @@ def prefetch(
         raise ValueError(f"depth must be from 0 to {_MAX_DEPTH}, not {depth}")
     if batches_per_step < 1:
         raise ValueError(f"batches_per_step must be at least 1, not {batches_per_step}")
-    accumulation: Any = getattr(loader, "gradient_state", None)
-    if getattr(accumulation, "num_steps", 1) > 1 and accumulation.sync_with_dataloader:
-        raise ValueError(
-            "this loader of Accelerate's ends an accumulation when its last batch is taken, which prefetch "
-            "does early. Give its GradientAccumulationPlugin sync_with_dataloader=False."
-        )
     if isinstance(inputs, nn.Module):
         return _wrap(loader, _Prefetcher[T](table_modules(inputs), {}, depth, batches_per_step))
     if not isinstance(inputs, Mapping) or not all(isinstance(key, TableModule) for key in inputs):
@@ -83,7 +80,7 @@ def _wrap(loader: Iterable[T], prefetcher: _Prefetcher[T]) -> Iterable[T]:
 
     def iterate(self: Any) -> Iterator[T]:
         # A loader may be its own iterator, and `iter` of that would lead back here.
-        yield from prefetcher.iterate(map(next, repeat(plain.__iter__(self))))
+        return prefetcher.iterate(map(next, repeat(plain.__iter__(self))), self)
 
     def delete(self: Any) -> None:
         if vars(self) is not vars(loader) and hasattr(plain, "__del__"):  # The loader cleans up for itself.
@@ -114,7 +111,7 @@ class Prefetching(Generic[T]):
         self.loader, self._prefetcher = loader, prefetcher
 
     def __iter__(self) -> Iterator[T]:
-        return self._prefetcher.iterate(self.loader)
+        return self._prefetcher.iterate(map(next, repeat(iter(self.loader))), self.loader)
 
     def __len__(self) -> int:
         return len(self.loader)  # type: ignore[arg-type]
@@ -138,22 +135,8 @@ class _Prefetcher(Generic[T]):
         self._batches_ahead = min(depth * batches_per_step, MAX_BATCHES_AHEAD)
         self._batches_per_step = batches_per_step
 
-    def iterate(self, batches: Iterable[T]) -> Iterator[T]:
-        if not self._batches_ahead:
-            yield from batches
-            return
-        ahead: deque[_Ahead[T]] = deque()
-        place = _Place({it._key: it for it in self._modules})
-        for batch in batches:
-            ahead.append(_Ahead(batch, Untouched(batch)))
-            self._find_ids(ahead, place)
-            if len(ahead) > self._batches_ahead:
-                self._announce(ahead, place)
-                yield from self._use(ahead.popleft(), ahead, place)
-        while ahead:
-            self._find_ids(ahead, place)
-            self._announce(ahead, place)
-            yield from self._use(ahead.popleft(), ahead, place)
+    def iterate(self, batches: Iterator[T], loader: object) -> Iterator[T]:
+        return _Epoch(self, batches, loader) if self._batches_ahead else batches
 
     def _find_ids(self, batches: Iterable[_Ahead[T]], place: _Place) -> None:
         """Batches that were taken before the first step have to wait for what that shows."""
@@ -162,10 +145,12 @@ class _Prefetcher(Generic[T]):
         if place.job is None and job_of(self._modules):
             return
         wanted = place.training or {it for it in self._modules if it._is_training_call()}
-        for ahead in (it for it in batches if not it.calls):
+        for ahead in (it for it in batches if not (it.calls or it.is_unreadable)):
+            ahead.is_unreadable = True  # If one of the user's functions raises, it does so once.
             inputs = ((module, select) for module, select in self._inputs.items() if module in wanted)
             given = [(module, module._ask(select(ahead.batch)), None) for module, select in inputs]
             guessed = given or self._guesser.guess(ahead.batch, ahead.is_untouched.arrays)
+            ahead.is_unreadable = False
             if found := [it for it in guessed if it[0] in wanted]:
                 ahead.modules, ahead.calls = [it[0] for it in found], new_calls(found)
 
@@ -212,6 +197,60 @@ class _Prefetcher(Generic[T]):
             it.is_untouched = Untouched(it.batch)
 
 
+class _Epoch(Generic[T]):
+    """One pass over a loader. An exception would end a generator, and lose the batches that it has taken."""
+
+    def __init__(self, prefetcher: _Prefetcher[T], batches: Iterator[T], loader: object) -> None:
+        self._prefetcher, self._batches = prefetcher, batches
+        self._ahead: deque[_Ahead[T]] = deque()
+        self._place = _Place({it._key: it for it in prefetcher._modules})
+        self._in_use: Iterator[T] = iter(())
+        self._raised: list[Exception] = []
+        """What the loader has raised after the batches that are ahead, be it only ``StopIteration``."""
+        self._accelerate = getattr(loader, "gradient_state", None)
+        if self._accelerate is None and (module := sys.modules.get("accelerate.state")):
+            self._accelerate = module.GradientState()  # Its loader may be inside another wrapper.
+        self._ending: Any = None
+        """Accelerate's loader, if its last batch is among those that are ahead."""
+
+    def __iter__(self) -> Iterator[T]:
+        return self
+
+    def __next__(self) -> T:
+        prefetcher, ahead, place = self._prefetcher, self._ahead, self._place
+        next(self._in_use, None)
+        while len(ahead) <= prefetcher._batches_ahead and not self._raised and self._ending is None:
+            self._take()
+        if not ahead:
+            raise self._raised.pop()
+        prefetcher._find_ids(ahead, place)
+        prefetcher._announce(ahead, place)
+        self._in_use = prefetcher._use(ahead.popleft(), ahead, place)
+        if self._ending is not None and not ahead:
+            self._ending.end_of_dataloader, self._ending = True, None
+        return next(self._in_use)
+
+    def close(self) -> None:
+        """Ends the pass early, as for a generator."""
+        self._in_use, self._batches, self._raised, self._ending = iter(()), iter(()), [], None
+        self._ahead.clear()
+
+    def _take(self) -> None:
+        outer = self._loader_at_its_end()
+        try:
+            batch = next(self._batches)
+        except Exception as error:
+            return self._raised.append(error)
+        self._ahead.append(_Ahead(batch, Untouched(batch)))
+        if (ending := self._loader_at_its_end()) is not None and ending is not outer:
+            ending.end_of_dataloader, self._ending = False, ending
+
+    def _loader_at_its_end(self) -> Any:
+        """Accelerate cuts off padding and ends an accumulation by this flag, so it waits for its batch."""
+        loader = getattr(self._accelerate, "active_dataloader", self._accelerate)
+        return loader if getattr(loader, "end_of_dataloader", False) else None
+
+
 @dataclass
 class _Ahead(Generic[T]):
     """A batch that has been taken from the loader early."""
@@ -221,6 +260,7 @@ class _Ahead(Generic[T]):
     modules: list[TableModule] = field(default_factory=list)
     calls: list[Call] = field(default_factory=list)
     """Those that it is expected to lead to, with their ``modules``."""
+    is_unreadable: bool = False
     announced_for: tuple[str, int | None, int] | None = None
     """The job's name and term, and the step. Without a job, a batch is announced just once."""
 
