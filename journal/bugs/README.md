@@ -518,3 +518,9 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [The audit missed three planted bugs](testing/audit-missed-planted-bugs.md)
 - [`make fuzz-row_file` stopped at its first input](testing/row-file-fuzzer-never-ran.md)
 - [A test's rank could abort as it exited](testing/test-ranks-aborted-at-exit.md)
+
+## TorchRec's checkpoints
+
+- [A kill between `rows.save` and the script's own save left no checkpoint](torch/kill-between-torchrecs-two-saves.md)
+- [An export lacked the rows' optimizer state under a wrapped optimizer](torch/export-under-a-wrapper-lacked-the-state.md)
+- [A script with a warm-up could not resume](torch/resume-under-a-warm-up-was-refused.md)

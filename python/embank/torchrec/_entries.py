@@ -59,6 +59,10 @@ class Entries:
             [self.awaited[table]] = source.moments.values()
         self.was_loaded = True
 
+    def unresumed(self) -> set[str]:
+        """The awaited moments that are not those of the save which was resumed."""
+        return {saved for table, saved in self.awaited.items() if not record_of(table).has_resumed(saved)}
+
     def check(self) -> None:
         for (table, saved), now in zip(self.awaited.items(), moments_of(list(self.awaited)), strict=True):
             record = record_of(table)

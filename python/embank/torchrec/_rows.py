@@ -12,14 +12,14 @@ from typing import Any, Literal
 from torch import nn
 
 import embank.torch
-from embank import Client, Job, Staleness, Table
+from embank import Client, Job, Save, Staleness, Table
 from embank._config import Init, Storage
 from embank.torch._cut import between_jobs
 from embank.torch._errors import RowsMismatch, WeightError
 from embank.torch._moments import record_of
 from embank.torch._ranks import Ranks
 from embank.torch._table_checkpoint import banks_of
-from embank.torchrec import _moving
+from embank.torchrec import _moving, _saves
 from embank.torchrec._creating import Maker
 from embank.torchrec._entries import Entries
 from embank.torchrec._optimizer_state import TableState
@@ -92,6 +92,8 @@ class Rows(nn.Module):
         self._maker = Maker(client, self._include, prefix, init, staleness, storage, if_exists, unbounded)
         self.collections = nn.ModuleDict()
         self._awaits_optimizer = False
+        self._restored: tuple[str, Callable[[Save], object]] | None = None
+        """The place of the last restore, and how to repeat it with another save, until the rows are used."""
         self._remotes: dict[str, Remote] = {}
         self._steps, self._entries = Steps(self.collections), Entries()
 
@@ -123,8 +125,9 @@ class Rows(nn.Module):
     def save(self, folder: str | os.PathLike[str], **options: Any) -> Any:
         """Saves the rows and their optimizer state in ``folder/embank``.
 
-        Call it before or after the script's own save of the same step. The ``options`` and the result are
-        those of :func:`embank.torch.save`, but it always drains.
+        Call it before the script's own save of the same step. In a folder that is used again, the script's
+        earlier checkpoint is in force until then, so its rows stay too: ``keep`` is 2 by default. The other
+        ``options`` and the result are those of :func:`embank.torch.save`, but it always drains.
         """
         if not options.get("drain", True):
             raise ValueError(
@@ -133,15 +136,20 @@ class Rows(nn.Module):
         self._steps.finish()
         if not options.get("tables", True):  # Any other save drains by itself.
             self.drain()
-        self._entries.check()
+        self._match_load()
         if not self._remotes:
             return None
+        self._steps.ranks.on_first(lambda: _saves.warn_if_late(_inside(folder), self.tables))
+        options = {"keep": 2} | options
         return embank.torch.save(_inside(folder), {"rows": self}, group=self._steps.ranks.group, **options)
 
     def restore(
         self, folder: str | os.PathLike[str], *, optimizer_state: bool | None = None, **options: Any
     ) -> embank.torch.Saved | None:
         """Rolls the rows back to what :meth:`save` wrote, before or after the script's own load.
+
+        It takes the folder's latest save. If the checkpoint that the script loads belongs with another save
+        there, as after a kill between the two, the rows go back to that one before they are next used.
 
         If ``folder`` holds a checkpoint of plain TorchRec, it imports the rows from there, and must come
         before the load. The ``options`` and the result are those of :func:`embank.torch.resume`.
@@ -151,17 +159,25 @@ class Rows(nn.Module):
         """
         self._steps.abandon()
         self._entries.imported.clear()
+        self._restored = None
         if not self._remotes:
             return None
         options = {"tables": "roll back", "group": self._steps.ranks.group} | options
         with_state = [it for it in self.tables if not isinstance(it.optimizer, embank.Sgd)]
-        if (saved := embank.torch.resume(_inside(folder), {"rows": self}, **options)) is None:
+
+        def resume(source: str | Save) -> embank.torch.Saved | None:
+            saved = embank.torch.resume(source, {"rows": self}, **options)
+            if saved and optimizer_state is False:
+                with between_jobs(banks_of(self)):
+                    self._steps.ranks.on_first(lambda: list(map(Table.reset_state, with_state)))
+                    for table in with_state:
+                        table.reopen()
+            return saved
+
+        if saved := resume(_inside(folder)):
+            self._restored = _inside(folder), resume
+        else:
             self.import_from(folder, optimizer_state=optimizer_state is not False)
-        elif optimizer_state is False:
-            with between_jobs(banks_of(self)):
-                self._steps.ranks.on_first(lambda: list(map(Table.reset_state, with_state)))
-                for table in with_state:
-                    table.reopen()
         self._entries.was_loaded = True
         self._awaits_optimizer = optimizer_state is None and bool(with_state)
         return saved
@@ -283,9 +299,18 @@ class Rows(nn.Module):
             raise ValueError("TorchRec cannot hold the ids of unbounded tables. Use Client.export_parts.")
         self._before_use(is_training=False)
 
-    def _before_use(self, is_training: bool) -> None:
+    def _match_load(self) -> None:
+        """Makes sure that the rows are those which belong with the state dict that was loaded."""
         if self._entries.awaited:
+            if self._restored and (wanted := self._entries.unresumed()):
+                url, resume = self._restored
+                if save := self._steps.ranks.on_first(lambda: _saves.naming(url, wanted)):
+                    resume(save)
             self._entries.check()
+        self._restored = None
+
+    def _before_use(self, is_training: bool) -> None:
+        self._match_load()
         self._entries.imported.clear()
         if not is_training:
             return self._steps.drain()

@@ -1,0 +1,35 @@
+"""Pairs the saves of rows in a folder with the script's own checkpoint, which is committed apart."""
+
+from __future__ import annotations
+
+import io
+import warnings
+from collections.abc import Sequence
+
+import torch
+
+import embank
+from embank import Save, Table
+from embank.torch._moments import record_of
+from embank.torch._save_folder import SaveFolder
+
+
+def naming(url: str, moments: set[str]) -> Save | None:
+    """The latest save whose notes have all these moments."""
+    for save in reversed(embank.saves(url)):
+        if found := SaveFolder(save.url).read(save.id, False, None):
+            details = torch.load(io.BytesIO(found[1]), weights_only=True)["tables"]["details"]
+            if all(it in details for it in moments):
+                return save
+    return None
+
+
+def warn_if_late(url: str, tables: Sequence[Table]) -> None:
+    """Nothing can make up for a checkpoint that replaces the earlier one before its rows are saved."""
+    if any(record_of(it).named for it in tables) and embank.saves(url):
+        warnings.warn(
+            f"the model's state dict was saved before its rows, and {url} has an earlier save. If the script "
+            "has already replaced that checkpoint, a kill now leaves none that loads. Call rows.save first.",
+            RuntimeWarning,
+            stacklevel=2,
+        )

@@ -1,0 +1,61 @@
+"""A script that keeps one checkpoint may die between the rows' save and its own, any number of times."""
+
+import pytest
+import torch
+import torch.distributed as dist
+import torch.distributed.checkpoint as dcp
+from pair import Job, assert_close, is_large, on_ranks
+
+import embank
+from embank.torchrec import Rows
+from harness import Cluster
+
+
+def new_job(client):
+    return Job(Rows(client, is_large, staleness=embank.Staleness(slack=0)))
+
+
+def first_run(client, folder):
+    (job := new_job(client)).train(1)
+    job.rows.save(folder / "run")
+    dcp.save({"model": job.model}, checkpoint_id=folder / "run")
+    torch.save((job.train(2), job.weights()), folder / f"expected-{dist.get_rank()}")
+    job.rows.save(folder / "run")
+
+
+def restart(client, folder, order):
+    job, place = new_job(client), folder / "run"
+    for call in ["rows", "others"][::order]:
+        job.rows.restore(place) if call == "rows" else dcp.load({"model": job.model}, checkpoint_id=place)
+    assert_close((job.train(2), job.weights()), torch.load(folder / f"expected-{dist.get_rank()}"))
+    job.rows.save(place)
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_a_restart_gets_the_rows_of_the_checkpoint_in_force(own_cluster, tmp_path, ranks):
+    on_ranks(ranks, first_run, own_cluster, tmp_path)
+    for order in 1, -1, 1:
+        on_ranks(ranks, restart, own_cluster, tmp_path, order)
+
+
+def save_the_rows_last(client, folder):
+    job = new_job(client)
+
+    def train_and_save():
+        job.train(1)
+        dcp.save({"model": job.model}, checkpoint_id=folder / "run")
+        job.rows.save(folder / "run")
+
+    train_and_save()
+    with pytest.warns(RuntimeWarning, match=r"Call rows\.save first"):
+        train_and_save()
+
+
+def test_replacing_a_checkpoint_before_its_rows_are_saved_warns(own_cluster, tmp_path):
+    on_ranks(1, save_the_rows_last, own_cluster, tmp_path)
+
+
+@pytest.fixture
+def own_cluster(tmp_path):
+    with Cluster(tmp_path / "cluster") as cluster:
+        yield cluster
