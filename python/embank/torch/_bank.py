@@ -103,8 +103,8 @@ class Bank:
     def before_use(self) -> None:
         if self.is_superseded:
             raise WeightError(
-                f"a later convert has given the table {self.names[0]!r} to another model. To use both "
-                "models, give each its own `prefix`. If they are meant to share their rows, convert the "
+                f"a later convert or Rows has given the table {self.names[0]!r} to another model. To use "
+                "both models, give each its own `prefix`. If they are meant to share their rows, convert the "
                 "second inside `with embank.torch.accept_current_rows():`."
             )
 

@@ -2,11 +2,9 @@
 
 from __future__ import annotations
 
-import gc
 import sys
 import warnings
 from collections.abc import Callable
-from contextlib import suppress
 from dataclasses import replace
 from typing import Any, Literal, TypeVar
 
@@ -18,7 +16,7 @@ import embank
 from embank import Client, Staleness
 from embank._config import Init, Optimizer, Storage
 from embank.torch._bank import UNBOUNDED, Bank
-from embank.torch._converted import Converted, convert_in_place
+from embank.torch._converted import convert_in_place
 from embank.torch._convertible import find_tables
 from embank.torch._creating import NewTable, create_tables
 from embank.torch._errors import is_accepting
@@ -27,7 +25,7 @@ from embank.torch._loading import add_load_hooks
 from embank.torch._ranks import Ranks
 from embank.torch._replaced import follow_torchrec
 from embank.torch._state_dict import keep_last_rows
-from embank.torch._table_module import identity, live_modules
+from embank.torch._takeover import taking_over
 
 M = TypeVar("M", bound=nn.Module)
 
@@ -122,26 +120,22 @@ def convert(
     ours = _names_to_create(ranks, weights)
     if isinstance(optimizer, embank.Adam) and not step_all_rows:
         _warn_of_lazy_adam(weights)
-    earlier = [] if is_accepting() else _earlier_users(client, weights, if_exists)
     taken = set() if is_accepting() and if_exists != "replace" else {it.name for it in weights}
     ranks.on_all(lambda: keep_last_rows(client, lambda it: it.height != UNBOUNDED and it.names[0] in taken))
     client._before_close.add(keep_last_rows)
-    if if_exists == "replace":
-        ranks.on_all(lambda: _flush_existing(client, weights))
 
     is_dense_adam = isinstance(optimizer, embank.Adam) and step_all_rows
     rule = replace(optimizer, corrects_eps=True) if is_dense_adam else optimizer  # type: ignore[type-var]
     settings = rule, init, staleness, storage, if_exists
-    ranks.on_all(lambda: create_tables(client, [it for it in weights if it.name in ours], *settings))
+    own, given = [it for it in weights if it.name in ours], {"staleness": staleness, "storage": storage}
     device = next((it.device for it in model.parameters() if not it.is_meta), torch.device("cpu"))
-    given = {"staleness": staleness, "storage": storage}
-    tables = client.table_many(
-        {it.name: {"dim": it.parameter.shape[1], "optimizer": it.optimizer, **given} for it in weights}
-    )
-    if step_all_rows:
-        _warn_of_sparse_eps(tables)
-    for module in earlier:
-        module._banks[0].is_superseded = True
+    with taking_over(client, {it.name for it in weights}, if_exists, ranks):
+        ranks.on_all(lambda: _warn_of_other_rows(create_tables(client, own, *settings)))
+        tables = client.table_many(
+            {it.name: {"dim": it.parameter.shape[1], "optimizer": it.optimizer, **given} for it in weights}
+        )
+        if step_all_rows:
+            _warn_of_sparse_eps(tables)
     for weight, table in zip(weights, tables, strict=True):
         if init is not None:
             table._named["init"] = init
@@ -179,6 +173,16 @@ def _refuse_large(weights: list[NewTable], small_table_bytes: int) -> None:
         )
 
 
+def _warn_of_other_rows(names: list[str]) -> None:
+    for name in names:
+        warnings.warn(
+            f"the table {name!r} exists, so the model gets its rows and not the module's weights. "
+            'Pass if_exists="keep" if the job is carrying on, "replace" to start afresh, or another prefix.',
+            RuntimeWarning,
+            stacklevel=5,
+        )
+
+
 def _warn_of_lazy_adam(weights: list[NewTable]) -> None:
     """A module without ``sparse=True`` cannot have been trained by ``SparseAdam``."""
     dense = [it.name for it in weights if it.parameter.requires_grad and not it.modules[0].sparse]
@@ -203,32 +207,3 @@ def _warn_of_sparse_eps(tables: list[embank.Table]) -> None:
             RuntimeWarning,
             stacklevel=3,
         )
-
-
-def _earlier_users(client: Client, weights: list[NewTable], if_exists: str) -> list[Converted]:
-    """The modules that were converted to these tables before. Two models must not train one by accident."""
-    wanted = {(client, it.name) for it in weights}
-
-    def find() -> list[Converted]:
-        converted = (
-            it for it in live_modules() if isinstance(it, Converted) and not it._banks[0].is_superseded
-        )
-        return [it for it in converted if identity(it.tables[0]) in wanted]
-
-    if if_exists == "warn" and find():
-        gc.collect()  # A model that nobody can use any more deserves no warning.
-        if names := sorted({it.tables[0].name for it in find()}):
-            warnings.warn(
-                f"another model was converted to the tables {names} on this client, and will raise from now "
-                "on. To use both, give each its own `prefix`. To drop the other, pass if_exists.",
-                RuntimeWarning,
-                stacklevel=3,
-            )
-    return find()
-
-
-def _flush_existing(client: Client, weights: list[NewTable]) -> None:
-    """Updates that are still buffered when their table is replaced would later be reported as lost."""
-    names = {it.name for it in weights} & {it.name for it in client.tables()}
-    with suppress(embank.TableDropped):  # Another worker is replacing it too.
-        client.flush([client.table(name) for name in names])

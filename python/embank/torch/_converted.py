@@ -41,7 +41,7 @@ class Converted(TableModule):
     _options: tuple[object, ...]
     _plain_class: type[nn.Module]
     _plain_attributes: set[str]
-    _follows_padding = True
+    _follows_padding = _names_its_tables = True
     _followed_through: object = None
     """The table's handle when the padding was last looked at. Reopening the table gives it another."""
     _has_checked_memory = False

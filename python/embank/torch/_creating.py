@@ -45,8 +45,12 @@ def create_tables(
     staleness: Staleness | None,
     storage: Storage | None,
     if_exists: str,
-) -> None:
-    """Imports many tables at once, since each import takes two changes of the cluster's catalog."""
+) -> list[str]:
+    """Imports many tables at once, since each import takes two changes of the cluster's catalog.
+
+    Under ``"warn"`` it returns the names of those that exist with other rows than it would have made.
+    """
+    used = []
     listed, overwrite = {it.name: it for it in client.tables()}, if_exists == "replace"
 
     def info_of(it: NewTable) -> TableInfo:
@@ -81,13 +85,8 @@ def create_tables(
                 stacklevel=5,
             )
         if if_exists == "warn" and not _is_untouched(table, it.parameter):
-            warnings.warn(
-                f"the table {it.name!r} exists, so the model gets its rows and not the module's weights. "
-                'Pass if_exists="keep" if the job is carrying on, "replace" to start afresh, or another '
-                "prefix.",
-                RuntimeWarning,
-                stacklevel=5,
-            )
+            used.append(it.name)
+    return used
 
 
 def _is_same_distribution(one: Init, other: Init) -> bool:

@@ -44,6 +44,8 @@ class Cut:
                 _await_updates(tables, drain)
             for bank in (it for it in banks if it.saved.awaited is not None):
                 bank.saved.before_lookup(bank)
+            for check in dict.fromkeys(it.saved.before_cut for it in banks if it.saved.before_cut):
+                check()
             step = max([it.first_step for it in banks] + [job.next_step for job in _jobs_of(tables)])
             for name, opened in ((it.name, it._open()) for it in tables):
                 generation = opened.generation()

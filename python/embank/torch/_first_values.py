@@ -7,6 +7,7 @@ from typing import Any
 
 import torch
 from torch import Tensor, nn
+from torch.overrides import TorchFunctionMode
 from torch.utils._python_dispatch import TorchDispatchMode
 
 from embank._config import Init, Normal, Uniform, Zeros
@@ -22,7 +23,7 @@ def traced_init(fill: Callable[[Tensor], object], module: nn.Embedding | nn.Embe
     weight = module.weight if module.weight.is_meta else torch.empty(module.weight.shape, device="meta")
     trace = _Trace(weight, module.padding_idx)
     try:
-        with torch.no_grad(), trace:
+        with torch.no_grad(), _AsIfReal(), trace:
             fill(weight)
     except Exception:  # Also if it needs the tensor's memory, as to assign pretrained vectors.
         return None
@@ -31,6 +32,16 @@ def traced_init(fill: Callable[[Tensor], object], module: nn.Embedding | nn.Embe
 
 class _Unknown(Exception):
     """Raised in place of an operation, which might otherwise allocate the whole table."""
+
+
+class _AsIfReal(TorchFunctionMode):
+    """Initialisers such as ``trunc_normal_`` return at once for a tensor that admits to having no memory."""
+
+    def __torch_function__(self, call: Any, _types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        asked = getattr(call, "__self__", None)
+        if asked is Tensor.is_meta:
+            return False
+        return torch.device("cpu") if asked is Tensor.device else call(*args, **(kwargs or {}))
 
 
 class _Trace(TorchDispatchMode):

@@ -23,6 +23,8 @@ class BankRecord:
     """A value that was copied into a state dict's entry, and that the table can get only by a restore."""
     check: Callable[[Bank], None] | None = None
     """Has to pass before the rows are used again."""
+    before_cut: Callable[[], None] | None = None
+    """Raises if the rows do not belong with what the model has loaded, before each save or version."""
     state: object = None
     """Stands for the rows' optimizer state. The first step makes one, and each reset another."""
     has_had_gradient: bool = False

@@ -82,13 +82,20 @@ def align(states: dict[str, Any], ranks: Ranks) -> None:
 
 def _shards_in(state: Any, path: tuple[Any, ...]) -> Iterator[tuple[tuple[Any, ...], Any]]:
     """With ``None`` for a fused optimizer's empty entry of a table."""
-    if isinstance(state, ShardedTensor):
+    if isinstance(state, ShardedTensor) or _has_own_offsets(state):
         yield path, state
     elif isinstance(state, dict | list):
         if state == {} and path[-2:-1] == ("state",) and str(path[-1]).endswith(".weight"):
             yield path, None
         for key in state if isinstance(state, dict) else range(len(state)):
             yield from _shards_in(state[key], (*path, key))
+
+
+def _has_own_offsets(value: Any) -> bool:
+    """Whether it is a ``DTensor`` of TorchRec's, whose placements do not say where its parts belong."""
+    return _is_instance(value, "torch.distributed.tensor", "DTensor") and hasattr(
+        value.to_local(), "local_offsets"
+    )
 
 
 def _part_of(whole: Tensor, offsets: Sequence[int], shape: Sequence[int]) -> Tensor:
@@ -219,11 +226,16 @@ def _shard_state(optimizer: Optimizer, *_args: Any) -> None:
 
 
 def _shard_like(saved: Any, like: Any) -> Any:
-    if isinstance(like, ShardedTensor) and isinstance(saved, Tensor):
+    if (isinstance(like, ShardedTensor) or _has_own_offsets(like)) and isinstance(saved, Tensor):
         if saved.shape != like.size():
             raise ValueError(f"a sharded tensor was saved as {saved.shape}, and is now {like.size()}")
-        places = [it.metadata for it in like.local_shards()]
         parts = [_part_of(saved, at, it.shape).to(it).contiguous() for at, it in local_parts(like)]
+        if not isinstance(like, ShardedTensor):
+            local = type(like.to_local())(parts, [at for at, _ in local_parts(like)])
+            return like.from_local(
+                local, like.device_mesh, like.placements, shape=like.shape, stride=like.stride()
+            )
+        places = [it.metadata for it in like.local_shards()]
         shards = [
             Shard(it.requires_grad_(like.requires_grad), at) for it, at in zip(parts, places, strict=True)
         ]

@@ -38,6 +38,8 @@ class TableModule(nn.Module):
 
     _takes_tensor = False
     """Whether ``forward``'s first argument is simply a tensor of ids."""
+    _names_its_tables = False
+    """Whether its tables are named after its place in a model, so that another model may get them too."""
     _pads_with_zeros = True
     """If not, ``padding_idx`` is looked up like any other id."""
     _follows_padding = False

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import re
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import torch
@@ -16,6 +16,7 @@ from embank.torch._convertible import warn_of_eviction
 from embank.torch._creating import NewTable, create_tables
 from embank.torch._first_values import traced_init
 from embank.torch._ranks import Ranks
+from embank.torch._takeover import taking_over
 from embank.torchrec._rules import fused_settings, refusal, rule_of
 from embank.torchrec._tables import Moved, contents
 
@@ -35,6 +36,8 @@ class Maker:
     storage: Storage | None
     if_exists: str
     unbounded: bool
+    used: list[str] = field(default_factory=list)
+    """On the first rank, the tables that were found with an earlier run's rows."""
 
     def make(self, collection: Any, path: str, fused: Mapping[str, Any] | None, ranks: Ranks) -> list[Moved]:
         """Every rank calls it. If it refuses a table, it has made none."""
@@ -55,18 +58,20 @@ class Maker:
                     raise refusal(config.name, "a weighted mean", "Divide the weights by the bags' lengths")
 
         def create() -> None:
-            existing = set() if self.if_exists == "replace" else {it.name for it in self.client.tables()}
+            kept = {it.name for it in self.client.tables() if self.if_exists == "keep"}
             filled = [it for it in wanted if it[0].init is None and it[0].parameter.is_meta]
             self._create([it[0] for it in wanted if it[0].init or not it[0].parameter.is_meta])
-            for new, config, _, _ in (it for it in filled if it[0].name not in existing):
-                config.init_fn(weights := torch.zeros(new.parameter.shape))
+            for new, config, _, _ in (it for it in filled if it[0].name not in kept):
+                limits = config.get_weight_init_min(), config.get_weight_init_max()
+                config.init_fn(weights := torch.empty(new.parameter.shape).uniform_(*limits))
                 self._create([NewTable(new.name, weights, None, optimizer=new.optimizer)])
 
-        ranks.on_first(create)
         given = {"staleness": self.staleness, "storage": self.storage}
-        tables = self.client.table_many(
-            {it.name: {"dim": it.parameter.shape[1], "optimizer": it.optimizer, **given} for it, *_ in wanted}
-        )
+        forms = {it.name: {"dim": it.parameter.shape[1], "optimizer": it.optimizer} for it, *_ in wanted}
+        # No warning, since a script may well shard its model again to load a checkpoint.
+        with taking_over(self.client, set(forms), self.if_exists.replace("warn", "keep"), ranks):
+            ranks.on_first(create)
+            tables = self.client.table_many({name: it | given for name, it in forms.items()})
         return [
             Moved(config, table, f"{holder}.{config.name}.weight", outputs, settings, self.unbounded)
             for table, (_, config, outputs, settings) in zip(tables, wanted, strict=True)
@@ -83,5 +88,5 @@ class Maker:
         return NewTable(name, module.weight, init, optimizer=rule_of(config.name, settings))
 
     def _create(self, tables: list[NewTable]) -> None:
-        if_exists = "replace" if self.if_exists == "replace" else "keep"  # The script may yet restore them.
-        create_tables(self.client, tables, None, self.init, self.staleness, self.storage, if_exists)
+        settings = self.init, self.staleness, self.storage, self.if_exists
+        self.used += create_tables(self.client, tables, None, *settings)

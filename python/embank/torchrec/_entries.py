@@ -10,9 +10,8 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING, Any, NoReturn
 
 import torch
-from torch import Tensor
+from torch import Tensor, nn
 from torch.distributed.checkpoint.metadata import ChunkStorageMetadata
-from torchrec.optim.fused import EmptyFusedOptimizer
 
 from embank import Table
 from embank.torch._errors import RowsMismatch, WeightError, is_accepting
@@ -29,6 +28,8 @@ class Entries:
     def __init__(self) -> None:
         self.awaited: dict[Table, str] = {}
         self.was_loaded = False
+        self.accounted_for: set[Table] = set()
+        """Those for which a load has said which rows the script expects."""
         self.imported: set[Table] = set()
         """Those that have just got their rows from TorchRec, whose own entries for them then load."""
         self.with_rows: Callable[[Moved], Tensor] | None = None
@@ -53,10 +54,13 @@ class Entries:
         source = given.source if isinstance(given, MomentTensor) else None
         if is_accepting():
             self.awaited.pop(table, None)
+            self.accounted_for.add(table)
         elif source is None and table not in self.imported:
             raise _not_a_tensor(table)
         elif source is not None and getattr(source, "table", None) is not table:
             [self.awaited[table]] = source.moments.values()
+            if self.awaited[table] not in record_of(table).named:  # Or it is the model's own entry again.
+                self.accounted_for.add(table)
         self.was_loaded = True
 
     def unresumed(self) -> set[str]:
@@ -119,11 +123,22 @@ class _Entry(MomentTensor):
         return [ChunkStorageMetadata(torch.Size([0, 0]), self.shape)] * is_wanted
 
 
-def absent_parameter(table: Table) -> Tensor:
-    """It is empty, as TorchRec's is on a rank that has no shard. A write raises, since it would be lost."""
-    parameter = Hollow.of(_Absent({table.name: ""}), (0, table.dim), torch.float32)
-    vars(parameter).update(_is_param=True, _in_backward_optimizers=[EmptyFusedOptimizer()])
-    return parameter
+class StandIn(nn.Module):
+    """Has a moved table's place among a sharded collection's modules. ``Entries`` does its state dict.
+
+    Its weight is empty, as TorchRec's is on a rank that has no shard. A write raises, since it would be lost.
+    """
+
+    def __init__(self, table: Table, optimizer: Any) -> None:
+        super().__init__()
+        weight = Hollow.of(_Absent({table.name: ""}), (0, table.dim), torch.float32)
+        vars(weight).update(_is_param=True, _in_backward_optimizers=[optimizer])
+        self.weight = weight
+
+    def _apply(self, *_args: Any, **_options: Any) -> Any:
+        return self
+
+    _save_to_state_dict = _load_from_state_dict = _apply
 
 
 class _Absent(Named):

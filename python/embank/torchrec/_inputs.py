@@ -6,6 +6,7 @@ before. So ``KeyedJaggedTensor.to`` is wrapped: it numbers its results, and keep
 
 from __future__ import annotations
 
+import operator
 from dataclasses import dataclass
 from functools import wraps
 from itertools import count
@@ -16,6 +17,7 @@ import torch
 from torchrec import KeyedJaggedTensor
 
 from embank.torch import _device
+from embank.torch._untouched import Untouched
 
 READERS: WeakSet[Upcoming] = WeakSet()
 
@@ -25,7 +27,7 @@ class _Move:
     number: int
     copy: Any
     """Of what has left the host, or ``None``."""
-    versions: object
+    stamp: Stamp | None
 
 
 _NUMBERS = count()
@@ -53,14 +55,27 @@ class Upcoming:
 def on_host(features: Any) -> Any:
     """A copy in host memory, with a bag for each key and sample. It waits for a GPU only if it must."""
     move = _MOVES.get(features)
-    copy = move.copy if move and move.copy and move.versions == versions_of(features) else _copy(features)
+    copy = move.copy if move and move.stamp and move.stamp.fits(features) else _copy(features)
     return _with_all_samples(copy) if copy.variable_stride_per_key() else copy
 
 
-def versions_of(features: Any) -> object:
-    """Changes when one of its tensors is replaced, or changed in place."""
-    parts = features.values(), features.lengths_or_none(), features.weights_or_none()
-    return [(id(it), it is None or it.is_inference() or it._version) for it in parts]
+class Stamp:
+    """Tells whether features still have the ids that they had. In host memory it compares their values."""
+
+    def __init__(self, features: Any) -> None:
+        self._keys, self._parts = list(features.keys()), _parts_of(features)
+        self._untouched = Untouched(self._parts)
+        # Nothing counts the writes to such a tensor.
+        self._is_blind = features.values().is_inference() and not features.values().is_cpu
+
+    def fits(self, features: Any) -> bool:
+        has_parts = features.keys() == self._keys and all(map(operator.is_, _parts_of(features), self._parts))
+        return has_parts and not self._is_blind and bool(self._untouched)
+
+
+def _parts_of(features: Any) -> list[Any]:
+    inverse = features.inverse_indices_or_none()
+    return [features.values(), features.lengths(), features.weights_or_none(), inverse]
 
 
 def _copy(features: Any) -> Any:
@@ -97,7 +112,8 @@ def _note_moves() -> None:
         moved = to(features, *args, **options)
         if not torch.compiler.is_compiling() and READERS and type(moved.values()) is torch.Tensor:
             has_left = features.values().is_cpu and not _device.is_host(moved.device())
-            move = _Move(next(_NUMBERS), _copy(features) if has_left else None, versions_of(moved))
+            kept = (_copy(features), Stamp(moved)) if has_left else (None, None)
+            move = _Move(next(_NUMBERS), *kept)
             _MOVES[moved], _BY_NUMBER[move.number] = move, moved
         return moved
 

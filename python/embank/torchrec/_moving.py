@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import warnings
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from itertools import pairwise
+from itertools import pairwise, takewhile
 from typing import Any, NoReturn
 
 import torch
@@ -14,6 +14,7 @@ from torch._subclasses.fake_tensor import FakeTensorMode
 from torch.distributed.checkpoint._storage_utils import _storage_setup
 from torch.distributed.checkpoint.metadata import ChunkStorageMetadata, MetadataIndex, TensorProperties
 from torch.distributed.checkpoint.planner import TensorWriteData, WriteItem, WriteItemType
+from torchrec.distributed import DistributedModelParallel
 
 import embank
 from embank.torch._errors import RowsMismatch, WeightError
@@ -52,6 +53,7 @@ class Model:
 
     def __init__(self, model: Any, ranks: Ranks, device: torch.device) -> None:
         self._weights, self._ranks, self._device = model.state_dict(), ranks, device
+        self.root = model.module if isinstance(model, DistributedModelParallel) else model
         self._states = (
             model.fused_optimizer.state_dict()["state"] if hasattr(model, "fused_optimizer") else {}
         )
@@ -112,11 +114,12 @@ class Model:
 class Checkpoint:
     """One that ``torch.distributed.checkpoint`` has written. Its own reader takes each shard whole."""
 
-    def __init__(self, place: Any, ranks: Ranks, prefix: str | None) -> None:
+    def __init__(self, place: Any, ranks: Ranks, prefix: str | None, optimizer_prefix: str | None) -> None:
         setup: Any = _storage_setup
         self._reader = place if hasattr(place, "read_metadata") else setup(None, place, reader=True)
         self._metadata = self._reader.read_metadata()
         self._tensors, self._ranks, self._prefix = self._metadata.state_dict_metadata, ranks, prefix
+        self._optimizer_prefix = optimizer_prefix
         self._turn, self._starts = 0, dict[MetadataIndex, int]()
 
     def read(self, key: str, moved: Moved, with_state: bool) -> Iterator[Piece]:
@@ -125,13 +128,40 @@ class Checkpoint:
         _check_shape(key, moved, self._tensors[keys[WEIGHTS]].size if keys[WEIGHTS] else None)
         self._start_of(keys[WEIGHTS], self._tensors[keys[WEIGHTS]].chunks[0])
         for name, theirs in state_keys(moved).items() if with_state else ():
-            keys[name] = self._find(f"{key}.{theirs}")
+            keys[name] = self._find_state(key, keys[WEIGHTS], theirs)
             if not keys[name] or len(self._tensors[keys[name]].size) != len(_shape(moved, name, 0)):
                 raise _lacks_state(key, moved)
         return self._pieces(moved, keys)
 
+    def writers_of(self, key: str) -> list[int]:
+        """The rank that wrote each shard of a weight."""
+        found = self._find((self._prefix or "") + key)
+        places = (it for index, it in self._metadata.storage_data.items() if index.fqn == found)
+        return sorted(map(_writer, places))
+
+    def has_one_writer(self) -> bool:
+        return not any(map(_writer, self._metadata.storage_data.values()))
+
+    def _ending_with(self, ending: str) -> list[str]:
+        return [it for it in self._tensors if f".{it}".endswith(f".{ending}")]
+
+    def _find_state(self, key: str, weights: str, name: str) -> str:
+        """Among several models, a state is one's own only if it is nested with no other's weights."""
+        found = self._ending_with(f"{key}.{name}")
+        if self._optimizer_prefix is None:
+            others = [it for it in self._ending_with(key) if it != weights]
+            own = [it for it in found if all(_shared(it, weights) > _shared(it, other) for other in others)]
+        else:
+            own = [it for it in found if it.startswith(self._optimizer_prefix)]
+        if found and len(own) != 1:
+            raise RowsMismatch(
+                f"the checkpoint has {found}. Say which is the state of {weights}, as in "
+                "optimizer_prefix='optimizer.'. If none is, pass optimizer_state=False."
+            )
+        return own[0] if own else ""
+
     def _find(self, ending: str) -> str:
-        found = [it for it in self._tensors if f".{it}".endswith(f".{ending}")]
+        found = self._ending_with(ending)
         if len(found) > 1 and ending not in found:
             raise ValueError(f"the checkpoint has {found}. Say which is the model's, as in prefix='model.'.")
         return min(found, key=len, default="")
@@ -195,6 +225,16 @@ class Checkpoint:
         return files.create_stream(files.concat_path(self._reader.path, where.relative_path), "rb")
 
 
+def _shared(one: str, other: str) -> int:
+    """How many of their first parts two keys have in common."""
+    return sum(takewhile(bool, map(str.__eq__, one.split("."), other.split("."))))
+
+
+def _writer(place: Any) -> int:
+    """A file is called ``__RANK_NUMBER.distcp``."""
+    return int(place.relative_path.split("_")[-2])
+
+
 class _Stored:
     """A shard in a file. A slice of its rows is a tensor."""
 
@@ -211,14 +251,16 @@ class Exported(Hollow):
     source: _Outgoing
 
     @staticmethod
-    def tensor(moved: Moved, name: str, ranks: Ranks) -> Exported:
-        shape = _shape(moved, name, moved.config.num_embeddings)
-        return Exported.of(_Outgoing(moved, name, ranks), shape, torch.float32)
+    def tensor(moved: Moved, name: str, ranks: Ranks, column_shards: Mapping[str, int]) -> Exported:
+        # Row-wise sums are stored once for each column shard, one after the other.
+        copies = column_shards.get(moved.config.name, 1) if len(_shape(moved, name, 0)) == 1 else 1
+        shape = _shape(moved, name, copies * moved.config.num_embeddings)
+        return Exported.of(_Outgoing(moved, name, ranks, copies), shape, torch.float32)
 
     def __create_write_items__(self, key: str, _self: object) -> list[WriteItem]:
         items = []
-        for rows in self.source.pieces.values():
-            at = torch.Size([rows.start, 0][: self.dim()])
+        for start, rows in self.source.pieces.items():
+            at = torch.Size([start, 0][: self.dim()])
             chunk = ChunkStorageMetadata(at, torch.Size([len(rows), *self.shape[1:]]))
             data = TensorWriteData(chunk, TensorProperties(self.dtype), self.shape)
             items.append(WriteItem(MetadataIndex(key, at), WriteItemType.SHARD, tensor_data=data))
@@ -232,10 +274,11 @@ class Exported(Hollow):
 
 
 class _Outgoing:
-    def __init__(self, moved: Moved, name: str, ranks: Ranks) -> None:
+    def __init__(self, moved: Moved, name: str, ranks: Ranks, copies: int) -> None:
         self.moved, self.name, self.names = moved, name, [moved.table.name]
         first = (ranks.rank + sum(moved.table.name.encode())) % ranks.size  # A small table is one piece.
-        self.pieces = {it.start: it for it in list(pieces_of(moved))[first :: ranks.size]}
+        own, height = list(pieces_of(moved))[first :: ranks.size], moved.config.num_embeddings
+        self.pieces = {copy * height + it.start: it for copy in range(copies) for it in own}
 
     def whole(self, *_args: Any) -> NoReturn:
         raise WeightError("a state dict from rows.exporting() is only for torch.distributed.checkpoint.save")

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import os
 import warnings
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
 from functools import partial
 from typing import Any, Literal
@@ -23,6 +23,7 @@ from embank.torchrec import _moving, _saves
 from embank.torchrec._creating import Maker
 from embank.torchrec._entries import Entries
 from embank.torchrec._optimizer_state import TableState
+from embank.torchrec._order import output_after_import
 from embank.torchrec._sharded import Remote
 from embank.torchrec._sharders import choosing, default_sharders
 from embank.torchrec._steps import Steps
@@ -189,6 +190,7 @@ class Rows(nn.Module):
         tables: Collection[str] | None = None,
         optimizer_state: bool = True,
         prefix: str | None = None,
+        optimizer_prefix: str | None = None,
     ) -> None:
         """Replaces the tables by those that TorchRec has trained, all or none. It needs the operator's token.
 
@@ -208,6 +210,7 @@ class Rows(nn.Module):
             tables: The names of the configs to import. By default all.
             optimizer_state: Turn it off if the source has none, or that of another optimizer.
             prefix: Of the model's keys in the checkpoint, if that holds several models.
+            optimizer_prefix: Of its optimizer's keys there, unless they are nested with that model's alone.
 
         Raises:
             RowsMismatch: The source lacks a table or its state, or has another shape. Nothing has changed.
@@ -217,7 +220,7 @@ class Rows(nn.Module):
         if isinstance(source, nn.Module):
             theirs = _moving.Model(source, ranks, banks[0].weight().device)
         else:
-            theirs = _moving.Checkpoint(source, ranks, prefix)
+            theirs = _moving.Checkpoint(source, ranks, prefix, optimizer_prefix)
         pieces = {it.table: theirs.read(key, it, optimizer_state) for key, it in chosen.items()}
         self.drain()
         with between_jobs(banks):
@@ -229,6 +232,11 @@ class Rows(nn.Module):
             for bank in banks:
                 bank.rows_changed()
         self._entries.imported.update(pieces)
+        self._entries.accounted_for.update(pieces)
+        for path, remote in self._remotes.items():
+            if all(it.table in pieces for it in remote.moved):
+                remote.rates.set_optimizer_step(0)
+                remote.output = output_after_import(theirs, path, remote)
         self._entries.was_loaded = True
 
     def export_to(
@@ -244,19 +252,26 @@ class Rows(nn.Module):
             theirs.write(key, it, optimizer_state)
 
     @contextmanager
-    def exporting(self) -> Iterator[None]:
+    def exporting(self, column_shards: Mapping[str, int] | None = None) -> Iterator[None]:
         """Within this block, ``torch.distributed.checkpoint.save`` writes a checkpoint of plain TorchRec.
 
         The state dicts of the model and of its fused optimizer must be taken inside it. All ranks write the
         rows at once, piece by piece, up to each ``num_embeddings``.
+
+        Args:
+            column_shards: By config's name, into how many shards the loading script's plan splits a table's
+                columns. Only row-wise Adagrad needs it, as TorchRec then keeps a sum for each shard.
 
         Example::
 
             with rows.exporting():
                 dcp.save({"model": model, "optimizer": optimizer}, checkpoint_id=folder)
         """
+        self._by_key(column_shards)
         self._before_export()
-        exported = partial(_moving.Exported.tensor, ranks=self._steps.ranks)
+        exported = partial(
+            _moving.Exported.tensor, ranks=self._steps.ranks, column_shards=column_shards or {}
+        )
         self._entries.with_rows = partial(exported, name=_moving.WEIGHTS)
         with ExitStack() as undo:
             undo.callback(setattr, self._entries, "with_rows", None)
@@ -267,6 +282,14 @@ class Rows(nn.Module):
 
     def __getstate__(self) -> Any:
         raise WeightError("a model whose tables are on a cluster cannot be copied. Use its state dict.")
+
+    def _save_to_state_dict(self, destination: dict[str, Any], prefix: str, keep_vars: bool) -> None:
+        for path, remote in self._remotes.items():
+            destination.update(remote.rates.give_count(prefix + path.replace(".", "/")))
+
+    def _load_from_state_dict(self, state: dict[str, Any], prefix: str, *_rest: Any) -> None:
+        for path, remote in self._remotes.items():
+            remote.rates.take_count(state, prefix + path.replace(".", "/"))
 
     def _take(self, collection: Any, path: str, env: Any, device: Any, fused_params: Any) -> Remote:
         if path in self._remotes or self._steps.optimizer:
@@ -279,6 +302,11 @@ class Rows(nn.Module):
         ranks = self._steps.ranks = Ranks(env.process_group)
         moved = self._maker.make(collection, path, fused_params, ranks)
         remote = self._remotes[path] = Remote(self, collection, moved, device)
+        if remote.rates.counts_steps:  # Until a save gives the exact count.
+            moments = ranks.on_first(lambda: self._maker.client.moments([it.table.name for it in moved]))
+            remote.rates.set_optimizer_step(max(it.steps for it in moments or ()))
+        for bank in remote.tables._banks:
+            bank.saved.before_cut = self._entries.check
         self.collections["/" + path.replace(".", "/")] = remote.tables
         return remote
 
@@ -325,16 +353,16 @@ class Rows(nn.Module):
 
     def _expect_gradients(self) -> None:
         if self._steps.optimizer is None:
-            if self._maker.if_exists == "warn" and not self._entries.was_loaded:
-                self._warn_of_trained_rows()
+            self._warn_of_trained_rows()
             self._steps.begin_training()
 
     def _warn_of_trained_rows(self) -> None:
-        names = [it.name for it in self.tables]
-        moments = self._maker.client.moments(names) if self._steps.ranks.is_first else []
-        if trained := [name for name, it in zip(names, moments, strict=False) if it.updates]:
+        expected = {
+            it.name for it in self.tables if it in self._entries.accounted_for or record_of(it).resumed
+        }
+        if trained := [it for it in self._maker.used if it not in expected]:
             warnings.warn(
-                f"the tables {trained} have been trained before, and this model gets their rows. Pass "
+                f"the tables {trained} were filled or trained before, and this model gets their rows. Pass "
                 'if_exists="keep" if you mean that, "replace" to start afresh, or another prefix.',
                 RuntimeWarning,
                 stacklevel=2,

@@ -30,21 +30,37 @@ _IRRELEVANT = (
 )
 
 
-def fused_settings(name: str, weight: Tensor, of_sharder: Mapping[str, Any] | None) -> dict[str, Any]:
-    """Those of ``apply_optimizer_in_backward`` win over the sharder's. Raises for any that would be lost."""
+def settings_of(weight: Tensor, of_sharder: Mapping[str, Any] | None) -> dict[str, Any]:
+    """Those of ``apply_optimizer_in_backward`` win over the sharder's."""
     given = dict(getattr(weight, "_optimizer_kwargs", [{}])[0])
     if "lr" in given:
         given["learning_rate"] = given.pop("lr")
+    if (kinds := getattr(weight, "_optimizer_classes", [])) and "optimizer" not in given:
+        given["optimizer"] = optimizer_type_to_emb_opt_type(kinds[0])
+    return {**_OF_FBGEMM, **(of_sharder or {}), **given}
+
+
+def fused_settings(name: str, weight: Tensor, of_sharder: Mapping[str, Any] | None) -> dict[str, Any]:
+    """Those of a table that is to move. Raises for any that would be lost."""
     if len(kinds := getattr(weight, "_optimizer_classes", [])) > 1:
         raise ValueError(f"the table {name!r} has {len(kinds)} optimizers in backward, but can have only one")
-    if kinds and "optimizer" not in given:
-        given["optimizer"] = optimizer_type_to_emb_opt_type(kinds[0])
-    given = {**(of_sharder or {}), **given}
-    for key, value in given.items():
+    for key, value in (settings := settings_of(weight, of_sharder)).items():
         is_default = key in _OF_FBGEMM and value == _OF_FBGEMM[key]
         if not (is_default or key in _FOLLOWED or key.startswith(_IRRELEVANT)):
             raise refusal(name, f"{key}={value!r}", "Remove that setting")
-    return _OF_FBGEMM | given
+    return settings
+
+
+def check_constraints(name: str, weight: Tensor, of_sharder: Mapping[str, Any] | None, wanted: Any) -> None:
+    """Refuses the ``ParameterConstraints`` that decide what a table computes, and not only where."""
+    is_dense = wanted.compute_kernels == ["dense"] or wanted.sharding_types == ["data_parallel"]
+    if is_dense and not hasattr(weight, "_optimizer_classes"):
+        advice = "Give it an optimizer with apply_optimizer_in_backward"
+        raise refusal(name, "constraints that leave it to the dense optimizer", advice)
+    for key in "bounds_check_mode", "output_dtype":
+        value, ours = getattr(wanted, key), settings_of(weight, of_sharder)[key]
+        if value is not None and value.name != ours.name:
+            raise refusal(name, f"its own {key} in constraints", "Put that in the sharder's fused_params")
 
 
 def rule_of(name: str, settings: Mapping[str, Any]) -> Optimizer:

@@ -5,7 +5,7 @@ from __future__ import annotations
 import copy
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, partial
 from itertools import accumulate
 from typing import TYPE_CHECKING, Any
 from weakref import WeakKeyDictionary, WeakSet
@@ -21,8 +21,9 @@ from torchrec.optim import CombinedOptimizer
 from torchrec.optim.fused import FusedOptimizerModule
 from torchrec.sparse.tensor_dict import maybe_td_to_kjt
 
-from embank.torchrec._entries import absent_parameter
-from embank.torchrec._inputs import Upcoming, versions_of
+from embank.torchrec._entries import StandIn
+from embank.torchrec._inputs import Stamp, Upcoming
+from embank.torchrec._rules import refusal, settings_of
 from embank.torchrec._steps import Rates
 from embank.torchrec._tables import Moved, Parsed, Tables, contents
 
@@ -38,13 +39,14 @@ class Remote:
         self._is_pooled = isinstance(collection, EmbeddingBagCollection)
         self._needs_ids = not self._is_pooled and collection.need_indices()
         self.tables = Tables(moved, self._is_pooled and collection.is_weighted(), device)
-        self.parameters = {it.key: absent_parameter(it.table) for it in moved}
+        self.output: Any = KeyedTensor
         self.rates = Rates(moved, self._steps.finish)
         self._dtype = convert_to_fbgemm_types(dict(moved[0].settings))["output_dtype"].as_dtype()
 
         configs, ours = contents(collection)[0], {it.config.name for it in moved}
         outputs = list(zip(configs, get_embedding_names_by_table(configs), strict=True))
         self._widths = {name: config.embedding_dim for config, names in outputs for name in names}
+        self.pooled = dict((config.name, (config, names)) for config, names in outputs if self._is_pooled)
         self.kept = [it for it in configs if it.name not in ours]
         # An output is called `feature@table` only while several tables have that feature.
         theirs = (name for names in get_embedding_names_by_table(self.kept) for name in names)
@@ -53,15 +55,16 @@ class Remote:
         self._layout: tuple[list[list[int]], list[tuple[int, int]]] | None = None
 
         self._upcoming, self._awaits_gradient = Upcoming(), False
-        self._early: WeakKeyDictionary[Any, tuple[object, Parsed]] = WeakKeyDictionary()
+        self._early: WeakKeyDictionary[Any, tuple[Stamp, Parsed]] = WeakKeyDictionary()
         self._waiting: WeakSet[Parsed] = WeakSet()
         """The inputs between ``input_dist`` and their lookup. One that a pipeline drops goes by itself."""
 
     def receive(self, features: Any) -> Parsed:
         features = maybe_td_to_kjt(features, None)
         self._upcoming.note(features)
-        versions, parsed = self._early.pop(features, (None, None))
-        if parsed is None or versions != versions_of(features):
+        self._refuse_lost_gradients(features)
+        stamp, parsed = self._early.pop(features, (None, None))
+        if parsed is None or stamp is None or not stamp.fits(features):
             parsed = self.tables.parse(features)
             if (
                 steps_ahead := len(self._waiting) + self._awaits_gradient
@@ -76,14 +79,14 @@ class Remote:
         self._rows._before_use(is_training := self.tables._is_training_call())
         if is_training and (features := self._upcoming.take()) is not None:
             with suppress(ValueError, IndexError):  # It is another module's, or will raise in its turn.
-                self._early[features] = versions_of(features), (early := self.tables.parse(features))
+                self._early[features] = Stamp(features), (early := self.tables.parse(features))
                 self._announce(early, len(self._waiting))
         self._waiting.discard(parsed)
         self._awaits_gradient = is_training
         values = self.tables(parsed).values() if self._is_pooled else self.tables.unpooled(parsed)
-        if values.requires_grad:
+        if values.grad_fn:
             self._rows._expect_gradients()  # TorchRec's tables also step in evaluation mode.
-            values.register_hook(self._on_gradient)
+            values.grad_fn.register_prehook(partial(self._on_gradient, parsed.inverse))
         values = values.to(self._dtype)
         return values if self._is_pooled else self.tables.by_feature(parsed, values, self._needs_ids)
 
@@ -96,7 +99,7 @@ class Remote:
             sizes, order = self._layout = self._layout or self._lay_out(theirs.keys())
             runs = [it.split(its, 1) for it, its in zip((ours, theirs.values()), sizes, strict=True)]
             ours = torch.cat([runs[side][number] for side, number in order], 1)
-        return KeyedTensor(list(self._widths), list(self._widths.values()), ours)
+        return self.output(list(self._widths), list(self._widths.values()), ours)
 
     def _announce(self, parsed: Parsed, steps_ahead: int) -> None:
         """A job that goes on from a save has no batch announced, and one that resumes must read alike."""
@@ -119,16 +122,51 @@ class Remote:
                 end = starts[key] + self._widths[key]
         return sizes, [places[it] for it in sorted(places)]
 
-    def _on_gradient(self, gradient: Tensor) -> Tensor | None:
+    def _refuse_lost_gradients(self, features: Any) -> None:
+        name, weights = self.moved[0].config.name, features.weights_or_none()
+        if not torch.is_grad_enabled():
+            return
+        # On several ranks, TorchRec's all-to-all drops that gradient too.
+        if self._is_pooled and weights is not None and weights.requires_grad and self._steps.ranks.size == 1:
+            raise refusal(name, "weights of ids that need a gradient", "Detach them")
+        if (
+            not self._is_pooled
+            and self.moved[0].settings["gradient_clipping"]
+            and features.inverse_indices_or_none()
+        ):
+            raise refusal(name, "gradient_clipping for sequences in a variable batch", "Use plain batches")
+
+    def _on_gradient(self, inverse: Any, gradients: tuple[Tensor | None]) -> tuple[Tensor] | None:
+        """Unlike a hook of the output, it is not called by a pass that only asks for that one's gradient."""
+        if (gradient := gradients[0]) is None:
+            return None
         self._awaits_gradient = False
         self._steps.before_gradient(self.rates)
-        return None if self._limits is None else gradient.clamp(-self._limits, self._limits)
+        if (limit := self._limits) is None:
+            return None
+        return (
+            _clip_by_bag(gradient, limit, self.moved, *inverse) if inverse else gradient.clamp(-limit, limit),
+        )
 
     @cached_property
     def _limits(self) -> float | None:
         """FBGEMM clips the gradient of its output, which has been divided by then."""
         settings = self.moved[0].settings
         return settings["max_gradient"] * self._steps.divisor if settings["gradient_clipping"] else None
+
+
+def _clip_by_bag(gradient: Tensor, limit: float, moved: list[Moved], keys: list[str], bags: Tensor) -> Tensor:
+    """FBGEMM clips the sum over the samples that share a bag. Here each of them gets an equal part of it."""
+    features = [(name, it.table.dim) for it in moved for name in it.config.feature_names]
+    clipped = []
+    for (name, _), part in zip(
+        features, gradient.split_with_sizes([it[1] for it in features], 1), strict=True
+    ):
+        its = bags.view(len(keys), -1)[keys.index(name)].to(part.device, torch.int64)
+        _, places, counts = torch.unique(its, return_inverse=True, return_counts=True)
+        sums = torch.zeros_like(part).index_add_(0, places, part).clamp(-limit, limit)
+        clipped.append(sums[places] / counts[places, None])
+    return torch.cat(clipped, 1)
 
 
 class _Merged(LazyAwaitable):  # type: ignore[misc]
@@ -162,20 +200,19 @@ class _WithRemote(ShardedModule):  # type: ignore[misc]
     def compute_and_output_dist(self, ctx: Any, input: Any) -> Any:
         return self._merged(ctx, super().compute_and_output_dist(ctx, input))
 
-    def named_parameters(self, prefix: str = "", recurse: bool = True, remove_duplicate: bool = True) -> Any:
-        yield from super().named_parameters(prefix, recurse, remove_duplicate)
-        for key, it in self._remote.parameters.items() if recurse else ():
-            yield f"{prefix}.{key}".lstrip("."), it
+    def update_shards(self, *_args: Any, **_options: Any) -> None:
+        advice = "To change the plan, save a checkpoint and load it into a newly sharded model"
+        raise refusal(self._remote.moved[0].config.name, "its collection resharded", advice)
 
     def sharded_parameter_names(self, prefix: str = "") -> Any:
         yield from super().sharded_parameter_names(prefix)
-        yield from (f"{prefix}.{key}".lstrip(".") for key in self._remote.parameters)
+        yield from (f"{prefix}.{it.key}".lstrip(".") for it in self._remote.moved)
 
     def reset_parameters(self) -> None:
         """Does nothing to rows that still have their first values, or else raises."""
         rows = self._remote._rows
         if rows._entries.was_loaded or rows._steps.optimizer:
-            next(iter(self._remote.parameters.values())).zero_()
+            self.get_parameter(self._remote.moved[0].key).zero_()
         getattr(super(), "reset_parameters", lambda: None)()
 
     def train(self, mode: bool = True) -> Any:
@@ -193,9 +230,11 @@ class _WithRemote(ShardedModule):  # type: ignore[misc]
     def _save_to_state_dict(self, destination: dict[str, Any], prefix: str, keep_vars: bool) -> None:
         super()._save_to_state_dict(destination, prefix, keep_vars)
         destination.update(self._remote._rows._entries.give(self._remote, prefix))
+        destination.update(self._remote.rates.give_count(prefix))
 
     def _load_from_state_dict(self, state: dict[str, Any], prefix: str, *rest: Any) -> None:
         rest[2].extend(self._remote._rows._entries.take(self._remote, state, prefix))
+        self._remote.rates.take_count(state, prefix)
         super()._load_from_state_dict(state, prefix, *rest)
 
 
@@ -242,9 +281,16 @@ def only(collection: Any, configs: list[Any]) -> Any:
     return smaller
 
 
-def join(remote: Remote, sharded: Any, kind: type) -> Any:
+def join(remote: Remote, sharded: Any, collection: Any, fused_params: Any) -> Any:
     """``sharded`` has the other tables, if there are any."""
-    sharded = _Empty(kind) if sharded is None else sharded
+    kind, (_, holder, modules) = type(collection), contents(collection)
+    if sharded is None:
+        (sharded := _Empty(kind)).add_module(holder, nn.ModuleDict())
+    for it in remote.moved:
+        getattr(sharded, holder)[it.config.name] = StandIn(it.table, remote.rates.of_table(it))
+    for _, theirs in sharded.fused_optimizer.optimizers:
+        for name in [it for it in modules if f"{holder}.{it}.weight" in theirs.params][:1]:
+            remote.rates.keep_level_with(theirs, settings_of(modules[name].weight, fused_params))
     sharded.__class__ = type(f"Sharded{kind.__name__}", (_WithRemote, type(sharded)), {})
     sharded._remote = remote
     return sharded

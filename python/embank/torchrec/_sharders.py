@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import copy
+from collections.abc import Mapping
+from functools import wraps
 from typing import TYPE_CHECKING, Any
 
 import torch
@@ -10,11 +12,12 @@ from torch import nn
 from torchrec import EmbeddingBagCollection, EmbeddingCollection
 from torchrec.distributed.embedding import EmbeddingCollectionSharder
 from torchrec.distributed.embeddingbag import EmbeddingBagCollectionSharder
+from torchrec.distributed.planner.enumerators import EmbeddingEnumerator
 from torchrec.distributed.sharding_plan import get_default_sharders
 from torchrec.distributed.types import ModuleSharder
 
 from embank.torch._replaced import STAND_IN, follow_torchrec, refuse_sharding
-from embank.torchrec._rules import refusal
+from embank.torchrec._rules import check_constraints, refusal
 from embank.torchrec._sharded import join, only
 from embank.torchrec._tables import contents
 
@@ -39,11 +42,14 @@ def choosing(sharder: Any, rows: Rows) -> Any:
 
 class _Choosing(ModuleSharder):  # type: ignore[misc]
     _rows: Rows
+    _constraints: Mapping[str, Any] = {}
 
     def shardable_parameters(self, module: Any) -> Any:
         parameters = super().shardable_parameters(module)
         if not (chosen := self._chosen(module)):
             return parameters
+        for name in sorted(chosen.intersection(self._constraints)):
+            check_constraints(name, parameters[name], self.fused_params, self._constraints[name])
         stand_in = nn.Parameter(torch.empty(1024, 4, device="meta"))
         return {name: it for name, it in parameters.items() if name not in chosen} | {STAND_IN: stand_in}
 
@@ -55,7 +61,7 @@ class _Choosing(ModuleSharder):  # type: ignore[misc]
         if remote.kept:
             plan = type(params)({it.name: params[it.name] for it in remote.kept})
             sharded = super().shard(only(module, remote.kept), plan, env, device, module_fqn)
-        return join(remote, sharded, type(module))
+        return join(remote, sharded, module, self.fused_params)
 
     def _chosen(self, module: nn.Module) -> set[str]:
         inside = [it for it in module.modules() if isinstance(it, _COLLECTIONS)]
@@ -66,4 +72,17 @@ class _Choosing(ModuleSharder):  # type: ignore[misc]
         return names
 
 
+def _follow_constraints() -> None:
+    """The planner tells a sharder nothing of the constraints of tables that it is not asked to place."""
+
+    @wraps(find_options := EmbeddingEnumerator.enumerate)
+    def tell_and_find(enumerator: Any, module: nn.Module, sharders: list[Any]) -> Any:
+        for it in (it for it in sharders if isinstance(it, _Choosing)):
+            it._constraints = enumerator._constraints or {}
+        return find_options(enumerator, module, sharders)
+
+    EmbeddingEnumerator.enumerate = tell_and_find
+
+
+_follow_constraints()
 follow_torchrec()

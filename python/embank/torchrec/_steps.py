@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from typing import Any
 
@@ -13,9 +13,12 @@ from torchrec.optim.fused import FusedOptimizer
 
 import embank.torch
 from embank.torch._ranks import Ranks
+from embank.torch._state_dict import current_visit
 from embank.torch._tracing import backward_pass
 from embank.torchrec._optimizer_state import TableState
 from embank.torchrec._tables import Moved
+
+_COUNT = "_adam_steps"
 
 
 class Steps:
@@ -91,13 +94,15 @@ class Rates(FusedOptimizer):  # type: ignore[misc]
     def __init__(self, moved: Sequence[Moved], finish: Callable[[], None]) -> None:
         by_rule: dict[object, list[Moved]] = {}
         for it in moved:
-            by_rule.setdefault(it.table.optimizer, []).append(it)
+            by_rule.setdefault((it.table.optimizer, it.settings["learning_rate"]), []).append(it)
         self._tables, self._finish = list(by_rule.values()), finish
-        self._rates = [float(its[0].settings["learning_rate"]) for its in self._tables]
+        self._rates = {it: float(it.settings["learning_rate"]) for it in moved}
+        self._twins: list[tuple[int, Any]] = []
+        self.counts_steps = any(isinstance(it.table.optimizer, embank.Adam) for it in moved)
         self._passes, self._latest_pass = 0, object()
         self.states = {it: TableState() for it in moved}
         stand_ins = {it.key: state.stand_in() for it, state in self.states.items()}
-        groups = zip(self._tables, self._rates, strict=True)
+        groups = ((its, self._rates[its[0]]) for its in self._tables)
         super().__init__(
             stand_ins, {}, [{"params": [stand_ins[it.key] for it in its], "lr": lr} for its, lr in groups]
         )
@@ -107,7 +112,30 @@ class Rates(FusedOptimizer):  # type: ignore[misc]
         self.zero_grad()
 
     def zero_grad(self, set_to_none: bool = False) -> None:
-        self._rates = [float(it["lr"]) for it in self.param_groups]
+        for number, twin in self._twins:
+            ours, theirs = self.param_groups[number]["lr"], twin.param_groups[0]["lr"]
+            if not math.isclose(ours, theirs, rel_tol=1e-4):  # FBGEMM has rounded its first rate.
+                raise ValueError(
+                    f"{[it.config.name for it in self._tables[number]]} have a parameter group of their own "
+                    f"on the cluster. Its rate is {ours}, but the one that they came from has {theirs}. Set "
+                    "the rate in all of model.fused_optimizer.param_groups, and not by a group's position."
+                )
+        for its, group in zip(self._tables, self.param_groups, strict=True):
+            self._rates.update(dict.fromkeys(its, float(group["lr"])))
+
+    def keep_level_with(self, twin: Any, settings: Mapping[str, Any]) -> None:
+        """``twin`` is TorchRec's optimizer of tables with these settings, which might have had ours too."""
+        self._twins += [(at, twin) for at, its in enumerate(self._tables) if its[0].settings == settings]
+
+    def of_table(self, moved: Moved) -> FusedOptimizer:
+        return _TableRate(self._rates, moved)
+
+    def give_count(self, prefix: str) -> dict[str, int]:
+        """Adam's count of steps, for embank's own saves. Other state dicts keep to TorchRec's keys."""
+        return {prefix + _COUNT: self._passes} if self.counts_steps and current_visit() else {}
+
+    def take_count(self, state: dict[str, Any], prefix: str) -> None:
+        self._passes = state.pop(prefix + _COUNT, self._passes)
 
     def set_optimizer_step(self, step: int) -> None:
         self._passes = step
@@ -115,7 +143,7 @@ class Rates(FusedOptimizer):  # type: ignore[misc]
     def update_hyper_parameters(self, params_dict: dict[str, Any]) -> None:
         if others := params_dict.keys() - {"lr"}:
             raise ValueError(f"{sorted(others)} cannot change while tables on the cluster are being trained")
-        self._rates = [params_dict.get("lr", it) for it in self._rates]
+        self._rates.update({it: params_dict.get("lr", rate) for it, rate in self._rates.items()})
 
     def for_pass(self, number: object) -> list[tuple[str, float]]:
         """Each table's name and rate."""
@@ -123,9 +151,23 @@ class Rates(FusedOptimizer):  # type: ignore[misc]
         for state in self.states.values():
             state.was_loaded = False
         rates = []
-        for its, rate in zip(self._tables, self._rates, strict=True):
-            if isinstance(rule := its[0].table.optimizer, embank.Adam):
+        for it, rate in self._rates.items():
+            if isinstance(rule := it.table.optimizer, embank.Adam):
                 first, second = (1 - beta**self._passes for beta in rule.betas)
                 rate *= math.sqrt(second) / first
-            rates += [(it.table.name, rate) for it in its]
+            rates.append((it.table.name, rate))
         return rates
+
+
+class _TableRate(FusedOptimizer):  # type: ignore[misc]
+    """A parameter's own optimizer in backward. As in TorchRec, the optimizer that is called last decides."""
+
+    def __init__(self, rates: dict[Moved, float], moved: Moved) -> None:
+        self._rates, self._moved = rates, moved
+        super().__init__({}, {}, [{"params": [], "lr": rates[moved]}])
+
+    def step(self, closure: Any = None) -> None:
+        self.zero_grad()
+
+    def zero_grad(self, set_to_none: bool = False) -> None:
+        self._rates[self._moved] = float(self.param_groups[0]["lr"])

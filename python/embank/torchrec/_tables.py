@@ -48,10 +48,14 @@ class Parsed:
 
     samples: int
     bags: list[Bags]
+    inverse: tuple[list[str], Tensor] | None
+    """In a variable batch: the features, and for each of them the distinct bag of every sample."""
 
 
 class Tables(embank.torch.EmbeddingBagCollection):
     """Each rank looks up its own batch, so no id goes to another rank."""
+
+    _names_its_tables = True
 
     def __init__(self, moved: Sequence[Moved], is_weighted: bool, device: torch.device | None) -> None:
         by_output = {name: it for it in moved for name in it.outputs}
@@ -67,7 +71,7 @@ class Tables(embank.torch.EmbeddingBagCollection):
         self._features = _Features(self._by_bank, is_weighted)
 
     def parse(self, features: Any) -> Parsed:
-        return Parsed(*self._features.parse(features))
+        return Parsed(*self._features.parse(features), features.inverse_indices_or_none())
 
     def unpooled(self, parsed: Parsed) -> Tensor:
         """A row for each id. All tables of an ``EmbeddingCollection`` have one width."""

@@ -143,6 +143,7 @@ class Job:
     sharding: str = "table_wise"
     tables: dict = field(default_factory=TABLES.copy)
     device: torch.device = CPU
+    env: object = None
 
     def __post_init__(self):
         torch.manual_seed(0)
@@ -157,7 +158,7 @@ class Job:
             Topology(dist.get_world_size(), self.device.type), constraints=fixed
         )
         plan = planner.collective_plan(model, sharders, dist.group.WORLD)
-        self.model = DistributedModelParallel(model, device=self.device, plan=plan, sharders=sharders)
+        self.model = DistributedModelParallel(model, self.env, self.device, plan=plan, sharders=sharders)
         named = dict(in_backward_optimizer_filter(self.model.named_parameters()))
         self.dense = KeyedOptimizerWrapper(named, lambda it: torch.optim.SGD(it, lr=0.05))
         self.optimizer = CombinedOptimizer([self.model.fused_optimizer, self.dense])
@@ -203,6 +204,18 @@ class Job:
 def pair(client, **options):
     plain = Job(**options)
     return plain, Job(new_rows(client), **options).set_weights(plain.weights())
+
+
+def one_table(client, rows=50, fused=None, options=None, **config):
+    tables = [torchrec.EmbeddingBagConfig(rows, 4, "ads", feature_names=["ad"], **config)]
+    sharders = (ours := Rows(client, **options or {})).sharders(fused_params=fused)
+    model = DistributedModelParallel(torchrec.EmbeddingBagCollection(tables, device=META), sharders=sharders)
+
+    def look_up(ids):
+        ids = torch.as_tensor(ids)
+        return model(torchrec.KeyedJaggedTensor(["ad"], ids, lengths=torch.ones_like(ids))).values()
+
+    return look_up, ours
 
 
 def assert_close(found, expected):

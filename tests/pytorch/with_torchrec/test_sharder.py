@@ -6,12 +6,10 @@ import pytest
 import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
-import torchrec
 from fbgemm_gpu.split_embedding_configs import EmbOptimType, SparseType
 from fbgemm_gpu.split_table_batched_embeddings_ops_training import BoundsCheckMode, WeightDecayMode
 from pair import (
     CPU,
-    META,
     POOLED,
     TABLES,
     Job,
@@ -21,6 +19,7 @@ from pair import (
     batches,
     new_rows,
     on_ranks,
+    one_table,
     pair,
 )
 from torch import nn
@@ -212,18 +211,6 @@ def test_a_table_has_torchrecs_parameter_which_cannot_be_set(alone, client):
         nn.init.xavier_uniform_(named["bags.embedding_bags.users.weight"])
     with pytest.raises(embank.torch.WeightError, match="init_fn"):
         ours.model.module.bags.reset_parameters()
-
-
-def one_table(client, rows=50, fused=None, options=None, **config):
-    tables = [torchrec.EmbeddingBagConfig(rows, 4, "ads", feature_names=["ad"], **config)]
-    sharders = (ours := Rows(client, **options or {})).sharders(fused_params=fused)
-    model = DistributedModelParallel(torchrec.EmbeddingBagCollection(tables, device=META), sharders=sharders)
-
-    def look_up(ids):
-        ids = torch.as_tensor(ids)
-        return model(torchrec.KeyedJaggedTensor(["ad"], ids, lengths=torch.ones_like(ids))).values()
-
-    return look_up, ours
 
 
 L2 = {"optimizer": EmbOptimType.EXACT_ROWWISE_ADAGRAD, "weight_decay_mode": WeightDecayMode.L2}

@@ -1,0 +1,66 @@
+"""Keeps dense weights that TorchRec has trained from getting their columns in another order.
+
+TorchRec orders a pooled output by its plan, and a collection on the cluster by its configs. That matters only
+to a model that takes ``values()`` without asking for the keys, so that is where it is refused.
+"""
+
+from __future__ import annotations
+
+import sys
+import warnings
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+import torch
+from torchrec import KeyedTensor
+
+from embank.torch._errors import RowsMismatch
+from embank.torchrec._moving import Checkpoint, Model
+from embank.torchrec._sharded import Remote
+
+
+def output_after_import(source: Model | Checkpoint, path: str, remote: Remote) -> Callable[..., Any]:
+    """What makes the collection's outputs from now on."""
+    ours = [name for _, names in remote.pooled.values() for name in names]
+    if len(remote.pooled) < 2:
+        return KeyedTensor  # type: ignore[no-any-return]
+    if isinstance(source, Model):
+        theirs = list(getattr(source.root.get_submodule(path), "_embedding_names", ours))
+        is_certain, is_likely, known = theirs == ours, False, f"had the order {theirs}"
+    else:  # A checkpoint does not hold its plan.
+        writers = [
+            source.writers_of(f"{path}.embedding_bags.{it}.weight".lstrip(".")) for it in remote.pooled
+        ]
+        kinds = {(it.pooling, it.data_type) for it, _ in remote.pooled.values()}
+        is_likely = len(kinds) == len(set(map(len, writers))) == 1 and writers == sorted(writers)
+        is_certain, known = is_likely and source.has_one_writer(), "had the order that its plan gave them"
+    problem = (
+        f"the model takes the values() of {path or 'its collection'} whole. They now have the order "
+        f"{ours}, and under TorchRec they {known}. Join them by name in the old order, as in "
+        "torch.cat([pooled[key] for key in old_keys], 1)."
+    )
+    return KeyedTensor if is_certain else partial(_Reordered, problem, is_likely)
+
+
+class _Reordered(KeyedTensor):  # type: ignore[misc]
+    def __init__(self, problem: str, may_go_on: bool, *parts: Any) -> None:
+        super().__init__(*parts)
+        self._problem, self._may_go_on = problem, may_go_on
+
+    def keys(self) -> Any:
+        self._problem = ""
+        return super().keys()
+
+    def values(self) -> Any:
+        is_models = torch.compiler.is_compiling() or not _is_torchrecs(sys._getframe(1))
+        if self._problem and is_models:
+            if not self._may_go_on:
+                raise RowsMismatch(self._problem)
+            warnings.warn(self._problem, RuntimeWarning, stacklevel=2)
+        return super().values()
+
+
+def _is_torchrecs(frame: Any) -> bool:
+    """Its own code, as in ``regroup``, goes by the keys."""
+    return bool(frame.f_globals["__name__"].startswith(("torchrec.sparse", "torchrec.modules")))
