@@ -185,6 +185,28 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A job exited with 0 though its background save had failed](torch/failed-background-save-exited-with-0.md)
 - [An exit cut a background save short](torch/exit-cut-a-background-save-short.md)
 - [A finished background save raised on other ranks](torch/finished-save-raised-on-other-ranks.md)
+- [Under Adam, a job that resumes from a save trains the rows at a third to a sixth of the rate](torch/adam-forgets-its-step-at-a-restore.md)
+- [Under row-wise Adagrad, an original script that shards a table by columns cannot load `rows.exporting()`'s files](torch/export-does-not-load-by-columns.md)
+- [`model.fused_optimizer.param_groups[0]["lr"] = rate` no longer reaches the tables that have moved](torch/first-groups-rate-misses-the-moved-tables.md)
+- [On one rank, `torch.autograd.grad` for a collection's output makes every later use of the model raise](torch/gradient-of-the-output-stops-the-model.md)
+- [Under `TrainPipelineSparseDist`, a model that hashes its ids in `forward` looks up and trains the unhashed ids](torch/ids-hashed-in-forward-get-other-rows.md)
+- [`import_from(folder, prefix=...)` ignores the prefix when it looks for the optimizer's state](torch/import-takes-another-models-state.md)
+- [A fresh run trains on rows that TorchRec had trained and an earlier program had imported, with no warning](torch/imported-rows-are-taken-for-fresh-ones.md)
+- [An `init_fn` that zeroes a table and then calls `trunc_normal_` on all but its padding row gives only zeros](torch/init-fn-is-traced-as-its-first-fill.md)
+- [`model.apply(init_weights)` after sharding sets TorchRec's tables, and passes the moved ones by in silence](torch/initialiser-by-apply-passes-the-tables-by.md)
+- [Weights of ids that the model learns get no gradient once the table moves, with no error](torch/learned-weights-of-ids-get-no-gradient.md)
+- [An `init_fn` that does not write the whole table leaves all the other rows at zero, with no error](torch/partial-init-fn-leaves-zeros.md)
+- [After a `dcp.load` without `rows.restore`, `embank.torch.publish` serves old dense weights with newer rows](torch/publish-pairs-a-loaded-model-with-other-rows.md)
+- [`DistributedModelParallel.reshard` raises halfway, and the tables that TorchRec kept lose their weights](torch/reshard-wipes-torchrecs-tables.md)
+- [With `ShardingEnv(output_dtensor=True)`, `embank.torch.save` confirms saves that `resume` cannot load](torch/save-with-dtensors-cannot-resume.md)
+- [A schedule on the parameters' own in-backward optimizers never reaches the tables on the cluster](torch/schedule-of-in-backward-optimizers-is-ignored.md)
+- [In a sweep with `if_exists="replace"`, the second trial's first batch raises `UpdatesLost`](torch/second-trial-with-replace-raises.md)
+- [A table that the script's constraints give to the dense optimizer trains with SGD at 0.01 once it moves](torch/tables-constraints-are-ignored.md)
+- [Two models of one class, each with new `Rows` on one client, train the same rows with no error or warning](torch/two-models-train-one-table.md)
+- [With variable batches, `gradient_clipping` lets a row move several times as far as under TorchRec](torch/variable-batches-are-clipped-differently.md)
+- [A run that loads only its dense weights trains on an earlier experiment's rows, without the warning](torch/warm-start-hides-an-earlier-runs-rows.md)
+- [A trained TorchRec model that uses `values()` whole gives other predictions once its tables are moved, with no error](torch/moved-torchrec-model-gets-shuffled-columns.md)
+- [After `rows.restore(folder, strict=False)`, a checkpoint loads over rows that were not restored at all](torch/restore-vouches-for-tables-that-it-left.md)
 
 ## Jobs and caches
 

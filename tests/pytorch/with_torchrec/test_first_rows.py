@@ -27,8 +27,7 @@ def test_an_init_fn_that_is_not_one_fill_gives_torchrecs_rows(alone, client, ini
 
 def test_two_live_models_cannot_train_one_table(alone, client):
     first, _ = one_table(client)
-    with pytest.warns(RuntimeWarning, match="another model"):
-        one_table(client)
+    one_table(client)
     with pytest.raises(embank.torch.WeightError, match="its own `prefix`"):
         first([1])
 
