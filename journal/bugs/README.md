@@ -129,6 +129,11 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### State dicts, saves and optimizer state
 
+- [A failed background save ended the job with an error, though a later one was in force](torch/replaced-save-fails-the-job.md)
+- [A dense save in the background waited for an earlier one's rows](torch/dense-save-waits-for-rows.md)
+- [A forked worker kept a dead save's lock](torch/dead-saves-lock-outlives-it.md)
+- [Failed saves filled the disk for good](torch/failed-saves-fill-the-disk.md)
+- [A prune after a failed save took the only save's rows](torch/prune-after-a-failed-save.md)
 - [A roll-back filled a table that another job was restoring](torch/roll-back-takes-a-table-being-restored.md)
 - [A roll-back left an expired frozen table empty](torch/roll-back-leaves-an-expired-table-empty.md)
 - [A restart returned to a save that the job had gone behind](torch/restart-returns-to-an-abandoned-save.md)

@@ -1,12 +1,17 @@
 """A folder gives up only the saves and checkpoints that are proved to be its own and no longer needed."""
 
+import subprocess
+import sys
+import threading
+from contextlib import nullcontext
 from functools import partial
 
 import pytest
 from counters import Counting, counts, program
 
 import embank
-from embank.torch import _save_folder, resume, save
+from embank.torch import _save_folder, _save_lock, _save_writer, resume, save
+from harness import wait_until
 
 roll_back = partial(resume, tables="roll back")
 
@@ -42,6 +47,8 @@ def test_so_does_one_that_restores_none_of_its_tables(client, tmp_path):
 
 
 def test_a_save_that_vanishes_during_a_prune_does_not_count_as_kept(client, tmp_path, monkeypatch):
+    monkeypatch.setattr(_save_folder.SaveFolder, "clear_unfinished", bool)  # It reads manifests too.
+
     def remove_first(files, url, number):
         for path in tmp_path.glob("save-000002.*"):
             path.unlink()
@@ -92,3 +99,76 @@ def test_such_a_save_does_not_count_towards_keep(client, tmp_path):
     roll_back(first, job.state)
     last = step_and_save(job, tmp_path, 3, keep=2)
     assert steps_in(tmp_path) == [1, 3] and len(embank.list_checkpoints(last.tables_url)) == 2
+
+
+def fail_after_the_rows(job, folder, error, **options):
+    def write_a_part(self, number, *_):
+        (folder / f"save-{number:06}.pt").write_bytes(b"PK")
+        raise error
+
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(type(error)):
+        patch.setattr(_save_folder.SaveFolder, "finish", write_a_part)
+        step_and_save(job, folder, -1, **options)
+
+
+@pytest.mark.parametrize("place", ["run/tables", "rows"])
+def test_an_operators_prune_keeps_the_save_before_a_killed_one(client, tmp_path, place):
+    options = {"tables_url": str(tmp_path / place)} if place == "rows" else {}
+    job = Counting(client, "ads")
+    for step in 1, 2:
+        step_and_save(job, tmp_path / "run", step, **options)
+    fail_after_the_rows(job, tmp_path / "run", SystemExit(), **options)
+    embank.prune_checkpoints(tmp_path / place, keep=1)
+    assert [it.id for it in embank.list_checkpoints(tmp_path / place)] == [2, 3]
+    assert roll_back(tmp_path / "run", job.state)["step"] == 2 and counts(client, "ads") == [2]
+
+
+@pytest.mark.parametrize(("error", "left"), [(embank.FileError("No space", path=""), 1), (SystemExit(), 2)])
+def test_saves_that_fail_or_are_killed_do_not_pile_up(client, tmp_path, error, left):
+    step_and_save(job := Counting(client, "ads"), tmp_path, 1)
+    for _ in range(3):
+        fail_after_the_rows(job, tmp_path, error)
+    assert len(embank.list_checkpoints(tmp_path / "tables")) == len(list(tmp_path.glob("*.pt"))) == left
+    assert steps_in(tmp_path) == [1]
+    for step in 5, 6:
+        step_and_save(job, tmp_path, step, keep=3)
+    for it in embank.saves(tmp_path):
+        assert [roll_back(it, job.state)["step"]] == counts(client, "ads")
+
+
+@pytest.mark.parametrize("tables", [False, True])
+def test_only_a_later_save_with_rows_makes_up_for_one_that_failed_in_the_background(client, tmp_path, tables):
+    with (
+        nullcontext() if tables else pytest.raises((OSError, embank.FileError)),
+        program(client, "ads") as job,
+    ):
+        (folder := tmp_path / "run").touch()
+        wait_until(step_and_save(job, folder, 1, wait=False).done, "it has failed")
+        folder.unlink()
+        step_and_save(job, folder, 2, tables=tables)
+
+
+def test_a_dense_save_in_the_background_does_not_wait_for_an_earlier_ones_rows(client, tmp_path, monkeypatch):
+    may_write, write = threading.Event(), _save_writer.write_rows
+    monkeypatch.setattr(_save_writer, "write_rows", lambda *given: (may_write.wait(30), write(*given))[1])
+    full = step_and_save(job := Counting(client, "ads"), tmp_path, 1, wait=False)
+    step_and_save(job, tmp_path, 2, wait=False, tables=False).result()
+    assert not full.done()
+    may_write.set()
+    assert roll_back(tmp_path, job.state)["step"] == 1
+
+
+def test_a_child_that_is_forked_during_a_save_does_not_keep_its_lock(tmp_path):
+    code = f"""
+import os, sys
+from embank.torch._save_lock import locked
+with locked({str(tmp_path)!r}, 1):
+    os.fork() or (print(flush=True), sys.stdin.read())
+    os._exit(0)
+"""
+    with subprocess.Popen(
+        [sys.executable, "-c", code], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    ) as killed:
+        assert killed.stdout.readline() and killed.wait() == 0
+        with _save_lock.locked(str(tmp_path), 0):
+            pass

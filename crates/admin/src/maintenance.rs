@@ -21,6 +21,9 @@ use crate::{Error, Result};
 /// At 30 ms each, that stays under the 3,500 a second which S3 takes for one prefix.
 const REMOVALS_AT_ONCE: usize = 64;
 
+/// With a checkpoint's number, the empty file that `embank.torch.save` leaves at a `tables_url` once it has finished.
+const SAVE_NOTE: &str = "saved-";
+
 /// What a prune removed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize)]
 pub struct PruneSummary {
@@ -224,6 +227,11 @@ fn remove_old(
             let oldest_counted = kept.first().map(|it| it.id);
             kept.reverse();
             keep_unsuperseded(&mut old, &mut kept).map_err(refuse)?;
+            let saved = of_finished_saves(location, keep, interrupted).map_err(refuse)?;
+            for (id, checkpoint) in old.extract_if(.., |(id, _)| saved.contains(id)) {
+                tracing::warn!("checkpoint {id} stays, since a finished save needs it");
+                kept.push(checkpoint.map_err(refuse)?);
+            }
             let (mut read, mut names) = (BTreeSet::new(), BTreeSet::new());
             for checkpoint in &kept {
                 checkpoint.check_present(location).map_err(refuse)?;
@@ -265,10 +273,40 @@ fn remove_old(
     let pool = TaskPool { show_progress: false, interrupted };
     pool.run("prune", needless.len(), REMOVALS_AT_ONCE, |number, _| location.remove(&needless[number].name))?;
     pruned.bytes = needless.iter().map(|file| file.bytes).sum();
-    let notes = BTreeSet::from_iter(pruned.checkpoints.iter().map(|&id| manifest::damage_note(id)));
+    let notes = BTreeSet::from_iter(
+        pruned.checkpoints.iter().flat_map(|&id| [manifest::damage_note(id), format!("{SAVE_NOTE}{id}")]),
+    );
     let mut listed = location.list("")?.into_iter().filter(|file| notes.contains(&file.name));
     listed.try_for_each(|file| location.remove(&file.name))?;
     Ok(pruned)
+}
+
+/// The checkpoints that finished calls of `embank.torch.save` need. Later ones may be of saves that have failed.
+///
+/// In a save's subfolder `tables` its manifests name them. At a `tables_url` they are the latest `keep` with a note.
+fn of_finished_saves(location: &Location, keep: usize, interrupted: fn() -> bool) -> Result<BTreeSet<u64>> {
+    let files = location.list("")?;
+    let noted = files.iter().filter_map(|file| file.name.strip_prefix(SAVE_NOTE)?.parse::<u64>().ok());
+    let mut needed = BTreeSet::from_iter(BTreeSet::from_iter(noted).into_iter().rev().take(keep));
+    let url = location.path("");
+    let Some(folder) = url.strip_suffix("/tables/").filter(|&it| it != "s3:/") else { return Ok(needed) };
+    let folder = Location::open(&format!("{folder}/"))?.interrupted_by(interrupted);
+    for file in folder.list("")? {
+        if file.name.starts_with("save-") && file.name.ends_with(".json") {
+            let text = match folder.read_small(&file.name) {
+                Err(Error::Refused(Cause::File { fault: FileFault::Missing, .. })) => continue,
+                read => read?,
+            };
+            // Python writes these for a saved value that is not finite, and JSON has no such words.
+            let text = String::from_utf8_lossy(&text).replace("NaN", "0").replace("Infinity", "0");
+            let manifest: serde_json::Value =
+                serde_json::from_str(&text).map_err(|why| folder.damaged(&file.name, why))?;
+            if manifest["save"]["tables_url"].is_null() {
+                needed.extend(manifest["save"]["checkpoint"].as_u64());
+            }
+        }
+    }
+    Ok(needed)
 }
 
 /// A partial checkpoint takes the place of no other table's rows. So back to the last checkpoint of the whole cluster,

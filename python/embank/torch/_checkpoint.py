@@ -22,7 +22,7 @@ from embank.torch._job import is_in_step_with_others
 from embank.torch._moments import moments_of
 from embank.torch._ownership import Notes
 from embank.torch._ranks import Ranks
-from embank.torch._save_writer import SaveWriter, await_background_save, refuse_unreadable
+from embank.torch._save_writer import SaveWriter, await_background_save, name_of_save, refuse_unreadable
 from embank.torch._saving import Saving
 from embank.torch._state_dict import Visit, snapshot, visiting
 from embank.torch._table_module import TableModule
@@ -122,7 +122,7 @@ def save(
     with ranks.in_step(), ExitStack() as stack:
         banks = without_guests(find_banks(state, ranks)[0], state)
         client = tables_of(banks)[0].client
-        ranks.on_first(lambda: await_background_save(url, to_end=tables or not wait))
+        ranks.on_first(lambda: await_background_save(url, to_end=tables))
         cut = Cut(banks, ranks, drain=drain if tables else None, holds=tables and not wait)
         if tables and drain:
             cut.start_job_afresh(banks, ranks)
@@ -143,7 +143,9 @@ def save(
         if ranks.is_first:
             writer.go_to_background(notes)
         stack.pop_all()
-        return Saving(lambda: writer.run_in_background(saved, notes), f"the save to {url}", client, ranks)
+        return Saving(
+            lambda: writer.run_in_background(saved, notes), name_of_save(url, tables), client, ranks
+        )
 
 
 def _gather_dense_state(

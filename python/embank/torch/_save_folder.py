@@ -22,7 +22,7 @@ import json
 import logging
 import re
 import zipfile
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from typing import Any
 
@@ -91,12 +91,27 @@ class SaveFolder:
     def prune(self, number: int, manifest: dict[str, Any], keep: int) -> None:
         """Removes what the save of this ``number`` replaces. It is in force even if that fails."""
         try:
+            if manifest["tables_url"]:  # A prune there cannot see this folder's manifests.
+                _native.Files(manifest["tables_url"]).publish(f"saved-{manifest['checkpoint']}", b"")
             if manifest["has_rows"]:
                 self._prune_all(number, manifest, keep)
             else:
                 self._remove_saves_without_rows(before=number)
         except embank.Error as error:
             logging.getLogger("embank").warning("old saves stay in %s for now: %s", self.url, error)
+
+    def clear_unfinished(self) -> None:
+        """Frees the room of failed saves with rows. The caller has the lock, so none should be under way."""
+        with suppress(embank.Error):  # The next save tries again.
+            names, gone = self._files.names(), []
+            for it in numbers(names, "begun"):
+                if (note := self._first_file(it)).get("has_rows") and self._call_off(
+                    it, note["token"], names
+                ):
+                    self._files.remove(file_name(it, "pt"))
+                    gone.append(it)
+            if gone:
+                self._remove_rows(gone.__contains__)
 
     def _give_up_saves_after(self, number: int, cluster: int, tables: set[str]) -> None:
         """The latest comes last, so that a kill leaves no save in force that was not before."""
@@ -231,7 +246,7 @@ class SaveFolder:
         for name in (it for it in names if not (unread or run_of_note(it) in runs)):
             self._files.remove(name)
         if not (manifest["tables_url"] or any(about.get("has_rows", True) for about in unread)):
-            self._remove_rows(number, manifest["checkpoint"], kept.keys())
+            self._remove_rows(lambda it: it < number and it not in kept)
 
     def _remove_old_save(self) -> None:
         with suppress(embank.FileMissing, embank.FileDamaged):
@@ -240,12 +255,13 @@ class SaveFolder:
         for name in OLD_FILE, "gaps.json":
             self._files.remove(name)
 
-    def _remove_rows(self, number: int, checkpoint: int, kept: Collection[int]) -> None:
-        """Of the saves that have gone, and came before the one with this ``number`` and ``checkpoint``."""
-        notes = filter(None, map(_ROWS_NOTE.fullmatch, self._files.names()))
-        needless = {it[0]: int(it[2]) for it in notes if int(it[1]) < number and int(it[1]) not in kept}
-        url = own_tables(self.url)
-        _native.remove_checkpoints(url, checkpoint, list(set(range(checkpoint)) - set(needless.values())))
+    def _remove_rows(self, has_gone: Callable[[int], bool]) -> None:
+        """Of the saves with such numbers. A failed one's checkpoint may have passed its number on."""
+        notes = list(filter(None, map(_ROWS_NOTE.fullmatch, self._files.names())))
+        needless = {it[0]: int(it[2]) for it in notes if has_gone(int(it[1]))}
+        ids = set(needless.values()) - {int(it[2]) for it in notes if it[0] not in needless}
+        url, end = own_tables(self.url), max(ids, default=0) + 1
+        _native.remove_checkpoints(url, end, list(set(range(end)) - ids))
         left = {it.id for it in embank.list_checkpoints(url)} if needless else ()  # A restore may hold one.
         for name in (name for name, it in needless.items() if it not in left):
             self._files.remove(name)

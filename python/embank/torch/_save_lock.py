@@ -17,19 +17,20 @@ from embank.torch import _progress
 _LOCK_FILE = "save.lock"
 _QUEUE_FILE = "queue.lock"
 _UNSUPPORTED = errno.ENOSYS, errno.ENOLCK, errno.EOPNOTSUPP, errno.EINVAL
+_OPEN: set[IO[bytes]] = set()
 
 
 @contextmanager
-def locked(url: str, timeout: float) -> Iterator[None]:
-    """Makes the folder, and keeps other saves out of it if its file system has locks.
+def locked(url: str, timeout: float) -> Iterator[bool]:
+    """Makes the folder, keeps other saves out of it if its file system has locks, and says whether it has.
 
     A save touches the lock's file as it gets further, which starts the others' ``timeout`` anew.
     """
     if url.startswith("s3://"):
-        yield
+        yield False
         return
     (folder := Path(url)).mkdir(parents=True, exist_ok=True)
-    with (folder / _LOCK_FILE).open("ab") as file:
+    with _open(folder / _LOCK_FILE) as file:
         if not _wait_for_lock(file, fcntl.LOCK_EX, file, timeout):
             raise embank.CheckpointLocked(
                 f"another process is saving to {folder}. Try again once it has finished, or give each "
@@ -39,9 +40,9 @@ def locked(url: str, timeout: float) -> Iterator[None]:
             )
         try:
             with _progress.reporting(lambda: os.utime(file.fileno())):
-                yield
+                yield _has_locks(file)
         finally:
-            _try_to_lock(file, fcntl.LOCK_UN)  # Closing is not enough if a child was forked meanwhile.
+            _try_to_lock(file, fcntl.LOCK_UN)  # Closing is not enough if native code has forked meanwhile.
 
 
 @contextmanager
@@ -54,7 +55,7 @@ def leaving_together(url: str, timeout: float) -> Iterator[None]:
         yield
         return
     (folder := Path(url)).mkdir(parents=True, exist_ok=True)
-    with (folder / _QUEUE_FILE).open("a+b") as queue, (folder / _LOCK_FILE).open("ab") as lock:
+    with _open(folder / _QUEUE_FILE) as queue, _open(folder / _LOCK_FILE) as lock:
         _wait_for_lock(queue, fcntl.LOCK_SH, lock, timeout)
         try:
             yield
@@ -62,6 +63,33 @@ def leaving_together(url: str, timeout: float) -> Iterator[None]:
             _wait_for_lock(queue, fcntl.LOCK_EX, lock, timeout)
         finally:
             _try_to_lock(queue, fcntl.LOCK_UN)
+
+
+@contextmanager
+def _open(path: Path) -> Iterator[IO[bytes]]:
+    with path.open("a+b", buffering=0) as file:
+        _OPEN.add(file)
+        try:
+            yield file
+        finally:
+            _OPEN.discard(file)
+
+
+def _close_in_child() -> None:
+    """Or a loader's worker would keep the lock after this process has been killed."""
+    while _OPEN:
+        _OPEN.pop().close()
+
+
+os.register_at_fork(after_in_child=_close_in_child)
+
+
+def _has_locks(locked_file: IO[bytes]) -> bool:
+    try:
+        fcntl.flock(locked_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except OSError:
+        return False
+    return True
 
 
 def _wait_for_lock(file: IO[bytes], kind: int, touched_file: IO[bytes], timeout: float) -> bool:

@@ -23,7 +23,8 @@ from embank.torch._runs import run_at
 from embank.torch._save_folder import SaveFolder, with_checksums
 from embank.torch._table_checkpoint import reference_to, write_rows
 
-_IN_BACKGROUND: dict[str, SaveWriter] = {}
+_IN_BACKGROUND: dict[tuple[str, bool], SaveWriter] = {}
+"""By URL, and by whether they have rows."""
 os.register_at_fork(after_in_child=_IN_BACKGROUND.clear)
 
 
@@ -42,9 +43,10 @@ class SaveWriter:
     def begun(self) -> Iterator[None]:
         """Takes the save's number, and writes its rows."""
         with ExitStack() as stack:
-            if self._has_rows:
-                stack.enter_context(_save_lock.locked(self._url, self._client._options["timeout"]))
-            self._folder = SaveFolder(self._url)
+            self._folder, timeout = SaveFolder(self._url), self._client._options["timeout"]
+            if self._has_rows and stack.enter_context(_save_lock.locked(self._url, timeout)):
+                self._folder.clear_unfinished()
+                stack.push(self._clear_after_failure)
             self._number = self._folder.begin(
                 self._token, self._has_rows, self._cut.cluster, self._cut.moments
             )
@@ -82,13 +84,15 @@ class SaveWriter:
             if not is_in_force:
                 raise embank.Conflict(f"a roll-back has undone the step that was being saved to {self._url}")
             self._folder.prune(self._number, manifest, self._keep)
-        if _IN_BACKGROUND.get(self._url) is not self:
+        if _IN_BACKGROUND.get((self._url, self._has_rows)) is not self:
             _gaps.watch_gaps(self._client, notes.moments, self._url, self._token)
         _gaps.forget_earlier_saves(self._client, self._url, self._token)
+        for has_rows in False, self._has_rows:
+            self._client._background.make_good(name_of_save(self._url, has_rows))
         return _saves.describe(self._url, self._number, manifest)
 
     def go_to_background(self, notes: Notes) -> None:
-        _IN_BACKGROUND[self._url] = self
+        _IN_BACKGROUND[self._url, self._has_rows] = self
         run_at(self._client, self._url).is_being_saved = True
         _gaps.watch_gaps(self._client, notes.moments, self._url, self._token)
 
@@ -106,16 +110,24 @@ class SaveWriter:
             self._has_number.set()
             self._is_over.set()
 
+    def _clear_after_failure(self, _kind: object, error: BaseException | None, _trace: object) -> None:
+        if isinstance(error, embank.FileError):
+            self._folder.clear_unfinished()
+
     def _has_successor(self) -> bool:
         later = (it for it in embank.saves(self._url) if it.id > self._number)
         return any(it.checkpoint or not self._has_rows for it in later)
 
 
+def name_of_save(url: str, has_rows: bool) -> str:
+    return f"the save to {url}" if has_rows else f"the save to {url} without its tables"
+
+
 def await_background_save(url: str, *, to_end: bool) -> None:
-    """Waits until this process's last one there has its number, or has come ``to_end``."""
-    if writer := _IN_BACKGROUND.get(url):
+    """Waits for this process's saves there. Unless ``to_end``, one with rows need only begin."""
+    for writer in filter(None, (_IN_BACKGROUND.get((url, it)) for it in (True, False))):
         advances = writer._advances
-        while not (writer._is_over if to_end else writer._has_number).wait(0.1):
+        while not (writer._has_number if writer._has_rows and not to_end else writer._is_over).wait(0.1):
             if advances != (advances := writer._advances):
                 _progress.note_another_save_advanced()
 

@@ -28,7 +28,8 @@ class Saving(Generic[T]):
     """What is being written in the background. Any rank may ask about it, at any time and by itself.
 
     Closing the client waits for it, and so does the end of the program. A failure is logged at once.
-    Unless :meth:`result` has raised it on the first rank, closing that rank's client does.
+    Unless :meth:`result` has raised it on the first rank, or a later one has made up for it, closing that
+    rank's client does.
     """
 
     __module__ = "embank.torch"
