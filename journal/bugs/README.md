@@ -517,6 +517,14 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [Versions of a shrunk table stayed large](checkpoints/version-of-a-shrunk-table.md)
 - [A full volume stopped versions for good](checkpoints/full-volume-stops-versions.md)
 - [The guide's way to erase a row left it at the URL](checkpoints/full-version-does-not-erase.md)
+- [A server's failover made readers load everything again](checkpoints/failover-reloads-readers.md)
+- [A new table took readers down](checkpoints/new-table-takes-readers-down.md)
+- [A stuck reader gave up its sound version](checkpoints/stuck-reader-gives-up-its-version.md)
+- [A damaged file kept a reader from starting](checkpoints/damaged-file-stops-a-readers-start.md)
+- [A slow reader took its set down](checkpoints/slow-reader-takes-its-set-down.md)
+- [A set stuck when numbers began again](checkpoints/set-sticks-when-numbers-begin-again.md)
+- [A reader far behind gave `NOT_FOUND`](checkpoints/reader-far-behind-gives-not-found.md)
+- [One scorer's timeouts failed another's lookups](checkpoints/one-scorers-timeouts-fail-others.md)
 
 ### Pruning
 

@@ -24,7 +24,8 @@ use crate::shutdown::{ShutdownArgs, print_ready};
 /// under way, and UNAVAILABLE once a part has lacked their version for 2 s.
 ///
 /// A reader that starts late, or falls behind by more versions than URL keeps, goes straight to the latest.
-/// If one reader is slow, the others keep the versions that it has, and wait once they are six ahead.
+/// If one reader is slow, the others keep the versions that it has, and wait once they are six ahead or short
+/// of memory. If it skips versions, so do they.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -47,8 +48,8 @@ pub(crate) struct Args {
     /// How many of the latest versions it answers for. Each older one takes memory for the rows that changed since
     #[arg(long, default_value = "2", value_name = "N", value_parser = clap::value_parser!(u8).range(1..=64))]
     versions: u8,
-    /// If a version would take it past this beside the last, it serves none until that is in [default: 85% of the machine's
-    /// or its container's]
+    /// If a version would take it past this, it gives up older ones, and if need be serves none until that is in
+    /// [default: 85% of the machine's or its container's]
     #[arg(long, env = "EMBANK_MEMORY", value_name = "SIZE", value_parser = size::parse)]
     memory: Option<u64>,
     /// Threads that answer calls [default: the machine's cores]

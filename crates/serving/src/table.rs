@@ -3,6 +3,7 @@
 //! Each shard has a lock of its own, so several are changed at once, and a lookup holds up only the one that it is reading.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use embank_checkpoint::export::version::ServedTable;
 use embank_checkpoint::export::{Dtype, Part, StoredRow};
@@ -24,6 +25,9 @@ const ROWS_PER_STRIPE: usize = 1 << 13;
 const MAX_EXPECTED_ROWS: u64 = 1 << 27;
 
 /// The chosen rows of one table. Any number of threads may look them up while another changes them.
+///
+/// A clone shares them.
+#[derive(Clone)]
 pub struct Table {
     name: String,
     pub(crate) shape: Shape,
@@ -33,7 +37,7 @@ pub struct Table {
     /// How many shards the whole table has.
     shard_count: usize,
     /// Those of its part.
-    shards: Vec<Turns<Rows>>,
+    shards: Arc<[Turns<Rows>]>,
 }
 
 impl Table {
@@ -125,6 +129,12 @@ impl Table {
         (&self.name, self.shape, self.salt, self.shard_count) == (&table.name, shape, table.salt, shard_count)
     }
 
+    /// Whether one of `tables`, which are in the order of their names, shares its rows.
+    pub(crate) fn is_among(&self, tables: &[Self]) -> bool {
+        let place = tables.binary_search_by_key(&self.name(), Self::name);
+        place.is_ok_and(|it| Arc::ptr_eq(&tables[it].shards, &self.shards))
+    }
+
     pub(crate) fn shards(&self) -> Range<usize> {
         self.part.shards(self.shard_count)
     }
@@ -144,6 +154,7 @@ impl Table {
             table: self,
             rows,
             removed: if is_whole { rows.read().ids().collect() } else { HashSet::new() },
+            settled: HashSet::new(),
         }
     }
 
@@ -154,7 +165,7 @@ impl Table {
 
     /// Frees what the layers before the `oldest` keep.
     pub(crate) fn forget_before(&self, oldest: Layer) {
-        for rows in &self.shards {
+        for rows in &*self.shards {
             while rows.write().forget_some_before(oldest) {}
         }
     }
@@ -191,11 +202,18 @@ pub(crate) struct Change<'a> {
     rows: &'a Turns<Rows>,
     /// They go last. Those that come again among the new rows are only changed, so that no lookup finds them missing.
     removed: HashSet<RowId>,
+    settled: HashSet<RowId>,
 }
 
 impl Change<'_> {
     pub fn remove(&mut self, ids: impl IntoIterator<Item = RowId>) {
-        self.removed.extend(ids.into_iter().filter(|&id| self.table.covers(id)));
+        self.removed
+            .extend(ids.into_iter().filter(|&id| self.table.covers(id) && !self.settled.contains(&id)));
+    }
+
+    /// Later rows for these ids are passed over.
+    pub fn settle(&mut self, ids: Vec<RowId>) {
+        self.settled.extend(ids.into_iter().filter(|&id| self.table.covers(id)));
     }
 
     pub fn set<'r>(
@@ -203,8 +221,9 @@ impl Change<'_> {
         rows: impl Iterator<Item = (RowId, StoredRow<'r>)>,
         keep_in: Option<Layer>,
     ) -> u64 {
-        let chosen =
-            rows.filter(|&(id, _)| self.table.covers(id)).inspect(|(id, _)| _ = self.removed.remove(id));
+        let chosen = rows
+            .filter(|&(id, _)| self.table.covers(id) && !self.settled.contains(&id))
+            .inspect(|(id, _)| _ = self.removed.remove(id));
         apply(self.rows, chosen.map(|(id, row)| (id, Some(row))), keep_in) * self.table.shape.row_bytes()
     }
 

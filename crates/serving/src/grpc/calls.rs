@@ -139,25 +139,33 @@ impl Call<'_> {
     /// Whether every part has the version.
     fn is_ready(&self, model: &ModelName) -> bool {
         let everywhere = |held: Arc<HeldVersion>| {
-            self.reader.peers.iter().all(|it| it.versions().contains(&held.version.number))
+            self.reader.peers.iter().all(|it| it.standing().held.contains(&held.key()))
         };
         check_model(&model.name).is_ok() && self.choose(&model.version).is_ok_and(everywhere)
     }
 
     fn describe(&self, ModelName { name, version }: ModelName) -> Result<ModelMetadata, Status> {
         check_model(&name)?;
+        // In this order, a version that comes in meanwhile is in at least one of the two.
+        let ((loading, is_stuck), offered) = (self.reader.versions.progress(), self.offered());
+        let versions = offered.iter().map(|it| it.version.number.to_string()).collect();
+        let metadata =
+            ModelMetadata { name: name.clone(), versions, platform: "embank".into(), ..Default::default() };
+        if self.forwarded.is_some() {
+            let (ids, (loading, loading_id)) =
+                (offered.iter().map(|it| it.version.id).collect(), loading.unzip());
+            return Ok(ModelMetadata { ids, loading, loading_id, is_stuck, ..metadata });
+        }
         let held = self.choose(&version).map_err(for_good)?;
         let tables = |describe: fn(&Table) -> Tensor| held.tables.iter().map(describe).collect();
         let (inputs, outputs) = match &*name {
-            _ if self.forwarded.is_some() => Default::default(),
             ROWS => (
                 tables(|it| Tensor::new(it.name(), "INT64", [-1])),
                 tables(|it| Tensor::new(it.name(), "FP32", [-1, it.dim() as i64])),
             ),
             _ => (Vec::new(), held.dense.iter().map(describe_dense).collect()),
         };
-        let versions = self.offered().iter().map(|it| it.version.number.to_string()).collect();
-        Ok(ModelMetadata { name, versions, platform: "embank".into(), inputs, outputs })
+        Ok(ModelMetadata { inputs, outputs, ..metadata })
     }
 
     async fn infer(&self, request: InferRequest) -> Result<InferResponse, Status> {
@@ -175,7 +183,8 @@ impl Call<'_> {
         loop {
             let outcome = self.try_infer(&request, inputs.as_deref()).await;
             let may_pass = outcome.as_ref().is_err_and(|why| {
-                why.code() == Code::Aborted || why.code() == Code::NotFound && request.version.is_empty()
+                why.code() == Code::Aborted
+                    || why.code() == Code::NotFound && self.is_newest(&request.version)
             });
             match outcome {
                 _ if self.forwarded.is_some() => return outcome,
@@ -186,6 +195,12 @@ impl Call<'_> {
                 _ => return outcome,
             }
         }
+    }
+
+    /// Whether a caller who asked for the newest version would get no later one. A part that lacks it is then behind.
+    fn is_newest(&self, version: &str) -> bool {
+        let newest = self.offered().pop().map(|it| it.version.number);
+        version.is_empty() || self.choose(version).is_ok_and(|it| Some(it.version.number) >= newest)
     }
 
     /// With no `inputs`, it gives dense weights.
@@ -265,11 +280,11 @@ impl Call<'_> {
     fn offered(&self) -> Vec<Arc<HeldVersion>> {
         let mut offered = self.reader.versions.held();
         for theirs in
-            self.reader.peers.iter().filter(|_| self.forwarded.is_none()).map(|peer| peer.versions())
+            self.reader.peers.iter().filter(|_| self.forwarded.is_none()).map(|peer| peer.standing().held)
         {
             // What a peer said a moment ago must not leave none to try.
-            if offered.iter().any(|it| theirs.contains(&it.version.number)) {
-                offered.retain(|it| theirs.contains(&it.version.number));
+            if offered.iter().any(|it| theirs.contains(&it.key())) {
+                offered.retain(|it| theirs.contains(&it.key()));
             }
         }
         offered

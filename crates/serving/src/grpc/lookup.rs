@@ -59,7 +59,7 @@ pub(super) async fn look_up(
             ..InferRequest::default()
         };
         let id = held.version.id;
-        forwarded.spawn(async move { (peer.infer(request, id).await, peer) });
+        forwarded.spawn(async move { (peer.clone().infer(request, id).await, peer) });
     }
     if !forwarded.is_empty() {
         // So that those requests leave before the work below begins.

@@ -41,6 +41,15 @@ pub struct ModelMetadata {
     pub inputs: Vec<Tensor>,
     #[prost(message, repeated, tag = "5")]
     pub outputs: Vec<Tensor>,
+    /// This and the rest are not in the protocol, and only other readers get them. See `Standing` in `peers.rs`.
+    #[prost(fixed64, repeated, tag = "100")]
+    pub ids: Vec<u64>,
+    #[prost(uint64, optional, tag = "101")]
+    pub loading: Option<u64>,
+    #[prost(fixed64, optional, tag = "102")]
+    pub loading_id: Option<u64>,
+    #[prost(bool, tag = "103")]
+    pub is_stuck: bool,
 }
 
 #[derive(Message)]

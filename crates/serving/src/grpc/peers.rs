@@ -1,7 +1,7 @@
 //! The reader of another part: which versions it holds, and calls on it.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use embank_link::Security;
 use embank_wire::{Error, Result};
@@ -9,6 +9,7 @@ use hyper::http::uri::PathAndQuery;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use prost::Message;
+use tokio::sync::Semaphore;
 use tonic::client::Grpc;
 use tonic::metadata::MetadataMap;
 use tonic::transport::{Channel, Endpoint};
@@ -18,6 +19,7 @@ use tonic_prost::ProstCodec;
 use super::calls::{DENSE, MAX_ANSWER_BYTES};
 use super::messages::{InferRequest, InferResponse, ModelMetadata, ModelName};
 use crate::TablePart;
+use crate::versions::VersionKey;
 
 /// Marks a call as another reader's, which is about this reader's own part alone. A lookup has its version's id in it.
 pub(super) const FORWARDED: &str = "embank-forwarded";
@@ -29,12 +31,29 @@ const PING_INTERVAL: Duration = Duration::from_millis(500);
 /// Large frames and windows let an answer cross in a few system calls.
 const FRAME_BYTES: u32 = 1 << 20;
 
+/// A peer that is paused or restarted is likely to need the versions that it had, so they stay for this long.
+const RETURN_TIMEOUT: Duration = Duration::from_secs(60);
+/// It leaves room on the connection for the watch.
+const MAX_LOOKUPS: usize = 1000;
+
+/// What a peer has said of itself.
+#[derive(Clone, Default)]
+pub(super) struct Standing {
+    /// Oldest first.
+    pub held: Vec<VersionKey>,
+    pub loading: Option<VersionKey>,
+    /// Whether its last attempt to load one has failed.
+    pub is_stuck: bool,
+}
+
 pub(super) struct Peer {
     pub part: TablePart,
     pub address: String,
     channel: Channel,
     headers: MetadataMap,
-    versions: Mutex<Vec<u64>>,
+    standing: Mutex<Standing>,
+    last_held: Mutex<(Vec<VersionKey>, Instant)>,
+    lookups: Arc<Semaphore>,
 }
 
 impl Peer {
@@ -59,28 +78,54 @@ impl Peer {
             .initial_stream_window_size(4 * FRAME_BYTES)
             .initial_connection_window_size(16 * FRAME_BYTES)
             .connect_with_connector_lazy(dial);
-        let peer =
-            Arc::new(Self { part, address: address.into(), channel, headers, versions: Mutex::default() });
+        let peer = Arc::new(Self {
+            part,
+            address: address.into(),
+            channel,
+            headers,
+            standing: Mutex::default(),
+            last_held: Mutex::new((Vec::new(), Instant::now())),
+            lookups: Arc::new(Semaphore::new(MAX_LOOKUPS)),
+        });
         tokio::spawn(peer.clone().watch());
         Ok(peer)
     }
 
-    /// The versions that it held a moment ago, oldest first. There are none if it did not answer.
-    pub fn versions(&self) -> Vec<u64> {
-        self.versions.lock().clone()
+    /// As of a moment ago. It is empty if the peer did not answer.
+    pub fn standing(&self) -> Standing {
+        self.standing.lock().clone()
+    }
+
+    /// The versions that it holds, or held when it last had any.
+    pub fn recently_held(&self) -> Vec<VersionKey> {
+        let (held, at) = &*self.last_held.lock();
+        if at.elapsed() < RETURN_TIMEOUT { held.clone() } else { Vec::new() }
     }
 
     /// Asks for rows of its own part, from the version with this `id`.
-    pub async fn infer(&self, request: InferRequest, id: u64) -> Result<InferResponse, Status> {
-        self.call("/inference.GRPCInferenceService/ModelInfer", request, id).await
+    ///
+    /// A call that has left is never cancelled. HTTP/2 takes many cancellations for abuse, and closes the connection,
+    /// which all callers share.
+    pub async fn infer(self: Arc<Self>, request: InferRequest, id: u64) -> Result<InferResponse, Status> {
+        let turn = self.lookups.clone().acquire_owned().await;
+        let call = async move {
+            let _turn = turn;
+            self.call("/inference.GRPCInferenceService/ModelInfer", request, id).await
+        };
+        tokio::spawn(call).await.map_err(|_| Status::unavailable("the reader is stopping"))?
     }
 
     async fn watch(self: Arc<Self>) {
         loop {
             let model = ModelName { name: DENSE.into(), version: String::new() };
             let found = self.call("/inference.GRPCInferenceService/ModelMetadata", model, 0).await;
-            let ModelMetadata { versions, .. } = found.unwrap_or_default();
-            *self.versions.lock() = versions.iter().filter_map(|it| it.parse().ok()).collect();
+            let ModelMetadata { versions, ids, loading, loading_id, is_stuck, .. } =
+                found.unwrap_or_default();
+            let held = Vec::from_iter(versions.iter().filter_map(|it| it.parse().ok()).zip(ids));
+            if !held.is_empty() {
+                *self.last_held.lock() = (held.clone(), Instant::now());
+            }
+            *self.standing.lock() = Standing { held, loading: loading.zip(loading_id), is_stuck };
             tokio::time::sleep(WATCH_INTERVAL).await;
         }
     }

@@ -39,6 +39,10 @@ pub struct DenseTensor {
 }
 
 impl HeldVersion {
+    pub(crate) fn key(&self) -> super::VersionKey {
+        (self.version.number, self.version.id)
+    }
+
     /// As [`Table::lookup`], in one of its tables.
     pub fn lookup(&self, table: &Table, ids: &[RowId], values: &mut [f32]) -> Result<()> {
         table.lookup_as_of(self.layer, ids, values)?;

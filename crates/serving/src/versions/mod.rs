@@ -4,26 +4,34 @@
 //! so those are not disturbed by a version that is half applied, or that has failed halfway.
 //!
 //! Each shard stands at a position of its log, and takes those files of a version's chain that end after it. That one rule
-//! starts a reader, keeps it up, and lets it skip versions. A shard whose position is not known takes the whole chain.
+//! starts a reader, keeps it up, and lets it skip versions. A shard whose position is not known takes the whole chain,
+//! newest file first, so that no row is set back on the way.
 
 mod held;
+mod step;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::time::{Duration, SystemTime};
 
 use embank_checkpoint::Location;
-use embank_checkpoint::export::Part;
-use embank_checkpoint::export::version::{ChainFile, Version};
-use embank_checkpoint::row_file::{self, Block};
-use embank_wire::{Cause, Error, FileFault, LogIndex, Result};
+use embank_checkpoint::export::version::{ChainFile, ServedTable, Version};
+use embank_checkpoint::row_file;
+use embank_wire::transfer::RowFile;
+use embank_wire::{Cause, Error, FileFault, Result};
 use parking_lot::{Mutex, RwLock};
 
 pub use self::held::{DenseTensor, HeldVersion};
+use self::step::Step;
 use crate::rows::Layer;
 use crate::threads::{Guard, for_each_shard, guarded};
 use crate::{Selection, Table};
+
+const MAX_SUSPECTS: usize = 64;
+
+/// A version's number and id.
+pub(crate) type VersionKey = (u64, u64);
 
 /// A model's last few versions. Any number of threads may use them while another [advances](Self::advance).
 pub struct Versions {
@@ -41,8 +49,11 @@ pub struct Versions {
 #[derive(Default)]
 struct NewestRows {
     tables: Arc<[Table]>,
-    series: u64,
-    positions: BTreeMap<usize, LogIndex>,
+    /// The last file that each shard has taken, and the series of its version.
+    positions: BTreeMap<usize, (ChainFile, u64)>,
+    /// Files that could not be read. No row changes for a version that needs one, until that is sound.
+    suspects: VecDeque<RowFile>,
+    loading: Option<VersionKey>,
     /// The number and the time of the manifest that was last applied whole.
     manifest: Option<(u64, SystemTime)>,
     /// Whether the last attempt to advance failed.
@@ -66,14 +77,38 @@ impl Versions {
     ///
     /// It takes the latest instead if it holds none, if the next has been pruned, or if the last attempt failed.
     pub fn advance(&self, location: &Location) -> Result<bool> {
+        self.advance_to(location, |_, next| next)
+    }
+
+    /// As [`Self::advance`], but has `choose` say which, given the numbers that are ahead and the one that it would take.
+    pub(crate) fn advance_to(
+        &self,
+        location: &Location,
+        choose: impl Fn(&[u64], Option<u64>) -> Option<u64>,
+    ) -> Result<bool> {
         let _turn = Turn::take(&self.advancing_in, location)?;
-        self.add_next(location, false)
+        self.add_next(location, choose)
+    }
+
+    /// Adds an earlier `version`, and gives up those after it.
+    pub(crate) fn go_back(&self, location: &Location, version: Version) -> Result<()> {
+        let (_turn, number) = (Turn::take(&self.advancing_in, location)?, version.number);
+        self.add(location, version)?;
+        self.with_rows(|rows| {
+            (rows.manifest, rows.has_failed) = (Some((number, SystemTime::UNIX_EPOCH)), false)
+        });
+        Ok(())
+    }
+
+    /// The version that it is loading, and whether the last attempt failed.
+    pub(crate) fn progress(&self) -> (Option<VersionKey>, bool) {
+        self.with_rows(|rows| (rows.loading, rows.has_failed))
     }
 
     /// As [`Self::advance`], but passes over all versions before the latest, and then holds at most `keep`.
     pub fn skip_to_latest(&self, location: &Location, keep: usize) -> Result<bool> {
         let _turn = Turn::take(&self.advancing_in, location)?;
-        let is_new = self.add_next(location, true)?;
+        let is_new = self.add_next(location, |ahead, next| ahead.last().copied().or(next))?;
         let oldest_kept =
             guarded(self.guard, || self.held.read().iter().nth_back(keep - 1).map(|it| it.layer));
         self.release(|it| Some(it.layer) < oldest_kept);
@@ -85,16 +120,30 @@ impl Versions {
         guarded(self.guard, || self.release_unguarded(&unwanted));
     }
 
-    fn add_next(&self, location: &Location, may_skip: bool) -> Result<bool> {
+    fn add_next(
+        &self,
+        location: &Location,
+        choose: impl Fn(&[u64], Option<u64>) -> Option<u64>,
+    ) -> Result<bool> {
         let mut listed = Version::list(location)?;
         loop {
             let (last, has_failed) = self.with_rows(|rows| (rows.manifest, rows.has_failed));
+            let numbers = Vec::from_iter(listed.iter().map(|it| it.0));
+            let (passed, ahead) =
+                numbers.split_at(numbers.partition_point(|&it| Some(it) <= last.map(|it| it.0)));
+            let keeps_up = |first: &&u64| {
+                !has_failed && (!passed.is_empty() || last.is_some_and(|it| it.0 + 1 == **first))
+            };
+            let chosen = choose(ahead, ahead.first().filter(keeps_up).or(numbers.last()).copied());
             let next = listed
                 .iter()
-                .find(|(number, _)| !(may_skip || has_failed) && last.is_some_and(|it| it.0 + 1 == *number));
-            let next = next.or(listed.last()).map(|(number, manifest)| (*number, manifest.modified));
+                .find(|it| Some(it.0) == chosen)
+                .map(|(number, manifest)| (*number, manifest.modified));
             let Some((number, _)) = next.filter(|_| next != last) else { return Ok(false) };
-            let outcome = Version::read(location, number).and_then(|version| self.add(location, version));
+            let outcome = Version::read(location, number).and_then(|version| match self.is_past(&version) {
+                true => Ok(false),
+                false => self.add(location, version).map(|()| true),
+            });
             self.with_rows(|rows| {
                 (rows.manifest, rows.has_failed) =
                     (if outcome.is_ok() { next } else { last }, outcome.is_err())
@@ -110,35 +159,30 @@ impl Versions {
         }
     }
 
-    /// Adds this very `version`, unless it is past that, as it may be when a listing has missed the latest.
-    fn add(&self, location: &Location, version: Version) -> Result<bool> {
+    /// It may be, when a listing has missed the latest.
+    fn is_past(&self, version: &Version) -> bool {
         let is_past = |it: &Arc<HeldVersion>| {
             let Version { series, number, created, .. } = it.version;
             series == version.series && number >= version.number && created >= version.created
         };
-        if guarded(self.guard, || self.held.read().back().is_some_and(is_past)) {
-            return Ok(false);
+        guarded(self.guard, || self.held.read().back().is_some_and(is_past))
+    }
+
+    fn add(&self, location: &Location, version: Version) -> Result<()> {
+        for suspect in self.with_rows(|rows| rows.suspects.clone()) {
+            if version.files().any(|it| *it == suspect) {
+                row_file::read_blocks(location, &suspect, |_, _| location.check_interrupt())?;
+                self.with_rows(|rows| rows.suspects.retain(|it| *it != suspect));
+            }
         }
         let names = Vec::from_iter(version.tables.iter().map(|table| &*table.name));
         let chosen = self.selection.choose(&names, location)?;
         let (dense, tables) = (held::read_dense(location, &version)?, self.tables_for(&version, &chosen));
-        let (extra_bytes, max_extra_bytes) =
-            guarded(self.guard, || self.extra_bytes(&version, &chosen, &tables));
-        let step = Step {
-            versions: self,
-            location,
-            tables: &tables,
-            chosen: &chosen,
-            extra_bytes: extra_bytes.into(),
-            max_extra_bytes,
-        };
-        for_each_shard(Some(location), self.selection.part.shards(version.shards.len()), |shard| {
-            let chain = &version.shards[shard];
-            let position = self.with_rows(|rows| rows.positions.get(&shard).copied());
-            let position = position.filter(|&ours| chain.iter().any(|it| it.position >= ours));
-            let mut due = chain.iter().enumerate().filter(|(_, file)| Some(file.position) > position);
-            due.try_for_each(|(place, file)| step.apply(shard, file, place == 0))
-        })?;
+        let step = guarded(self.guard, || Step::new(self, location, &version, &chosen, &tables));
+        self.with_rows(|rows| rows.loading = Some((version.number, version.id)));
+        let shards = self.selection.part.shards(version.shards.len());
+        for_each_shard(Some(location), shards, |shard| step.take(shard))
+            .inspect_err(|_| self.with_rows(|rows| rows.loading = None))?;
 
         let layer = self.with_rows(|rows| {
             rows.layers += 1;
@@ -149,7 +193,8 @@ impl Versions {
         let newest = Arc::new(HeldVersion { version, dense, tables, layer, is_released: false.into() });
         guarded(self.guard, || self.held.write().push_back(newest.clone()));
         self.release(|it| it.layer < layer && it.version.number >= number);
-        Ok(true)
+        self.with_rows(|rows| rows.loading = None);
+        Ok(())
     }
 
     fn release_unguarded(&self, unwanted: impl Fn(&HeldVersion) -> bool) {
@@ -165,97 +210,48 @@ impl Versions {
         tables.iter().for_each(|table| table.forget_before(oldest));
     }
 
-    /// The tables to which `version` is applied: those of the one before, unless their names or shapes have changed.
+    /// The tables to which `version` is applied: each is that of the one before, unless it is new or its shape is.
     fn tables_for(&self, version: &Version, chosen: &[usize]) -> Arc<[Table]> {
         let (wanted, shards) = (|| chosen.iter().map(|&place| &version.tables[place]), version.shards.len());
         self.with_rows(|rows| {
-            let fits = rows.tables.len() == chosen.len()
-                && rows.tables.iter().zip(wanted()).all(|(table, it)| table.fits(it, version.dtype, shards));
-            if !fits {
-                rows.tables = wanted()
-                    .map(|it| Table::new(it, version.dtype, shards, &self.selection, chosen.len()))
-                    .collect();
-            }
-            if std::mem::replace(&mut rows.series, version.series) != version.series || !fits {
-                rows.positions.clear();
-            }
+            let before = std::mem::take(&mut rows.tables);
+            let table_for = |it: &ServedTable| {
+                let kept =
+                    before.binary_search_by_key(&&*it.name, Table::name).ok().map(|place| &before[place]);
+                kept.filter(|table| table.fits(it, version.dtype, shards)).cloned().unwrap_or_else(|| {
+                    rows.positions.clear();
+                    Table::new(it, version.dtype, shards, &self.selection, chosen.len())
+                })
+            };
+            rows.tables = wanted().map(table_for).collect();
             rows.tables.clone()
         })
     }
 
-    /// What is known in advance of [`Step::extra_bytes`] for the `tables` of `version`, and how many there may be.
-    fn extra_bytes(&self, version: &Version, chosen: &[usize], tables: &Arc<[Table]>) -> (u64, u64) {
-        let held = self.held.read().back().map(|it| it.tables.clone()).unwrap_or_default();
-        let mut extra_bytes = held.iter().map(Table::replaced_bytes).sum::<u64>();
-        if !Arc::ptr_eq(&held, tables) {
-            let bytes = |(&place, table): (&usize, &Table)| {
-                version.tables[place].rows as f64 * table.shape.row_bytes() as f64
-            };
-            extra_bytes += (chosen.iter().zip(&**tables).map(bytes).sum::<f64>() as i64
-                / i64::from(self.selection.part.count)) as u64;
-        }
-        let held_bytes = held.iter().map(|table| table.count() * table.shape.row_bytes()).sum();
+    /// Whether the earlier versions take over half of the memory that they may.
+    pub(crate) fn is_crowded(&self) -> bool {
+        guarded(self.guard, || self.replaced_bytes() > self.spare_bytes() / 2)
+    }
+
+    fn newest_tables(&self) -> Arc<[Table]> {
+        self.held.read().back().map(|it| it.tables.clone()).unwrap_or_default()
+    }
+
+    /// About the memory that it takes to answer for the earlier versions.
+    fn replaced_bytes(&self) -> u64 {
+        self.newest_tables().iter().map(Table::replaced_bytes).sum()
+    }
+
+    /// What the newest version's rows leave of the memory.
+    fn spare_bytes(&self) -> u64 {
+        let held_bytes =
+            self.newest_tables().iter().map(|table| table.count() * table.shape.row_bytes()).sum();
         // Giving up the earlier versions is no help with rows that fill the memory by themselves.
-        (extra_bytes, self.memory_bytes.saturating_sub(held_bytes).max(self.memory_bytes / 16))
+        self.memory_bytes.saturating_sub(held_bytes).max(self.memory_bytes / 16)
     }
 
     fn with_rows<T>(&self, mut step: impl FnMut(&mut NewestRows) -> T) -> T {
         guarded(self.guard, || step(&mut self.newest_rows.lock()))
-    }
-}
-
-/// The way from the rows as they stand to one version.
-struct Step<'a> {
-    versions: &'a Versions,
-    location: &'a Location,
-    tables: &'a Arc<[Table]>,
-    /// What the files call them, which is in order too.
-    chosen: &'a [usize],
-    /// About the memory that it takes to answer for the earlier versions as well.
-    extra_bytes: AtomicU64,
-    max_extra_bytes: u64,
-}
-
-impl Step<'_> {
-    fn apply(&self, shard: usize, file: &ChainFile, is_whole: bool) -> Result<()> {
-        let Self { versions, location, .. } = self;
-        let begin = || Vec::from_iter(self.tables.iter().map(|it| it.change(shard, is_whole)));
-        let mut changes = guarded(versions.guard, begin);
-        let leave_position = || versions.with_rows(|rows| _ = rows.positions.remove(&shard));
-        row_file::read_blocks(location, &file.file, |table, block| {
-            location.check_interrupt()?;
-            let Ok(table) = self.chosen.binary_search(&(table.0 as usize)) else { return Ok(()) };
-            match block {
-                Block::Removed(ids) => changes[table].remove(ids),
-                Block::Rows(bytes) => {
-                    let shape = self.tables[table].shape;
-                    let part = Part::of_block(bytes, shape.dtype, shape.dim);
-                    let part = part.map_err(|why| location.damaged(&file.file.name, why))?;
-                    leave_position();
-                    self.change(|keep_in| changes[table].set_part(&part, keep_in));
-                }
-            }
-            Ok(())
-        })?;
-        leave_position();
-        self.change(|keep_in| changes.iter_mut().map(|change| change.finish(keep_in)).sum());
-        versions.with_rows(|rows| rows.positions.insert(shard, file.position));
-        Ok(())
-    }
-
-    /// Makes a `change` that the held versions do not see, or else gives those up.
-    fn change(&self, mut change: impl FnMut(Option<Layer>) -> u64) {
-        guarded(self.versions.guard, || {
-            let newest = self.versions.held.read().back().cloned();
-            let bytes =
-                change(newest.as_ref().filter(|it| Arc::ptr_eq(&it.tables, self.tables)).map(|it| it.layer));
-            if newest.is_some() && self.extra_bytes.fetch_add(bytes, SeqCst) + bytes > self.max_extra_bytes {
-                tracing::warn!(
-                    "the next version does not fit in memory beside the last: serving none until it is in"
-                );
-                self.versions.release_unguarded(|_| true);
-            }
-        });
     }
 }
 
