@@ -30,6 +30,11 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [After one error of the loader, `prefetch` ended the epoch](torch/prefetch-ends-at-a-bad-batch.md)
 - [`prefetch` made Accelerate cut the wrong batch](torch/prefetch-ends-accelerates-loader-early.md)
 - [An unfinished `prefetch` kept every batch of another loop](torch/idle-prefetch-keeps-batches.md)
+- [Under `in_backward`, a `GradScaler` was refused after the rows had stepped](torch/scaler-refused-after-the-push.md)
+- [A table outside the dense optimizer kept a skipped batch's gradient](torch/rows-keep-a-cleared-gradient.md)
+- [A table's own rate hid a scheduler on the dense optimizer](torch/own-rate-hides-a-scheduler.md)
+- [A table that `dense=` held and another optimizer trained never moved](torch/wrapped-optimizer-drops-anothers-rows.md)
+- [The step after one that raised was unscaled twice](torch/step-after-an-error-is-unscaled-twice.md)
 - [A row under a lease decayed twice for one step if hosts prefetched differently](torch/uneven-prefetch-decays-twice.md)
 - [`weight_decay` on a table's own group was ignored](torch/weight-decay-on-a-tables-group.md)
 

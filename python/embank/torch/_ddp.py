@@ -103,6 +103,8 @@ def _after_forward(parallel: Any, _args: Any, output: Any) -> None:
         )
     banks, is_synchronised = parallel._embank_banks, parallel.require_backward_grad_sync
     reducer = REDUCERS.get(parallel)
+    for trainer in {it.trainer for it in banks if it.trainer}:  # This rank may have used no table.
+        trainer.clearing.before_forward()
 
     def before_pass(_gradient: Tensor) -> None:
         scaled = _follow_second_reduction(reducer, banks) if reducer else {}
@@ -174,6 +176,8 @@ def _note_reduction(banks: Iterable[Any], scaled: dict[Any, float]) -> None:
             source = gradient.source
             source.is_reduced, source.reduction = True, Reduction(bank.reducer.roll_call)
             source.largest = largest if source.largest is None else largest + source.largest.abs()
+    for trainer in {it.trainer for it in banks if it.trainer}:
+        trainer.clearing.note()
 
 
 def _broadcast_other_tensors(

@@ -9,7 +9,7 @@ rules.
 from __future__ import annotations
 
 import inspect
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterator, Sequence
 from functools import partial
 from typing import Any
 from weakref import ref
@@ -171,15 +171,32 @@ def _is_ours(optimizer: Optimizer) -> bool:
     return isinstance(vars(optimizer).get("_trainer"), Trainer)
 
 
-def _take_for_the_rows(holder: Callable[[], Any], pushed_before: dict[Bank, Any], rule: Optimizer) -> None:
-    """A separate dense optimizer is about to move its weights. The rows must step on the same gradient.
+def step_of_the_rows(
+    dense: Optimizer, own: Container[Bank], closure: object, step_own: Callable[[], None]
+) -> Callable[[Optimizer], None]:
+    """The action of a ``Step``. ``step_own`` pushes the ``own`` banks, and other optimizers the rest."""
+    banks = (it.source.bank for it in tables_in(dense.param_groups))
+    pushed = {} if closure else {it: it.pushed for it in banks if it.pushed}
+    return partial(_take_for_the_rows, ref(dense), own, pushed, step_own)
+
+
+def _take_for_the_rows(
+    holder: Callable[[], Any],
+    own: Container[Bank],
+    pushed_before: dict[Bank, Any],
+    step_own: Callable[[], None],
+    rule: Optimizer,
+) -> None:
+    """A dense optimizer is about to move its weights. The rows must step on the same gradient.
 
     If they have yet to, it is set aside for them, since many loops clear one optimizer before the next steps.
     ``pushed_before`` has each bank's ``pushed`` from before the hooks, whose backward passes would end it.
     """
     if (dense := holder()) is None:
         return
-    sources = {it.source.bank: gradient_of(it) for it in tables_in(dense.param_groups)}
+    sources = {
+        it.source.bank: gradient_of(it) for it in tables_in(dense.param_groups) if it.source.bank not in own
+    }
     by_optimizer: dict[Any, list[Any]] = {}
     for bank, source in sources.items():
         pushed, bank.pushed = pushed_before.pop(bank, None) or bank.pushed, None
@@ -207,6 +224,7 @@ def _take_for_the_rows(holder: Callable[[], Any], pushed_before: dict[Bank, Any]
     for ours, banks in by_optimizer.items():
         ours._before_separate_step(dense, banks)
 
+    step_own()
     taken = [it for it in sources.values() if it and it.stage in (Stage.FRESH, Stage.SPENT)]
     unscale_as_asked(rule, taken)
     for source in taken:
@@ -224,8 +242,7 @@ def _before_any_step(optimizer: Optimizer, args: Any, kwargs: Any) -> tuple[Any,
     if tables and not any(
         it.step and it.step.owner() not in (optimizer, None) for it in _gates_of(optimizer)
     ):
-        pushed = {} if closure else {it.source.bank: it.source.bank.pushed for it in tables}
-        Step(optimizer, optimizer, partial(_take_for_the_rows, ref(optimizer), pushed))
+        Step(optimizer, optimizer, step_of_the_rows(optimizer, (), closure, lambda: None))
     if isinstance(gate := vars(optimizer).get("_init_group"), Gate) and any(
         it.requires_grad for it in tables
     ):

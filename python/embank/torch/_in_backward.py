@@ -4,14 +4,18 @@ from __future__ import annotations
 
 import math
 from collections.abc import Callable, Sequence
+from functools import wraps
+from typing import Any
 from weakref import WeakMethod
 
 import torch
 from torch import nn
+from torch.utils._pytree import tree_leaves
 
 from embank import Error
 from embank.torch._dense import dense_parameters
 from embank.torch._gradient import Stage, gradient_of
+from embank.torch._tracing import after_backward
 from embank.torch._weight import Weight
 
 UNSOUND = (
@@ -21,6 +25,36 @@ UNSOUND = (
 ROWS_HAVE_STEPPED = (
     " Under in_backward=True the rows have taken it already, as their own gradients were sound."
 )
+_SCALED = "in_backward=True would push gradients before a GradScaler can unscale them"
+
+
+class _Scalers:
+    """Has every kind of ``GradScaler`` tell when a backward pass begins at a loss that it has scaled."""
+
+    is_in_pass = False
+
+    @classmethod
+    def follow(cls, kind: Any) -> None:
+        for subclass in kind.__subclasses__():
+            cls.follow(subclass)
+        if (scale := vars(kind).get("scale")) is None or hasattr(scale, "_embank_follows"):
+            return
+
+        @wraps(scale)
+        def scale_and_mark(self: Any, *args: Any, **options: Any) -> Any:
+            scaled = scale(self, *args, **options)
+            for loss in tree_leaves(scaled) if self.is_enabled() else ():
+                if getattr(loss, "requires_grad", False):
+                    loss.register_hook(cls._begin_pass)
+            return scaled
+
+        vars(scale_and_mark)["_embank_follows"] = True
+        kind.scale = scale_and_mark
+
+    @classmethod
+    def _begin_pass(cls, _gradient: object) -> None:
+        cls.is_in_pass = True
+        after_backward(lambda: setattr(cls, "is_in_pass", False))
 
 
 class EarlyPush:
@@ -35,6 +69,7 @@ class EarlyPush:
         self._error: Exception | None = None
         self._weights, self._has_refused = list(dense_parameters(model)), False
         self._pass, self._awaited = -1, 0
+        _Scalers.follow(torch.amp.GradScaler)
         # A frozen table may be trained later, and only a tensor that requires a gradient has a node.
         frozen = [it.requires_grad_() for it in weights if not it.requires_grad]
         self._nodes = [torch.autograd.graph.get_gradient_edge(it).node for it in weights]
@@ -56,8 +91,9 @@ class EarlyPush:
         """Says whether the step's gradients have been pushed, or raises the reason why not."""
         has_pushed, error = self._has_pushed, self._error
         self._has_pushed, self._error = False, None
+        _Scalers.is_in_pass = False  # An exception may have ended that.
         if is_scaled:
-            raise RuntimeError("in_backward=True pushes gradients before a GradScaler can unscale them")
+            raise RuntimeError(_SCALED)
         if error:
             self._has_refused = True
             raise error
@@ -107,6 +143,8 @@ class EarlyPush:
             )
         self._has_pushed, self._has_refused = True, False
         try:
+            if _Scalers.is_in_pass:
+                raise RuntimeError(_SCALED)
             if push := self._push():
                 push()
         except (

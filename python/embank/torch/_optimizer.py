@@ -15,8 +15,9 @@ from torch.distributed.algorithms.join import Join, Joinable, JoinHook
 
 from embank import Error, Job
 from embank.torch._bank import Bank
+from embank.torch._clearing import Clearing
 from embank.torch._converted import refuse_dead_copies
-from embank.torch._dense import Step, refuse_closures, tables_in
+from embank.torch._dense import Step, dense_parameters, refuse_closures, step_of_the_rows, tables_in
 from embank.torch._errors import WeightError
 from embank.torch._exchange import Exchange
 from embank.torch._gradient import Stage, gradient_of, unscale_as_asked
@@ -129,6 +130,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
 
         self.dense = dense
         self._trainer = Trainer(self, self._banks, self._ranks, average=average, in_backward=in_backward)
+        self._trainer.clearing = Clearing(list(dense_parameters(model)), self._unheld, lambda: Trainer.steps)
         self._pusher = Pusher(self._table_modules, self._banks, self._trainer, dense)
         self.tables, self._numbers = self._pusher.tables, self._pusher.numbers
         betas = dense.defaults.get("betas") if dense else None
@@ -227,7 +229,14 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             )
         if members and not members.commits():
             return None
-        result = self._step_with_hooks(closure) if closure else self._step_with_hooks()
+        self._trainer.clearing.before_step()
+        try:
+            result = self._step_with_hooks(closure) if closure else self._step_with_hooks()
+        except BaseException:
+            # A GradScaler removes these only after a return, and multiplies its next scale by what it finds.
+            vars(self).pop("grad_scale", None)
+            vars(self).pop("found_inf", None)
+            raise
         if members:
             members.end_step()
         self._last_step.has_returned = True  # No signal handler can run between this and the return.
@@ -358,6 +367,11 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             module._follow_fsdp()
             vars(module).pop("_followed_through", None)  # Until now any one rank may have loaded its padding.
 
+    def _unheld(self) -> list[Any]:
+        """The tables' weights that no dense optimizer is known to hold."""
+        held = set(map(id, tables_in(self.dense.param_groups))) if self.dense else ()
+        return [it for it in self._weights if id(it) not in held and not it.source.bank.holder()]
+
     def _adopt(self, dense: torch.optim.Optimizer) -> None:
         vars(self)["state"] = dense.state
 
@@ -366,7 +380,9 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         failed = self._failed if self._failed and not closure and self._failed.is_being_repeated() else None
         self._failed, self._pusher.has_pushed = None, False
         step_rows, dense = partial(self._step_rows, failed), self.dense
-        step = Step(self, dense, lambda _rule: step_rows()) if dense else None
+        step = (
+            Step(self, dense, step_of_the_rows(dense, self._numbers, closure, step_rows)) if dense else None
+        )
         if not (dense and step and step.gates):
             with torch.enable_grad():
                 result = closure() if closure else None
@@ -503,7 +519,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                     tables = {
                         id(it.weight()): [groups[number] for number in self._numbers[it]] for it in banks
                     }
-                    self._settings.check(dense, tables)
+                    self._settings.check(dense, tables, is_wrapped=dense is self.dense)
             except BaseException:
                 self._settings_seen = Seen()
                 raise

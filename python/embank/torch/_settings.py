@@ -27,6 +27,10 @@ class Settings:
         self._changed, self._scheduled = set[str](), set[str]()
         """The tables whose user has given them another rate, and those that have a scheduler."""
         self._has_warned = False
+        self._last_rates: WeakKeyDictionary[object, dict[str, tuple[float, float]]] = WeakKeyDictionary()
+        """For each dense optimizer and table: the rate of the group that holds it, and its own."""
+        self._moving = set[str]()
+        """The tables whose rate has changed between two steps."""
 
     def check_tables(self, groups: list[Group]) -> None:
         """The rows take only the rate from their group. Raises for anything else that was set there."""
@@ -56,7 +60,9 @@ class Settings:
                         "cycle_momentum=False."
                     )
 
-    def check(self, dense: torch.optim.Optimizer, tables: dict[int, list[Group]]) -> None:
+    def check(
+        self, dense: torch.optim.Optimizer, tables: dict[int, list[Group]], *, is_wrapped: bool
+    ) -> None:
         """``tables`` has the groups of each weight's tables, by its ``id``."""
         first_rates = self._first_rates.setdefault(dense, {})
         for number, group in enumerate(dense.param_groups):
@@ -86,6 +92,29 @@ class Settings:
                         "their own in embank.torch.Optimizer. Set it there first, and then make schedulers "
                         f"on that optimizer. {LEAVE_IT_OUT}"
                     )
+            for table in held:
+                self._check_move(dense, table["table"], rate, float(table["lr"]), is_wrapped)
+
+    def _check_move(
+        self, dense: torch.optim.Optimizer, name: str, rate: float, own: float, is_wrapped: bool
+    ) -> None:
+        """Raises if the dense group's ``rate`` follows a schedule that the table's ``own`` does not."""
+        rates = self._last_rates.setdefault(dense, {})
+        last_rate, last_own = rates.get(name, (rate, own))
+        if own != last_own:
+            self._moving.add(name)
+        has_schedule = name in self._moving or name in self._scheduled
+        is_on_dense = is_wrapped and hasattr(dense.step, "_wrapped_by_lr_sched")
+        follows = math.isclose(own, rate, rel_tol=1e-6) or math.isclose(
+            rate * last_own, own * last_rate, rel_tol=1e-6
+        )
+        if rate != last_rate and not follows and (is_on_dense or not has_schedule):
+            raise WeightError(
+                f"the rate of the dense optimizer's group that holds the table {name!r} has gone from "
+                f"{last_rate:g} to {rate:g}, but the rows take theirs, {own:g}, from a group of their own in "
+                f"embank.torch.Optimizer. Make schedulers on that optimizer. {LEAVE_IT_OUT}"
+            )
+        rates[name] = rate, own
 
     def _check_options(self, group: Group, names: list[str]) -> None:
         if group.get("maximize"):

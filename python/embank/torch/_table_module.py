@@ -221,7 +221,9 @@ class TableModule(nn.Module):
                 bank.saved.before_lookup(bank)
         self._before_lookup(training)
         unit, calls = self._follow_fsdp() if is_fsdp_in_use() else None, self._calls
-        if with_grad and (trainer := self._banks[0].trainer) and trainer.membership:
+        if trainer := self._banks[0].trainer:
+            trainer.clearing.before_forward()
+        if with_grad and trainer and trainer.membership:
             self._refuse_other_reductions(trainer, unit)  # A compiled lookup has no graph here, but gets one.
         # Activation checkpointing repeats forward during backward. By then other workers may
         # have changed the rows, and the gradient must belong to the values that gave the loss.

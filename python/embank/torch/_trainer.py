@@ -15,6 +15,7 @@ import torch.distributed as dist
 from torch import Tensor
 
 from embank.torch._bank import Bank
+from embank.torch._clearing import Clearing
 from embank.torch._errors import WeightError
 from embank.torch._exchange import Exchange
 from embank.torch._fsdp import Unit, divisor_of
@@ -35,6 +36,7 @@ class Trainer:
 
     steps = 0
     """How many steps the optimizers of this process have begun, of whatever kind."""
+    clearing: Clearing
 
     def __init__(
         self, optimizer: Any, banks: Sequence[Bank], ranks: Ranks, *, average: bool | None, in_backward: bool
@@ -146,6 +148,8 @@ def note_gradient(bank: Bank) -> Any:
     """Hears that a backward pass is about to hand autograd a gradient for the bank. Returns its weight."""
     if bank.trainer and bank.trainer.has_stepped:
         bank.trainer.drop_used_gradients()
+    if bank.trainer:
+        bank.trainer.clearing.in_backward()
     weight, bank.latest_pass = bank.weight(), torch._C._current_graph_task_id()
     if type(earlier := weight.grad) is Rows:
         earlier.source.check_origin(will_change=True)

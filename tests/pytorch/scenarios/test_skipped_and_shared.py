@@ -1,0 +1,101 @@
+"""Batches that a loop skips, and optimizers that each know only a part of the model."""
+
+import pytest
+import torch
+from torch import nn
+from torch.optim import lr_scheduler
+
+import embank.torch
+from scenarios.outcomes import each_of, raises, refused
+from scenarios.run import LR
+
+
+def skip_some(run, how, **options):
+    run.start(lambda all: torch.optim.SGD(run.without_tables(all), LR), **options)
+    scaler = torch.amp.GradScaler("cpu", enabled=how == "overflow")
+    for step in range(6):
+        loss = run.loss() if how == "forward first" else None
+        run.dense.zero_grad(set_to_none=how != "zeros")
+        loss = run.loss() if loss is None else loss
+        scaler.scale(loss * (1e38 if how == "overflow" and step == 2 else 1)).backward()
+        if how == "empty step" and step == 2:
+            run.dense.zero_grad()
+        elif how != "overflow" and step in (0, 2, 3):
+            continue
+        for optimizer in run.optimizers:
+            scaler.step(optimizer)
+        scaler.update()
+
+
+@each_of("order", ["one optimizer", "dense first", "rows first"])
+@each_of("how", ["none", "zeros", "forward first", "overflow"])
+def test_rows_outside_the_dense_optimizer_skip_its_batches(run, how, order):
+    skip_some(run, how, order=order)
+
+
+@pytest.mark.several_ranks
+@each_of("how", ["zeros", "overflow", "empty step"])
+def test_they_do_so_under_ddp(run, how):
+    skip_some(run, how, wrap=nn.parallel.DistributedDataParallel)
+
+
+@each_of("order", [1, -1])
+def test_a_wrapped_optimizer_also_holds_anothers_table(run, order):
+    run.start(order=None)
+    optimizers = [dense := torch.optim.SGD(run.model.parameters(), LR)]
+    if run.is_converted:
+        make = embank.torch.Optimizer
+        optimizers = [make(run.model.users, dense=dense), make(run.model.items)][::order]
+    for _ in range(3):
+        run.loss().backward()
+        for optimizer in optimizers:
+            optimizer.step()
+            if order == 1:
+                optimizer.zero_grad()
+        dense.zero_grad()
+
+
+@refused
+@each_of("beside", ["own rate", "warm-up", "own rate and a plateau"])
+def test_a_scheduler_on_the_dense_optimizer_alone(run, beside):
+    [optimizer] = run.start().optimizers
+    schedulers = [lr_scheduler.LinearLR(optimizer)] if beside == "warm-up" else []
+    if not schedulers:
+        for group in optimizer.param_groups[1:]:
+            group["lr"] = 0.5
+    plateau = lr_scheduler.ReduceLROnPlateau(run.dense, patience=0)
+    schedulers += [] if "plateau" in beside else [lr_scheduler.StepLR(run.dense, 2)]
+    for step in range(4):
+        run.train(steps=1)
+        run.all_is_well()
+        plateau.step(1 if "plateau" in beside else -step)
+        for scheduler in schedulers:
+            scheduler.step()
+
+
+@raises(RuntimeError)
+@each_of("steps_before", [0, 2])
+def test_a_scaler_is_refused_before_the_backward_pass_pushes(run, steps_before):
+    run.start(in_backward=True).train(steps=steps_before)
+    run.all_is_well()
+    run.dense.zero_grad()
+    scaler = torch.amp.GradScaler("cpu")
+    scaler.scale(run.loss()).backward()
+    scaler.step(run.optimizers[0])
+
+
+def test_the_step_after_one_that_raised_is_unscaled_once(run):
+    def fail(*_):
+        raise embank.Unavailable("on purpose")
+
+    run.start(lambda all: torch.optim.SGD(run.without_tables(all), LR), order="rows first")
+    scaler, hook = torch.amp.GradScaler("cpu"), run.optimizers[0].register_step_pre_hook(fail)
+    for _ in range(3):
+        run.model.zero_grad()
+        scaler.scale(run.loss()).backward()
+        try:
+            for optimizer in run.optimizers:
+                scaler.step(optimizer)
+        except embank.Unavailable:
+            hook.remove()
+        scaler.update()
