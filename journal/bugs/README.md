@@ -134,6 +134,11 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### State dicts, saves and optimizer state
 
+- [A step failed when a save's store did](torch/step-fails-with-the-saves-store.md)
+- [A deletion made a resume skip two batches](torch/deletion-counts-as-steps.md)
+- [Under torchft `steps_ahead` was short for each lost host](torch/steps-ahead-misses-lost-hosts.md)
+- [`steps_ahead` missed a scaler's overflows](torch/steps-ahead-misses-overflows.md)
+- [`steps_ahead` missed the steps of a table that was unfrozen](torch/steps-ahead-misses-a-stage.md)
 - [A failed background save ended the job with an error, though a later one was in force](torch/replaced-save-fails-the-job.md)
 - [A dense save in the background waited for an earlier one's rows](torch/dense-save-waits-for-rows.md)
 - [A forked worker kept a dead save's lock](torch/dead-saves-lock-outlives-it.md)

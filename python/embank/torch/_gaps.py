@@ -6,14 +6,24 @@ bound on them beside the save, and raises it before it hands over a step that wo
 
 from __future__ import annotations
 
+import logging
+import time
 from collections.abc import Collection, Iterable, Sequence
 from typing import Any
 from weakref import WeakKeyDictionary
 
 import numpy as np
 
-from embank import Client, Table
+from embank import Client, FileError, Table
 from embank.torch._save_folder import SaveFolder
+
+UNCOUNTED_STEPS = 2
+"""A host that leaves its rounds may flush a step whose round is open, and one that was queued behind it."""
+
+# The bound runs ahead, or a model whose tables take turns would write at every step.
+_MOST_IN_ADVANCE = 32
+# A failed write is tried again after so many times as long as it took.
+_RETRY_AFTER = 50
 
 # By URL and token, oldest first.
 _WATCHED: WeakKeyDictionary[Client, dict[tuple[str, str], _Gaps]] = WeakKeyDictionary()
@@ -48,18 +58,43 @@ def note_step(optimizer: object, client: Client, tables: Sequence[Table], steppe
 
 
 class _Gaps:
+    """Optimizers with different tables share a step, so the next begins when a table comes up again."""
+
     def __init__(self, names: Collection[str], url: str, token: str, earlier: int) -> None:
-        self._names, self._url, self._token = set(names), url, token
-        self._earlier = self._bound = earlier
-        self._missed: WeakKeyDictionary[object, Any] = WeakKeyDictionary()
+        self._url, self._token = url, token
+        self._numbers = {name: number for number, name in enumerate(names)}
+        self._places: WeakKeyDictionary[object, tuple[Any, Any]] = WeakKeyDictionary()
+        # The last place is for the tables that the save lacks.
+        self._missed, self._is_in_step = np.full(len(names) + 1, earlier), np.ones(len(names), bool)
+        self._bound, self._retry_at, self._has_warned = earlier, 0.0, False
 
     def note_step(self, optimizer: object, tables: Sequence[Table], stepped: list[Any]) -> None:
-        if (missed := self._missed.get(optimizer)) is None:
-            missed = np.array([self._earlier if it.name in self._names else np.inf for it in tables])
-            self._missed[optimizer] = missed
-        missed += 1
+        if optimizer not in self._places:
+            numbers = np.array([self._numbers.get(it.name, -1) for it in tables])
+            self._places[optimizer] = numbers, numbers[numbers >= 0]
+        numbers, saved = self._places[optimizer]
+        if self._is_in_step[saved].any():
+            self._missed += 1
+            self._is_in_step.fill(False)
+        self._is_in_step[saved] = True
         for places in stepped:
-            missed[places] -= 1
-        if self._bound < (least := missed.min()) < np.inf:
-            self._bound = int(least * 1.25)  # Or a model whose tables take turns would write at every step.
-            SaveFolder(self._url).write_gaps(self._token, self._bound)
+            self._missed[numbers[places]] -= 1
+        if len(saved) and self._bound < (least := int(self._missed[:-1].min())):
+            self._write(least + min(least // 4, _MOST_IN_ADVANCE))
+
+    def _write(self, bound: int) -> None:
+        """Training does not depend on the store, and the job may have no right to write there."""
+        if (began := time.monotonic()) < self._retry_at:
+            return
+        try:
+            SaveFolder(self._url).write_gaps(self._token, bound)
+            self._bound = bound
+        except FileError as error:
+            self._retry_at = began + _RETRY_AFTER * (time.monotonic() - began)
+            if not self._has_warned:
+                logging.getLogger("embank").warning(
+                    "until it can be written, a resume from %s will skip too few batches: %s",
+                    self._url,
+                    error,
+                )
+            self._has_warned = True

@@ -372,6 +372,8 @@ def unscale(sources: Sequence[Sparse], found_inf: Tensor, inverse_scale: Tensor)
     for earlier in {it.found_inf for it in sources if it.found_inf is not None}:
         found_inf.copy_(found_inf.maximum(earlier))
     for trainer in dict.fromkeys(it.bank.trainer for it in sources if it.found_inf is None):
+        if trainer and trainer.has_dense:
+            trainer.note_scalers_verdict(found_inf)
         if trainer and trainer.needs_vote():
             found_inf.fill_(not trainer.all_agree(not found_inf))
     for source in scaled:

@@ -228,6 +228,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 "with `members` a step takes no closure, since it is committed before it is taken"
             )
         if members and not members.commits():
+            self._trainer.uncounted_steps += 1
             return None
         self._trainer.clearing.before_step()
         try:

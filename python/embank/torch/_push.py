@@ -56,6 +56,7 @@ class Pusher:
         """That of the tables that are trained."""
         self.has_pushed = self._has_agreed = False
         self._claims = Claims(banks)
+        self._term: int | None = None
         self._latest: list[ref[Sparse]] = []
         self._trained_clients = set[Client]()
         self._every_row: dict[tuple[Bank, int | None], Packed] = {}
@@ -191,6 +192,12 @@ class Pusher:
             raise
 
     def _count_step(self, sources: list[Sparse]) -> None:
+        if (members := self._trainer.members) and members.job.term != self._term:
+            self._trainer.uncounted_steps += 0 if self._term is None else _gaps.UNCOUNTED_STEPS
+            self._term = members.job.term
+        for _ in range(self._trainer.uncounted_steps):
+            _gaps.note_step(self, self.client, self.tables, ())
+        self._trainer.uncounted_steps, self._trainer.scalers_verdict = 0, None
         stepped = (np.extract(it.terms[0][0].sizes(), self._places[it.bank]) for it in sources)
         _gaps.note_step(self, self.client, self.tables, stepped)
 

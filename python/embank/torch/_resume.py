@@ -23,7 +23,7 @@ from embank.torch._bank import Bank
 from embank.torch._checkpoint import banks_in, check_is_mapping, find_banks, models_in, without_guests
 from embank.torch._cut import between_jobs
 from embank.torch._errors import RowsMismatch, is_accepting
-from embank.torch._gaps import take_over_gaps
+from embank.torch._gaps import UNCOUNTED_STEPS, take_over_gaps
 from embank.torch._moments import describe, is_at, is_trained_on, moments_of
 from embank.torch._ownership import Notes, Ownership, on_any_rank
 from embank.torch._ranks import Ranks
@@ -34,9 +34,6 @@ from embank.torch._state_dict import Visit, visiting
 from embank.torch._table_checkpoint import RollBack, find_checkpoint, go_on_from
 
 _ACCEPT = "resume inside `with embank.torch.accept_current_rows():`."
-
-# A host that leaves may flush a step whose round has not closed, and one that was queued behind it.
-_UNCOUNTED_STEPS = 2
 
 
 def resume(
@@ -200,6 +197,7 @@ class _Resuming:
         self._ranks.on_first(
             lambda: SaveFolder(self._url).note_roll_back(number, status()["cluster"], roll_back.names)
         )
+        self._ranks.on_first(self._take_over_gaps)
         self._finish()
 
     def keep_going(self, *, skips: bool) -> int:
@@ -214,7 +212,7 @@ class _Resuming:
             it for it in self._banks() if it not in models and loaded.get(it, it.weight().requires_grad)
         ]
         ahead = max(ahead, self._steps_ahead(inside, skips))
-        ahead += (self._ranks.on_first(self._take_over_gaps) or 0) if skips else 0
+        ahead += self._ranks.on_first(self._take_over_gaps) or 0
         reference = self._reference | {"step": self._reference.get("step", 0) + (ahead if skips else 0)}
         with between_jobs(banks := self._banks()):
             go_on_from(banks, reference, self._url, self._notes, self._ownership(), self._ranks)
@@ -315,7 +313,8 @@ class _Resuming:
         names = [it for it in names if self._trains is None or it in own]
         if saved and not self._visit.is_strict:
             names = [it for it in names if it in saved]
-        if skips and self._trains is None and not self._notes.trained:  # It had yet to take a step.
+        # It had yet to take a step, or is of a release that did not note the tables which it began to train.
+        if skips and self._trains is None and not (self._notes.trained and self._notes.run):
             trainable = (name for it in banks if it.weight().requires_grad for name in it.names)
             own.update(on_any_rank(trainable, self._ranks))
 
@@ -323,7 +322,8 @@ class _Resuming:
             ahead = 0
             for name, now in zip(names, client.moments(names) if names else (), strict=True):
                 if name in saved and now.follows(then := embank.Moment.parse(saved[name])):
-                    uncounted = _UNCOUNTED_STEPS if skips and now != then else 0
+                    was_trained = (now.steps, now.updates) != (then.steps, then.updates)
+                    uncounted = UNCOUNTED_STEPS if skips and was_trained else 0
                     ahead = max(ahead, now.steps - then.steps + uncounted if name in own else 0)
                 elif is_accepting() or (not saved and self._continues_old_save(client, name, now)):
                     continue

@@ -125,6 +125,8 @@ class SaveFolder:
             if it == number:
                 if mark in names:
                     self._files.remove(mark)
+                for name in self._gaps(note["token"]).values() if is_undone else ():
+                    self._files.remove(name)
             elif is_undone and self._call_off(it, note["token"], names):
                 continue
             elif is_undone and not note["has_rows"]:

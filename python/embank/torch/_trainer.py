@@ -38,6 +38,11 @@ class Trainer:
     """How many steps the optimizers of this process have begun, of whatever kind."""
     clearing: Clearing
 
+    uncounted_steps = 0
+    """Those since the last push that no table's moment counts, as after an overflow: see ``_gaps``."""
+    scalers_verdict: torch.Tensor | None = None
+    """Whether a ``GradScaler`` has found an overflow, if it has looked since the last push."""
+
     def __init__(
         self, optimizer: Any, banks: Sequence[Bank], ranks: Ranks, *, average: bool | None, in_backward: bool
     ) -> None:
@@ -120,6 +125,12 @@ class Trainer:
     def may_object(self) -> bool:
         """Whether the ranks push before they can know of another's NaN, and so any may void the step."""
         return self.in_backward and self.exchange is not None
+
+    def note_scalers_verdict(self, found_inf: torch.Tensor) -> None:
+        """After an overflow the scaler does not call ``step()``, which shows only when it looks again."""
+        earlier, self.scalers_verdict = self.scalers_verdict, found_inf
+        if earlier is not None and earlier is not found_inf and earlier:
+            self.uncounted_steps += 1
 
     def needs_vote(self) -> bool:
         """FSDP2 reduces nothing that could tell the other ranks of a NaN in this one's rows."""
