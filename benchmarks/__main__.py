@@ -67,7 +67,7 @@ CASES = {
     },
     "whole_tables": {
         "moving": "Importing 20 million rows with their state from one rank and from four, and reading them",
-        "rollback": "A roll-back in place at 80% of --memory: its memory and log, and 20 kills",
+        "rollback": "A roll-back at 80% of --memory: its memory and log, and 20 kills",
     },
     "retention": {
         "bounded": "Memory, disk and speed under `max_rows` while ids drift, with a failover and a restore",

@@ -1,4 +1,4 @@
-"""Moving a whole table in and out, and rolling one back in place."""
+"""Moving a whole table in and out, and rolling one back."""
 
 import itertools
 import multiprocessing
@@ -125,23 +125,22 @@ def pieces(count, size=PIECE):
 
 
 def rollback():
-    """Rolls a table back in place on servers that are at 80% of --memory, calmly and then through kills.
+    """Rolls a table back on servers that are at 80% of --memory, calmly and then through kills.
 
     The calm run gives the time, the rise of the fullest server's memory, and the bytes logged over those of
-    the changed rows. The kills hit servers, the coordinator and the command in turn, each while the table is
-    closed, and a follower of deltas runs meanwhile. The table and its reader must end with the save's digest.
-    The exit status is 1 if memory rises by over 5%, or over 1.2 times the changed rows are logged.
+    the changed rows. The kills hit servers, the coordinator and the command in turn, each while rows are
+    loaded, and a follower of deltas runs meanwhile. The table and its reader must end with the save's digest.
     """
     parser = Options(rollback)
-    parser.add("--memory-mib", 2048, "of each of three servers, which keep all their rows in memory")
+    parser.add("--memory-mib", 2048, "of each of three servers")
     parser.add("--dim", 64)
     parser.add("--shards", 12)
     parser.add("--changed", [0.01, 0.6], "the shares of the rows that change after the save")
     parser.add("--kills", 20)
     parser.add("--data", None, "where the servers keep their files, and the save")
-    args, is_missed = parser.parse(), False
+    args = parser.parse()
     with tempfile.TemporaryDirectory(dir=args.data) as folder:
-        flags = ["--memory", f"{args.memory_mib}MiB", "--min-in-memory", 1, "--checkpoint-root", folder]
+        flags = ["--memory", f"{args.memory_mib}MiB", "--checkpoint-root", folder]
         with (
             Cluster(Path(folder), servers=3, shards=args.shards, server_flags=flags) as cluster,
             embank.connect(cluster.address, cache=NO_CACHE, timeout=120) as client,
@@ -151,8 +150,6 @@ def rollback():
                 row = trial.calmly(changed)
                 row |= trial.through_kills(changed, row["seconds"])
                 save("rollback", {"rows": trial.rows, "changed": changed} | row)
-                is_missed |= max(row["memory_rise"], row["rss_rise"]) > 0.05 or row["logged"] > 1.2
-    return int(is_missed)
 
 
 class Trial:
@@ -200,7 +197,7 @@ class Trial:
                     if command is None or command.returncode:
                         command = self.start("restore", self.url, "--table=ads", "--overwrite")
                     time.sleep(self.random.uniform(0, calm_s / 2))
-                    if kills < self.args.kills and self.is_closed():
+                    if kills < self.args.kills and self.is_loading():
                         (victim := next(victims) or command).kill()
                         kills += 1
                         if victim is not command:
@@ -243,8 +240,8 @@ class Trial:
         found = (self.client.read_rows("ads", ids) for ids in self.ids())
         return [(zlib.crc32(weights), zlib.crc32(state["sum"])) for weights, state in found]
 
-    def is_closed(self):
-        return self.client.status()["tables"][0]["loading"]
+    def is_loading(self):
+        return any(it["loading"] for it in self.client.status()["tables"])
 
     def start(self, command, *args):
         command = [*embank_command(), command, self.cluster.address, *map(str, args)]

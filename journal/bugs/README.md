@@ -547,6 +547,11 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [`--keep` deleted the sound checkpoints and kept those built on a damaged file](checkpoints/prune-keeps-damaged-checkpoints.md)
 - [A job's save let the last checkpoint before a loss be pruned](checkpoints/save-hid-a-loss-from-the-prune.md)
 - [A timer never pruned a disk that its checkpoints had filled](checkpoints/timer-never-pruned-a-full-disk.md)
+- [A restore that failed destroyed the live table](checkpoints/failed-restore-destroyed-the-table.md)
+- [Restoring one table made the restore of all fail](checkpoints/one-restore-failed-a-larger-one.md)
+- [A restore under another name filled the servers](checkpoints/restore-under-a-new-name-filled-the-servers.md)
+- [A second restore made a shard's rows expire](checkpoints/second-restore-aged-rows.md)
+- [A roll-back of all rows expired recent cursors](checkpoints/roll-back-expired-cursors.md)
 - [A timer pruned the tables that were to be restored next](checkpoints/timer-pruned-between-two-restores.md)
 - [Checkpoints on a timer pruned the one that was being restored](checkpoints/timer-pruned-what-was-being-restored.md)
 - [One run of a timer just before a restore pruned what it was to bring back](checkpoints/timer-prunes-just-before-a-restore.md)

@@ -1,5 +1,7 @@
 # A roll-back in place
 
+This design was given up for [a hidden twin](restore-by-twin.md). `0b440a62` is the last release that has it.
+
 ## The problem
 
 A restore loaded a hidden twin beside the live table. So `resume(tables="roll back")` raised `Full` at 61% of `--memory`, to undo ten rows, on a

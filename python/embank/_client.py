@@ -5,7 +5,6 @@ import operator
 import os
 import sys
 import threading
-import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
@@ -360,14 +359,8 @@ class Client:
 
     def moments(self, names: Sequence[str]) -> list[Moment]:
         """Return the moment that each of these tables is at. Buffered updates do not count."""
-        deadline = time.monotonic() + self._options["timeout"]
-        while True:
-            found = self._connect().moments(names)
-            # Another rank may be repeating this client's restore.
-            closed = [name for name, it in zip(names, found, strict=True) if it[2]]
-            if not any(map(self._restores.latest, closed)) or time.monotonic() > deadline:
-                return [replace(Moment.parse(text), _restored_from=past) for text, past, _ in found]
-            time.sleep(0.05)
+        found = self._connect().moments(names)
+        return [replace(Moment.parse(text), _restored_from=past) for text, past in found]
 
     def drop_table(self, name: str) -> None:
         """Delete a table and all its rows. This needs the operator's token.
@@ -416,7 +409,8 @@ class Client:
         Every rank of a job may make the same call. With `tables={"ads": "trial.ads"}` a table gets another
         name. `min_updates` leaves out the rows that have taken fewer optimizer steps.
 
-        With `overwrite`, live tables go back in place, and need no more memory. They are closed meanwhile.
+        It changes everything or nothing. With `overwrite`, live tables serve until the restored ones take
+        their place, so the servers need room for both.
 
         Until this client trains a table that it has restored, it follows another's restore of the same
         checkpoint by itself. The tables get the `storage` given here, or else keep the one that they had.
@@ -427,8 +421,8 @@ class Client:
 
         Raises:
             Refused: A file is missing or damaged, the rows would not fit, or one of the tables exists and
-                `overwrite` is false. The cluster is as it was. But after an error or a warning that says that
-                a table is closed, an interrupt or a kill, the tables stay closed until you repeat the call.
+                `overwrite` is false. The cluster is as it was. So it is after any other error, unless
+                that says that the new tables are in place, or may be.
         """
         if not 0 <= operator.index(min_updates) < 2**64:
             raise ValueError(f"min_updates is negative or too large: {min_updates}")

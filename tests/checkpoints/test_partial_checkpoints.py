@@ -63,15 +63,10 @@ def test_a_prune_brings_no_dropped_table_back(s3: FaultyS3, client: embank.Clien
     assert contents(client, "other") == expected
 
 
-def test_a_restore_says_which_tables_are_older_and_how_to_finish_them_all(
+def test_a_restore_says_which_tables_are_older(
     s3: FaultyS3, client: embank.Client, caplog: pytest.LogCaptureFixture
 ) -> None:
     save_ads(client)
-    with embank.connect(client.address) as onlooker:
-        s3.fault = lambda method, key, _: (
-            403 if key.endswith(".rows") and onlooker.status()["tables"][0]["loading"] else None
-        )
-        with pytest.raises(embank.FileError, match=f"restore each table's latest checkpoint of {URL} again"):
-            client.restore(URL, overwrite=True)
+    client.restore(URL, overwrite=True)
     warning = 'checkpoint 1 is the latest of 1 of the tables, such as "other"'
     wait_until(lambda: warning in caplog.text, "the caller is told")

@@ -5,7 +5,7 @@ import shutil
 import threading
 import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
@@ -16,7 +16,7 @@ from trained import IDS, contents, open_table, train
 
 import embank
 import embank.torch
-from harness import NO_CACHE, wait_until
+from harness import NO_CACHE
 from harness.faulty_s3 import FaultyS3
 from harness.process import PATIENCE_S
 
@@ -60,8 +60,8 @@ def restoring(s3: FaultyS3, client: embank.Client, **options: Any) -> Iterator[N
         restore.result()
 
 
-def test_a_checkpoint_waits_for_a_restore_and_if_that_is_stuck_takes_the_place_of_none_of_its_rows(
-    s3: FaultyS3, client: embank.Client, caplog: pytest.LogCaptureFixture
+def test_a_checkpoint_waits_for_a_table_that_a_slow_restore_brings_back(
+    s3: FaultyS3, client: embank.Client
 ) -> None:
     train(client, 1, IDS[:100], name="other")
     expected = contents(client)
@@ -69,14 +69,13 @@ def test_a_checkpoint_waits_for_a_restore_and_if_that_is_stuck_takes_the_place_o
     client.drop_table("ads")
     with ThreadPoolExecutor() as pool, embank.connect(client.address, timeout=2) as impatient:
         with restoring(s3, client, tables=["ads"]):
-            waiting = pool.submit(client.checkpoint, "s3://models/elsewhere")
+            waiting = pool.submit(impatient.checkpoint, URL)
             train(client, 2, IDS[:100], name="other")
-            assert list(impatient.checkpoint(URL).tables) == ["other"]
-            wait_until(lambda: '"ads" is closed' in caplog.text, "the caller is warned")
+            assert not wait([waiting], timeout=5).done
         assert list(waiting.result().tables) == ["ads", "other"]
     assert contents(client) == expected
     s3.objects = {key: it for key, it in s3.objects.items() if "restoring" not in key}  # A day later.
-    assert embank.prune_checkpoints(URL, keep=1) == []
+    assert embank.prune_checkpoints(URL, keep=1) == [1]
     with embank.local(cache=NO_CACHE) as new:
         new.restore(URL)
         assert all(contents(new, it) == contents(client, it) for it in ("ads", "other"))
@@ -117,8 +116,8 @@ def test_a_prune_spares_the_checkpoint_that_is_being_restored(s3: FaultyS3, clie
 def test_also_right_after_another_restore_of_it_has_ended(s3: FaultyS3, client: embank.Client) -> None:
     client.checkpoint(URL)
     client.checkpoint(URL, full=True)
-    with restoring(s3, client, checkpoint=1, overwrite=True):
-        client.restore(URL, checkpoint=1, overwrite=True)
+    with restoring(s3, client, checkpoint=1, tables=["ads"], overwrite=True):
+        client.restore(URL, checkpoint=1, tables=["ads"], overwrite=True)
         assert embank.prune_checkpoints(URL, keep=1) == []
     assert embank.prune_checkpoints(URL, keep=1) == [1]
 

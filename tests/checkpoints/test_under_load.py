@@ -219,7 +219,7 @@ def test_ctrl_c_leaves_no_part_of_a_checkpoint(tmp_path: Path) -> None:
         assert not [path for path in url.rglob("*") if path.is_file()]
 
 
-def test_a_restore_fits_where_an_import_does_not_and_leaves_the_live_table(tmp_path: Path) -> None:
+def test_an_import_that_does_not_fit_leaves_the_live_table(tmp_path: Path) -> None:
     url = tmp_path / "saved"
     with Cluster(
         tmp_path, servers=2, shards=SHARDS, server_flags=["--memory", "180MB", "--min-in-memory", 1]
@@ -227,7 +227,10 @@ def test_a_restore_fits_where_an_import_does_not_and_leaves_the_live_table(tmp_p
         fill(cluster.address)
         with embank.connect(cluster.address) as client:
             client.checkpoint(url)
-            client.restore(url, overwrite=True)
+            with pytest.raises(embank.Full, match="drop the tables that it replaces"):
+                client.restore(url, overwrite=True)
+            client.drop_table("counts")
+            client.restore(url)
             client.export("counts", tmp_path / "served")
             with pytest.raises(embank.Refused, match=r"full.*memory"):
                 client.import_table("counts", tmp_path / "served", overwrite=True)
@@ -240,7 +243,7 @@ def test_a_restore_fits_where_an_import_does_not_and_leaves_the_live_table(tmp_p
 
 @pytest.mark.parametrize("share", [1, 0.5])
 def test_a_restore_that_does_not_fit_is_refused_with_the_live_table_untouched(
-    tmp_path: Path, caplog: pytest.LogCaptureFixture, share: float
+    tmp_path: Path, share: float
 ) -> None:
     with embank.local(shards=SHARDS) as ample:
         fill(ample.address)
@@ -253,20 +256,19 @@ def test_a_restore_that_does_not_fit_is_refused_with_the_live_table_untouched(
         table = client.table("counts", DIM, optimizer=embank.Sgd(1.0), init=embank.Zeros())
         table.update(IDS[TRAINED], np.ones((len(TRAINED), DIM), np.float32))
         client.checkpoint(tmp_path / "small")
-        with pytest.raises(embank.Full, match="memory"):
-            client.restore(tmp_path / "large", overwrite=True)
+        for tables in None, {"counts": "trial"}:
+            with pytest.raises(embank.Full, match=r"no table was changed.*memory"):
+                client.restore(tmp_path / "large", tables=tables, overwrite=True)
         assert not is_loading(client)
         assert (table.read(IDS[TRAINED])[0] == -1).all()
-        wait_until(lambda: "No table has been changed" in caplog.text, "the caller is told")
+        assert not any(it["usage"]["full"] for it in client.status()["servers"])
         assert client.restore(tmp_path / "large", overwrite=True, min_updates=2).tables == {"counts": 0}
         client.restore(tmp_path / "small", overwrite=True)
         assert (client.table("counts").read(IDS[TRAINED])[0] == -1).all()
         assert client.table_stats("counts")[0] == len(TRAINED)
 
 
-def test_one_that_only_turns_out_not_to_fit_says_so_and_a_smaller_one_opens_the_table(
-    tmp_path: Path, caplog: pytest.LogCaptureFixture
-) -> None:
+def test_one_that_only_turns_out_not_to_fit_leaves_the_live_table_too(tmp_path: Path) -> None:
     with embank.local(shards=SHARDS, cache=NO_CACHE) as ample:
         fill(ample.address)
         frequent = IDS[shard_of("counts", IDS) > 0]  # The estimate goes by the first shard.
@@ -283,7 +285,8 @@ def test_one_that_only_turns_out_not_to_fit_says_so_and_a_smaller_one_opens_the_
         client.checkpoint(tmp_path / "small")
         with pytest.raises(embank.Full, match="memory"):
             client.restore(tmp_path / "large", overwrite=True, min_updates=2)
-        wait_until(lambda: '"counts" is closed' in caplog.text, "the caller is warned")
+        assert not is_loading(client)
+        assert (table.read(IDS[TRAINED])[0] == -1).all()
         client.restore(tmp_path / "small", overwrite=True)
         assert (client.table("counts").read(IDS[TRAINED])[0] == -1).all()
         assert client.table_stats("counts")[0] == len(TRAINED)

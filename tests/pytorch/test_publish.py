@@ -111,10 +111,13 @@ def test_a_roll_back_is_one_more_version_and_an_evaluator_reads_any_save(client,
     embank.torch.resume(saved[0][0], state, tables="roll back")
     assert publish(url, job.model, dtype="f32") == 2 and reader.refresh()
     assert rows_in(reader) == saved[0][1] and reader.rows == Reader(saved[0][0]).rows
-    first, second = (
-        sum(it.stat().st_size for it in url.glob(f"files/0000000{number}-*")) for number in (1, 2)
+    job.train(1)
+    assert publish(url, job.model, dtype="f32") == 3 and reader.refresh()
+    assert rows_in(reader) == job.rows()
+    first, third = (
+        sum(it.stat().st_size for it in url.glob(f"files/0000000{number}-*")) for number in (1, 3)
     )
-    assert second < first / 10
+    assert third < first / 10
 
 
 def test_a_version_that_fails_leaves_the_job_and_the_last_version_as_they_were(client, tmp_path):

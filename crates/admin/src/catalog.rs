@@ -1,11 +1,14 @@
-//! Changing the cluster's catalog, and waiting for the tables that a restore has closed.
+//! Changing the cluster's catalog, and waiting for restores.
 
-use std::time::{Duration, Instant};
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use embank_client::ControlClient;
 use embank_wire::control::Call;
 use embank_wire::{Catalog, Cause, Outage, TableInfo};
 
+use crate::staging::name_to_be;
 use crate::transfers::read_catalog;
 use crate::{Error, Result, Transfers};
 
@@ -16,53 +19,30 @@ const CLEANUP_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Transfers {
-    /// The catalog, once no table that `is_wanted` is closed.
+    /// The catalog, unless a table that `is_wanted` is closed. It waits for one that a restore is about to add.
     pub(crate) fn open_catalog(&self, is_wanted: impl Fn(&TableInfo) -> bool) -> Result<Catalog> {
-        let catalog = self.await_restores(&is_wanted)?;
+        let catalog = self.await_restores(|catalog, hidden| {
+            let names = BTreeSet::from_iter(catalog.tables.iter().map(|it| Some(&*it.name)));
+            hidden.iter().any(|it| is_wanted(it) && !names.contains(&name_to_be(it)))
+        })?;
         match catalog.tables.iter().find(|it| it.is_closed() && is_wanted(it)) {
             Some(table) => Err(Error::unavailable(why_closed(table))),
             None => Ok(catalog),
         }
     }
 
-    /// The same for all tables. But one job's failed restore must not keep the others from being backed up.
-    pub(crate) fn catalog_past_stuck(&self) -> Result<Catalog> {
-        let stuck = &mut *self.stuck.lock();
-        let catalog = self.await_restores(|table| !stuck.contains(&table.id))?;
-        let closed =
-            Vec::from_iter(catalog.tables.iter().filter(|it| it.is_closed() && !stuck.contains(&it.id)));
-        if let Some(why) = closed.first().copied().map(why_closed) {
-            if catalog.tables.iter().all(|table| table.loading) {
-                return Err(Error::unavailable(why));
-            }
-            tracing::warn!(
-                "{why}. This checkpoint leaves closed tables out, and their last one stays in force"
-            );
-        }
-        stuck.extend(closed.iter().map(|table| table.id));
-        Ok(catalog)
-    }
-
-    /// Waits until no table that `is_wanted` is closed, or their restores have changed no row for a whole timeout.
-    fn await_restores(&self, is_wanted: impl Fn(&TableInfo) -> bool) -> Result<Catalog> {
-        let (mut counts, mut counted_at) = (None, None::<Instant>);
+    /// The catalog, once it has no restore whose hidden tables `are_awaited`. A dead caller's restore expires.
+    pub(crate) fn await_restores(
+        &self,
+        are_awaited: impl Fn(&Catalog, &[&TableInfo]) -> bool,
+    ) -> Result<Catalog> {
         loop {
             let catalog = self.catalog()?;
-            let closed = Vec::from_iter(catalog.tables.iter().filter(|it| it.is_closed() && is_wanted(it)));
-            if closed.is_empty() {
+            if !catalog.restores().values().any(|tables| are_awaited(&catalog, tables)) {
                 return Ok(catalog);
             }
-            if counted_at.is_none_or(|at| at.elapsed() >= self.control.options().timeout) {
-                let ids = Vec::from_iter(closed.iter().map(|table| table.id));
-                let now = match self.table_stats(&ids) {
-                    Err(Error::Interrupted) => return Err(Error::Interrupted),
-                    stats => Some((stats.ok(), ids)),
-                };
-                if now == counts {
-                    return Ok(catalog);
-                }
-                (counts, counted_at) = (now, Some(Instant::now()));
-            }
+            // The job's other ranks must not take this one for stuck.
+            crate::advances().fetch_add(1, Relaxed);
             std::thread::sleep(POLL_INTERVAL);
             if (self.pool.interrupted)() {
                 return Err(Error::Interrupted);
@@ -87,8 +67,7 @@ impl Transfers {
 
 fn why_closed(TableInfo { name, .. }: &TableInfo) -> String {
     format!(
-        "the table {name:?} is closed until a restore of it ends: if that has failed or was killed, repeat it, or drop \
-         the table"
+        "the table {name:?} is closed, since an earlier release left its restore unfinished: restore it again, or drop it"
     )
 }
 

@@ -146,7 +146,7 @@ impl Transfers {
             cursor: Cursor {
                 cluster: self.id,
                 history: catalog.history,
-                table: table.rows_id(),
+                table: table.id_in_cursors(),
                 positions,
                 lineages: Vec::new(),
             },
@@ -175,10 +175,10 @@ impl Transfers {
             location.note_interrupt(error);
             discard(location, &prefix);
         });
-        // A roll-back gives the rows to a table of another id.
-        let is_heir = |it: &TableInfo| it.id != table.id && it.rows_id() == table.rows_id();
+        // A roll-back puts a table of another id in its place.
+        let is_successor = |it: &TableInfo| it.id != table.id && it.id_in_cursors() == table.id_in_cursors();
         if matches!(shards, Err(Error::Refused(Cause::TableDropped { .. })))
-            && self.catalog()?.tables.iter().any(is_heir)
+            && self.catalog()?.tables.iter().any(is_successor)
         {
             return self.export_after(name, location, dtype, previous, if_too_old);
         }
@@ -363,7 +363,8 @@ impl Export<'_> {
             if since.is_some_and(|it| it > snapshot.position || lineage.differs_at(&snapshot.lineage, it)) {
                 return Err(Cause::CursorExpired(Cursor::OF_ANOTHER_COPY.into()).into());
             }
-            if since.is_some() && snapshot.is_whole {
+            // After a restore all rows are news, however recent the cursor is.
+            if since.is_some_and(|it| it >= snapshot.loaded_at) && snapshot.is_whole {
                 let why =
                     format!("is too old, as shard {shard} no longer knows all that it has removed since");
                 match self.if_too_old {

@@ -20,6 +20,7 @@ mod restore;
 mod room;
 mod salvage;
 mod save;
+mod staging;
 mod state;
 mod task_pool;
 mod transfers;

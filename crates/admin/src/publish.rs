@@ -47,7 +47,7 @@ impl Transfers {
         let tables = BTreeMap::from_iter(catalog.tables.iter().map(|table| (&table.name, table)));
         let served = tables.values().map(|table| ServedTable {
             name: table.name.clone(),
-            id: table.rows_id(),
+            id: table.id_in_cursors(),
             dim: table.spec.dim,
             init: table.spec.init,
             salt: table.shard_salt(),

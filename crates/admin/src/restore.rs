@@ -1,7 +1,7 @@
-//! Restores a checkpoint into a cluster with any number of shards, in place.
+//! Restores a checkpoint into a cluster with any number of shards. It changes everything or nothing.
 //!
-//! It checks the files, closes the tables, fills them, compares their counts, and opens them. A closed table inherits the
-//! rows of the live one that it replaces, so only those that have changed since the checkpoint go through the log.
+//! It writes only hidden tables. One change of the catalog puts them in the place of the live ones, after every row is
+//! committed and counted. `journal/design/restore-by-twin.md` has the reasons and the costs.
 //!
 //! Shards own consecutive ranges of one hash, whatever their number. So each new shard reads only the files of
 //! the old shards whose ranges overlap its own, keeps its rows, and sends none to another.
@@ -15,15 +15,17 @@ use embank_checkpoint::row_file::{self, OnProgress};
 use embank_planted::planted;
 use embank_rows::{ShardId, ShardSalt, Storage, mix};
 use embank_wire::transfer::{Origin, RestorePlan, RestoredTable, ResumedTable, TransferRequest};
-use embank_wire::{Catalog, Cause, History, LogIndex, TableInfo, frame};
+use embank_wire::{Catalog, Cause, TableInfo, frame};
 
-use crate::catalog::{add_loading, change_catalog, check_loading, with_outcome};
-use crate::import::name_to_be;
-use crate::transfers::{MAX_DIRECT_SHARDS, MAX_RELAYED_SHARDS, Transfers};
+use crate::staging::{Loader, check_free, name_to_be};
+use crate::transfers::{MAX_DIRECT_SHARDS, MAX_RELAYED_SHARDS, Transfers, totals};
 use crate::{Error, Result};
 
 /// Each table can have 20 kB of learning rates, and those of all would not fit in a frame.
 const TABLES_PER_RESUME: usize = 256;
+
+const TAKEN_OVER: &str = "this restore has changed no table: another restore or import took over, or its hidden tables \
+                          were dropped while it was paused or cut off";
 
 /// What to restore, and how.
 #[derive(Clone, Debug, Default)]
@@ -39,7 +41,7 @@ pub struct RestoreOptions {
     pub tables: Option<Vec<(String, String)>>,
     // Off by default, since it discards what the live tables have learnt since the checkpoint.
     // Turn on: to roll a live cluster back.
-    // Journal: journal/design/roll-back-in-place.md.
+    // Journal: journal/design/restore-by-twin.md.
     /// Replace live tables that have those names.
     pub overwrite: bool,
     // Off by default: see `SaveOptions::relay` in save.rs.
@@ -120,8 +122,8 @@ struct Selection {
 impl Transfers {
     /// Loads a checkpoint's tables and, if it loads all, starts a new history. Other tables keep their rows.
     ///
-    /// An error leaves the cluster as it was, unless it says that the tables are closed. They then stay so until a restore
-    /// of them succeeds. Once this has returned, no shard serves a worker of the old tables.
+    /// An error leaves the cluster as it was, unless it says that the new tables are in place, or may be. Once this has
+    /// returned, no shard serves a worker of the old tables.
     pub fn restore(&self, location: &Location, options: RestoreOptions) -> Result<Checkpoint> {
         self.control.call(embank_wire::control::Call::ProveOperator)?;
         let is_direct = !options.relay && self.is_direct(location)?;
@@ -134,7 +136,7 @@ impl Transfers {
         let restore = Restore { transfers: self, location, checkpoint: &whole, sources, options, is_direct };
         // A restore that is refused has nothing to repeat, and must leave no hold.
         let before = self.catalog()?;
-        restore.replaced(&before)?;
+        check_free(&before, &restore.names(), options.overwrite)?;
         for Checkpoint { id, tables, .. } in &sources[1..] {
             let (count, name) = (tables.len(), &tables[0].name);
             tracing::warn!(
@@ -166,77 +168,53 @@ struct Restore<'a> {
     is_direct: bool,
 }
 
-/// The tables that a restore has closed.
-#[derive(Default)]
-struct Closed {
-    /// In the checkpoint's order.
-    tables: Vec<TableInfo>,
-    history: History,
-    /// Whether they have taken the place of any others.
-    replaces_any: bool,
-    /// See [`Catalog::last_loss`].
-    last_loss: History,
-}
-
 impl Restore<'_> {
     /// Returns how many rows each table has.
     fn run(&self, before: &Catalog) -> Result<Vec<u64>> {
-        let replaced = Vec::from_iter(self.replaced(before)?.into_values());
-        if replaced.iter().any(|table| !table.loading) {
-            self.transfers.check_room(self.location, self.sources, self.options.min_updates, &replaced)?;
-            self.sources.iter().try_for_each(|source| self.verify(&source.shards))?;
-        }
-        let mut closed = Closed::default();
-        let opened = self.close(&mut closed).and_then(|()| Ok((self.fill(&closed)?, self.open(&closed)?)));
-        let error = match opened {
-            Ok((counts, catalog)) => return self.transfers.await_loaded(&catalog).map(|()| counts),
-            Err(error @ Error::Refused(Cause::TableExists { .. })) => return Err(error),
-            Err(error) => error,
-        };
-        // A restore of all tables promises a new history, which another's restore may not have started.
-        if self.options.tables.is_some()
-            && matches!(error, Error::Refused(Cause::TableDropped { .. } | Cause::Conflict(_)))
-            && let Some(counts) = self.await_same_restore(before)?
-        {
-            return Ok(counts);
-        }
-        let ours = BTreeMap::from_iter(closed.tables.iter().map(|table| (table.id, table)));
-        let is_needless = |table: &TableInfo| !closed.replaces_any && ours.get(&table.id) == Some(&table);
-        let found = self.transfers.drop_loading(is_needless);
-        let left = found.as_ref().map(|found| ours.keys().find_map(|&id| found.table(id)));
-        let which = match self.sources {
-            [only] => format!("checkpoint {} of {}", only.id, self.location),
-            _ => format!("each table's latest checkpoint of {}", self.location),
-        };
-        let advice = format!("To finish, restore {which} again, with --overwrite (overwrite=True in Python)");
-        Err(match left {
-            _ if ours.is_empty() => error,
-            Ok(None) => error,
-            Ok(Some(table)) if table.loading => with_outcome(
-                error,
-                &format!(
-                    "the table {:?} is closed, with any others of this restore. {advice}. It has failed",
-                    table.name
-                ),
-            ),
-            _ => with_outcome(
-                error,
-                &format!("the new tables may be in place or not, or closed. {advice}. It has failed"),
-            ),
-        })
-    }
-
-    /// By name, the tables that have to go. One that has no rows but those of an unfinished restore needs no consent.
-    fn replaced(&self, catalog: &Catalog) -> Result<BTreeMap<String, TableInfo>> {
-        let names = BTreeSet::from_iter(self.checkpoint.tables.iter().map(|table| &table.name));
-        let replaced = catalog.tables.iter().filter(|table| names.contains(&table.name));
-        match replaced.clone().find(|it| !self.options.overwrite && has_been_open(it)) {
-            Some(table) => Err(Cause::TableExists { table: table.name.clone() }.into()),
-            None => Ok(replaced.map(|table| (table.name.clone(), table.clone())).collect()),
+        let loader = if self.options.tables.is_some() { Loader::Restore } else { Loader::WholeRestore };
+        match self.replace_tables(before, loader) {
+            // A restore of all tables promises a new history, which another's restore may not have started.
+            Err(error @ Error::Refused(Cause::Conflict(_))) if loader == Loader::Restore => {
+                self.await_same_restore(before)?.ok_or(error)
+            }
+            outcome => outcome,
         }
     }
 
-    /// Reads every file, while the live tables can still be left as they are.
+    fn replace_tables(&self, before: &Catalog, loader: Loader) -> Result<Vec<u64>> {
+        let Self { transfers, location, sources, options, .. } = *self;
+        let tables = Vec::from_iter(self.checkpoint.tables.iter().map(|saved| TableInfo {
+            staleness: saved.staleness,
+            retention: saved.retention,
+            is_imported: true,
+            salt: saved.salt,
+            ..TableInfo::new(saved.id, saved.name.clone(), saved.spec)
+        }));
+        // First, since it drops what a killed restore has left, and that makes room.
+        let staged = transfers.stage(&tables, options.overwrite, loader)?;
+        let filled = transfers.with_heartbeats(&staged, || {
+            // A load that is bound to fail would take room from the tables that are in use.
+            if before.tables.iter().any(|table| !table.is_hidden()) {
+                transfers.check_room(location, sources, options.min_updates)?;
+            }
+            let names = self.names();
+            if before.tables.iter().any(|table| names.contains(&*table.name)) {
+                sources.iter().try_for_each(|source| self.verify(&source.shards))?;
+            }
+            self.fill(&staged.tables)
+        });
+        match filled.inspect_err(|_| drop(transfers.unstage(&staged.token))) {
+            Ok(counts) => transfers.put_in_place(&staged, loader).map(|()| counts),
+            Err(Error::Refused(Cause::TableDropped { .. })) => Err(Cause::Conflict(TAKEN_OVER.into()).into()),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn names(&self) -> BTreeSet<&str> {
+        self.checkpoint.tables.iter().map(|table| &*table.name).collect()
+    }
+
+    /// Reads every file, before any row pushes a live one out of memory.
     fn verify(&self, saved: &[SavedShard]) -> Result<()> {
         let Self { transfers, location, .. } = *self;
         let verified = transfers.pool.run("verify", saved.len(), self.threads(), |i, on_progress| {
@@ -250,111 +228,28 @@ impl Restore<'_> {
         verified.map(drop)
     }
 
-    /// After an error, the tables in `closed` may be so or not.
-    fn close(&self, closed: &mut Closed) -> Result<()> {
-        let tables = &self.checkpoint.tables;
-        let names = BTreeSet::from_iter(tables.iter().map(|table| &*table.name));
-        let edit = |catalog: &mut Catalog| {
-            let replaced = self.replaced(catalog)?;
-            catalog.tables.retain(|table| !names.contains(name_to_be(table).unwrap_or(&table.name)));
-            let first = catalog.tables.len();
-            for saved @ SavedTable { name, spec, staleness, retention, salt, .. } in tables {
-                let is_alike = |old: &&TableInfo| {
-                    (old.spec.fixed_part(), old.shard_salt()) == (spec.fixed_part(), saved.shard_salt())
-                };
-                let table = TableInfo {
-                    staleness: *staleness,
-                    retention: *retention,
-                    is_imported: true,
-                    inherits: replaced
-                        .get(name)
-                        .filter(|it| has_been_open(it))
-                        .filter(is_alike)
-                        .map(TableInfo::rows_id),
-                    salt: *salt,
-                    closed_by: if catalog.tables.len() == first { embank_link::random() } else { 0 },
-                    ..TableInfo::new(saved.id, name.clone(), *spec)
-                };
-                add_loading(catalog, table);
-            }
-            // Workers must hear of the new history first, and not that their tables were dropped.
-            if self.options.tables.is_none() && !replaced.is_empty() {
-                catalog.history = catalog.history.next();
-            }
-            *closed = Closed {
-                tables: catalog.tables[first..].to_vec(),
-                history: catalog.history,
-                replaces_any: !replaced.is_empty(),
-                last_loss: catalog.last_loss,
-            };
-            Ok(())
-        };
-        change_catalog(&self.transfers.control, edit).map(drop)
-    }
-
-    fn fill(&self, closed: &Closed) -> Result<Vec<u64>> {
-        let mut heirs = closed.tables.iter().cloned();
+    /// The hidden `tables` are in the checkpoint's order.
+    fn fill(&self, tables: &[TableInfo]) -> Result<Vec<u64>> {
+        let mut rest = tables;
         for checkpoint in self.sources {
             let part = Self { checkpoint, ..*self };
-            let closed =
-                &Closed { tables: heirs.by_ref().take(checkpoint.tables.len()).collect(), ..*closed };
+            let hidden = rest.split_off(..checkpoint.tables.len()).expect("all were staged");
             self.transfers.for_each_shard("restore", self.threads(), |shard, on_progress| {
-                part.undo(closed, shard, on_progress)?;
-                for tables in part.resumed(closed, shard).chunks(TABLES_PER_RESUME) {
+                for tables in part.resumed(hidden, shard).chunks(TABLES_PER_RESUME) {
                     self.transfers.request(shard, TransferRequest::Resume(tables.into()))?;
                 }
-                part.load(closed, shard, on_progress)
+                part.load(hidden, shard, on_progress)
             })?;
         }
-        self.check_counts(closed)
+        self.check_counts(tables)
     }
 
-    fn open(&self, closed: &Closed) -> Result<Catalog> {
-        let ids = BTreeSet::from_iter(closed.tables.iter().map(|table| table.id));
-        change_catalog(&self.transfers.control, |catalog| {
-            if ids.iter().any(|&id| catalog.table(id).is_some_and(|table| !table.loading)) {
-                return Ok(());
-            }
-            check_loading(catalog, &closed.tables, closed.history)?;
-            for table in catalog.tables.iter_mut().filter(|table| ids.contains(&table.id)) {
-                (table.loading, table.closed_by) = (false, 0);
-            }
-            if self.options.tables.is_none() && !closed.replaces_any {
-                catalog.history = catalog.history.next();
-            }
-            Ok(())
-        })
-    }
-
-    /// Has a shard remove the inherited rows that have changed since the checkpoint, or all if that is of other rows.
-    fn undo(&self, closed: &Closed, shard: ShardId, on_progress: OnProgress<'_>) -> Result<()> {
-        // Each shard knows for sure whether they are of its log.
-        let has_positions = self.checkpoint.cluster == self.transfers.id
-            && (closed.last_loss..=closed.history).contains(&self.checkpoint.history);
-        let own = self.same_shard(shard).filter(|_| has_positions && !self.options.is_partial());
-        let (position, mark) = own.map(|it| (it.position, it.mark)).unwrap_or_default();
-        let renamed = self.options.tables.iter().flatten().filter(|(from, to)| from != to);
-        let renamed = BTreeSet::from_iter(renamed.map(|(_, to)| to));
-        let mut tables = Vec::new();
-        for (saved, heir) in self.checkpoint.tables.iter().zip(&closed.tables) {
-            let Some(first) = heir.inherits else { continue };
-            let kept =
-                if first <= saved.id && !renamed.contains(&saved.name) { position } else { LogIndex(0) };
-            let of_candidates = if saved.retention.has_admission() { kept } else { LogIndex(0) };
-            tables.extend([(heir.id, kept), (heir.id.candidates(), of_candidates)]);
-        }
-        if tables.is_empty() {
-            return Ok(());
-        }
-        let mut job = self.transfers.job(shard);
-        job.run_on_server(&TransferRequest::Undo { job: job.id, tables, mark }, on_progress).map(drop)
-    }
-
-    fn load(&self, closed: &Closed, shard: ShardId, on_progress: OnProgress<'_>) -> Result<()> {
-        let (&Self { transfers, location, .. }, plan) = (self, self.plan(closed, shard));
+    fn load(&self, hidden: &[TableInfo], shard: ShardId, on_progress: OnProgress<'_>) -> Result<()> {
+        let (&Self { transfers, location, .. }, plan) = (self, self.plan(hidden, shard));
         if !self.is_direct {
             let load = |table, rows| transfers.load(shard, table, rows);
-            return row_file::restore(location, &plan, shard, &load, on_progress);
+            let count = |table| Ok(totals(vec![transfers.shard_stats(shard, &[table])?], 1)?[0].rows);
+            return row_file::restore(location, &plan, shard, (&load, &count), on_progress);
         }
         // A new primary starts over when it is asked, and rows loaded twice do no harm.
         let (mut job, url) = (transfers.job(shard), location.to_string());
@@ -362,16 +257,15 @@ impl Restore<'_> {
     }
 
     /// The proof from end to end that no row went missing between the old shards and the new, and that none is left over.
-    fn check_counts(&self, closed: &Closed) -> Result<Vec<u64>> {
-        let stats =
-            self.transfers.table_stats(&Vec::from_iter(closed.tables.iter().map(|table| table.id)))?;
+    fn check_counts(&self, hidden: &[TableInfo]) -> Result<Vec<u64>> {
+        let stats = self.transfers.table_stats(&Vec::from_iter(hidden.iter().map(|table| table.id)))?;
         for (saved, found) in self.checkpoint.tables.iter().zip(&stats) {
             planted!(Bug::CheckpointMissesRows, continue);
+            planted!(Bug::RestoreSkipsRows, continue);
             planted!(Bug::CheckpointKeepsRemovedRows, continue);
             if (saved.rows, saved.versions) != (found.rows, found.versions) && !self.options.is_partial() {
                 return Err(Cause::Internal(format!(
-                    "table {:?} came to {} rows and {} optimizer steps, but checkpoint {} recorded {} and {}. If that \
-                     happens again, drop the table first",
+                    "table {:?} came to {} rows and {} optimizer steps, but checkpoint {} recorded {} and {}",
                     saved.name, found.rows, found.versions, self.checkpoint.id, saved.rows, saved.versions
                 ))
                 .into());
@@ -383,13 +277,14 @@ impl Restore<'_> {
     /// Every rank of a job may restore the same tables, and each takes over from the one before. This waits for the last,
     /// and returns its counts if it has made of the tables `before` it what this one would have.
     fn await_same_restore(&self, before: &Catalog) -> Result<Option<Vec<u64>>> {
-        let names = Vec::from_iter(self.checkpoint.tables.iter().map(|table| &table.name));
+        let names = self.names();
+        let is_ours = |table: &&TableInfo| name_to_be(table).is_some_and(|name| names.contains(name));
         loop {
-            let now = self.transfers.open_catalog(|table| names.contains(&&table.name))?;
+            let now = self.transfers.await_restores(|_, tables| tables.iter().any(is_ours))?;
             let new_id = |saved: &SavedTable| {
                 let table =
                     now.named(&saved.name).filter(|it| it.spec.fixed_part() == saved.spec.fixed_part())?;
-                before.table(table.id).is_none_or(|it| it.loading).then_some(table.id)
+                before.table(table.id).is_none().then_some(table.id)
             };
             let ids = self.checkpoint.tables.iter().map(new_id).collect::<Option<Vec<_>>>();
             let Some(ids) = ids else { return Ok(None) };
@@ -407,10 +302,10 @@ impl Restore<'_> {
     }
 
     /// A row does not know how many updates it has had, so the first shard takes over each table's whole counts.
-    fn resumed(&self, closed: &Closed, shard: ShardId) -> Vec<ResumedTable> {
+    fn resumed(&self, hidden: &[TableInfo], shard: ShardId) -> Vec<ResumedTable> {
         let (same, identity) = (self.same_shard(shard), self.options.identity(&self.sources[0]));
         let lags = same.and_then(|it| it.lags_ms.as_ref());
-        let tables = self.checkpoint.tables.iter().zip(&closed.tables).map(|(saved, table)| {
+        let tables = self.checkpoint.tables.iter().zip(hidden).map(|(saved, table)| {
             let then = self.checkpoint.moment_of(saved);
             ResumedTable {
                 table: table.id,
@@ -426,10 +321,10 @@ impl Restore<'_> {
         tables.collect()
     }
 
-    fn plan(&self, closed: &Closed, shard: ShardId) -> RestorePlan {
+    fn plan(&self, hidden: &[TableInfo], shard: ShardId) -> RestorePlan {
         let (Checkpoint { shards: saved, tables, .. }, shards) = (self.checkpoint, self.transfers.shards);
         let sources = &saved[overlapping(shard, shards, saved.len())];
-        let tables = tables.iter().zip(&closed.tables).flat_map(|(table, &TableInfo { id: to, .. })| {
+        let tables = tables.iter().zip(hidden).flat_map(|(table, &TableInfo { id: to, .. })| {
             let (from, salt) = (table.id, table.shard_salt());
             let rows = RestoredTable { from, to, salt, floats: table.spec.row_floats() as u32 };
             let candidates = RestoredTable { from: from.candidates(), to: to.candidates(), salt, floats: 0 };
@@ -458,11 +353,6 @@ impl Restore<'_> {
     fn threads(&self) -> usize {
         if self.is_direct { MAX_DIRECT_SHARDS } else { MAX_RELAYED_SHARDS }
     }
-}
-
-/// Whether trainers have ever been let at its rows.
-fn has_been_open(table: &TableInfo) -> bool {
-    !table.loading || table.inherits.is_some()
 }
 
 /// The shards, out of `old`, that may have held rows of `shard` out of `new`.

@@ -1,6 +1,4 @@
-//! Whether a restore's rows will fit on the servers, judged while the tables that it replaces are still whole.
-//!
-//! Only growth is refused, so a full cluster can always go back to fewer rows.
+//! Whether a restore's rows will fit on the servers, beside the tables that they are to replace.
 
 use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
@@ -9,9 +7,9 @@ use embank_checkpoint::{Checkpoint, Location, row_file};
 use embank_rows::{RowId, TableId, TableSpec};
 use embank_shard::RowBlock;
 use embank_wire::status::{ServerStatus, ShardCondition, ShardStatus, Status};
-use embank_wire::{Cause, Full, TableInfo, size};
+use embank_wire::{Cause, Full, size};
 
-use crate::{Error, Result, Transfers};
+use crate::{Result, Transfers};
 
 /// What the index and its lists take for a row in memory, and for one on disk.
 const HOT_OVERHEAD_BYTES: f64 = 24.0;
@@ -20,14 +18,14 @@ const COLD_OVERHEAD_BYTES: f64 = 16.0;
 const REPORT_DELAY: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
-/// A table over all shards. One that is to go has negative counts.
-struct Change {
+/// A table over all shards.
+struct Load {
     spec: TableSpec,
     rows: f64,
     candidates: f64,
 }
 
-impl Change {
+impl Load {
     fn row_bytes(&self) -> f64 {
         RowBlock::row_bytes(self.spec.stored_words()) as f64
     }
@@ -41,46 +39,34 @@ impl Change {
 }
 
 impl Transfers {
-    /// Refuses to put the tables of the `sources` in the place of the `replaced`, if some server has no room for that.
+    /// Refuses to load the tables of the `sources`, if some server has no room for them.
     pub(crate) fn check_room(
         &self,
         location: &Location,
         sources: &[Checkpoint],
         min_updates: u64,
-        replaced: &[TableInfo],
     ) -> Result<()> {
         let saved = || sources.iter().flat_map(|it| &it.tables);
-        let mut changes = Vec::from_iter(saved().map(|it| Change {
+        let mut loads = Vec::from_iter(saved().map(|it| Load {
             spec: it.spec,
             rows: it.rows as f64,
             candidates: it.candidates as f64,
         }));
-        if shortage(&self.control.status()?, &changes).is_none() {
+        if shortage(&self.control.status()?, &loads).is_none() {
             return Ok(());
         }
         if min_updates > 1 {
-            changes.clear();
+            loads.clear();
             for source in sources {
-                changes.extend(sample_frequent_rows(location, source, min_updates)?);
+                loads.extend(sample_frequent_rows(location, source, min_updates)?);
             }
         }
-        let live = match self.table_stats(&Vec::from_iter(replaced.iter().map(|table| table.id))) {
-            // Another restore has got in first, so there are no live rows to spare.
-            Err(Error::Refused(Cause::TableDropped { .. })) => return Ok(()),
-            live => live?,
-        };
-        for (table, it) in replaced.iter().zip(live) {
-            changes.push(Change {
-                spec: table.spec,
-                rows: -(it.rows as f64),
-                candidates: -(it.candidates as f64),
-            });
-        }
-        let began = Instant::now();
-        while let Some((full, why)) = shortage(&self.control.status()?, &changes) {
-            if began.elapsed() > REPORT_DELAY {
-                tracing::warn!("{why}. No table has been changed");
-                return Err(Cause::Full(full).into());
+        let (mut least_lacking, mut shrunk_at) = (u64::MAX, Instant::now());
+        while let Some(Shortage { full, needed, free }) = shortage(&self.control.status()?, &loads) {
+            if needed - free < least_lacking {
+                (least_lacking, shrunk_at) = ((needed - free).saturating_sub(needed / 16), Instant::now());
+            } else if shrunk_at.elapsed() > REPORT_DELAY {
+                return Err(refusal(full, needed, free).into());
             }
             std::thread::sleep(POLL_INTERVAL);
         }
@@ -88,31 +74,55 @@ impl Transfers {
     }
 }
 
-fn shortage(status: &Status, changes: &[Change]) -> Option<(Full, String)> {
+struct Shortage {
+    full: Full,
+    needed: u64,
+    free: u64,
+}
+
+fn refusal(full: Full, needed: u64, free: u64) -> Cause {
+    let (what, remedy) = match full {
+        Full::Memory(id) => (format!("server {id}'s memory"), "Raise --memory, lower --min-in-memory"),
+        Full::Disk(id) => (format!("server {id}'s disk"), "Free some of the disk"),
+        _ => return Cause::Full(full),
+    };
+    let (needed, free) = (size::show(needed), size::show(free));
+    let detail = format!(
+        "it needs {needed} of {what} beside the live tables, and {free} is free. {remedy}, add servers, restore one \
+         table at a time, or verify the checkpoint and drop the tables that it replaces"
+    );
+    Cause::NoRoom { full, detail }
+}
+
+fn shortage(status: &Status, loads: &[Load]) -> Option<Shortage> {
     status.servers.iter().find_map(|&ServerStatus { id, usage, .. }| {
         let has_rows = |it: &&ShardStatus| {
             it.primary == Some(id) || (it.in_sync.contains(&id) && it.state != ShardCondition::Degraded)
         };
         let part = status.shards.iter().filter(has_rows).count() as f64 / status.shards.len() as f64;
         let (usage, growth) =
-            (usage?, |bytes: &dyn Fn(&Change) -> f64| part * changes.iter().map(bytes).sum::<f64>());
+            (usage?, |bytes: &dyn Fn(&Load) -> f64| part * loads.iter().map(bytes).sum::<f64>());
         let share = f64::from(usage.min_in_memory_ppm) / 1e6;
         let free_bytes = usage.memory_budget_bytes.saturating_sub(usage.least_memory_bytes);
+        let disk_bytes = usage.disk_free_bytes.saturating_sub(usage.disk_reserve_bytes);
         let needs = [
-            (Full::Memory(id), "memory", growth(&|it| it.memory_bytes(share)) as u64, free_bytes),
-            (Full::Disk(id), "disk", growth(&|it| it.rows * it.row_bytes()) as u64, usage.disk_free_bytes),
+            Shortage {
+                full: Full::Memory(id),
+                needed: growth(&|it| it.memory_bytes(share)) as u64,
+                free: free_bytes,
+            },
+            Shortage {
+                full: Full::Disk(id),
+                needed: growth(&|it| it.rows * it.row_bytes()) as u64,
+                free: disk_bytes,
+            },
         ];
-        let (full, what, needed, free) = needs.into_iter().find(|&(.., needed, free)| needed > free)?;
-        let (needed, free) = (size::show(needed), size::show(free));
-        Some((
-            full,
-            format!("the restore needs {needed} more of server {id}'s {what}, of which {free} is free"),
-        ))
+        needs.into_iter().find(|it| it.needed > it.free)
     })
 }
 
 /// The rows that have taken `min_updates` steps, going by those of one shard.
-fn sample_frequent_rows(location: &Location, source: &Checkpoint, min_updates: u64) -> Result<Vec<Change>> {
+fn sample_frequent_rows(location: &Location, source: &Checkpoint, min_updates: u64) -> Result<Vec<Load>> {
     let mut found =
         HashMap::<TableId, _>::from_iter(source.tables.iter().map(|it| (it.id, (it.spec, HashSet::new()))));
     for file in &source.shards[0].files {
@@ -131,10 +141,10 @@ fn sample_frequent_rows(location: &Location, source: &Checkpoint, min_updates: u
             location.check_interrupt()
         })?;
     }
-    let change = |(spec, ids): (_, HashSet<RowId>)| Change {
+    let load = |(spec, ids): (_, HashSet<RowId>)| Load {
         spec,
         rows: (ids.len() * source.shards.len()) as f64,
         candidates: 0.0,
     };
-    Ok(found.into_values().map(change).collect())
+    Ok(found.into_values().map(load).collect())
 }

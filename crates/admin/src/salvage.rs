@@ -7,8 +7,8 @@ use embank_shard::{Loader, LogEntry, RowBlock, SaveConfig, Shard, ShardConfig};
 use embank_store::{ReadOnlyFs, Remains};
 use embank_wire::{Cause, LogIndex, TableInfo};
 
-use crate::import::name_to_be;
 use crate::parts::{FILE_BYTES, ShardWriter};
+use crate::staging::name_to_be;
 use crate::state::StateLayout;
 use crate::{Error, Location, Result};
 

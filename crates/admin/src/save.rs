@@ -13,9 +13,8 @@
 //!   losing some;
 //! - a file that it would share is damaged or cannot be read, which brings a warning.
 //!
-//! If a primary fails meanwhile, its shard starts again. An accepted loss fails the checkpoint. It waits for closed
-//! tables until their restore has changed no row for a whole timeout, and then leaves them out. It is refused if it would
-//! have no table while the latest has any.
+//! If a primary fails meanwhile, its shard starts again. An accepted loss fails the checkpoint. So does a closed table.
+//! It is refused if it would have no table while the latest has any.
 //!
 //! A job's save takes only its own tables, and fails if one is replaced. In the background it checks shared files after
 //! it has written its own. If one is damaged it fails, and leaves an empty file `damaged-N`, so that the next one
@@ -96,7 +95,6 @@ impl Transfers {
     ) -> Result<Checkpoint> {
         if needed.is_none() {
             self.control.call(embank_wire::control::Call::ProveOperator)?;
-            self.stuck.lock().clear();
         }
         // Before any wait: that for a lost shard ends when its loss is accepted.
         let last_loss = self.catalog()?.last_loss;
@@ -207,8 +205,7 @@ impl Transfers {
         // A lost lock comes first, since it explains any file that has gone missing.
         let written = lock.renew().and(written);
         save.remove_files_but_those_of(written.as_ref().ok());
-        let checkpoint =
-            Checkpoint { is_partial: needed.is_some() || !self.stuck.lock().is_empty(), ..written? };
+        let checkpoint = Checkpoint { is_partial: needed.is_some(), ..written? };
         if checkpoint.publish(location, lock)? {
             return Ok(Some(checkpoint));
         }
@@ -241,8 +238,7 @@ impl Transfers {
     pub fn catalog_for(&self, needed: Option<&Needed>) -> Result<Catalog> {
         let ids = needed.map(|needed| BTreeSet::from_iter(needed.0.iter().map(|&(_, id, _)| id)));
         let is_wanted = |table: &TableInfo| ids.as_ref().is_none_or(|ids| ids.contains(&table.id));
-        let mut catalog =
-            if needed.is_some() { self.open_catalog(is_wanted)? } else { self.catalog_past_stuck()? };
+        let mut catalog = self.open_catalog(is_wanted)?;
         needed.map_or(Ok(()), |needed| needed.check(&catalog))?;
         catalog.tables.retain(|table| !table.loading && is_wanted(table));
         Ok(catalog)
@@ -369,7 +365,7 @@ impl Save<'_> {
             "it has updates that the cluster lacks".to_owned()
         } else if let Some(table) = earlier.tables.iter().find(|old| successor(old).is_none()) {
             self.location.hold(id)?;
-            format!("its table {:?} has been dropped, is closed, or is not the saving job's", table.name)
+            format!("its table {:?} has been dropped, or is not the saving job's", table.name)
         } else if let Some((name, ..)) =
             replaced.iter().find(|&&(_, is_imported, has_shrunk)| !is_imported || has_shrunk)
         {

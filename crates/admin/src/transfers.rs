@@ -42,8 +42,6 @@ pub struct Transfers {
     keep_alive_control: OnceLock<Result<ControlClient>>,
     /// What snapshots are taken from, if not from the shards as they are.
     pub(crate) cut: Mutex<Option<Cut>>,
-    /// The closed tables that a checkpoint has given up waiting for.
-    pub(crate) stuck: Mutex<Vec<TableId>>,
     pub(crate) pool: TaskPool,
     pub(crate) id: ClusterId,
     pub(crate) shards: u32,
@@ -62,13 +60,12 @@ impl Transfers {
                 break routes;
             }
         };
-        let (keep_alive_control, cut, stuck) = Default::default();
+        let (keep_alive_control, cut) = Default::default();
         Ok(Self {
             control,
             pool_control,
             keep_alive_control,
             cut,
-            stuck,
             pool,
             id: routes.cluster,
             shards: routes.primaries.len() as u32,
@@ -122,11 +119,14 @@ impl Transfers {
 
     /// What each of these tables holds, over all shards.
     pub(crate) fn table_stats(&self, tables: &[TableId]) -> Result<Vec<TableStats>> {
-        let ask = |shard| ServerCall::TableStats { cluster: self.id, shard, tables: tables.into() };
-        let answers = self.for_each_shard("counting", MAX_DIRECT_SHARDS, |shard, _| {
-            self.pool_control.call_primary(shard, ask(shard))
-        })?;
+        let answers =
+            self.for_each_shard("counting", MAX_DIRECT_SHARDS, |shard, _| self.shard_stats(shard, tables))?;
         totals(answers, tables.len())
+    }
+
+    pub(crate) fn shard_stats(&self, shard: ShardId, tables: &[TableId]) -> Result<ServerAnswer> {
+        self.pool_control
+            .call_primary(shard, ServerCall::TableStats { cluster: self.id, shard, tables: tables.into() })
     }
 
     /// Gives `read` a snapshot of `shard`, and another if the primary fails before it is done. The `mark` is that of the
@@ -189,11 +189,14 @@ impl Transfers {
             .map(drop)
     }
 
+    pub(crate) fn keep_alive_control(&self) -> &Result<ControlClient> {
+        self.keep_alive_control.get_or_init(|| self.pool_control.with_timeout(KEEP_ALIVE_TIMEOUT))
+    }
+
     fn keeping_alive<T>(&self, shard: ShardId, job: JobId, work: impl FnOnce() -> T) -> T {
         std::thread::scope(|scope| {
             let (_until_done, done) = channel::<()>();
             scope.spawn(move || {
-                let connect = || self.pool_control.with_timeout(KEEP_ALIVE_TIMEOUT);
                 while done.recv_timeout(KEEP_ALIVE_INTERVAL) == Err(RecvTimeoutError::Timeout) {
                     let call = ServerCall::Transfer {
                         cluster: self.id,
@@ -201,7 +204,7 @@ impl Transfers {
                         transfer: TransferRequest::KeepAlive { job },
                     };
                     // A failure that lasts is met again by the work.
-                    if let Ok(control) = self.keep_alive_control.get_or_init(connect) {
+                    if let Ok(control) = self.keep_alive_control() {
                         let _ = control.call_primary(shard, call);
                     }
                 }

@@ -10,7 +10,7 @@
 //! Each checksum covers the one before, and the manifest has the last and the file's length. So nothing can
 //! be altered, lost or swapped unnoticed, and no row is used before it has been checked.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::mpsc::{channel, sync_channel};
 
 use bytes::Bytes;
@@ -145,22 +145,32 @@ pub fn verify(location: &Location, files: &[RowFile], on_progress: OnProgress<'_
     Ok(())
 }
 
+/// Commits a block of a table's rows on one shard.
+pub type Load<'a> = &'a (dyn Fn(TableId, RowBlock) -> Result<()> + Sync);
+/// Says how many rows of a table that shard has.
+pub type Count<'a> = &'a dyn Fn(TableId) -> Result<u64>;
+
 /// Passes the rows in the plan's files that belong to `shard`, and were not removed later, to `load`, from several threads.
 ///
-/// A file is begun only once all newer ones are loaded, since a table that is restored in place keeps the first copy of a row.
+/// A file is begun only once all newer ones are loaded, since of two copies of one version the first stays.
+///
+/// No manifest says how many rows have `min_updates`. So those are counted here, and compared with the shard's `count`.
 pub fn restore(
     location: &Location,
     plan: &RestorePlan,
     shard: ShardId,
-    load: &(dyn Fn(TableId, RowBlock) -> Result<()> + Sync),
+    (load, count): (Load<'_>, Count<'_>),
     on_progress: OnProgress<'_>,
 ) -> Result<()> {
     let (queue, queued) = sync_channel(1);
     let (queued, failure) = (Mutex::new(queued), Mutex::new(None));
     // Each block on its way holds a sender, so the receiver can tell when there are none.
     let (mut last_file, mut in_flight) = (String::new(), channel::<()>());
+    // Each table's rows from this file, and the most from any. One file has no row twice, but two may.
+    let mut given = BTreeMap::<TableId, (u64, u64)>::new();
     let visit = |file: &RowFile, table, block: RowBlock, removed: &Removed| {
         if file.name != last_file {
+            given.values_mut().for_each(|(from_file, _)| *from_file = 0);
             let all_loaded = std::mem::replace(&mut in_flight, channel()).1;
             (last_file, _) = (file.name.clone(), all_loaded.recv());
         }
@@ -173,7 +183,10 @@ pub fn restore(
                 && !removed.contains(&(table.from, id))
         });
         let lag_ms = plan.lags.get(&file.name).map_or(0, |lags| lags.of(table.from));
-        let block = match ours.clone().count() * RowBlock::row_bytes(table.floats as usize) {
+        let (passed, (from_file, most)) = (ours.clone().count(), given.entry(table.to).or_default());
+        *from_file += passed as u64;
+        *most = (*most).max(*from_file);
+        let block = match passed * RowBlock::row_bytes(table.floats as usize) {
             0 => return Ok(()),
             bytes if bytes == block.bytes() && lag_ms == 0 => block.clone(),
             bytes => {
@@ -205,7 +218,17 @@ pub fn restore(
         (0..LOADS_IN_FLIGHT).for_each(|_| drop(queue.send(None)));
         outcome
     });
-    outcome.and(failure.into_inner().map_or(Ok(()), Err))
+    outcome.and(failure.into_inner().map_or(Ok(()), Err))?;
+    if plan.min_updates > 1 {
+        for (table, (_, least)) in given {
+            let found = count(table)?;
+            if found < least {
+                let why = format!("shard {shard} has {found} rows of a table, but was given {least} or more");
+                return Err(embank_wire::Cause::Internal(why).into());
+            }
+        }
+    }
+    Ok(())
 }
 
 struct Reader<'a> {

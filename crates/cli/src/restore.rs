@@ -10,8 +10,8 @@ use crate::checkpoint::{TransferArgs, describe};
 /// Load a checkpoint into a cluster of any size
 ///
 /// Without --table this starts a new history: every running worker gets an error, and must open its tables
-/// again. Tables that the checkpoint lacks keep their rows. Live tables are restored in place, and are closed
-/// meanwhile. If it fails after that, they stay closed until it is repeated.
+/// again. Tables that the checkpoint lacks keep their rows. It changes everything or nothing: the rows are loaded
+/// beside the live tables, which serve until the new ones take their place, so the servers need room for both.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:

@@ -1,7 +1,7 @@
 //! Changes that people ask for. Asking twice does no harm, so a caller may retry after a lost reply.
 //! [`crate::Coordinator::change_asked_at`] keeps an earlier attempt that comes late from undoing what has followed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use embank_rows::{ShardId, TableId, TableSpec};
 use embank_wire::{Catalog, Cause, ClusterId, Epoch, Error, Full, Retention, ServerId, Staleness, TableInfo};
@@ -120,7 +120,7 @@ fn check_room(map: &ClusterMap, before: &Catalog) -> Result<(), Cause> {
     let ((count_before, full_before, all_before), (count, full, all)) =
         (measure(before), measure(&map.catalog));
     let spare = if count > count_before { SETTINGS_BYTES } else { 0 };
-    let is_restore = count <= count_before && map.catalog.tables.iter().any(TableInfo::is_closed);
+    let is_restore = count <= count_before && !before.restores().is_empty();
     let takes_twins_room =
         !is_restore && full > full_before && full + rest + spare > MAX_MAP_BYTES - TWINS_BYTES;
     match all > all_before && (takes_twins_room || all + rest > MAX_MAP_BYTES) {
@@ -204,15 +204,15 @@ fn replace_catalog(catalog: &mut Catalog, next: &Catalog) -> Result<(), Cause> {
         return Err(Cause::Conflict("the tables changed meanwhile: try again".into()));
     }
     let layout = |table: &TableInfo| (table.rows_id(), table.spec.fixed_part(), table.shard_salt());
-    let dropped = catalog.tables.iter().filter(|old| next.table(old.id).is_none());
-    let mut dropped = BTreeMap::from_iter(dropped.map(|old| (old.rows_id(), layout(old))));
     let keeps_its_spec = |table: &TableInfo| match catalog.table(table.id) {
         Some(old) => layout(old) == layout(table),
-        None => {
-            (catalog.last_table.next()..=next.last_table).contains(&table.id)
-                && table.inherits.is_none_or(|rows| dropped.remove(&rows) == Some(layout(table)))
-        }
+        None => (catalog.last_table.next()..=next.last_table).contains(&table.id),
     };
+    let mut added = next.tables.iter().filter(|table| catalog.table(table.id).is_none());
+    ensure(added.all(|table| !table.is_closed() && table.inherits.is_none()), || {
+        "this cluster no longer restores tables in place: upgrade embank on the machine that restores"
+            .to_owned()
+    })?;
     let is_valid = next.history >= catalog.history
         && (catalog.last_table..=TableId::MAX).contains(&next.last_table)
         && next.tables.is_sorted_by(|one, other| one.id < other.id)
@@ -421,6 +421,8 @@ mod tests {
             inherits: None,
             salt: None,
             closed_by: 0,
+            cursor_id: None,
+            heartbeats: 0,
         };
         assert!(stored(&(vec![table],)).len() <= MAX_SETTINGS_BYTES * 3 / 4);
     }

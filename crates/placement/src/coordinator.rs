@@ -18,6 +18,7 @@ use embank_rows::ShardId;
 use embank_wire::control::AcceptedLoss;
 use embank_wire::{Error, Retention, ServerId, TableInfo, Time};
 
+use crate::abandoned_restores::AbandonedRestores;
 use crate::change::{self, Change};
 use crate::free_space::FreeSpace;
 use crate::intents::KnownIntents;
@@ -66,6 +67,7 @@ pub struct Coordinator {
     store_reached: Time,
     monitor: Monitor,
     spare_copies: SpareCopies,
+    abandoned_restores: AbandonedRestores,
     /// When we first had a map with the present [`ClusterMap::amended`].
     amended_at: Time,
     intents: KnownIntents,
@@ -95,6 +97,7 @@ impl Coordinator {
             committed_due: now + (map.settings.failure_timeout * COMMITTED_TIMEOUTS).min(MAX_COMMITTED_AGE),
             map,
             spare_copies: SpareCopies::default(),
+            abandoned_restores: AbandonedRestores::default(),
             amended_at: now,
             store_reached: now,
             calm_review_due: now,
@@ -251,6 +254,9 @@ impl Coordinator {
             repair::repair(&mut next, &self.monitor);
             balance::balance(&mut next, &self.monitor);
             self.spare_copies.review(now, &self.map, &mut next, &self.monitor);
+            if self.heartbeat_ack(now).reaches_store {
+                self.abandoned_restores.review(now, &mut next.catalog);
+            }
             if self.shard_with_old_retention().is_none() {
                 next.retention_change.is_pending = false;
             }

@@ -9,6 +9,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod abandoned_restores;
 mod balance;
 mod change;
 mod cold_starts;

@@ -1,10 +1,10 @@
 //! How the store holds a hidden table that is to replace a live one: as what differs between the two.
 //!
-//! An import lists every table twice for a while, and the store has no room for two catalogs of the largest size.
+//! An import or a restore lists every table twice for a while, and the store has no room for two catalogs of the largest size.
 
 use std::collections::BTreeMap;
 
-use embank_rows::{TableId, TableSpec};
+use embank_rows::{ShardSalt, TableId, TableSpec};
 use embank_wire::{Catalog, Retention, Staleness, TableInfo};
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,8 @@ pub struct Twin {
     spec: Option<TableSpec>,
     staleness: Option<Staleness>,
     retention: Option<Retention>,
+    salt: Option<ShardSalt>,
+    heartbeats: u64,
 }
 
 impl Twin {
@@ -28,7 +30,7 @@ impl Twin {
         if !catalog.tables.iter().any(|table| table.loading) {
             return Vec::new();
         }
-        let live = catalog.tables.iter().filter(|table| !table.loading);
+        let live = catalog.tables.iter().filter(|table| !table.is_hidden());
         let live = BTreeMap::from_iter(live.map(|table| (table.name.as_str(), table)));
         let twin = |table: &TableInfo| {
             let TableInfo {
@@ -42,8 +44,10 @@ impl Twin {
                 is_imported,
                 starts_with_short_leases,
                 inherits: None,
-                salt: None,
+                salt,
                 closed_by: 0,
+                cursor_id: None,
+                heartbeats,
             } = *table
             else {
                 return None;
@@ -60,6 +64,8 @@ impl Twin {
                 spec: unless_same(spec, of.spec),
                 staleness: unless_same(staleness, of.staleness),
                 retention: unless_same(retention, of.retention),
+                salt,
+                heartbeats,
             })
         };
         let twins = Vec::from_iter(catalog.tables.iter().filter_map(twin));
@@ -82,8 +88,10 @@ impl Twin {
                 is_imported: twin.is_imported,
                 starts_with_short_leases: twin.starts_with_short_leases,
                 inherits: None,
-                salt: None,
+                salt: twin.salt,
                 closed_by: 0,
+                cursor_id: None,
+                heartbeats: twin.heartbeats,
             })
         };
         let tables = twins.into_iter().map(table).collect::<Option<Vec<_>>>()?;

@@ -10,7 +10,9 @@ use embank_placement::{
     Report, Reporter, RowsHeld, ServerState, Space, Standing, Twin, Waits,
 };
 use embank_rows::{Init, Optimizer, ShardId, TableId, TableSpec};
-use embank_wire::{ClusterId, Epoch, LogIndex, Retention, ServerId, Staleness, TableInfo, Time, frame};
+use embank_wire::{
+    Catalog, ClusterId, Epoch, LogIndex, Retention, ServerId, Staleness, TableInfo, Time, frame,
+};
 use rustix::time::{ClockId, clock_gettime};
 
 const SHARD_BYTES: u64 = 1000;
@@ -649,7 +651,7 @@ fn all_tables_that_a_cluster_takes_have_room_for_their_hidden_copies() {
 }
 
 #[test]
-fn a_full_catalog_can_be_restored_over_tables_with_other_settings() {
+fn a_full_catalog_can_be_restored_over_tables_with_other_settings_half_at_a_time() {
     let mut cluster = Cluster::new(1, 2, 1);
     let init = Init::Normal { mean: 0.1, std: 0.1, seed: !1 };
     let spec = TableSpec::new(1, Optimizer::sgd(1.0), init);
@@ -668,20 +670,42 @@ fn a_full_catalog_can_be_restored_over_tables_with_other_settings() {
         (next.revision, next.last_table) = (next.revision + 1, next.tables.last().unwrap().id);
         let _ = cluster.change(Change::ReplaceCatalog(next));
     }
-    let mut next = cluster.map().catalog.clone();
-    next.revision += 1;
-    for table in std::mem::take(&mut next.tables) {
-        next.last_table.0 += 1;
-        next.tables.push(TableInfo {
-            id: next.last_table,
-            loading: true,
-            spec: TableSpec { optimizer: Optimizer::adam(0.1), ..spec },
-            staleness: Staleness { slack: Some(0.5), read_bound: 1000, write_bound: 1000, adaptive: true },
-            retention: Retention { ttl: Some(1e9), max_rows: Some(1 << 63), ..Retention::default() },
-            ..table
-        });
+    let with_twins = |mut next: Catalog, tables: &[TableInfo]| {
+        next.revision += 1;
+        for table in tables.iter().cloned() {
+            next.last_table.0 += 1;
+            next.tables.push(TableInfo {
+                id: next.last_table,
+                name: format!("{} (loading {:016x})", table.name, 0),
+                heartbeats: 1,
+                loading: true,
+                spec: TableSpec { optimizer: Optimizer::adam(0.1), ..spec },
+                staleness: Staleness {
+                    slack: Some(0.5),
+                    read_bound: 1000,
+                    write_bound: 1000,
+                    adaptive: true,
+                },
+                retention: Retention { ttl: Some(1e9), max_rows: Some(1 << 63), ..Retention::default() },
+                ..table
+            });
+        }
+        next
+    };
+    let all = cluster.map().catalog.clone();
+    let refusal = cluster.change(Change::ReplaceCatalog(with_twins(all.clone(), &all.tables))).unwrap_err();
+    assert!(refusal.contains("a few at a time") && cluster.map().catalog == all);
+    for half in all.tables.chunks(all.tables.len().div_ceil(2)) {
+        let mut next = with_twins(cluster.map().catalog.clone(), half);
+        assert_eq!(cluster.change(Change::ReplaceCatalog(next.clone())), Ok(true));
+        next.tables.drain(..half.len());
+        for (twin, old) in next.tables.iter_mut().filter(|table| table.loading).zip(half) {
+            (twin.name, twin.cursor_id) = (old.name.clone(), Some(old.id));
+            (twin.loading, twin.heartbeats) = (false, 0);
+        }
+        next.revision += 1;
+        assert_eq!(cluster.change(Change::ReplaceCatalog(next)), Ok(true));
     }
-    assert_eq!(cluster.change(Change::ReplaceCatalog(next)), Ok(true));
 }
 
 #[test]

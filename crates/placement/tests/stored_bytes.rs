@@ -30,7 +30,7 @@ fn a_map_is_stored_as_it_always_was() {
 /// The files in `stored/earlier/` are never pinned anew.
 #[test]
 fn what_earlier_builds_stored_is_still_read() {
-    for commit in ["5dff9c7", "3db7a96", "a2aadd4"] {
+    for commit in ["5dff9c7", "3db7a96", "a2aadd4", "0b440a6"] {
         check_earlier::<Catalog>(&format!("catalog-{commit}"));
         check_earlier::<ClusterMap>(&format!("map-{commit}"));
     }

@@ -19,7 +19,7 @@ use crate::table::Table;
 
 const MAX_CACHE_THREADS: usize = 1024;
 
-type MomentAndPast = (String, Option<(u64, u64)>, bool);
+type MomentAndPast = (String, Option<(u64, u64)>);
 
 #[pyclass(frozen, module = "embank._native")]
 pub(crate) struct Client(pub Unforked<embank_client::Client>, AgentCommand);
@@ -157,12 +157,11 @@ impl Client {
     }
 
     /// For each table its moment, and the branch and count of updates of the save from which only training has moved it.
-    /// Also whether it is closed.
     fn moments(&self, py: Python<'_>, names: Vec<String>) -> PyResult<Vec<MomentAndPast>> {
         let states = self.operate(py, |operator| operator.table_states(&names))?;
         let describe = |TableState { info, stats, moment }| {
             let past = (stats.overwrites == 0).then_some((stats.origin.branch, stats.origin.updates));
-            (moment.text(&info.spec), past, info.is_closed())
+            (moment.text(&info.spec), past)
         };
         Ok(states.into_iter().map(describe).collect())
     }

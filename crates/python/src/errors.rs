@@ -103,7 +103,7 @@ fn describe(cause: Cause, attributes: &Bound<'_, PyDict>) -> PyResult<&'static s
         Cause::TableMismatch { table, .. } => about(Some(table), "TableMismatch"),
         Cause::TableDropped { table } => about(table, "TableDropped"),
         Cause::StalenessChanged { table } => about(table, "StalenessChanged"),
-        Cause::Full(full) => {
+        Cause::Full(full) | Cause::NoRoom { full, .. } => {
             let (resource, server) = match full {
                 Full::Memory(server) => ("memory", Some(server.0)),
                 Full::Disk(server) => ("disk", Some(server.0)),

@@ -15,12 +15,12 @@ pub(crate) fn by_position(id: RowId, index: LogIndex) -> Rounding {
     Rounding::Random(id, Version(index.0))
 }
 
-/// The table that has inherited the rows of `id`, or else that itself.
-pub(crate) fn heir_of(shard: &crate::Shard, id: embank_rows::TableId) -> embank_rows::TableId {
-    let mut heirs = shard.catalog.tables.iter().filter(|it| (it.rows_id()..it.id).contains(&id));
-    heirs.next().filter(|_| shard.catalog.table(id).is_none()).map_or(id, |heir| heir.id)
+/// The hidden table that has followed a dropped `id`, or else that itself.
+pub(crate) fn next_twin(shard: &crate::Shard, id: embank_rows::TableId) -> embank_rows::TableId {
+    let twin = shard.catalog.tables.iter().find(|it| it.is_hidden() && it.id > id);
+    twin.filter(|_| shard.catalog.table(id).is_none()).map_or(id, |twin| twin.id)
 }
 
-pub(crate) fn is_closed(shard: &crate::Shard, id: embank_rows::TableId) -> bool {
-    shard.catalog.table(id).is_some_and(|table| table.is_closed())
+pub(crate) fn is_hidden(shard: &crate::Shard, id: embank_rows::TableId) -> bool {
+    shard.catalog.table(id).is_some_and(|table| table.is_hidden())
 }

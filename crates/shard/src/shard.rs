@@ -386,7 +386,7 @@ impl Shard {
     }
 
     fn load(&mut self, at: ApplyContext, id: TableId, rows: &RowBlock) {
-        planted!(Bug::LateLoadReachesHeir, let id = crate::planted_bugs::heir_of(self, id));
+        planted!(Bug::LateLoadReachesNextTwin, let id = crate::planted_bugs::next_twin(self, id));
         let now_ms = self.time_ms(id);
         if self.listed(id.owner(), true).is_ok()
             && let Some(table) = self.tables.get_mut(&id)

@@ -186,11 +186,6 @@ impl Tables {
         drop_in_background(dropped, bytes);
     }
 
-    /// The tables that have lately lost rows.
-    pub fn sparse(&self) -> impl Iterator<Item = &ShardTable> {
-        self.sparse.iter().filter_map(|id| self.get(id))
-    }
-
     /// Notes that a table has lost rows.
     pub fn note_removal(&mut self, id: TableId) {
         self.sparse.insert(id);

@@ -1,5 +1,7 @@
 //! The names of a cluster's parts, and the two pieces of its map that travel furthest.
 
+use std::collections::BTreeMap;
+
 use embank_rows::{Invalid, ShardId, ShardSalt, TableId, TableSpec, number};
 
 use serde::{Deserialize, Serialize};
@@ -84,15 +86,21 @@ pub struct TableInfo {
     /// Whether it was created with fixed leases and a `max_rows`, and so [has short leases](crate::transfer::RoundHistory::has_short_leases) from the start.
     #[serde(default)]
     pub starts_with_short_leases: bool,
-    /// If a restore has given it the rows of the table that it replaced: that one's [`Self::rows_id`].
+    /// If release 0.3's restore has given it the rows of the table that it replaced: that one's [`Self::rows_id`].
     #[serde(default)]
     pub inherits: Option<TableId>,
     /// Its [`Self::shard_salt`], unless that follows from its name. A restore under another name keeps the source's.
     #[serde(default)]
     pub salt: Option<ShardSalt>,
-    /// Random, in the first table that a restore has closed, so that no two restores take one change for their own.
+    /// Only release 0.3 set it, in a table that it closed.
     #[serde(default)]
     pub closed_by: u64,
+    /// If a restore has put it in the place of a table of the same shape: that one's [`Self::id_in_cursors`].
+    #[serde(default)]
+    pub cursor_id: Option<TableId>,
+    /// Above 0 in a restore's hidden table. See [`Catalog::restores`].
+    #[serde(default)]
+    pub heartbeats: u64,
 }
 
 impl TableInfo {
@@ -112,20 +120,28 @@ impl TableInfo {
             inherits: None,
             salt: None,
             closed_by: 0,
+            cursor_id: None,
+            heartbeats: 0,
         }
     }
 
-    /// What extents and the cursors of deltas call its rows. Unlike its id, this outlasts a restore in place.
+    /// What extents call its rows.
     pub fn rows_id(&self) -> TableId {
         self.inherits.unwrap_or(self.id)
     }
 
-    /// Whether an import is filling it. Its name is then followed by a space and a token, and workers cannot find it.
+    /// What deltas and versions call it. Unlike its id, this outlasts a restore.
+    pub fn id_in_cursors(&self) -> TableId {
+        self.cursor_id.unwrap_or(self.rows_id())
+    }
+
+    /// Whether an import or a restore is filling it. Its name is then followed by a space and a token, and workers
+    /// cannot find it.
     pub fn is_hidden(&self) -> bool {
         self.loading && self.name.contains(' ')
     }
 
-    /// Whether a restore is filling it. Workers can open it, but their reads and pushes wait.
+    /// Whether release 0.3 has left it half restored. Workers can open it, but it serves nothing until it is replaced.
     pub fn is_closed(&self) -> bool {
         self.loading && !self.is_hidden()
     }
@@ -192,6 +208,18 @@ impl Catalog {
     /// The table that workers get under this name.
     pub fn named(&self, name: &str) -> Option<&TableInfo> {
         self.tables.iter().find(|table| table.name == name && !table.is_hidden())
+    }
+
+    /// The hidden tables of each restore that is under way, by what follows their names. Its caller keeps raising the
+    /// sum of their [`TableInfo::heartbeats`], and a coordinator drops them once that stands still.
+    pub fn restores(&self) -> BTreeMap<&str, Vec<&TableInfo>> {
+        let mut restores = BTreeMap::<_, Vec<_>>::new();
+        for table in self.tables.iter().filter(|table| table.loading && table.heartbeats > 0) {
+            if let Some((_, token)) = table.name.split_once(' ') {
+                restores.entry(token).or_default().push(table);
+            }
+        }
+        restores
     }
 
     /// Whether all of a host's `tables` are here, and are others than it means. This looks at each, so keep the result.

@@ -116,6 +116,9 @@ pub enum Cause {
     /// `detail` is a whole sentence that names the path.
     #[error("{detail}")]
     Delta { path: String, fault: DeltaFault, detail: String },
+    /// A restore would come to be `full`. The `detail` says by how much, and what would make it fit.
+    #[error("the cluster is too full for this restore, so no table was changed: {detail}")]
+    NoRoom { full: Full, detail: String },
 }
 
 /// Why a sound delta does not fit a reader.
@@ -157,7 +160,7 @@ pub enum Full {
     Writers,
     /// The tables that the map can hold.
     #[error(
-        "the cluster has as many tables as it can hold: drop one first. An import needs room beside the tables that it replaces, so drop those, or import a few at a time"
+        "the cluster has as many tables as it can hold: drop one first. An import or a restore needs room beside the tables that it replaces, so drop those, or load a few at a time"
     )]
     Tables,
 }

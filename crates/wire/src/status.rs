@@ -91,6 +91,8 @@ pub struct Usage {
     pub least_memory_bytes: u64,
     /// Its `--min-in-memory`, in millionths.
     pub min_in_memory_ppm: u32,
+    /// It refuses writes unless more than this is left on its disk.
+    pub disk_reserve_bytes: u64,
 }
 
 /// Whether a server can be counted on.

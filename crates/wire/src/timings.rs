@@ -29,3 +29,9 @@ pub const SERVER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How long a client or a server whose token one coordinator has refused waits for those that do not answer.
 pub const DENIAL_GRACE: Duration = Duration::from_secs(3);
+
+/// A restore notes this often in the catalog that its caller lives.
+pub const RESTORE_HEARTBEAT: Duration = Duration::from_secs(5);
+
+/// A coordinator drops the hidden tables of a restore that has been silent for this long.
+pub const RESTORE_EXPIRY: Duration = RESTORE_HEARTBEAT.saturating_mul(6);

@@ -61,9 +61,8 @@ pub enum TransferRequest {
     KeepAlive { job: JobId },
     /// Reads and checks files that a checkpoint would build on: [`TransferReply::Working`] until [`TransferReply::Done`].
     Verify { job: JobId, url: String, files: Vec<RowFile> },
-    /// Removes each closed table's inherited rows that changed after the position given with it, or all unless the log has
-    /// this `mark` there: [`TransferReply::Working`] until [`TransferReply::Done`].
-    Undo { job: JobId, tables: Vec<(TableId, LogIndex)>, mark: Mark },
+    /// Release 0.3 restored tables in place with this. It is refused.
+    RetiredUndo(crate::Retired),
     /// For these rows with their optimizer's state, in this order: [`TransferReply::Fetched`].
     Fetch { history: History, table: TableId, ids: Vec<RowId> },
 }
@@ -109,7 +108,8 @@ pub struct SnapshotInfo {
     /// What each whole table held there, in the order asked for.
     pub tables: Vec<TableStats>,
     /// It has all rows, whatever was asked for, and the files of earlier snapshots must not be read with it. That is
-    /// so if the shard no longer knows which rows were removed after one of the positions, or if those are not of its log.
+    /// so if the shard no longer knows which rows were removed after one of the positions, or if those are not of its log,
+    /// or are before `loaded_at`.
     pub is_whole: bool,
     /// What each table remembered of its rounds there.
     pub histories: Vec<RoundHistory>,
@@ -121,6 +121,8 @@ pub struct SnapshotInfo {
     pub dropped: Vec<TableId>,
     /// About the most that it can come to.
     pub most_bytes: u64,
+    /// The latest entry that ended a restore or an import of one of the tables. No snapshot adds to one from before it.
+    pub loaded_at: LogIndex,
 }
 
 /// Some of a snapshot's rows.

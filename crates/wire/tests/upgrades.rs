@@ -207,6 +207,8 @@ fn the_fingerprints_of_tables_keep_their_values_and_their_bytes() {
         inherits: None,
         salt: None,
         closed_by: 0,
+        cursor_id: None,
+        heartbeats: 0,
     };
     assert_eq!(info.fingerprint(), Fingerprint(3_973_549_179));
     assert_eq!(

@@ -84,18 +84,18 @@ class SavingJob:
 
     def _kill_a_roll_back(self) -> None:
         with self._ranks_killed():
-            self._look_at_tables("rows before", _PATIENCE_S)
+            self._look_at_tables("rows before")
             self._start_ranks("--far-back")
-        self._await_closing()
+        self._await_loading()
         time.sleep(self._draw.uniform(0, 0.03))
         with self._ranks_killed():
-            self._look_at_tables("rows after", 1.0)
+            self._look_at_tables("rows after")
             self._start_ranks()
 
     def _strike_a_roll_back(self) -> None:
         with self._ranks_killed():
             self._start_ranks("--far-back")
-        self._await_closing()
+        self._await_loading()
         self._strike_a_server()
 
     def _roll_back_under_survivors(self) -> None:
@@ -125,17 +125,15 @@ class SavingJob:
                 rank.stop()
             yield
 
-    def _look_at_tables(self, kind: str, timeout: float) -> None:
-        """A closed table gives no answer."""
+    def _look_at_tables(self, kind: str) -> None:
         for table in self._model.tables:
             with (
-                suppress(embank.Unavailable),
                 self._call(kind, name=table) as got,
-                embank.connect(self._cluster.operator.address, timeout=timeout) as client,
+                embank.connect(self._cluster.operator.address, timeout=_PATIENCE_S) as client,
             ):
                 got["found"] = ledger.read_all(client, table)
 
-    def _await_closing(self) -> None:
+    def _await_loading(self) -> None:
         """The ranks are still importing PyTorch, so this opens a table before they roll it back."""
         deadline = time.monotonic() + _PATIENCE_S
         with (
@@ -143,10 +141,13 @@ class SavingJob:
             embank.connect(self._cluster.operator.address, timeout=_PATIENCE_S) as client,
         ):
             table = client.table(self._model.tables[0])
+            last = max(it["id"] for it in client.status()["tables"])
             while time.monotonic() < deadline:
-                table.read([0])
+                if any(it["loading"] and it["id"] > last for it in client.status()["tables"]):
+                    return
+                table.read([0])  # It raises if the roll-back is over already.
                 time.sleep(0.002)
-            raise RuntimeError("no roll-back has shut out an earlier reader")
+            raise RuntimeError("no roll-back has begun")
 
     def _await_progress(self) -> None:
         """The three waits run side by side, once PyTorch is loaded."""

@@ -74,6 +74,8 @@ pub fn catalog() -> Catalog {
         inherits: None,
         salt: None,
         closed_by: 0,
+        cursor_id: None,
+        heartbeats: 0,
     });
     Catalog { revision: 1, last_table: TableId(4), tables: tables.collect(), ..Catalog::default() }
 }

@@ -88,8 +88,6 @@ bugs! {
     DefaultRowOnTimeout = "default-row-on-timeout",
     /// An exporter leaves some changed rows out of its deltas.
     DeltaMissesRows = "delta-misses-rows",
-    /// A shard gives a snapshot of a table that a restore has closed.
-    DeltaOfClosedTable = "delta-of-closed-table",
     /// A walk over changed rows skips a block on disk unless all of its rows have changed.
     DeltaSkipsColdChanges = "delta-skips-cold-changes",
     /// Rows expire by the clock alone.
@@ -110,10 +108,6 @@ bugs! {
     ForgetsMap = "forgets-map",
     /// Some pushes raise their rows' versions and leave the values as they were.
     HalfAppliedPush = "half-applied-push",
-    /// A table that is restored in place answers to its old id, under which its versions then fall.
-    HeirServesOldId = "heir-serves-old-id",
-    /// A restore in place keeps a row that was trained on, since that has the higher version.
-    HigherVersionStays = "higher-version-stays",
     /// A host that has nothing to ask of a shard sends it no watermark.
     IdleHostIsSilent = "idle-host-is-silent",
     /// A cache serves a copy however far its table's clock has risen since it was read.
@@ -133,10 +127,10 @@ bugs! {
     /// A host keeps its copies when their shard cannot vouch for its position.
     KeepsUnvouchedCopies = "keeps-unvouched-copies",
     /// A late load of one restore lands in the table of the next.
-    LateLoadReachesHeir = "late-load-reaches-heir",
+    LateLoadReachesNextTwin = "late-load-reaches-next-twin",
     /// All rows' leases of one length end in the same step.
     LeasesInPhase = "leases-in-phase",
-    /// A row that a restore in place loads counts as unchanged, so the next delta lacks it.
+    /// A row that a restore loads counts as unchanged, so the next delta lacks it.
     LoadedRowLooksUnchanged = "loaded-row-looks-unchanged",
     /// A host serves a trainer's next lookup before the joint step that it handed over is complete.
     LookupOvertakesStep = "lookup-overtakes-step",
@@ -174,6 +168,8 @@ bugs! {
     PushNamesLatestGeneration = "push-names-latest-generation",
     /// A reader of deltas goes on serving the rows that they remove.
     ReaderKeepsRemovedRows = "reader-keeps-removed-rows",
+    /// A shard gives a snapshot of a table that a restore is still filling.
+    ReadsHalfLoadedTwin = "reads-half-loaded-twin",
     /// A cold row is read from the disk though its block is still waiting for room there.
     ReadsUnwrittenBlock = "reads-unwritten-block",
     /// A reader of versions answers with its newest rows, whichever version is asked for.
@@ -192,6 +188,8 @@ bugs! {
     ResetKeepsState = "reset-keeps-state",
     /// A restart takes two saved rows with one tag for copies of one row.
     RestartTrustsTags = "restart-trusts-tags",
+    /// A shard leaves out some of the rows that a restore gives it.
+    RestoreSkipsRows = "restore-skips-rows",
     /// A round steps at its table's default learning rate, whatever its hosts name.
     RoundIgnoresSchedule = "round-ignores-schedule",
     /// A peek shows a row of 16 bits as it is before it is rounded.
@@ -228,8 +226,6 @@ bugs! {
     TrustsSlowServerAgain = "trusts-slow-server-again",
     /// A coordinator changes the map that it loaded before it has heard from the servers.
     TrustsStoredMap = "trusts-stored-map",
-    /// A restore in place keeps the rows that were made after its checkpoint.
-    UndoSparesNewRows = "undo-spares-new-rows",
     /// The pages that are read for cold rows are not checked.
     TrustsWhatIsRead = "trusts-what-is-read",
     /// A cold row that cannot be read counts as never written.

@@ -37,7 +37,7 @@ pub enum Mode {
     TableChanges,
     /// Undeclared clients, while rows of another table are removed and come back.
     Removals,
-    /// Undeclared clients, while another table is saved and rolled back in place, and a reader follows it.
+    /// Undeclared clients, while another table is saved and rolled back, and a reader follows it.
     RollBacks,
     /// Any kind of job, while rows of its last table are removed too.
     RemovalsInUse,

@@ -245,7 +245,7 @@ pub(crate) fn attack_with_late_retention(world: &mut World) {
     attack_with(world, &[change_retention, change_retention, lift_retention, change_retention_in_outage]);
 }
 
-/// Attacks while a table of its own is rolled back in place.
+/// Attacks while a table of its own is rolled back.
 pub(crate) fn attack_with_roll_backs(world: &mut World) {
     let model = world.map.catalog.tables.last().expect("a plan has tables").clone();
     open_table(world, roll_backs::TABLE, &model);

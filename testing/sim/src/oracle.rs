@@ -215,8 +215,10 @@ impl Oracle {
         self.catalog_revision = self.catalog_revision.max(catalog.revision);
         for table in &catalog.tables {
             self.specs.entry(table.id).or_insert(table.spec);
-            let known = self.table_names.entry(table.id).or_insert_with(|| table.name.clone());
-            assert_eq!(*known, table.name, "reused: table id {}", table.id);
+            // A hidden table loses the rest of its name when it is put in place.
+            let name = table.name.split(' ').next().unwrap_or_default();
+            let known = self.table_names.entry(table.id).or_insert_with(|| name.into());
+            assert_eq!(known, name, "reused: table id {}", table.id);
         }
     }
 

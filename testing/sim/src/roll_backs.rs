@@ -1,4 +1,4 @@
-//! A table that is trained, saved and rolled back in place while the cluster is attacked, and a reader of its deltas.
+//! A table that is trained, saved and rolled back while the cluster is attacked, and a reader of its deltas.
 //!
 //! The caller sits beside whichever replica serves. A roll-back may take over from another half-way, and copies of all
 //! that any of them has sent keep arriving, however late.
@@ -9,9 +9,9 @@ use std::time::Duration;
 use embank_placement::Change;
 use embank_replica::{ConnectionId, Replica};
 use embank_rows::{RowId, ShardId, TableId};
-use embank_shard::{Deletion, LogEntry, RowBlock, RowBlockBuilder, Shard, Snapshot, Undo};
+use embank_shard::{Deletion, LogEntry, RowBlock, RowBlockBuilder, Shard, Snapshot};
 use embank_wire::control::DeletionId;
-use embank_wire::{Catalog, LogIndex, Mark, Reply, ReplyBody, Request, TableInfo, Time, WriterId};
+use embank_wire::{Catalog, LogIndex, Reply, ReplyBody, Request, TableInfo, Time, WriterId};
 use rand::Rng;
 
 use crate::env::{Env, Event};
@@ -32,8 +32,10 @@ pub(crate) struct RollBacks {
     /// It only finishes its roll-back after that, so that the cluster can come to rest.
     until: Time,
     shards: Vec<Part>,
-    /// For each roll-back, which save of each shard it goes to. [`TableInfo::closed_by`] has its place here.
+    /// For each roll-back, which save of each shard it goes to. Its hidden table's name ends with its place here.
     targets: Vec<Vec<usize>>,
+    /// That place, for each hidden table that has reached a shard.
+    places: BTreeMap<TableId, usize>,
     tickets: u64,
 }
 
@@ -47,8 +49,11 @@ struct Part {
     served: Cut,
     /// A snapshot of all rows and one of the reader's next delta, each with what it has given so far.
     reading: Option<[(Snapshot, Cut); 2]>,
-    heir: TableId,
-    stage: Stage,
+    /// The hidden table that it fills.
+    twin: TableId,
+    /// How many of the save's rows that has been offered.
+    offered: usize,
+    is_loaded: bool,
     /// The first is sent until it is acknowledged.
     unsent: VecDeque<LogEntry>,
     ticket: u64,
@@ -57,22 +62,11 @@ struct Part {
     sent: Vec<LogEntry>,
 }
 
-#[derive(Default)]
-enum Stage {
-    #[default]
-    Closed,
-    Undoing(Undo),
-    /// So many of the save's rows have been offered.
-    Loading(usize),
-    Loaded,
-}
-
 /// A table's rows at one position.
 #[derive(Clone, Default)]
 struct Cut {
     table: TableId,
     position: LogIndex,
-    mark: Mark,
     /// Each as a block of its own.
     rows: BTreeMap<RowId, RowBlock>,
 }
@@ -87,6 +81,7 @@ impl RollBacks {
             until,
             shards: (0..shards).map(|_| Part::default()).collect(),
             targets: Vec::new(),
+            places: BTreeMap::new(),
             tickets: 0,
         }
     }
@@ -102,45 +97,54 @@ impl RollBacks {
         let Some(table) = state.catalog().named(TABLE).cloned() else { return };
         part.next_turn = env.now + PAUSE;
         env.oracle.forgetful_tables.insert(table.id);
-        let target = table.inherits.map(|_| self.targets[table.closed_by as usize][number]);
-        part.read(state, &table, target, env);
-        if let Some(first) = table.inherits {
+        let twin = twin_in(state.catalog()).map(|(twin, place)| (twin.clone(), place));
+        part.read(state, &table, self.places.get(&table.id).map(|&it| self.targets[it][number]), env);
+        if let Some(first) = table.cursor_id {
             assert!(
                 state.rows_with_state(first, &[], 0).is_err(),
-                "version fell: a survivor reads an heir's rows"
+                "version fell: a survivor reads the restored rows"
             );
         }
-        if table.loading {
-            part.fill(state, &table, target.expect("only an heir is closed"), env);
+        if let Some((twin, place)) = &twin {
+            self.places.insert(twin.id, *place);
+            env.oracle.forgetful_tables.insert(twin.id);
+            assert!(
+                state.snapshot(&[(twin.id, LogIndex(0))]).is_err(),
+                "half a roll-back: a reader gets a hidden table's rows"
+            );
+            part.fill(twin.id, self.targets[*place][number]);
         }
         let catalog = state.catalog().clone();
 
-        if table.loading
+        if !is_over && part.served.table == table.id {
+            env.count("steps beside a roll-back", twin.is_some().into());
+            part.train(now, shard, replica, &table, env);
+        }
+        if twin.is_some()
             && let Some(entry) = part.unsent.front()
         {
             self.tickets += 1;
             (part.ticket, part.next_turn) = (FIRST_TICKET + self.tickets, env.now + TIMEOUT);
             replica.submit(now, part.ticket, entry.clone());
-        } else if !table.loading && !is_over && part.served.table == table.id {
-            part.train(now, shard, replica, &table, env);
         }
         if !is_over && !part.sent.is_empty() && env.chance(0.3) {
             replica.submit(now, FIRST_TICKET, part.sent[env.rng.random_range(0..part.sent.len())].clone());
         }
 
-        if table.loading
-            && self.shards.iter().all(|it| it.heir == table.id && matches!(it.stage, Stage::Loaded))
+        if let Some((twin, _)) = twin
+            && self.shards.iter().all(|it| it.twin == twin.id && it.is_loaded)
         {
-            propose(catalog, TableInfo { loading: false, ..table }, env);
+            let cursor_id = Some(table.id_in_cursors());
+            propose(catalog, [TableInfo { name: table.name, loading: false, cursor_id, ..twin }], env);
         } else if !is_over
             && self.shards.iter().all(|it| !it.saves.is_empty())
             && env.chance(0.07 / self.shards.len() as f64)
         {
-            let (id, closed_by) = (catalog.last_table.next(), self.targets.len() as u64);
+            let (id, name) = (catalog.last_table.next(), format!("{TABLE} {}", self.targets.len()));
             self.targets.push(self.shards.iter().map(|it| env.rng.random_range(0..it.saves.len())).collect());
             propose(
                 catalog,
-                TableInfo { id, loading: true, inherits: Some(table.rows_id()), closed_by, ..table },
+                [table.clone(), TableInfo { id, name, loading: true, cursor_id: None, ..table }],
                 env,
             );
         }
@@ -170,20 +174,15 @@ impl Part {
     fn read(&mut self, state: &mut Shard, table: &TableInfo, target: Option<usize>, env: &mut Env) {
         let (position, floats) = (state.applied(), table.spec.row_floats());
         if self.reading.is_none() && position > self.served.position {
-            let mark = state.lineage().mark_at(position).expect("it is the last entry");
             let mut begin = |base: &Cut| {
                 let snapshot = state.snapshot(&[(table.id, base.position)]).ok()?;
                 let mut rows = if snapshot.is_whole() { BTreeMap::new() } else { base.rows.clone() };
                 std::iter::from_fn(|| snapshot.next_removed())
                     .flat_map(|it| it.1)
                     .for_each(|id| _ = rows.remove(&id));
-                Some((snapshot, Cut { table: table.id, position, mark, rows }))
+                Some((snapshot, Cut { table: table.id, position, rows }))
             };
             self.reading = begin(&Cut::default()).zip(begin(&self.served)).map(Into::into);
-            assert!(
-                self.reading.is_none() || !table.loading,
-                "half a roll-back: a reader gets a closed table's delta"
-            );
         }
         let mut is_done = true;
         for (snapshot, cut) in self.reading.iter_mut().flatten() {
@@ -211,42 +210,22 @@ impl Part {
     }
 
     /// Works out a roll-back's next entry, once the last has been acknowledged.
-    fn fill(&mut self, state: &Shard, table: &TableInfo, target: usize, env: &mut Env) {
-        if table.id > self.heir {
+    fn fill(&mut self, twin: TableId, target: usize) {
+        if twin > self.twin {
             self.sent.extend(self.unsent.drain(..));
-            (self.heir, self.stage, self.ticket) = (table.id, Stage::Closed, 0);
+            (self.twin, self.offered, self.is_loaded, self.ticket) = (twin, 0, false, 0);
         }
-        if table.id < self.heir || !self.unsent.is_empty() {
+        if twin < self.twin || !self.unsent.is_empty() {
             return;
         }
-        let Cut { position, mark, rows, .. } = &self.saves[target];
-        self.stage = match std::mem::take(&mut self.stage) {
-            Stage::Closed => Stage::Undoing(
-                state.begin_undo(table.id, *position, *mark).ok().flatten().expect("it is an heir"),
-            ),
-            Stage::Undoing(undo) if undo.is_done() => Stage::Loading(0),
-            Stage::Undoing(mut undo) => match state.advance_undo(&mut undo) {
-                Ok(entry) => {
-                    self.unsent.extend(entry);
-                    Stage::Undoing(undo)
-                }
-                Err(_on_another_replica) => Stage::Closed,
-            },
-            Stage::Loading(offered) if offered < rows.len() => {
-                let next = rows.values().skip(offered).take(ROWS_PER_LOAD);
-                let block = RowBlock::from_bytes(next.flat_map(|row| row.clone().into_bytes()).collect());
-                let entry = match state.fetch_block(table.id, &block, &mut Default::default()) {
-                    true => state.load_entry(table.id, &block).expect("the block is sound"),
-                    false if env.chance(0.8) => return self.stage = Stage::Loading(offered),
-                    false => Some(LogEntry::Load { table: table.id, rows: block.clone() }),
-                };
-                let is_whole = matches!(&entry, Some(LogEntry::Load { rows, .. }) if *rows == block);
-                env.count("loads that spared unchanged rows", (!is_whole).into());
-                self.unsent.extend(entry);
-                Stage::Loading(offered + ROWS_PER_LOAD)
-            }
-            Stage::Loading(_) | Stage::Loaded => Stage::Loaded,
-        };
+        let rows = &self.saves[target].rows;
+        self.is_loaded = self.offered >= rows.len();
+        if !self.is_loaded {
+            let next = rows.values().skip(self.offered).take(ROWS_PER_LOAD);
+            let rows = RowBlock::from_bytes(next.flat_map(|row| row.clone().into_bytes()).collect());
+            self.unsent.push_back(LogEntry::Load { table: twin, rows });
+            self.offered += ROWS_PER_LOAD;
+        }
     }
 
     fn train(&mut self, now: Time, shard: ShardId, replica: &mut Replica, table: &TableInfo, env: &mut Env) {
@@ -288,11 +267,16 @@ impl Cut {
     }
 }
 
-/// Asks for the `catalog` with this `table` in place of the one that has its name.
-fn propose(mut catalog: Catalog, table: TableInfo, env: &mut Env) {
-    (catalog.revision, catalog.last_table) = (catalog.revision + 1, catalog.last_table.max(table.id));
-    catalog.tables.retain(|it| it.name != table.name);
-    catalog.tables.push(table);
+/// The hidden table of the roll-back that is under way, and that one's number.
+pub(crate) fn twin_in(catalog: &Catalog) -> Option<(&TableInfo, usize)> {
+    catalog.tables.iter().find_map(|it| Some((it, it.name.strip_prefix(TABLE)?.trim().parse().ok()?)))
+}
+
+/// Asks for the `catalog` with these `tables` in the place of the live one and its twin.
+fn propose<const N: usize>(mut catalog: Catalog, tables: [TableInfo; N], env: &mut Env) {
+    (catalog.revision, catalog.last_table) = (catalog.revision + 1, catalog.last_table.max(tables[N - 1].id));
+    catalog.tables.retain(|it| !it.name.starts_with(TABLE));
+    catalog.tables.extend(tables);
     catalog.tables.sort_by_key(|it| it.id);
     env.schedule(Duration::ZERO, Event::Fault(Fault::Change(Change::ReplaceCatalog(catalog))));
 }

@@ -44,14 +44,14 @@ impl World {
         let has_flushed =
             self.run_until(RECOVERY_TIMEOUT, |world| world.workers.iter().all(|worker| worker.is_done()));
         assert!(has_flushed, "stuck: a worker cannot flush to a healthy cluster");
-        let is_open = |world: &Self| {
+        let has_rolled_back = |world: &Self| {
             let primaries =
                 world.pairs().filter_map(|(shard, pair)| world.replica_of(pair.primary, shard)?.shard());
-            let catalogs = primaries.map(|state| state.catalog()).chain([&world.map.catalog]);
-            !catalogs.flat_map(|catalog| &catalog.tables).any(|table| table.is_closed())
+            let mut catalogs = primaries.map(|state| state.catalog()).chain([&world.map.catalog]);
+            catalogs.all(|catalog| crate::roll_backs::twin_in(catalog).is_none())
         };
         assert!(
-            self.run_until(RECOVERY_TIMEOUT, is_open),
+            self.run_until(RECOVERY_TIMEOUT, has_rolled_back),
             "stuck: a roll-back cannot finish on a healthy cluster"
         );
         assert!(

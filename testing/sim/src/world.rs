@@ -246,6 +246,8 @@ fn first_map(plan: &Plan) -> ClusterMap {
         inherits: None,
         salt: None,
         closed_by: 0,
+        cursor_id: None,
+        heartbeats: 0,
     });
     let tables = Vec::from_iter(tables);
     let (revision, last_table) = (tables.len() as u64, TableId(tables.len() as u32));

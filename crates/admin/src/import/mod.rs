@@ -7,7 +7,6 @@ mod files;
 mod listing;
 mod numbering;
 mod outbox;
-mod staging;
 mod weights_file;
 
 use std::collections::BTreeMap;
@@ -22,9 +21,8 @@ use zerocopy::IntoBytes;
 
 pub use self::files::{ImportOptions, ImportSummary};
 use self::outbox::Outbox;
-use self::staging::Staged;
-pub(crate) use self::staging::name_to_be;
 pub use self::weights_file::IdSource;
+use crate::staging::{Loader, Staged, name_to_be};
 use crate::state::StateLayout;
 use crate::{Error, Result, Transfers};
 
@@ -70,7 +68,7 @@ pub struct Import {
 impl Transfers {
     /// Starts to import these `tables`, whose ids do not count. That ends any earlier import under one of their names.
     pub fn begin_import(&self, tables: &[TableInfo], overwrite: bool) -> Result<Import> {
-        Ok(Import::new(self, self.stage(tables, overwrite)?))
+        Ok(Import::new(self, self.stage(tables, overwrite, Loader::Import)?))
     }
 
     /// Takes part in the import that has this [`Import::ticket`].
@@ -135,7 +133,7 @@ impl Import {
     /// many rows each has. After an error the import is over.
     pub fn finish(&self, transfers: &Transfers, receipts: &[Receipt]) -> Result<Vec<u64>> {
         let rows = self.settle(transfers, receipts).inspect_err(|_| drop(self.cancel(transfers)))?;
-        transfers.put_in_place(&self.staged).map(|()| rows)
+        transfers.put_in_place(&self.staged, Loader::Import).map(|()| rows)
     }
 
     /// Drops its tables, unless they have appeared.

@@ -143,6 +143,8 @@ impl Rig {
             inherits: None,
             salt: None,
             closed_by: 0,
+            cursor_id: None,
+            heartbeats: 0,
         };
         let catalog =
             Catalog { revision: 1, last_table: table.id, tables: vec![table.clone()], ..Catalog::default() };

@@ -88,6 +88,7 @@ impl Held {
             times_ms: places.iter().map(|&place| info.times_ms[place]).collect(),
             lineage: shard.lineage().since(earliest.map_or(info.position, |it| it.min(info.position))),
             dropped: info.dropped,
+            loaded_at: info.loaded_at,
             most_bytes: snapshot.most_bytes_left(),
         };
         Ok((snapshot, info))

@@ -2,10 +2,12 @@
 //!
 //! Files are written and read on a job's own thread. It keeps the shard from its other work only while it
 //! copies a few megabytes of rows.
+//!
+//! No answer rests on the applied state until a commit has shown that this replica is the primary, and is not behind.
 
 mod cuts;
+mod fetching;
 mod job;
-mod loading;
 mod turns;
 mod weights;
 
@@ -192,8 +194,14 @@ impl TransferService {
                 let (job, roots) = (self.add(id, Job::new(None))?, self.roots.clone());
                 let outcome = job.in_background(move |on_progress| {
                     let location = roots.open(&url, plan.files.iter().map(|file| file.name.as_str()))?;
-                    let load = |table, rows| loading::load(&*primary, table, &rows);
-                    row_file::restore(&location, &plan, shard, &load, on_progress)
+                    let load = |table, rows| submit(&*primary, LogEntry::Load { table, rows });
+                    let count = |table| {
+                        primary.submit(LogEntry::Epoch).map_err(refused)?;
+                        visit(&*primary, |shard| {
+                            Ok(shard.table_stats(table).ok_or(Cause::TableDropped { table: None })?.rows)
+                        })
+                    };
+                    row_file::restore(&location, &plan, shard, (&load, &count), on_progress)
                         .map(|()| TransferReply::Done)
                 });
                 outcome.inspect_err(|_| self.end(id))
@@ -213,19 +221,14 @@ impl TransferService {
                 outcome.inspect_err(|_| self.end(id))
             }
             TransferRequest::Load { table, rows } => {
-                // A block may need no entry, and a replica that is behind must not be the judge of that.
-                primary.submit(LogEntry::Epoch).map_err(refused)?;
-                loading::load(&*primary, table, &RowBlock::from_bytes(rows)).map(|()| TransferReply::Done)
+                submit(&*primary, LogEntry::Load { table, rows: RowBlock::from_bytes(rows) })
+                    .map(|()| TransferReply::Done)
             }
-            TransferRequest::Undo { job: id, tables, mark } => {
-                primary.submit(LogEntry::Epoch).map_err(refused)?;
-                let outcome = self.add(id, Job::new(None))?.in_background(move |on_progress| {
-                    loading::undo(&*primary, &tables, mark, on_progress).map(|()| TransferReply::Done)
-                });
-                outcome.inspect_err(|_| self.end(id))
+            TransferRequest::RetiredUndo(_) => {
+                Err(Error::Invalid("tables are no longer restored in place".into()))
             }
             TransferRequest::Fetch { history, table, ids } => {
-                loading::fetch(&*primary, history, table, &ids).map(TransferReply::Fetched)
+                fetching::fetch(&*primary, history, table, &ids).map(TransferReply::Fetched)
             }
             TransferRequest::Resume(tables) => {
                 submit(&*primary, LogEntry::Resume(tables))?;
@@ -313,6 +316,7 @@ fn begin(
             times_ms: ids().zip(&undelivered).map(time_ms).collect(),
             lineage: shard.lineage().since(positions().min().unwrap_or(shard.applied())),
             dropped: dropped.into_iter().map(|(id, _)| id).collect(),
+            loaded_at: ids().map(|id| shard.loaded_at(id)).max().unwrap_or_default(),
         };
         Ok((snapshot, info))
     })

@@ -89,7 +89,9 @@ pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link, 
             Call::Workers => Answer::Workers(Box::new(coordinator.workers.sum(&coordinator.map()))),
             call => {
                 if call.access() == Access::Operator {
-                    tracing::info!(peer = %link.peer, ?call, "an operator asks");
+                    // A restore sends the whole catalog with each heartbeat.
+                    let call = format!("{:.2000}", format!("{call:?}"));
+                    tracing::info!(peer = %link.peer, %call, "an operator asks");
                 }
                 if removal::tightened(&coordinator.map(), &call).is_some() {
                     tracing::info!(peer = %link.peer, ?call, "a caller asks that a table keep fewer rows");

@@ -470,6 +470,8 @@ mod tests {
             inherits: None,
             salt: None,
             closed_by: 0,
+            cursor_id: None,
+            heartbeats: 0,
             ..TableInfo::new(TableId(id), name, TableSpec::new(1, Optimizer::sgd(1.0), Init::Zeros))
         };
         let tables = &mut map.catalog.tables;

@@ -92,6 +92,7 @@ impl Capacity {
             memory_bytes: self.rows_bytes.load(Relaxed),
             memory_budget_bytes: self.rows_budget_bytes(),
             disk_free_bytes: self.disk_free_bytes.load(Relaxed),
+            disk_reserve_bytes: self.disk_reserve_bytes,
             full: self.headroom() != Headroom::AMPLE
                 || self.refused_at.lock().is_some_and(|then| host::now() < then + FULL_AFTER_REFUSAL),
             ..Usage::default()

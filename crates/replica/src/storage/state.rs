@@ -338,9 +338,7 @@ impl AppliedState {
                 pacer.hurry();
             }
             // A flush frees the tombstones.
-            if !headroom.memory && !is_shrinking && shard.has_tombstones(shard.applied())
-                || shard.has_undone_much()
-            {
+            if !headroom.memory && !is_shrinking && shard.has_tombstones(shard.applied()) {
                 pacer.want_flush();
             }
             pacer.free_log_of_dropped_tables(shard, headroom, log, out);

@@ -112,7 +112,6 @@ impl Shard {
     /// A table that is in use.
     #[inline]
     pub(crate) fn table(&self, id: TableId) -> Result<&ShardTable, Refusal> {
-        planted!(Bug::HeirServesOldId, let id = crate::planted_bugs::heir_of(self, id));
         match self.tables.get(&id) {
             Some(table) if !table.is_loading && !id.is_candidates() => Ok(table),
             _ => self.listed(id, false).map(|_| &self.tables[&id]),
@@ -121,7 +120,7 @@ impl Shard {
 
     /// The catalog's word on a table that must be `loading`, or must not.
     pub(crate) fn listed(&self, id: TableId, loading: bool) -> Result<&TableInfo, Refusal> {
-        planted!(Bug::DeltaOfClosedTable, let loading = loading || crate::planted_bugs::is_closed(self, id));
+        planted!(Bug::ReadsHalfLoadedTwin, let loading = loading || crate::planted_bugs::is_hidden(self, id));
         match self.catalog.table(id) {
             Some(listed) if listed.loading == loading => Ok(listed),
             Some(_) if loading => Err(invalid("the table is no longer being loaded")),
@@ -143,7 +142,7 @@ impl Shard {
     }
 
     fn check_load(&self, id: TableId, block: &RowBlock) -> Result<(), Refusal> {
-        planted!(Bug::LateLoadReachesHeir, let id = crate::planted_bugs::heir_of(self, id));
+        planted!(Bug::LateLoadReachesNextTwin, let id = crate::planted_bugs::next_twin(self, id));
         let salt = self.listed(id.owner(), true)?.shard_salt();
         let table = self.tables.get(&id).ok_or_else(|| invalid("the table counts no candidates"))?;
         let floats = table.spec.row_floats();

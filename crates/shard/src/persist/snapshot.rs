@@ -108,11 +108,13 @@ impl Shard {
     /// Starts a snapshot at [`Self::applied`] of each table's rows that changed after the position given
     /// with it. Position 0 takes all rows.
     ///
-    /// If any table no longer knows which rows it has lost since its position, all rows of all tables are taken.
+    /// If any table no longer knows which rows it has lost since its position, or has been restored since, all rows of
+    /// all tables are taken.
     pub fn snapshot(&mut self, wanted: &[(TableId, LogIndex)]) -> Result<Snapshot, SnapshotError> {
         assert!(self.is_consistent(), "only an exact state is scanned");
         let is_too_old = |&(id, since): &(TableId, LogIndex)| {
-            since > LogIndex(0) && self.tables.get(&id).is_some_and(|it| it.removed.after(since).is_none())
+            let has_forgotten = self.tables.get(&id).is_some_and(|it| it.removed.after(since).is_none());
+            since > LogIndex(0) && (has_forgotten || since < self.loaded_at(id))
         };
         let is_whole = wanted.iter().any(is_too_old) || wanted.iter().all(|it| it.1 == LogIndex(0));
         let (mut tables, mut removed) = (BTreeMap::new(), VecDeque::new());
@@ -152,10 +154,17 @@ impl Shard {
         Ok(Snapshot { state, is_whole })
     }
 
+    /// The entry that ended a table's restore or import, or 0. An earlier position is of the table that it replaced.
+    pub fn loaded_at(&self, id: TableId) -> LogIndex {
+        planted!(Bug::LoadedRowLooksUnchanged, return LogIndex(0));
+        self.tables.get(&id.owner()).map(|table| table.push_stats.loaded_at).unwrap_or_default()
+    }
+
     /// Makes a `snapshot` of all rows, of which none has been taken, one of the `wanted` tables' changes. Rows that have
     /// been saved since it began stay in it.
     ///
-    /// It stays whole if a table has forgotten which rows it has lost since its position, or has been reset since.
+    /// It stays whole if a table has forgotten which rows it has lost since its position, or has been reset or restored
+    /// since.
     pub fn narrow(
         &self,
         snapshot: &mut Snapshot,
@@ -168,7 +177,10 @@ impl Shard {
         }
         let with_base = state.tables.iter().filter(|(id, _)| wanted[id] > LogIndex(0));
         let removed = Option::<Vec<_>>::from_iter(with_base.map(|(&id, part)| {
-            let table = self.tables.get(&id).filter(|_| wanted[&id] >= part.state_reset_at)?;
+            let table = self
+                .tables
+                .get(&id)
+                .filter(|_| wanted[&id] >= part.state_reset_at.max(self.loaded_at(id)))?;
             Some(table.removed.between(wanted[&id], part.until)?.map(move |ids| (id, ids)))
         }));
         if let Some(removed) = removed.filter(|tables| !tables.is_empty()) {

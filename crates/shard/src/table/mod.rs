@@ -125,10 +125,9 @@ impl ShardTable {
             assert!(version > Version(0), "row {id} is stored, so it has had an update");
             assert!(changed_at <= newest, "an applied entry last changed row {id}");
             versions = versions.wrapping_add(version.age());
-            assert!(
-                changed_at > applied || version <= self.push_stats.version_bound,
-                "row {id} is in bounds"
-            );
+            // A restored row does not say which entry loaded it.
+            let may_be_ahead = changed_at > applied || (self.is_loading && applied < newest);
+            assert!(may_be_ahead || version <= self.push_stats.version_bound, "row {id} is in bounds");
             let slot = self.rows.search_memory(id);
             assert_eq!(slot.map(Place::Memory), Some(place).filter(|it| matches!(it, Place::Memory(_))));
             assert!(

@@ -111,6 +111,7 @@ impl ShardTable {
         batch.for_changing(ids.clone().map(|id| (&*self, id)));
         let done = self.already_applied(at, &batch, ids);
         for (i, given) in rows.enumerate().filter(|(i, _)| done.get(*i) != Some(&true)) {
+            planted!(Bug::RestoreSkipsRows if i % 8 == 7 && stamp_of(given.header).is_some(), continue);
             let (slot, is_new) = self.rows.find_or_insert(&batch.0, i, given.header.id);
             if is_new || { given.header.version } > { self.rows.row(slot).header.version } {
                 let usage = RowUsage::of(given.header).checked().into();
@@ -119,7 +120,6 @@ impl ShardTable {
                     Some(stamp) => position_and_age(at.index, now_ms.saturating_sub(stamp)),
                     None => at.index,
                 };
-                planted!(Bug::LoadedRowLooksUnchanged, let changed_at = given.header.changed_at);
                 let stored = match self.spec.storage {
                     Storage::F32 => given.floats,
                     Storage::Int16 => {

@@ -98,7 +98,10 @@ impl Shard {
             LogEntry::Push(_) | LogEntry::Round(_) => self.fetch_pushes(entry.pushes(), wait),
             LogEntry::EarlierPush(push) => self.fetch_pushes([&self.upgrade_push(push)], wait),
             LogEntry::EarlierRound(round) => self.fetch_pushes(&self.upgrade_round(round).pushes, wait),
-            LogEntry::Load { table, rows } => self.fetch_block(*table, rows, wait),
+            LogEntry::Load { table, rows } => {
+                let rows = self.tables.get(table).and_then(|it| rows.rows(it.spec.row_floats()).ok());
+                self.fetch(rows.map(|rows| (*table, rows.map(|row| row.header.id))), wait)
+            }
             _ => self.fetch(entry.removals().map(|(table, ids, _)| (table, ids.iter().copied())), wait),
         }
     }

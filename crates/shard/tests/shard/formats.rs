@@ -41,6 +41,8 @@ fn entries() -> Vec<LogEntry> {
         inherits: None,
         salt: None,
         closed_by: 0,
+        cursor_id: None,
+        heartbeats: 0,
     }];
     let catalog =
         Catalog { revision: 8, history: History(9), last_table: TableId(10), tables, last_loss: History(0) };

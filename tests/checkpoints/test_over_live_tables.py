@@ -1,8 +1,9 @@
-"""A restore over a live table undoes only what has changed, and leaves the table closed if it fails."""
+"""A restore over a live table gives exactly the saved rows, and changes nothing if it fails."""
 
 import re
 import time
 import zlib
+from collections import Counter
 
 import numpy as np
 import pytest
@@ -44,10 +45,12 @@ def roll_back(client, url, checkpoint=None):
     client.restore(url, checkpoint=checkpoint, tables=["ads"], overwrite=True)
 
 
-def fail_once_closed(s3, client):
-    def fault(method, key, _):
-        is_rows = method == "GET" and key.endswith(".rows")
-        return 403 if is_rows and any(it["loading"] for it in client.status()["tables"]) else None
+def fail_while_loading(s3):
+    reads = Counter()
+
+    def fault(method, key, stage):
+        reads[key] += (method, stage) == ("GET", "before") and key.endswith(".rows")
+        return 403 if reads[key] > 1 else None
 
     s3.fault = fault
 
@@ -85,7 +88,7 @@ def test_any_save_comes_back_whatever_has_happened_since_and_a_reader_follows_by
             assert (reader.lookup(IDS).tobytes(), reader.rows) == (contents(client)[0], saves[chosen][1][0])
 
 
-def test_the_delta_after_a_roll_back_has_only_the_rows_that_had_changed(client, tmp_path):
+def test_the_delta_after_a_roll_back_has_all_rows_and_the_next_only_the_changed_ones(client, tmp_path):
     train(client, 0, IDS[:1000])
     client.checkpoint(tmp_path / "saved")
     train(client, 1, IDS[:100])
@@ -93,6 +96,8 @@ def test_the_delta_after_a_roll_back_has_only_the_rows_that_had_changed(client, 
     train(client, 2, IDS[[*range(50, 150), *range(2000, 2030)]])
     client.export("ads", tmp_path)
     roll_back(client, tmp_path / "saved")
+    assert client.export("ads", tmp_path, since=tmp_path) == 1000
+    train(client, 3, IDS[:100])
     assert client.export("ads", tmp_path, since=tmp_path) == 100
 
 
@@ -122,35 +127,32 @@ def test_rows_that_were_imported_beside_the_saved_table_do_not_pass_for_unchange
     assert everything(client) == expected
 
 
-def test_after_a_failure_the_table_is_closed_to_all_until_any_restore_ends(s3, client, tmp_path):
+def test_after_a_failure_the_table_is_as_it_was(s3, client):
     train(client, 0, IDS[:100])
     expected = everything(client)
     for seed in (1, 2):
         client.checkpoint(URL)
         train(client, seed, IDS[50:200])
-    fail_once_closed(s3, client)
-    with pytest.raises(embank.FileError, match=r'"ads" is closed.*restore checkpoint 2 of s3://models/saved'):
+    fail_while_loading(s3)
+    before = everything(client)
+    with pytest.raises(embank.FileError):
         roll_back(client, URL)
     s3.fault = lambda *_: None
-    with embank.connect(client.address, timeout=1) as other:
-        for call in (
-            lambda: other.table("ads").read(IDS[:9]),
-            lambda: other.export("ads", tmp_path),
-            lambda: other.checkpoint(URL),  # It would have no table.
-        ):
-            with pytest.raises(embank.Unavailable, match=r"is closed.*repeat it"):
-                call()
+    assert everything(client) == before and len(client.status()["tables"]) == 1
     roll_back(client, URL, 1)
     assert everything(client) == expected
 
 
-def test_old_workers_hear_of_the_new_history_as_soon_as_a_whole_restore_has_closed_their_table(s3, client):
+def test_a_whole_restore_that_fails_stops_no_worker(s3, client):
     train(client, 0, IDS[:100])
     table = open_table(client)
     client.checkpoint(URL)
-    fail_once_closed(s3, client)
-    with pytest.raises(embank.FileError, match="is closed"):
+    fail_while_loading(s3)
+    with pytest.raises(embank.FileError):
         client.restore(URL, overwrite=True)
+    table.read(IDS[:100])
+    s3.fault = lambda *_: None
+    client.restore(URL, overwrite=True)
     with pytest.raises(embank.HistoryChanged):
         table.read(IDS[:100])
 
@@ -171,8 +173,8 @@ def test_a_job_that_starts_again_finishes_its_roll_back_with_the_decay_that_it_n
         job = start(first, 0.0)
         rows, saved = step(*job), embank.torch.save_tables(job[0], URL)
         step(*job)
-        fail_once_closed(s3, client)
-        with pytest.raises(embank.FileError, match="is closed"):
+        fail_while_loading(s3)
+        with pytest.raises(embank.FileError):
             embank.torch.restore_tables(job[0], saved)
     s3.fault = lambda *_: None
     job = start(client, decay)

@@ -1,0 +1,32 @@
+# A restore by hidden twin
+
+## The problem
+
+A [restore in place](roll-back-in-place.md) removed live rows before it had their successors, and only its caller could finish it. Models that tested it lost tables to a kill, an outage,
+a full disk and a failover, and met closed tables in five other ways. 1,717 restores under random faults had shown none of this, since the documents allowed a closed table.
+
+## Options
+
+Only the one that was chosen was built.
+
+| Option | Verdict |
+|---|---|
+| Keep an undo | It needs a store of old rows, and an abort that shards drive across failovers and that can itself run out of room. Tables stay closed meanwhile. |
+| Stage only the changed rows | It needs the least room, but the table must be frozen meanwhile, and the merge is a new replicated state machine. |
+| More checks before the closing | Each mends one case. A kill still destroys rows. |
+| **A hidden twin, as for imports** | One change of the catalog commits it. Rows can now go to disk, which removes the reason for which 0.3 gave it up. |
+
+`1937eabe` has the path in place. What remains of it reads old logs.
+
+## Choices within it
+
+- **A heartbeat in the catalog,** so that a dead caller's twin does not hold room for good.
+- **The later restore wins,** so a restarted job does not wait for its dead predecessor. It waits only if the earlier has other tables too, which nobody would load.
+- **Twins are added before the room is judged,** since that drops what a killed restore has left.
+- **Cursors go on.** The twin takes the old table's `cursor_id`. Its rows keep their saved stamps and so look unchanged, and a shard therefore sends all rows to a cursor from before `loaded_at`.
+
+## Cost
+
+Every roll-back logs the whole table, and the next delta or version holds all rows. It needs disk for a second copy, and about 25 bytes of memory a row.
+Some restores that worked are now refused before any change: with `--min-in-memory 1` on servers over half full, on small disks, or if the index alone takes half the memory.
+A full catalog whose tables all have other settings than the checkpoint's takes two restores, of half the tables each.
