@@ -535,6 +535,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A set stuck when numbers began again](checkpoints/set-sticks-when-numbers-begin-again.md)
 - [A reader far behind gave `NOT_FOUND`](checkpoints/reader-far-behind-gives-not-found.md)
 - [One scorer's timeouts failed another's lookups](checkpoints/one-scorers-timeouts-fail-others.md)
+- [A slow store held training up](checkpoints/slow-store-holds-training-up.md)
 
 ### Pruning
 

@@ -1,6 +1,7 @@
 """A version has a model's rows and dense weights of one step, though training goes on while it is written."""
 
 import threading
+import time
 from functools import partial
 
 import numpy as np
@@ -15,7 +16,8 @@ from torch.distributed.fsdp import fully_shard
 import embank
 from embank.serving import Reader
 from embank.torch import _publish, publish
-from harness import Cluster
+from harness import NO_CACHE, Cluster, wait_until
+from harness.faulty_s3 import FaultyS3
 
 IDS = np.arange(200)
 
@@ -236,3 +238,36 @@ def test_without_a_coordinator_a_background_version_fails_and_the_job_goes_on(tm
             publishing.result()
         cluster.coordinators[0].start()
         assert publish(tmp_path / "served", job.model) == 1
+
+
+def test_a_background_version_fails_sooner_than_slow_the_job_to_its_stores_pace(tmp_path, monkeypatch):
+    store, link, parts = FaultyS3(), threading.Lock(), []
+    for name, value in store.env.items():
+        monkeypatch.setenv(name, value)
+
+    def slow_down(method, key, stage):
+        if (method, stage) == ("PUT", "before") and key.endswith(".rows"):
+            with link:
+                time.sleep(1.5)  # No one part takes long enough to count as a stall.
+                parts.append(key)
+
+    flags, batches = ["--checkpoint-root", "s3://models"], np.arange(40_000).reshape(-1, 10).T
+    with (
+        Cluster(tmp_path, servers=1, shards=1, server_flags=flags) as cluster,
+        embank.connect(cluster.address, cache=NO_CACHE) as client,
+    ):
+        table, ones = (
+            client.table("ads", 1024, optimizer=embank.Sgd(lr=1.0)),
+            np.ones((4000, 1024), np.float32),
+        )
+        for ids in batches:
+            table.update(ids, ones)
+        store.fault = slow_down
+        publishing = publish("s3://models/ads", embank.torch.Embedding(table), wait=False, dtype="f32")
+        wait_until(lambda: parts, "the version is being written")
+        for ids in batches:
+            table.update(ids, ones)
+            client.flush()
+        with pytest.raises(embank.Conflict, match="faster than they could be written"):
+            publishing.result()
+    store.shutdown()

@@ -10,7 +10,7 @@ use embank_wire::transfer::{Pace, Progress, RowChunk, SnapshotInfo, TableBlock, 
 use parking_lot::{Condvar, Mutex};
 
 use super::weights::WeightsOnly;
-use super::{PrimaryReplica, snapshot_error, visit};
+use super::{PrimaryReplica, WATCH_INTERVAL, snapshot_error, visit};
 use crate::row_file::OnProgress;
 use crate::{Error, Result};
 
@@ -32,6 +32,8 @@ pub(super) const DISK_POLL_INTERVAL: Duration = Duration::from_micros(200);
 const LONG_POLL: Duration = Duration::from_millis(100);
 /// A snapshot that holds up pushes is dropped when no rows have been taken from it for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// A version's is dropped too once shorter waits add up to that. Each second of them is forgiven after so many without.
+const FREE_PER_STALL: u32 = 8;
 
 pub(super) struct Job {
     /// Where its snapshot cuts the log, if it was begun with one.
@@ -54,6 +56,10 @@ pub(super) struct SnapshotReader {
     taken_at: Instant,
     position: LogIndex,
     trained_until: Instant,
+    /// For how long pushes have lately waited for its destination.
+    held_up: Duration,
+    /// Whether it had better fail than slow training down.
+    pub gives_way: bool,
 }
 
 /// Keeps work that has no snapshot as gentle as that which has.
@@ -190,7 +196,13 @@ impl Job {
     /// Keeps a caller or a destination that has gone quiet from holding up training.
     pub fn drop_snapshot_if_stalled(&self) {
         let is_stalled = |reader: &mut SnapshotReader| {
-            reader.taken_at.elapsed() > STALL_TIMEOUT && reader.snapshot.backlog() > 1.0
+            let quiet = reader.taken_at.elapsed();
+            if quiet < WATCH_INTERVAL || reader.snapshot.backlog() <= 1.0 {
+                reader.held_up = reader.held_up.saturating_sub(WATCH_INTERVAL / FREE_PER_STALL);
+                return false;
+            }
+            reader.held_up += WATCH_INTERVAL;
+            quiet > STALL_TIMEOUT || reader.gives_way && reader.held_up > STALL_TIMEOUT
         };
         if self.reader.lock().take_if(is_stalled).is_some() {
             tracing::warn!("dropped a snapshot whose reader had stalled");
@@ -222,7 +234,16 @@ impl SnapshotReader {
     /// Reads `snapshot`, which was taken at `position`.
     pub fn new(snapshot: Snapshot, position: LogIndex, pace: Pace) -> Self {
         let now = Instant::now();
-        Self { rows: snapshot.rows_left(), snapshot, pace, taken_at: now, position, trained_until: now }
+        Self {
+            rows: snapshot.rows_left(),
+            snapshot,
+            pace,
+            taken_at: now,
+            position,
+            trained_until: now,
+            held_up: Duration::ZERO,
+            gives_way: false,
+        }
     }
 
     fn take(&mut self, shard: &Shard) -> Result<RowChunk> {

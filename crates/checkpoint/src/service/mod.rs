@@ -162,7 +162,9 @@ impl TransferService {
                     }
                 };
                 // Of two copies of this call the first snapshot stays, and both are told of that one.
-                let reader = SnapshotReader::new(snapshot, info.position, pace);
+                let mut reader = SnapshotReader::new(snapshot, info.position, pace);
+                // A job's next version makes up for this one, whereas a save may be needed.
+                reader.gives_way = cut.is_some() && weights.is_some();
                 let info = self.add(job, Job::new(Some((reader, info))).of_weights(weights))?.info.clone();
                 info.map(TransferReply::Begun).ok_or_else(|| Error::Invalid("that job is a restore".into()))
             }
