@@ -154,10 +154,10 @@ class Client:
     ) -> Table:
         """Open a table, creating it if need be. Every worker may make the same call.
 
-        If the table exists, the arguments that are left out keep their values. `staleness`, and the
-        optimizer's `eps` and `weight_decay`, can change between training runs, and `retention` at any time.
-        Another `lr` becomes the default rate of this handle's updates. Nothing else can change. Opening a
-        table again on the same client gives the same cache.
+        If the table exists, the arguments that are left out keep their values, and so do the optimizer's
+        `eps` and `weight_decay`. Those two and `staleness` can change between training runs, and `retention`
+        at any time. Another `lr` becomes the default rate of this handle's updates. Nothing else can change.
+        Opening a table again on the same client gives the same cache.
 
         Args:
             name: Up to 128 letters, digits, `_`, `-` and `.`, not beginning with the last two.

@@ -10,9 +10,22 @@ DEFAULTS = _native.defaults()
 
 Storage = Literal["f32", "int16"]
 
+_NO_DECAY = float("0")  # No literal, which a caller's 0.0 might share.
+
+
+def is_left_out(optimizer: object, key: str) -> bool:
+    """Whether `eps` or `weight_decay` is the class's own default object, and not a number equal to it."""
+    return key in ("eps", "weight_decay") and getattr(optimizer, key) is getattr(type(optimizer), key)
+
+
+class _Tunable:
+    def __getstate__(self) -> dict[str, object]:
+        """What was left out stays so in another process, which finds the class's default in its place."""
+        return {key: value for key, value in vars(self).items() if not is_left_out(self, key)}
+
 
 @dataclass(frozen=True)
-class Sgd:
+class Sgd(_Tunable):
     """`w -= lr * g`, as `torch.optim.SGD` without momentum.
 
     `weight_decay`, here and in the other optimizers, adds `weight_decay * w` to a row's gradient, as PyTorch
@@ -23,33 +36,33 @@ class Sgd:
 
     lr: float
     # Off by default: see `Optimizer` in crates/rows/src/optimizer.rs.
-    weight_decay: float = 0.0
+    weight_decay: float = _NO_DECAY
 
 
 @dataclass(frozen=True)
-class Adagrad:
+class Adagrad(_Tunable):
     """`torch.optim.Adagrad`: one accumulator for each value, which doubles a row's memory."""
 
     lr: float
     eps: float = DEFAULTS["adagrad_eps"]
     initial_accumulator: float = DEFAULTS["initial_accumulator"]
     # Off by default: see `Optimizer` in crates/rows/src/optimizer.rs.
-    weight_decay: float = 0.0
+    weight_decay: float = _NO_DECAY
 
 
 @dataclass(frozen=True)
-class RowwiseAdagrad:
+class RowwiseAdagrad(_Tunable):
     """Adagrad with one accumulator for each row, which grows by the mean of `g * g`."""
 
     lr: float
     eps: float = DEFAULTS["adagrad_eps"]
     initial_accumulator: float = DEFAULTS["initial_accumulator"]
     # Off by default: see `Optimizer` in crates/rows/src/optimizer.rs.
-    weight_decay: float = 0.0
+    weight_decay: float = _NO_DECAY
 
 
 @dataclass(frozen=True)
-class Adam:
+class Adam(_Tunable):
     """Lazy Adam, as `torch.optim.SparseAdam`, but each row corrects its bias by its own steps.
 
     `SparseAdam` adds `eps` before it corrects the bias, and `torch.optim.Adam` afterwards. `corrects_eps`
@@ -61,7 +74,7 @@ class Adam:
     betas: tuple[float, float] = DEFAULTS["adam_betas"]
     eps: float = DEFAULTS["adam_eps"]
     # Off by default: see `Optimizer` in crates/rows/src/optimizer.rs.
-    weight_decay: float = 0.0
+    weight_decay: float = _NO_DECAY
     # Off by default: see `Optimizer::Adam` in crates/rows/src/optimizer.rs.
     corrects_eps: bool = False
     corrects_bias: bool = True

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from embank import _generations
-from embank._config import Optimizer
+from embank._config import Optimizer, is_left_out
 
 if TYPE_CHECKING:
     from embank._table import Table
@@ -16,6 +16,10 @@ if TYPE_CHECKING:
 
 def tunable(optimizer: Optimizer) -> dict[str, Any]:
     return {key: getattr(optimizer, key) for key in ("eps", "weight_decay") if hasattr(optimizer, key)}
+
+
+def given(optimizer: Optimizer) -> dict[str, Any]:
+    return {key: it for key, it in tunable(optimizer).items() if not is_left_out(optimizer, key)}
 
 
 def can_become(stored: Optimizer, wanted: Optimizer) -> bool:
@@ -28,7 +32,7 @@ def tune(table: "Table", wanted: Optimizer) -> None:
     def is_done(stored: Optimizer) -> bool:
         with np.errstate(over="ignore"):
             return all(
-                np.float32(it) == np.float32(getattr(stored, key)) for key, it in tunable(wanted).items()
+                np.float32(it) == np.float32(getattr(stored, key)) for key, it in given(wanted).items()
             )
 
     before, client = table.info.optimizer, table.client
@@ -39,13 +43,13 @@ def tune(table: "Table", wanted: Optimizer) -> None:
         table, lambda: is_done(native.find_table(table.name, None).optimizer)
     ):
         raise ValueError(
-            f"the table {table.name!r} has {tunable(before)}, which cannot become {tunable(wanted)} while a "
+            f"the table {table.name!r} has {tunable(before)}, which cannot become {given(wanted)} while a "
             "job is training it. Close that job first, or open the table with no optimizer."
         )
     table.flush()
-    native.set_spec(replace(table.info, optimizer=replace(before, **tunable(wanted))))
+    native.set_spec(replace(table.info, optimizer=replace(before, **given(wanted))))
     logging.getLogger("embank").warning(
-        "the table %r had %s, and now has %s", table.name, tunable(before), tunable(wanted)
+        "the table %r had %s, and now has %s", table.name, tunable(before), given(wanted)
     )
     client._listings.pop(threading.get_ident(), None)
     table._opened = None

@@ -1,6 +1,8 @@
 """Weight decay and FTRL against plain PyTorch, for a lone worker and for synchronous jobs."""
 
+import pickle
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -196,3 +198,11 @@ def test_ftrl_makes_values_exactly_zero_and_a_cached_copy_stays_with_its_row(con
 def test_impossible_settings_of_ftrl_are_refused(new_table, wrong):
     with pytest.raises(ValueError, match=next(iter(wrong))):
         new_table(optimizer=embank.Ftrl(0.1, **wrong))
+
+
+@pytest.mark.parametrize("kind", [embank.Adagrad, embank.RowwiseAdagrad, embank.Adam])
+def test_opening_a_table_changes_only_the_settings_that_are_given(new_table, kind):
+    new_table(optimizer=(first := kind(0.5, eps=0.125, weight_decay=0.25)))
+    for plain in kind(0.5), replace(kind(1.0), lr=0.5), pickle.loads(pickle.dumps(kind(0.5))):
+        assert new_table(optimizer=plain).optimizer == first
+    assert new_table(optimizer=kind(0.5, weight_decay=0.0)).optimizer == replace(first, weight_decay=0)

@@ -119,9 +119,9 @@ def _attached_rule(name: str, weight: torch.Tensor, given: Optimizer | None) -> 
         "torchrec.optim.rowwise_adagrad.RowWiseAdagrad": RowwiseAdagrad,
     }
     if adagrad := adagrads.get(f"{kind.__module__}.{kind.__name__}"):
-        rule = adagrad(group["lr"], group["eps"], group["initial_accumulator_value"])
+        rule = adagrad(group["lr"], group["eps"], group["initial_accumulator_value"], weight_decay=0.0)
     elif kind is torch.optim.SGD:
-        rule = Sgd(group["lr"])
+        rule = Sgd(group["lr"], weight_decay=0.0)
     extras = any(map(group.get, ("momentum", "weight_decay", "lr_decay", "maximize")))
     if rule is None or extras or len(attached) > 1 or given not in (None, rule):
         raise ValueError(

@@ -22,7 +22,7 @@ from embank import (
     _checkpoints,
     _native,
 )
-from embank._tuning import tunable
+from embank._tuning import given, tunable
 from embank.torch._bank import Bank
 from embank.torch._cut import Cut, between_jobs, tables_of
 from embank.torch._errors import RowsMismatch
@@ -308,8 +308,13 @@ def _named_changes(table: Table, now: TableInfo, saved: TableInfo) -> dict[str, 
             )
     keys = named.keys() & {"staleness", "retention", "storage"}
     changes = {key: getattr(now, key) for key in keys if getattr(now, key) != getattr(saved, key)}
-    if "optimizer" in named and tunable(table.optimizer) != tunable(saved.optimizer):
-        changes["optimizer"] = replace(saved.optimizer, **tunable(table.optimizer))
+    tuned = (
+        {key: getattr(table.optimizer, key) for key in given(named["optimizer"])}
+        if "optimizer" in named
+        else {}
+    )
+    if (optimizer := replace(saved.optimizer, **tuned)) != saved.optimizer:
+        changes["optimizer"] = optimizer
     return changes
 
 

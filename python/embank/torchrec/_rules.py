@@ -77,11 +77,11 @@ def rule_of(name: str, settings: Mapping[str, Any]) -> Optimizer:
         case "ADAM", _ if decay:
             raise refusal(name, "Adam's decoupled weight_decay", "Set it to 0")
         case "ADAM", _:  # FBGEMM corrects the bias by the number of all steps, which `Rates` does too.
-            return embank.Adam(rate, (settings["beta1"], settings["beta2"]), eps, corrects_bias=False)
+            return embank.Adam(rate, (settings["beta1"], settings["beta2"]), eps, 0.0, corrects_bias=False)
     without_decay: dict[str, Optimizer] = {
-        "EXACT_SGD": embank.Sgd(rate),
-        "EXACT_ADAGRAD": embank.Adagrad(rate, eps),
-        "EXACT_ROWWISE_ADAGRAD": embank.RowwiseAdagrad(rate, eps),
+        "EXACT_SGD": embank.Sgd(rate, weight_decay=0.0),
+        "EXACT_ADAGRAD": embank.Adagrad(rate, eps, weight_decay=0.0),
+        "EXACT_ROWWISE_ADAGRAD": embank.RowwiseAdagrad(rate, eps, weight_decay=0.0),
     }
     if kind not in without_decay:
         raise refusal(name, f"the optimizer {kind}", "Use SGD, Adagrad, RowWiseAdagrad or Adam")
