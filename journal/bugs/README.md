@@ -237,6 +237,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A lookup served a row beyond the read bound after a late answer](jobs/lookup-misses-the-read-bound-after-a-late-answer.md)
 - [A solo `Adagrad` on `compact` or `int8` threw weights to thousands](jobs/lossy-wire-blew-up-adagrad.md)
 - [A new job's first step of each mature row took the old job's rate](jobs/new-job-stepped-at-the-old-jobs-rate.md)
+- [A job of one host with a term was not exact](jobs/one-host-with-a-term-is-not-exact.md)
 - [Opening a table reset its `weight_decay` and `eps`](jobs/opening-a-table-resets-its-decay.md)
 - [A job's own flush can pass for a stranger's write](jobs/own-flush-passes-for-a-stranger.md)
 - [With `prefetch`, a row under a lease decayed twice for one step](jobs/read-ahead-decays-twice.md)
@@ -246,6 +247,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A short run is not warned that someone else writes its table](jobs/short-run-is-not-warned.md)
 - [On a lossy wire a solo cache kept a row's first rounding error for ever](jobs/solo-copy-kept-its-first-rounding.md)
 - [A job of one host that rolls back has the same rows only to rounding](jobs/solo-job-rolls-back-to-rounding.md)
+- [Bounds that imply `slack=0` left the lossy wire on](jobs/tight-bounds-leave-the-lossy-wire-on.md)
 - [Under `compact`, a lookup gave some young rows three times the promised error](jobs/young-rows-served-too-coarsely.md)
 
 ### Sizes and memory

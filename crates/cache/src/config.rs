@@ -288,7 +288,12 @@ impl Table {
     pub fn new(handle: Handle, info: TableInfo, history: History, config: &HostConfig) -> Self {
         let (cache, TableInfo { spec, staleness, .. }) = (&config.cache, &info);
         let is_solo = config.mode() == Mode::Solo;
-        let is_meant_to_be_exact = is_solo || staleness.slack == Some(0.0);
+        let is_alone_in_rounds = !is_solo && config.job.as_ref().is_some_and(|job| job.hosts == 1);
+        // The shards know of neither, and would send rows ahead that lack a step.
+        let declines_leases = cache.max_read_delay.is_zero()
+            || (is_alone_in_rounds && staleness.longest_lease(&spec.optimizer) > 0);
+        let is_meant_to_be_exact =
+            is_solo || is_alone_in_rounds || declines_leases || staleness.forbids_slack();
         // The rest of the write bound lets a row take more updates while its push is on the way.
         let most_held_steps = staleness.write_bound - staleness.write_bound / 8;
         let host = config.job.as_ref().map_or(config.seed, |job| job.host.into());
@@ -299,14 +304,8 @@ impl Table {
             history,
             format,
             may_push_whole_rows,
-            longest_lease: if cache.max_read_delay.is_zero() {
-                0
-            } else {
-                staleness.longest_lease(&spec.optimizer)
-            },
-            reads_ahead: !cache.max_read_delay.is_zero()
-                && staleness.read_bound > 0
-                && format != Format::Int8,
+            longest_lease: if declines_leases { 0 } else { staleness.longest_lease(&spec.optimizer) },
+            reads_ahead: !declines_leases && staleness.read_bound > 0 && format != Format::Int8,
             salt: info.shard_salt(),
             most_held_steps: if cache.flush_interval.is_zero() || !spec.optimizer.has_local_steps() {
                 1

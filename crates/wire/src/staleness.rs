@@ -49,6 +49,11 @@ impl Staleness {
         self.slack.unwrap_or(if optimizer.is_adagrad() { Self::ADAGRAD_SLACK } else { 0.0 })
     }
 
+    /// Whether the user has asked for exact training: by a slack of 0, or by bounds that leave room for none.
+    pub fn forbids_slack(&self) -> bool {
+        self.slack == Some(0.0) || self.read_bound == 0 || self.write_bound <= 2
+    }
+
     /// The most steps that one row lease covers in such a table. With 0, its jobs train exactly: they hold no
     /// gradient back, and read no row before the step that changes it is over.
     ///

@@ -1,0 +1,48 @@
+"""Jobs that are promised to be exact are so with all other settings at their defaults."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+import embank
+
+IDS = np.arange(50)
+
+
+@pytest.mark.parametrize("bounds", [{"write_bound": 2}, {"read_bound": 0}, {}])
+def test_a_bound_that_implies_no_slack_gives_exact_sums(cluster, name, bounds):
+    gradients = np.random.default_rng(0).standard_normal((2, 5, len(IDS), 64), np.float32)
+    cache = None if bounds else embank.CacheConfig(max_read_delay=0)
+    settings = {"optimizer": embank.Sgd(1.0), "init": embank.Zeros(), "staleness": embank.Staleness(**bounds)}
+
+    def train(host):
+        with embank.connect(cluster.address, cache=cache, timeout=60) as client:
+            table = client.table(name, 64, **settings)
+            with client.job(name, [table], host=host, hosts=2) as job:
+                for step in gradients[host]:
+                    job.step([(table, IDS, step)])
+                job.drain()
+            return table.read(IDS)[0]
+
+    with ThreadPoolExecutor(2) as pool:
+        for rows in pool.map(train, range(2)):
+            np.testing.assert_allclose(rows, -gradients.sum((0, 1)), atol=1e-5)
+
+
+@pytest.mark.parametrize("synchronous", [True, False])
+@pytest.mark.parametrize("regroups", [False, True])
+def test_one_host_with_a_term_sees_each_of_its_steps(connect, name, synchronous, regroups):
+    client, random = connect(), np.random.default_rng(0)
+    table = client.table(name, 16, staleness=embank.Staleness(adaptive=False))
+    weights, sums = table.read(IDS)[0], np.zeros((len(IDS), 1), np.float32)
+    with client.job(name, [table], hosts=1 + regroups, term=1, synchronous=synchronous) as job:
+        if regroups:
+            job.regroup(term=2, host=0, hosts=1, first_step=0)
+        for gradients in random.standard_normal((40, len(IDS), 16), np.float32):
+            np.testing.assert_allclose(table.lookup(IDS), weights, atol=1e-5)
+            table.prefetch(IDS)
+            job.step([(table, IDS, gradients)])
+            sums += (gradients * gradients).mean(axis=1, keepdims=True)
+            weights -= table.optimizer.lr * gradients / np.sqrt(sums)
+        job.drain()
