@@ -470,6 +470,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### Saving, restoring and object stores
 
+- [Adam's exported `step` was one too high](checkpoints/adams-step-is-one-too-high.md)
 - [A `file://` URL named another folder](checkpoints/file-url-not-decoded.md)
 - [Another program's key with `//` failed every listing](checkpoints/foreign-key-fails-listings.md)
 - [One passing S3 error ended a save](checkpoints/passing-errors-under-other-statuses.md)

@@ -61,3 +61,11 @@ def test_an_uncached_worker_computes_what_pytorch_does(connect, new_table, ours,
             optimizers[id].step()
     table.flush()
     np.testing.assert_allclose(table.read(np.arange(ROWS))[0], torch.cat(rows).detach().numpy(), atol=2e-5)
+
+
+def test_adams_count_of_steps_is_right_after_merged_updates(client, new_table):
+    table, ids = new_table(optimizer=embank.Adam(), retention=embank.Retention(ttl=86400)), np.arange(200)
+    for first in ids:
+        table.update(ids[first:], np.ones_like(table.lookup(ids[first:])))
+    table.flush()
+    assert client.read_rows(table.name, ids)[1]["step"].tolist() == (ids + 1).tolist()

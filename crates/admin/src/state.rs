@@ -118,7 +118,12 @@ impl StateLayout {
             if field.name == STEP {
                 let (all, at) = (self.corrections(), field.floats.start);
                 let sum: f64 = floats(at..at + 2).map(f64::from).sum();
-                let step = all.partition_point(|&[a, b]| f64::from(a) + f64::from(b) < sum) as u64;
+                // Merged steps round otherwise than single ones, so the nearest count is meant.
+                let excess = |[a, b]: [f32; 2]| f64::from(a) + f64::from(b) - sum;
+                let above = all.partition_point(|&it| excess(it) < 0.0);
+                let is_nearer_below =
+                    (1..all.len()).contains(&above) && -excess(all[above - 1]) < excess(all[above]);
+                let step = (above - usize::from(is_nearer_below)) as u64;
                 let is_beyond_telling = step + 1 >= all.len() as u64;
                 array
                     .push(if is_beyond_telling { step.max({ stored.header.version }.age()) } else { step }
