@@ -305,6 +305,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### Ages, eviction, admission and deletion
 
+- [A deleted row came back through its weight decay](retention/deleted-row-comes-back-through-a-copy.md)
 - [A row expired under a job's open step](retention/row-expires-under-an-open-step.md)
 - [After a failover, a load overwrote a live job's rows](retention/failover-lets-a-load-past-a-live-job.md)
 - [A pause in training emptied a table with a `ttl`](retention/pause-in-training-empties-a-table.md)

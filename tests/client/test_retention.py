@@ -181,3 +181,19 @@ def test_arguments_of_the_wrong_type_are_refused(new_table):
             new_table(retention=retention)
     with pytest.raises(TypeError):
         new_table().delete([1.5])
+
+
+@pytest.mark.parametrize("has_heard", [False, True])
+@pytest.mark.parametrize("optimizer", [embank.Sgd(0.1, weight_decay=0.1), embank.Adam(0.1)])
+def test_nothing_of_a_deleted_row_comes_back_through_a_copy(connect, new_table, optimizer, has_heard):
+    table = new_table(connect(max_read_delay=0.3), optimizer=optimizer)
+    for _ in range(5):
+        table.update([7], np.ones_like(table.lookup([7])))
+    table.flush()
+    new_table(optimizer=optimizer).delete([7])
+    time.sleep(0.4)
+    if has_heard:
+        table.lookup(np.arange(100, 300))
+    table.update([7, 8], np.full((2, 2), -0.5, np.float32))
+    table.flush()
+    np.testing.assert_array_equal(*table.read([7, 8])[0])

@@ -33,17 +33,23 @@ pub(crate) fn plan_cold_rows(plan: &mut Plan, lane: &mut Common, news: &News, st
 }
 
 fn add(plan: &mut Plan, lane: &mut Common, news: &News, rows: &[Row], step: u64) {
-    let (Common { tables, directory, copies, held, .. }, mut start) = (lane, 0);
+    let (Common { tables, directory, copies, held, config, now, .. }, mut start) = (lane, 0);
+    let is_news_fresh = news.vouches_for_copies(*now, config.cache.max_read_delay);
     for of_table in rows.chunk_by(|a, b| a.table == b.table) {
         let (known, standing) = (&tables[of_table[0].table], news.standing(of_table[0].table));
         let (row_floats, can_step) = (known.table.spec().row_floats(), known.table.can_step_copies());
         let may_hold = step >= standing.shared_until;
+        // Such a merged update has some of the copy in it, which must not outlive a deletion of the row.
+        let optimizer = &known.table.spec().optimizer;
+        let shows_copy = optimizer.decays() || optimizer.sends_moves(known.table.format);
+        let oldest_clock = news.clocks.of(of_table[0].table).saturating_sub(known.read_bound);
         for (i, &row) in (start..).zip(of_table).filter(|_| !known.is_forgotten) {
             directory.look_ahead(rows, i, |row| row.slot).for_each(|it| held.prefetch_note(it.held));
             let entry = &mut directory[row.slot];
             let (is_needed, stays) = (entry.pins > 1, entry.is_kept() && may_hold);
             let is_current = can_step
                 && entry.expires == u64::MAX
+                && (!shows_copy || (is_news_fresh && entry.clock >= oldest_clock))
                 && !entry.flags.intersects(Flags::ASKED | Flags::URGENT)
                 && copies.width(entry.copy) == row_floats;
             if entry.held.exists() || (is_current && (is_needed || stays)) {
