@@ -234,6 +234,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A flush applied held gradients at the latest rate](jobs/flush-applied-held-gradients-at-the-last-rate.md)
 - [Under `int8` a row with one dominant column erred by several percent](jobs/int8-errs-on-a-dominant-column.md)
 - [An outside write in a run's last second brings no warning](jobs/late-outside-write-is-not-warned-of.md)
+- [An exact job's lookup lacked a refused step](jobs/lookup-lacks-a-refused-step.md)
 - [A lookup served a row beyond the read bound after a late answer](jobs/lookup-misses-the-read-bound-after-a-late-answer.md)
 - [A solo `Adagrad` on `compact` or `int8` threw weights to thousands](jobs/lossy-wire-blew-up-adagrad.md)
 - [A new job's first step of each mature row took the old job's rate](jobs/new-job-stepped-at-the-old-jobs-rate.md)

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 import embank
+from harness import Cluster
 
 IDS = np.arange(50)
 
@@ -46,3 +47,21 @@ def test_one_host_with_a_term_sees_each_of_its_steps(connect, name, synchronous,
             sums += (gradients * gradients).mean(axis=1, keepdims=True)
             weights -= table.optimizer.lr * gradients / np.sqrt(sums)
         job.drain()
+
+
+def test_no_lookup_lacks_a_step_that_a_full_server_has_refused(tmp_path):
+    def train(host):
+        with embank.connect(cluster.address, timeout=20) as client:
+            exact = embank.Staleness(slack=0)
+            table = client.table("ads", 64, optimizer=embank.Sgd(1.0), init=embank.Zeros(), staleness=exact)
+            job = client.job("run", [table], host=host, hosts=2)
+            for step in range(30):
+                seen[host].append(table.lookup([0])[0, 0])
+                ids = np.r_[0, 1 + np.arange(5000) + 5000 * (2 * step + host)]
+                job.step([(table, ids, -np.ones((len(ids), 64), np.float32))])
+
+    seen, flags = [[], []], ["--memory", "40MB", "--min-in-memory", 1]
+    with Cluster(tmp_path, 2, 1, server_flags=flags) as cluster, ThreadPoolExecutor(2) as pool:
+        ends = [pool.submit(train, host) for host in range(2)]
+        assert all(isinstance(it.exception(), embank.UpdatesLost) for it in ends)
+    assert all(rows == list(range(0, 2 * len(rows), 2)) for rows in seen)

@@ -62,6 +62,14 @@ impl Group {
         if wants_versions {
             ready!(self.await_commit(sources));
         }
+        // An exact table's rows must have every step that was accepted. A loss has ended the job.
+        if self.config.mode() == Mode::Synchronous && self.steps.check_open().is_err() {
+            let is_exact = |&table: &Handle| self.tables.get(table).is_ok_and(|it| it.longest_lease == 0);
+            if batches.iter().map(|it| it.0).filter(is_exact).any(|it| self.tables.has_untold_loss(rank, it))
+            {
+                self.tables.take_lost(rank, &self.tables.handles()).map_or(Ok(()), Err)?;
+            }
+        }
         self.end_fetching(rank, sources);
         if self.fetches.is_empty() && self.config.job.is_some() {
             self.out.send(Order::RowsTaken);

@@ -234,6 +234,10 @@ impl Tables {
         self.all[handle.0 as usize].stats.updates_overtaken += updates;
     }
 
+    pub fn has_untold_loss(&self, rank: Rank, table: Handle) -> bool {
+        self.all[table.0 as usize].untold[rank.0 as usize].is_some()
+    }
+
     pub fn take_lost(&mut self, rank: Rank, tables: &[Handle]) -> Option<Lost> {
         let replaced =
             Vec::from_iter(tables.iter().flat_map(|it| &self.all[it.0 as usize].predecessors).copied());
