@@ -2,7 +2,7 @@
 
 **Found by** a model that tested retention.
 
-**How it showed.** An update 5 s after the deletion made a row that held the deleted one times `-lr * decay`. Adam's momentum came back likewise.
+**How it showed.** An update 5 s after the deletion made a row that held the deleted one times `-lr * decay`. By the code, Adam's momentum could come back likewise.
 
 **Cause.** A solo host stepped its copy however old that was, and pushed the outcome.
 
