@@ -223,7 +223,7 @@ def test_parts_that_do_not_make_up_the_table_are_refused(client, tmp_path, harm)
 
 
 def test_another_eps_and_weight_decay_apply_from_the_next_update_on(cluster, client):
-    old, new = embank.Adagrad(0.1), embank.Adagrad(0.1, eps=0.5, weight_decay=0.25)
+    old, new = embank.Adagrad(0.1, weight_decay=0), embank.Adagrad(0.1, eps=0.5, weight_decay=0.25)
     with embank.connect(cluster) as trainer:
         table = trainer.table("ads", DIM, optimizer=old)
         table.lookup(IDS)

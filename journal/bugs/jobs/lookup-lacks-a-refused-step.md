@@ -6,7 +6,7 @@
 
 **Cause.** A loss was kept for the next step, flush, drain or close.
 
-**Fix.** A synchronous job's lookup of an exact table reports that table's loss too.
+**Fix.** A synchronous job's lookup of an exact table raises too, but counts no update and leaves the loss for that call. In a first try the lookup took it, and the simulator showed a flush that then succeeded.
 
 **Cost.** None.
 

@@ -234,8 +234,10 @@ impl Tables {
         self.all[handle.0 as usize].stats.updates_overtaken += updates;
     }
 
-    pub fn has_untold_loss(&self, rank: Rank, table: Handle) -> bool {
-        self.all[table.0 as usize].untold[rank.0 as usize].is_some()
+    /// Fails if a table has a loss that is untold, but leaves that for the next step, flush or close to count.
+    pub fn check_no_loss(&self, rank: Rank, table: Handle) -> Result<()> {
+        let untold = self.all[table.0 as usize].untold[rank.0 as usize].clone();
+        untold.map_or(Ok(()), |lost| Err(Lost { refused: 0, unknown: 0, ..lost }.into()))
     }
 
     pub fn take_lost(&mut self, rank: Rank, tables: &[Handle]) -> Option<Lost> {
