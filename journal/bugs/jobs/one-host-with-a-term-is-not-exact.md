@@ -6,7 +6,7 @@
 
 **Cause.** Any job with rounds got leases and the `compact` wire.
 
-**Fix.** `Table::new` gives a term of one host no leases, and `f32` by default.
+**Fix.** `Table::new` gives a term of one host no leases, and `f32` by default. Its parts say that they are exact, so shards damp no step.
 
 **Cost.** Such a term sends and reads every row in every step.
 

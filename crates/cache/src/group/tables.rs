@@ -1,5 +1,6 @@
 //! A host's open tables: whether each can still be used, its counts, and the losses that trainers must be told of.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +25,8 @@ pub(super) struct Tables {
     steps_to_drain: u32,
     /// How often a trainer has been told of a table's losses.
     reports: u64,
+    /// The trainers for which [`Self::check_no_loss`] has failed.
+    forewarned: BTreeSet<Rank>,
     /// See [`Stats::rows_moved`].
     pub rows_moved: Vec<u64>,
 }
@@ -234,10 +237,12 @@ impl Tables {
         self.all[handle.0 as usize].stats.updates_overtaken += updates;
     }
 
-    /// Fails if a table has a loss that is untold, but leaves that for the next step, flush or close to count.
-    pub fn check_no_loss(&self, rank: Rank, table: Handle) -> Result<()> {
+    /// Fails, once for each trainer, if a table has an untold loss. The next step, flush or close still counts that.
+    pub fn check_no_loss(&mut self, rank: Rank, table: Handle) -> Result<()> {
         let untold = self.all[table.0 as usize].untold[rank.0 as usize].clone();
-        untold.map_or(Ok(()), |lost| Err(Lost { refused: 0, unknown: 0, ..lost }.into()))
+        untold
+            .filter(|_| self.forewarned.insert(rank))
+            .map_or(Ok(()), |lost| Err(Lost { refused: 0, unknown: 0, ..lost }.into()))
     }
 
     pub fn take_lost(&mut self, rank: Rank, tables: &[Handle]) -> Option<Lost> {

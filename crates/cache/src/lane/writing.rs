@@ -301,7 +301,7 @@ fn tag(lane: &Common, shard: &Shard, round: Round<'_>, part: Part) -> RoundTag {
         hosts: job.hosts,
         part,
         rates: round.rates.cloned().unwrap_or_default(),
-        is_exact: lane.config.cache.max_read_delay.is_zero(),
+        is_exact: lane.config.cache.max_read_delay.is_zero() || job.hosts == 1,
         steps_to_drain: round.steps_to_drain,
         is_skipped: round.is_skipped,
         ..RoundTag::default()
