@@ -64,12 +64,11 @@ impl Group {
         }
         // An exact table's rows must have every step that was accepted. A loss has ended the job.
         if self.config.mode() == Mode::Synchronous && self.steps.check_open().is_err() {
-            let is_exact = |&table: &Handle| self.tables.get(table).is_ok_and(|it| it.longest_lease == 0);
-            batches
-                .iter()
-                .map(|it| it.0)
-                .filter(is_exact)
-                .try_for_each(|it| self.tables.check_no_loss(rank, it))?;
+            for &(table, _) in batches {
+                if self.tables.get(table)?.longest_lease == 0 {
+                    self.tables.check_no_loss(rank, table)?;
+                }
+            }
         }
         self.end_fetching(rank, sources);
         if self.fetches.is_empty() && self.config.job.is_some() {

@@ -49,13 +49,14 @@ pub(crate) struct OpenRows<'a> {
 impl Preview {
     /// Of a round that has no parts yet.
     pub fn new(step: Option<Step>, hosts: u32) -> Self {
-        let terms = RoundTerms { step, hosts, is_exact: false, rules: Round::RULES };
+        let terms = RoundTerms { step, hosts, is_exact: true, rules: Round::RULES };
         let (named_rates, rates) = (RoundRates::new(step), Rates::default());
         Self { terms, named_rates, rates, sums: None, is_forecast_broken: false, stepped: None }
     }
 
     /// Adds a part that `shard` has checked.
     pub fn add(&mut self, shard: &Shard, push: &Push) {
+        self.terms.is_exact &= push.tag.as_ref().is_some_and(|tag| tag.is_exact);
         if let Some(tag) = &push.tag {
             self.named_rates.add(&tag.rates);
             self.rates = self.named_rates.means();
