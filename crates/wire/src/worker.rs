@@ -344,7 +344,9 @@ pub enum Refusal {
     #[allow(missing_docs, reason = "the variant's comment covers its fields")]
     Objected { host: u32 },
     /// Ask again: the table is [closed](crate::TableInfo::is_closed).
-    #[error("a table is closed until a restore of it ends: if that has failed or was killed, repeat it")]
+    #[error(
+        "a table is closed, since an earlier release left its restore unfinished: restore it again, or drop it"
+    )]
     Closed,
 }
 

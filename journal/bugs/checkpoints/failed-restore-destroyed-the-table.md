@@ -10,4 +10,4 @@
 
 **Cost.** See [the design](../../design/restore-by-twin.md).
 
-**Test.** `tests/checkpoints/test_all_or_nothing.py` kills the caller, a primary, a backup and the coordinator at five stages, also on full servers with rows on disk.
+**Test.** `tests/checkpoints/test_all_or_nothing.py` kills the caller, a primary, a backup and the coordinator at five stages, also on full servers with rows on disk. `tests/cluster/test_earlier_restores.py` opens what 0.3 left. Three scripts that waited for a closed table were ported to strike once the hidden one is there, and pass.
