@@ -542,6 +542,8 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A reader far behind gave `NOT_FOUND`](checkpoints/reader-far-behind-gives-not-found.md)
 - [One scorer's timeouts failed another's lookups](checkpoints/one-scorers-timeouts-fail-others.md)
 - [A slow store held training up](checkpoints/slow-store-holds-training-up.md)
+- [One false empty listing made a prune remove all old rows](checkpoints/empty-listing-prunes-all-rows.md)
+- [The index of an export with state had no checksum](checkpoints/parts-index-has-no-checksum.md)
 
 ### Pruning
 

@@ -27,3 +27,9 @@ With one reader four times slower than the other, lookups had failed for 12 to 1
 | Have servers send more of their lineage, so that the series lasts | It mends the failover, but not a lost file |
 | Keep the position if the chain lists the shard's last file | It saves the downloads (510 old files became 0), but a chain whose tail was merged still sets rows back |
 | **That, and otherwise take the chain newest file first** | Only rows that really differ take memory, whatever the reason for the reload |
+
+## Old rows with no error
+
+A reader whose publisher has died goes on serving its last version. It sees the same files as one whose job has finished, where that is right,
+so no rule of the reader's can tell them apart. A damaged file can be told, but to fail on it would take all sets down at once.
+Every answer names its version, step and time, and callers can alert on those. This stays as it is.

@@ -144,3 +144,16 @@ def test_finish_misses_the_receipt_of_a_rank_whose_rows_are_not_sent(client, nam
     with pytest.raises(ValueError, match="give every process's last"):
         importing.finish([importing.flush(), *receipts])
     assert name not in [it.name for it in client.tables()]
+
+
+def test_a_changed_index_of_a_part_is_refused_and_one_of_0_3_is_read(client, name, tmp_path):
+    client.table(name, 4, optimizer=embank.Sgd(lr=1.25)).overwrite(np.arange(10), WEIGHTS)
+    client.export_parts(name, tmp_path)
+    text = (index := next(tmp_path.glob("*.json"))).read_text()
+    index.write_text(text.replace("1.25", "9.25"))
+    with pytest.raises(embank.FileDamaged, match="checksum"):
+        client.import_table(f"{name}.copy", tmp_path)
+    earlier = {key: it for key, it in json.loads(text).items() if key != "checksum"}
+    index.write_text(json.dumps(earlier | {"format": 1}))
+    client.import_table(f"{name}.copy", tmp_path)
+    assert client.table(f"{name}.copy").optimizer.lr == 1.25

@@ -5,7 +5,7 @@
 //! rows-00002-of-00004-00130-3fa2c1d0-0000.safetensors rows of shard 130: `ids`, `weights` and each `state.NAME`
 //! ```
 
-use embank_checkpoint::export::{IDS, INDEX, WEIGHTS, row_checksum};
+use embank_checkpoint::export::{IDS, INDEX, WEIGHTS, row_checksum, seal, unseal};
 use embank_checkpoint::row_file::{LOAD_BYTES, OnProgress};
 use embank_checkpoint::{Location, safetensors};
 use embank_rows::{RowId, ShardId};
@@ -21,13 +21,15 @@ use crate::{Error, Result, Transfers};
 
 /// What the name of a tensor of state begins with.
 pub(crate) const STATE: &str = "state.";
-const FORMAT: u32 = 1;
+/// Format 1 had no checksum.
+const FORMAT: u32 = 2;
 /// Each file is put together in memory.
 pub(crate) const FILE_BYTES: usize = 32 << 20;
 
 /// What one process has written.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PartIndex {
+    #[serde(skip_serializing)]
     format: u32,
     cluster: ClusterId,
     history: History,
@@ -115,7 +117,7 @@ impl Transfers {
         let rows = written.iter().map(|(rows, _)| rows).sum();
         let files = written.into_iter().flat_map(|(_, files)| files).collect();
         let index = PartIndex { format: FORMAT, cluster: self.id, history, table, rows, files };
-        let text = serde_json::to_string_pretty(&index).expect("an index is plain data");
+        let text = seal(FORMAT, &serde_json::to_string_pretty(&index).expect("an index is plain data")[2..]);
         if location.publish(&index_name, text.into())? { Ok(rows) } else { Err(taken(&index_name).into()) }
     }
 
@@ -139,11 +141,12 @@ impl PartIndex {
             let index: Self = serde_json::from_slice(&text).map_err(|why| {
                 location.damaged(&name, format_args!("it is not the JSON that an export writes ({why})"))
             })?;
+            let index = match index.format {
+                1 => index,
+                _ => unseal(&text, FORMAT).map_err(|why| location.damaged(&name, why))?,
+            };
             let source = |it: &Self| (it.cluster, it.history, it.table.id);
-            if index.format != FORMAT {
-                let why = format!("it has format {}, and this release reads {FORMAT}", index.format);
-                return Err(location.damaged(&name, why));
-            } else if all.first().is_some_and(|first| source(first) != source(&index)) {
+            if all.first().is_some_and(|first| source(first) != source(&index)) {
                 return Err(location.damaged(&name, "it is of another table than the first part"));
             }
             all.push(index);

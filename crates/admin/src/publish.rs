@@ -86,23 +86,23 @@ impl Transfers {
         let writer =
             Writer { transfers: self, location, is_direct, ids, base, shard_bytes, prefix: version.prefix() };
         // On a full volume no version would ever succeed, and so none would prune.
-        let make_room = |error: &Error, last_tried| {
+        let make_room = |error: &Error, end| {
             if let Error::Refused(Cause::File { fault: FileFault::Inaccessible, .. }) = error {
-                let _ = Version::prune(location, options.keep, last_tried);
+                let _ = Version::prune(location, options.keep, latest.map_or(0, |it| it + 1)..end);
             }
         };
         writer.write(&mut version, options.dense).inspect_err(|error| {
             location.note_interrupt(error);
             discard(location, &writer.prefix);
-            make_room(error, number);
+            make_room(error, number + 1);
         })?;
 
         // A manifest that seems to have failed may still appear.
-        if !version.commit(location).inspect_err(|error| make_room(error, number - 1))? {
+        if !version.commit(location).inspect_err(|error| make_room(error, number))? {
             discard(location, &writer.prefix);
             return Err(Cause::Conflict(format!("another job is publishing to {location}")).into());
         }
-        if let Err(why) = Version::prune(location, options.keep, number) {
+        if let Err(why) = Version::prune(location, options.keep, 0..0) {
             tracing::warn!("old versions stay in {location} for now: {why}");
         }
         Ok(version)

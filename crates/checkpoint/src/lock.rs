@@ -48,7 +48,9 @@ impl Location {
                     let _ = lock.renew();
                 }
             });
+            self.is_locked.store(true, SeqCst);
             let outcome = write(lock).inspect_err(|error| self.note_interrupt(error));
+            self.is_locked.store(false, SeqCst);
             drop(until_done);
             // The scope's own wait for a last renewal could not be interrupted.
             drop(lock.turn());

@@ -184,12 +184,12 @@ impl Cursor {
 }
 
 /// A JSON object whose first line has the `format`, and a checksum of its other `fields` and its closing brace.
-pub(super) fn seal(format: u32, fields: &str) -> String {
+pub fn seal(format: u32, fields: &str) -> String {
     format!("{{\"format\": {format}, \"checksum\": {},\n{fields}", frame::checksum(fields.as_bytes()))
 }
 
 /// Checks and reads what [`seal`] wrote, in any format up to the `newest`.
-pub(super) fn unseal<T: DeserializeOwned>(text: &[u8], newest: u32) -> Result<T, String> {
+pub fn unseal<T: DeserializeOwned>(text: &[u8], newest: u32) -> Result<T, String> {
     #[derive(Deserialize)]
     struct Seal {
         format: u32,

@@ -13,6 +13,7 @@
 //! When a shard's chain of files is full, the next is taken since an earlier position, and stands for several.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use embank_rows::{Init, MAX_DIM, ShardSalt, TableId, mix};
 use embank_wire::transfer::RowFile;
@@ -150,8 +151,8 @@ impl Version {
         self.shards.iter().flatten().map(|it| &it.file).chain(&self.dense)
     }
 
-    /// Removes all but the last `keep` versions, and the files that only they, or attempts up to `last_tried`, needed.
-    pub fn prune(location: &Location, keep: u64, last_tried: u64) -> Result<()> {
+    /// Removes all but the last `keep` versions, and the files that only they, or the `failed` attempts after them, needed.
+    pub fn prune(location: &Location, keep: u64, failed: Range<u64>) -> Result<()> {
         let listed = Self::list(location)?;
         let (earlier, kept) = listed.split_at(listed.len().saturating_sub(keep.max(1) as usize));
         // A later version has inherited its older files by way of this one.
@@ -162,7 +163,7 @@ impl Version {
         let number_of = |name: &str| name[FILES.len() + 1..].split_once('-')?.0.parse::<u64>().ok();
         let is_outside_kept = |number: u64| {
             kept.first().is_some_and(|it| number <= it.0)
-                || number <= last_tried && kept.last().is_none_or(|it| number > it.0)
+                || failed.contains(&number) && kept.last().is_none_or(|it| number > it.0)
         };
         for FileInfo { name, .. } in location.list(FILES)? {
             let is_ours = [".rows", "-dense.safetensors", INVITATION].iter().any(|it| name.ends_with(it));

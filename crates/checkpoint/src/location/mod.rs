@@ -13,6 +13,7 @@ use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::SystemTime;
 
 use bytes::Bytes;
@@ -34,6 +35,8 @@ pub struct Location {
     interrupt: Arc<Interrupt>,
     /// Whether a server has opened it for a caller.
     is_for_caller: bool,
+    /// Whether this process has its write lock, whose files every true listing then has.
+    pub(crate) is_locked: AtomicBool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -108,7 +111,7 @@ impl Location {
                     .map_err(|cause| failed("open", &url, cause))?,
             ),
         };
-        Ok(Self { url, backend, interrupt, is_for_caller })
+        Ok(Self { url, backend, interrupt, is_for_caller, is_locked: false.into() })
     }
 
     /// Has this thread ask `interrupted` while it waits for S3. After a yes, no thread waits long for this location again.
@@ -217,6 +220,13 @@ impl Location {
     pub fn list(&self, folder: &str) -> Result<Vec<FileInfo>> {
         let mut files =
             self.backend.list(folder).map_err(|cause| failed("list", self.path(folder), cause))?;
+        if files.is_empty() && folder.is_empty() && self.is_locked.load(SeqCst) {
+            return Err(failed(
+                "list",
+                self.path(folder),
+                io::Error::other("the listing lacks even this process's lock"),
+            ));
+        }
         files.sort_by(|one, other| one.name.cmp(&other.name));
         Ok(files)
     }
