@@ -30,3 +30,13 @@ Only the one that was chosen was built.
 Every roll-back logs the whole table, and the next delta or version holds all rows. It needs disk for a second copy, and about 25 bytes of memory a row.
 Some restores that worked are now refused before any change: with `--min-in-memory 1` on servers over half full, on small disks, or if the index alone takes half the memory.
 A full catalog whose tables all have other settings than the checkpoint's takes two restores, of half the tables each.
+
+Seconds for a roll-back of a million rows of 64 floats, on two servers at 80% of `--memory`. The versions ran alternately, as development builds on five cores of a very busy machine, and not under `bench_run`.
+
+| Rows changed | In place | By twin |
+|---|---|---|
+| 1% | 0.25, 0.24, 0.23 | 1.81, 1.36, 1.82 |
+| All | 2.12, 1.75, 2.02 | 1.52, 2.07, 2.36 |
+
+Four such roll-backs in a row all fitted on disks of 2 and 3.5 times the rows plus the guide's 300 MB for each shard, and with four million rows at 2.6 and 3.5 times. Each is one run.
+At 3.5 times without those 300 MB, one of four was refused, since the check does not count the room that a flush of the log would free.

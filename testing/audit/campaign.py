@@ -93,10 +93,10 @@ PLANTED_IN_RETENTION = {
 PLANTED_IN_SAVES = {
     "checkpoint-misses-rows:saves": ("8", ["fail_amid_saves"]),
     "restore-skips-rows:saves": ("8", ["fail_amid_roll_backs"]),
+    "loaded-row-looks-unchanged:saves": ("V", ["fail_amid_roll_backs"]),
     "reader-mixes-versions:saves": ("V", ["fail_amid_saves"]),
-    # The product's own checks notice these, so they show as calls that fail.
+    # The product's own checks notice this, so it shows as calls that fail.
     "drain-leaves-rows:saves": ("8", ["fail_amid_saves"]),
-    "loaded-row-looks-unchanged:saves": ("8", ["fail_amid_roll_backs"]),
 }
 """The same for the job that saves, rolls back and publishes."""
 

@@ -2,6 +2,7 @@
 
 import subprocess
 import threading
+import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -149,9 +150,12 @@ def test_a_killed_restore_keeps_no_table_out_of_a_checkpoint_and_its_rows_go(sce
 
 def test_one_tables_restore_waits_for_that_of_all_however_slow_that_is(scene: Scene) -> None:
     with scene.held_at("loading") as whole:
-        part = scene.start("--table=ads")
-        with pytest.raises(subprocess.TimeoutExpired):
-            part.wait(8)
+        part, began = scene.start("--table=ads"), time.monotonic()
+        scene.s3.bytes_a_second = max(map(len, scene.s3.objects.values())) // 38
+        scene.s3.fault = lambda *_: (
+            setattr(scene.s3, "bytes_a_second", None) if time.monotonic() > began + 30 else None
+        )
+    assert time.monotonic() > began + 30, "a silent restore would have lost its tables"
     assert (whole.returncode, part.wait(), scene.values()) == (0, 0, SAVED)
 
 

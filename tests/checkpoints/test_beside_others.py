@@ -47,7 +47,7 @@ def in_each_snapshot(s3: FaultyS3, act: Callable[[int], object]) -> None:
     s3.fault = fault
 
 
-def test_a_restore_that_closes_a_table_again_gives_each_its_own_settings(tmp_path: Path) -> None:
+def test_a_restore_that_stages_its_tables_again_gives_each_its_own_settings(tmp_path: Path) -> None:
     with Cluster(tmp_path, servers=1, shards=1) as cluster, embank.connect(cluster.address) as client:
         rates = {"ads": 3.0, "users": 5.0}
         for name, rate in rates.items():
@@ -56,9 +56,10 @@ def test_a_restore_that_closes_a_table_again_gives_each_its_own_settings(tmp_pat
         rivals = ["ads"]
 
         def passes_reply(_: bytes) -> bool:
-            """The answer to the closing is lost, and an import takes the first table over meanwhile."""
-            if rivals and any(table["loading"] for table in client.status()["tables"]):
-                put(client, rivals.pop(), 7)
+            """The answer to the staging is lost, and the first hidden table is dropped meanwhile."""
+            if rivals and (hidden := [it["name"] for it in client.status()["tables"] if it["loading"]]):
+                assert hidden[0].startswith(rivals.pop())
+                client.drop_table(hidden[0])
                 return False
             return True
 
