@@ -655,7 +655,7 @@ impl Coordinator {
         self.unanimous_since = is_unanimous.then(|| self.unanimous_since.unwrap_or(now));
         // The servers that we cannot hear may be content with the leader, or dead along with it.
         let timeout = self.map.settings.failure_timeout * MINORITY_TIMEOUTS;
-        2 * against > self.map.servers.len()
+        2 * against > self.map.servers.values().filter(|it| it.state != ServerState::Dead).count()
             || self.unanimous_since.is_some_and(|since| now >= since + timeout)
     }
 

@@ -42,7 +42,7 @@ use crate::service::caller::Caller;
 pub use crate::storage::held_room::{DiskNeeds, HeldRoom};
 use crate::storage::state::AppliedState;
 
-/// How many failure timeouts a sync may take before the disk counts as stalled.
+/// How many failure timeouts a sync or a read may take before the disk counts as stalled.
 const DISK_TIMEOUTS: u32 = 8;
 
 /// Rows may pass their share by this much, so that ordinary pushes go on until the budget is really spent.
@@ -396,6 +396,7 @@ impl Replica {
             let fetch = self.core.state.partial_shard()?.extent_reads().poll()?;
             if fetch.purpose() == Purpose::Use {
                 self.core.out.stats.rows_fetched += fetch.spans().len() as u64;
+                self.core.state.note_fetch(self.core.now, &fetch);
             }
             return Some(Output::Fetch(fetch));
         };
@@ -451,9 +452,10 @@ impl Replica {
             committed: log.position(log.committed),
             rows: state.held(),
             memory_bytes: self.core.least_memory_bytes(),
-            disk_stalled: log
-                .syncing_since()
-                .is_some_and(|at| *now >= at + settings.failure_timeout * DISK_TIMEOUTS),
+            disk_stalled: [log.syncing_since(), state.fetching_since()]
+                .into_iter()
+                .flatten()
+                .any(|at| *now >= at + settings.failure_timeout * DISK_TIMEOUTS),
             backup: follower_statuses.map(|follower_statuses| follower_statuses.0),
             rebuild: if let Role::Primary(primary, _) = &self.role { primary.rebuild() } else { None },
             ran_at: *now,

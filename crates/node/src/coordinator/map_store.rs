@@ -56,10 +56,14 @@ impl MapStore {
 
     /// Reads the register. A map that cannot have come after ours is an error, and is not taken.
     pub fn refresh(&mut self) -> Result<()> {
-        let (revision, stored, base) = match load(&mut *self.register, self.revision, self.base.as_ref())? {
-            Loaded::Unchanged => return Ok(()),
-            Loaded::Nothing => bail!("the map has vanished from its store; see `embank help rewrite-map`"),
-            Loaded::Map(revision, stored, base) => (revision, stored, base),
+        let loaded = load(&mut *self.register, self.revision, self.base.as_ref())?;
+        if matches!(loaded, Loaded::Unchanged) {
+            return Ok(());
+        }
+        // A store that has gone back will give our revision out again, to another value.
+        self.revision = UNKNOWN;
+        let Loaded::Map(revision, stored, base) = loaded else {
+            bail!("the map has vanished from its store; see `embank help rewrite-map`")
         };
         if stored.map != *self.map() {
             self.check_follows(&stored.map)?;
@@ -373,6 +377,20 @@ mod tests {
             bases > 2 * whole && written < 400 * whole / 10,
             "{bases} and {written}, for maps of {whole}"
         );
+    }
+
+    #[test]
+    fn a_revision_that_a_restored_store_gives_out_again_is_not_taken_for_the_old_one() {
+        let register = Memory::default();
+        let [mut leader, mut standby] =
+            [(); 2].map(|()| MapStore::open(Box::new(register.clone()), NEW_CLUSTER).unwrap());
+        assert!(leader.replace(successor(&leader)).unwrap());
+        standby.refresh().unwrap();
+        register.0.lock().pop();
+        assert!(standby.refresh().is_err());
+        let rewritten = successor(&leader);
+        assert!(leader.rewrite(|_| rewritten).unwrap());
+        assert!(!standby.touch().unwrap() && standby.map() == leader.map());
     }
 
     #[test]

@@ -86,6 +86,7 @@ impl Follower {
             saved: core.log.saved,
             reached: core.state.shard().map_or(core.log.tip(), Shard::applied),
             rows: core.state.held(),
+            has_unreadable_rows: core.state.has_unreadable_rows(core.now),
             headroom: Headroom { memory: core.headroom.memory && core.can_catch_up(), ..core.headroom },
             spare_bytes: core.spare_bytes(),
             copy: self.copy,
@@ -164,7 +165,7 @@ impl Follower {
         }
         core.log.commit(append.committed);
         core.primary_memory_bytes = append.memory_bytes;
-        self.primary_had_rows = append.has_rows.then_some(core.now);
+        self.primary_had_rows = (append.has_rows && !append.has_unreadable_rows).then_some(core.now);
         if append.has_rows {
             core.log.anchor = core.log.anchor.max(append.committed.min(core.log.tip()));
         }

@@ -65,6 +65,8 @@ pub(crate) struct Append {
     pub records: Vec<Record>,
     pub committed: LogIndex,
     pub has_rows: bool,
+    /// Its disk has lately failed to give a row, so nobody may count on it for a copy.
+    pub has_unreadable_rows: bool,
     /// The result of a recent entry on the primary.
     pub digest: Option<(LogIndex, u64)>,
     /// Empty but on a connection.
@@ -118,6 +120,8 @@ pub(crate) struct Ack {
     /// What it has applied, or with no rows in memory, received.
     pub reached: LogIndex,
     pub rows: RowsHeld,
+    /// As in an [`Append`].
+    pub has_unreadable_rows: bool,
     pub headroom: Headroom,
     /// How much more its rows may take, beyond those as of `reached`.
     pub spare_bytes: u64,

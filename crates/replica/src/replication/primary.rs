@@ -242,7 +242,9 @@ impl Primary {
     /// Whether the backup could take over, and give it a new copy.
     pub fn has_other_copy(&self, core: &Core) -> bool {
         self.is_active
-            && self.backup.as_ref().is_some_and(|it| it.rows == RowsHeld::Ready && !it.is_silent(core))
+            && self.backup.as_ref().is_some_and(|it| {
+                it.rows == RowsHeld::Ready && !it.has_unreadable_rows && !it.is_silent(core)
+            })
     }
 
     /// The backup, and how far it has saved the log.

@@ -42,6 +42,7 @@ pub(crate) struct Progress {
     pub rows: RowsHeld,
     pub headroom: Headroom,
     pub is_flush_overdue: bool,
+    pub has_unreadable_rows: bool,
     pub knows_it_is_awaited: bool,
     pub spare_bytes: u64,
     pub reached: LogIndex,
@@ -83,6 +84,7 @@ impl Progress {
             rows: RowsHeld::Missing,
             headroom: Headroom::AMPLE,
             is_flush_overdue: false,
+            has_unreadable_rows: false,
             knows_it_is_awaited: false,
             spare_bytes: u64::MAX,
             reached: LogIndex(0),
@@ -136,6 +138,7 @@ impl Progress {
         (self.rows, self.headroom, self.silent_since) = (ack.rows, ack.headroom, None);
         (self.spare_bytes, self.reached) = (ack.spare_bytes, ack.reached);
         (self.is_flush_overdue, self.knows_it_is_awaited) = (ack.is_flush_overdue, ack.is_awaited);
+        self.has_unreadable_rows = ack.has_unreadable_rows;
         self.lag.handle_ack(ack, core);
         self.copier.handle_ack(ack, core);
     }
@@ -221,6 +224,7 @@ impl Progress {
                 records,
                 committed,
                 has_rows,
+                has_unreadable_rows: core.state.has_unreadable_rows(core.now),
                 digest,
                 cut_ids: Vec::new(),
                 memory_bytes: if self.keeps_up() { 0 } else { core.least_memory_bytes() },

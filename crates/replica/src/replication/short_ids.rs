@@ -127,6 +127,7 @@ mod tests {
             records: entries.map(record).into(),
             committed: LogIndex(0),
             has_rows: true,
+            has_unreadable_rows: false,
             digest: None,
             cut_ids: Vec::new(),
             memory_bytes: 0,

@@ -29,7 +29,7 @@ const SHORT_TURN_BYTES: usize = 256 << 10;
 /// A replica that takes the log while it loads gets one turn at its disk for each sync, so the turn is long.
 const BLOCKS_LOADED_AT_ONCE: usize = 16;
 const MAX_EXPECTED_DIGESTS: usize = 64;
-/// A row that cannot be read, and of which there is no other copy, is tried again this often.
+/// A row that cannot be read is tried again this often.
 const REREAD_INTERVAL: Duration = Duration::from_secs(1);
 /// Memory is short once the rows could not grow by one part in this many. Tables then give back all their free slots.
 const SHORT_MEMORY_PART: u64 = 8;
@@ -47,7 +47,11 @@ pub(crate) struct AppliedState {
     queue: SaveQueue,
     spiller: Spiller,
     upcoming: Upcoming,
+    /// The reads of cold rows that requests or entries wait for, and when each began.
+    fetches: Vec<(Time, embank_store::Fetch)>,
     reread_at: Option<Time>,
+    /// When the first of the latest failed reads was.
+    unreadable_since: Time,
     unreadable_until: Time,
     /// Commands on extents that the disk has not answered, and how many of those we have given up on.
     outstanding: u64,
@@ -116,7 +120,9 @@ impl AppliedState {
             queue: SaveQueue::default(),
             spiller: Spiller::default(),
             upcoming: Upcoming::default(),
+            fetches: Vec::new(),
             reread_at: None,
+            unreadable_since: Time::default(),
             unreadable_until: Time::default(),
             outstanding: 0,
             stale: 0,
@@ -215,6 +221,7 @@ impl AppliedState {
 
     /// Takes in the cold rows that have been read, and the blocks of a copy that were waiting for them. It comes first in a turn.
     pub fn take_fetched(&mut self, out: &mut Outbox) {
+        self.fetches.retain(|(_, fetch)| fetch.is_pending());
         if let Some((shard, _)) = self.rows.shard_and_saver() {
             shard.take_fetched();
         }
@@ -230,22 +237,37 @@ impl AppliedState {
         }
     }
 
-    /// Gives up all rows if one cannot be read and another server `has_copy` of them. Without one, only those who need that row
-    /// wait, and the disk gets further tries.
+    /// Gives up all rows if reads keep failing and another server `has_copy` of them. Without one, only those who need
+    /// such a row wait, and the disk gets further tries.
+    ///
+    /// The partner hears of the first failure before a second one counts, so two whose disks fail together both keep their rows.
     pub fn handle_unreadable(&mut self, now: Time, has_copy: bool, out: &mut Outbox) {
         let is_whole = self.shard().is_some();
         let Some((shard, _)) = self.rows.shard_and_saver() else { return };
         if !shard.extent_reads().has_unreadable() {
             return;
         }
+        if now >= self.unreadable_until {
+            self.unreadable_since = now;
+        }
         self.unreadable_until = now + REREAD_INTERVAL * 5;
-        out.stats.unreadable_rows += u64::from(self.reread_at.is_none());
+        let is_last_try = has_copy && now >= self.unreadable_since + REREAD_INTERVAL;
+        out.stats.unreadable_rows += u64::from(self.reread_at.is_none() && !is_last_try);
         if now >= *self.reread_at.get_or_insert(now + REREAD_INTERVAL) {
             self.reread_at = None;
             shard.retry_unreadable();
-        } else if !is_whole || has_copy {
+        } else if !is_whole || is_last_try {
             self.discard(out);
         }
+    }
+
+    pub fn note_fetch(&mut self, now: Time, fetch: &embank_store::Fetch) {
+        self.fetches.push((now, fetch.clone()));
+    }
+
+    /// When the oldest of those reads began.
+    pub fn fetching_since(&self) -> Option<Time> {
+        self.fetches.iter().find(|(_, fetch)| fetch.is_pending()).map(|&(at, _)| at)
     }
 
     /// Whether the latest tries to read some row have failed.

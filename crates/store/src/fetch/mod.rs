@@ -91,6 +91,11 @@ impl Fetch {
         self.0.outcome.get().is_some()
     }
 
+    /// Whether it has yet to be carried out, and anyone else still has it.
+    pub fn is_pending(&self) -> bool {
+        !self.is_done() && Arc::strong_count(&self.0) > 1
+    }
+
     /// One `row` of one `span`, unless it could not be read. The fetch must be done.
     pub fn row(&self, span: usize, row: u32, row_bytes: usize) -> Option<&[u8]> {
         let outcome = self.0.outcome.get().expect("it is done");

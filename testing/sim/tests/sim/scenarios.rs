@@ -670,6 +670,22 @@ fn a_standby_fails_over_when_the_leader_dies_with_a_primary() {
 }
 
 #[test]
+fn a_server_that_died_long_ago_does_not_delay_a_standby() {
+    stage(
+        4,
+        |plan| plan.coordinators = 2,
+        |world, _, backup| {
+            world.inject(Fault::Stop(backup, Stop::PowerCut));
+            assert!(trains(world, 10.0));
+            world.take_longest_wait();
+            world.inject(Fault::Kill(Coordinator(world.map().leader.unwrap().0 as usize)));
+            world.inject(Fault::Stop(world.holders(0)[0], Stop::PowerCut));
+            assert!(trains(world, 4.0) && world.take_longest_wait() < seconds(2.0));
+        },
+    );
+}
+
+#[test]
 fn a_primary_that_reaches_no_peer_is_replaced_though_it_reports() {
     stage(4, as_is, |world, primary, backup| {
         world.inject(Fault::Cut((0..4).map(|peer| (Server(primary), Server(peer))).collect()));

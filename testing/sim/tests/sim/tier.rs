@@ -139,3 +139,28 @@ fn a_lone_server_keeps_its_rows_while_they_cannot_be_read_and_then_goes_on() {
     assert!(trains(&mut world, 3.0));
     assert!(world.finish()["unreadable rows met"] > 1);
 }
+
+#[test]
+fn holders_whose_reads_fail_together_both_keep_their_rows() {
+    for length in [0.1, 6.0] {
+        let mut world = trained(plan(2, &[5], 0.001));
+        (0..2).for_each(|server| world.inject(Fault::FailReads(server, true)));
+        world.run_for(seconds(length));
+        (0..2).for_each(|server| world.inject(Fault::FailReads(server, false)));
+        assert!(world.is_fully_replicated(), "after {length} s");
+        world.run_for(seconds(3.0));
+        assert!(trains(&mut world, 3.0));
+        assert!(world.finish()["unreadable rows met"] > 0);
+    }
+}
+
+#[test]
+fn a_server_whose_reads_hang_is_relieved() {
+    for place in [0, 1] {
+        let mut world = trained(plan(3, &[5], 0.001));
+        let victim = world.holders(0)[place];
+        world.inject(Fault::SlowReads(victim, seconds(10_000.0)));
+        world.run_for(seconds(15.0));
+        assert!(!world.holders(0).contains(&victim) && trains(&mut world, 5.0));
+    }
+}
