@@ -14,6 +14,8 @@ configMapGenerator:
   - name: embank
     literals:
       - EMBANK_ETCD=https://etcd.etcd.svc:2379
+      # Where servers may write, and so where the workers' token may save.
+      - EMBANK_CHECKPOINT_ROOT=s3://models
       # These two count only for `embank init`. Run that once by hand, and never from a Job or a hook.
       - EMBANK_SERVERS=4
       - EMBANK_SHARDS=32
@@ -23,6 +25,7 @@ configMapGenerator:
       # The files of the secret `embank`.
       - EMBANK_TOKEN_FILE=/etc/embank/operator-token
       - EMBANK_WORKER_TOKEN_FILE=/etc/embank/worker-token
+      - EMBANK_READER_TOKEN_FILE=/etc/embank/reader-token
       - EMBANK_TLS_CA=/etc/embank/ca.pem
       - EMBANK_TLS_CERT=/etc/embank/node.pem
       - EMBANK_TLS_KEY=/etc/embank/node.key

@@ -35,7 +35,7 @@ spec:
         - name: server
           image: embank
           args: [server, "--advertise=$(POD).nodes.embank.svc", --data=/var/lib/embank/server]
-          envFrom: [{configMapRef: {name: embank}}]
+          envFrom: [{configMapRef: {name: embank}}, {secretRef: {name: embank-s3, optional: true}}]
           env: [{name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}]
           ports:
             - {name: embank, containerPort: 7400}

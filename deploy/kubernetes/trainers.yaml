@@ -43,6 +43,7 @@ spec:
             - --rdzv-id=trainers
             - train.py
             - coordinator-0.nodes.embank.svc:7400,coordinator-1.nodes.embank.svc:7400
+          envFrom: [{secretRef: {name: embank-s3, optional: true}}]
           env:
             - {name: EMBANK_TLS_CA, value: /etc/embank/ca.pem}
             - {name: EMBANK_TOKEN_FILE, value: /etc/embank/worker-token}

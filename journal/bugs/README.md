@@ -426,6 +426,10 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [Servers that the certificate did not name looked healthy, and one crash then stopped writes](cluster/server-that-nobody-can-dial.md)
 - [A trainer that stale DNS sent to the wrong server stayed there](cluster/stale-dns-keeps-trainer-at-wrong-server.md)
 - [`embank up` never printed "ready" once the cluster had grown](cluster/up-is-never-ready-once-grown.md)
+- [A cluster with the Kubernetes manifests' settings denies the readers' token that `make-credentials` has made for it](cluster/kubernetes-cluster-denies-the-readers-token.md)
+- [With the settings of deploy/kubernetes as they stand, the trainers can never save](cluster/kubernetes-trainers-cannot-save.md)
+- [Servers that died long ago count as votes for a dead leader, so a failover takes 11 s instead of 1 s](cluster/dead-servers-delay-a-standby.md)
+- [After etcd is restored from a recent backup, `rewrite-map` reports success, but a standby undoes it, and failover stays off](cluster/standby-undoes-a-rewritten-map.md)
 
 ## Storage
 
@@ -467,6 +471,8 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A power cut could take a new data folder, or bring back a pruned checkpoint](storage/folder-entries-were-not-synced.md)
 - [A log that was cut in half after a clean stop opened in silence](storage/log-cut-after-a-clean-stop.md)
 - [A worker could make a shard impossible to copy](storage/rates-make-a-shard-impossible-to-copy.md)
+- [A tenth of a second of failing reads makes both holders of a shard throw their rows away, and the shard is lost](storage/read-hiccup-makes-both-copies-give-up.md)
+- [A server whose reads of rows on disk hang keeps its shards, so one sick drive stops training while that lasts](storage/hung-reads-of-cold-rows-stall-a-shard.md)
 
 ## Checkpoints and serving
 
@@ -583,3 +589,4 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A kill between `rows.save` and the script's own save left no checkpoint](torch/kill-between-torchrecs-two-saves.md)
 - [An export lacked the rows' optimizer state under a wrapped optimizer](torch/export-under-a-wrapper-lacked-the-state.md)
 - [A script with a warm-up could not resume](torch/resume-under-a-warm-up-was-refused.md)
+- [On two hosts, a loop with `embank.torch.prefetch(loader, rows)` does not repeat the job that saved and went on](torch/resume-with-prefetch-gives-other-bits.md)

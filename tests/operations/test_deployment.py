@@ -27,11 +27,23 @@ def test_every_setting_in_the_manifests_and_guides_exists():
     assert {setting for setting in used if not re.search(rf"{setting}\b(?!-)", known)} == set()
 
 
+def kubernetes_settings():
+    [generator] = yaml.safe_load((ROOT / "deploy/kubernetes/kustomization.yaml").read_text())[
+        "configMapGenerator"
+    ]
+    return dict(it.split("=") for it in generator["literals"])
+
+
+def test_the_manifests_give_trainers_and_servers_a_place_to_save():
+    assert kubernetes_settings()["EMBANK_CHECKPOINT_ROOT"].startswith("s3://")
+    for role in "servers", "trainers":
+        assert "secretRef: {name: embank-s3" in (ROOT / f"deploy/kubernetes/{role}.yaml").read_text()
+
+
 def test_nodes_run_on_the_credentials_that_the_script_makes(tmp_path):
     subprocess.run([ROOT / "deploy/make-credentials", tmp_path, "127.0.0.1", "*.example"], check=True)
-    files = {"TOKEN_FILE": "operator-token", "WORKER_TOKEN_FILE": "worker-token"}
-    files |= {"TLS_CA": "ca.pem", "TLS_CERT": "node.pem", "TLS_KEY": "node.key"}
-    env = {f"EMBANK_{setting}": str(tmp_path / name) for setting, name in files.items()}
+    settings = kubernetes_settings().items()
+    env = {name: it.replace("/etc/embank", str(tmp_path)) for name, it in settings if "/etc/embank/" in it}
     with (
         Cluster(tmp_path, servers=2, shards=2, env=env) as cluster,
         embank.connect(
@@ -42,6 +54,9 @@ def test_nodes_run_on_the_credentials_that_the_script_makes(tmp_path):
         table.update([7], [[1.0]])
         table.flush()
         assert table.read([7])[1] == [1]
+        credentials = {"token_file": tmp_path / "reader-token", "tls_ca": tmp_path / "ca.pem"}
+        with embank.connect(cluster.address, **credentials) as reader:
+            assert reader.table("hello").read([7])[1] == [1]
 
 
 def test_an_etcd_with_users_takes_the_scripts_certificate_and_a_common_name_is_explained(tmp_path):

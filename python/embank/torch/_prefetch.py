@@ -187,6 +187,8 @@ class _Prefetcher(Generic[T]):
             yield ahead.batch
         finally:
             was_right, place.training = watch.stop(), watch.in_train_mode
+            if place.job is None and place.training:  # TorchRec's tables declare theirs in its first batch.
+                place.job, place.step = job_of(self._modules), -1
             if groups and not any(it.taken for it in groups):  # Another wrapper may be looking ahead too.
                 for module, call in zip(ahead.modules, ahead.calls, strict=True):
                     module._calls.expect(call)

@@ -1,9 +1,10 @@
 """Saves and exports suit each way in which TorchRec may hold its shards."""
 
 import pytest
+import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
-from pair import Job, assert_close, new_rows, on_ranks
+from pair import Job, assert_close, batches, new_rows, on_ranks
 from torchrec.distributed import ShardingEnv
 from torchrec.optim import RowWiseAdagrad
 
@@ -32,6 +33,28 @@ def check_an_export_loads_by_columns(client, folder):
     assert_close(plain.weights(), ours.weights())
 
 
-@pytest.mark.parametrize("check", [check_a_save_of_dtensors_resumes, check_an_export_loads_by_columns])
+def check_a_new_model_with_prefetch_repeats_the_bits_of_the_one_that_saved(client, folder):
+    def run():
+        job = Job(new_rows(client, prefix="", if_exists="keep", staleness=None), *RULE)
+        first = 60 if embank.torch.resume(folder / "save", job.state, tables="roll back") else 0
+        for step, batch in enumerate(embank.torch.prefetch(list(batches(1, 80))[first:], job.rows), first):
+            job.optimizer.zero_grad()
+            job.model(batch)[0].backward()
+            job.optimizer.step()
+            if step == 59:
+                embank.torch.save(folder / "save", job.state)
+        return job.weights()
+
+    torch.testing.assert_close(run(), run(), rtol=0, atol=0)
+
+
+@pytest.mark.parametrize(
+    "check",
+    [
+        check_a_new_model_with_prefetch_repeats_the_bits_of_the_one_that_saved,
+        check_a_save_of_dtensors_resumes,
+        check_an_export_loads_by_columns,
+    ],
+)
 def test_on_two_ranks(cluster, tmp_path, check):
     on_ranks(2, check, cluster, tmp_path)
