@@ -134,6 +134,11 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### State dicts, saves and optimizer state
 
+- [The readers' token could not load a table's own rows](torch/reader-cannot-load-the-same-rows.md)
+- [`if rank == 0: save(...)` hung](torch/save-on-one-rank-hangs.md)
+- [A roll-back to the first save gave other bits](torch/first-save-gives-other-bits.md)
+- [A rank got rank 0's order of a dictionary](torch/rank-gets-the-firsts-order.md)
+- [Ranks resumed with another sub-mesh's weights](torch/ranks-get-anothers-shards.md)
 - [A step failed when a save's store did](torch/step-fails-with-the-saves-store.md)
 - [A deletion made a resume skip two batches](torch/deletion-counts-as-steps.md)
 - [Under torchft `steps_ahead` was short for each lost host](torch/steps-ahead-misses-lost-hosts.md)

@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Any
 
 from numpy.typing import NDArray
 
-from embank._errors import Conflict, UpdatesLost
+from embank._errors import Conflict, Denied, UpdatesLost
 from embank._moment import Moment
 
 if TYPE_CHECKING:
@@ -63,6 +63,10 @@ def _load(table: "Table", differences: Differences, *, trains: bool) -> int:
             return written
         _join_later_load(table, differences, steps)
         return differing
+    except Denied:
+        if differing or trains:
+            raise
+        return 0  # A reader cannot go on to train, so it has nothing to announce.
     finally:
         table._rejoin()  # A load that failed may have shut this client out too.
 

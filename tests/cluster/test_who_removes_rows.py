@@ -31,6 +31,7 @@ def clients(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Clients]:
     certificate, key = authority.issue("node")
     env = {"EMBANK_TOKEN": "operator", "EMBANK_WORKER_TOKEN": "worker", "EMBANK_TLS_KEY": str(key)}
     env |= {"EMBANK_TLS_CA": str(authority.certificate), "EMBANK_TLS_CERT": str(certificate)}
+    env |= {"EMBANK_READER_TOKEN": "reader"}
     with Cluster(folder, env=env) as cluster, contextlib.ExitStack() as stack:
         settings = {"tls_ca": authority.certificate, "timeout": PATIENCE_S}
         operator, worker = (
@@ -157,3 +158,15 @@ def test_a_roll_back_keeps_every_ranks_retention_with_the_first_ranks_token(tmp_
     env = {"EMBANK_TOKEN": "operator", "EMBANK_WORKER_TOKEN": "worker"}
     with Cluster(tmp_path, servers=1, shards=2, env=env) as cluster:
         torch.multiprocessing.spawn(roll_back_with_mixed_tokens, (cluster.address, tmp_path), nprocs=2)
+
+
+def test_a_reader_may_load_the_rows_that_a_table_has_and_no_others(clients: Clients) -> None:
+    def converted(client: embank.Client) -> torch.nn.Module:
+        model = torch.nn.ModuleDict({"read": torch.nn.Embedding.from_pretrained(torch.ones(9, 4), False)})
+        return embank.torch.convert(model, client, if_exists="keep")
+
+    converted(operator := clients[0])
+    with embank.connect(operator.address, token="reader", tls_ca=operator._options["tls_ca"]) as reader:
+        (model := converted(reader)).load_state_dict({"read.weight": torch.ones(9, 4)})
+        with pytest.raises(embank.Denied):
+            model.load_state_dict({"read.weight": torch.zeros(9, 4)})

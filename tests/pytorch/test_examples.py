@@ -12,6 +12,7 @@ from pathlib import Path
 import launch
 import numpy as np
 import pytest
+import torch
 import train
 from test_clicks import record, write
 
@@ -185,3 +186,47 @@ def test_a_job_that_torchrun_restarts_keeps_its_rows_and_shows_them_no_batch_twi
         assert int(re.search(r"resumed at step (\d+)", capfd.readouterr().err)[1]) > 240
         versions = table.read(used_once)[1]
         assert versions.max() == 1 and versions.mean() > 0.98
+
+
+KILLS = """
+import os, signal, sys
+sys.path.insert(0, {examples!r})
+import process_group, train
+from embank.torch._save_folder import SaveFolder
+
+def kill_in(method, call):
+    real, calls = getattr(SaveFolder, method), iter(range(1, 99))
+    kill = lambda: os.kill(os.getpid(), signal.SIGKILL)
+    setattr(SaveFolder, method, lambda *given: kill() if next(calls) == call else real(*given))
+
+# After a save's rows, after a roll-back's rows, after a save's manifest, and never.
+plan = ("finish", 2), ("note_roll_back", 1), ("prune", 1), ("prune", 0)
+kill_in(*plan[int(os.environ["TORCHELASTIC_RESTART_COUNT"])])
+process_group.run(train.main)
+"""
+
+
+def test_hosts_that_are_killed_in_saves_and_in_a_resume_end_with_a_calm_runs_bits(
+    tmp_path, monkeypatch, capfd
+):
+    def result(folder):
+        with Cluster(folder / "cluster", servers=2, shards=4) as cluster:
+            arguments = [cluster.address, "--steps", "60", "--batch", "64", "--heldout-samples", "0"]
+            arguments += ["--device", "cpu", "--checkpoints", str(folder / "run"), "--save-every", "20"]
+            options = train.parse(arguments := [*arguments, "--on-restart", "roll back", "--no-sharing"])
+            with launch.Job(2, arguments) as job:
+                assert len(job.report()["hosts"]) == 2
+            ids = np.unique([it.ids for rank in range(2) for it in train.training_data(options, rank, 2)])
+            with embank.connect(cluster.address) as client:
+                rows, versions = client.table(options.table).read(ids)
+        [dense] = (torch.load(it)["stateful"]["model"] for it in (folder / "run").glob("*.pt"))
+        weights = [it.numpy() for it in dense.values() if type(it) is torch.Tensor]
+        assert weights and versions.all()
+        return [hash(it.tobytes()) for it in (rows, versions, *weights)]
+
+    calm = result(tmp_path / "calm")
+    (tmp_path / "train.py").write_text(KILLS.format(examples=str(EXAMPLES)))
+    monkeypatch.setattr(launch, "__file__", str(tmp_path / "launch.py"))
+    monkeypatch.setenv("PET_MAX_RESTARTS", "3")
+    assert result(tmp_path / "killed") == calm
+    assert re.findall(r"resumed at step (\d+)", capfd.readouterr().err) == ["0", "20"]

@@ -18,7 +18,7 @@ from embank import Client, Moment, Save, Table, _native
 from embank.torch import _per_rank, _save_lock, _sharded
 from embank.torch._bank import Bank
 from embank.torch._cut import Cut, tables_of
-from embank.torch._job import is_in_step_with_others
+from embank.torch._job import is_in_step_with_others, refuse_first_rank_alone
 from embank.torch._moments import moments_of
 from embank.torch._ownership import Notes
 from embank.torch._ranks import Ranks
@@ -119,6 +119,7 @@ def save(
         stack.enter_context(writer.begun())
         return cut.moments
 
+    refuse_first_rank_alone(banks_in(models_in(state)), ranks, "save()")
     with ranks.in_step(), ExitStack() as stack:
         banks = without_guests(find_banks(state, ranks)[0], state)
         client = tables_of(banks)[0].client
@@ -165,6 +166,7 @@ def _gather_dense_state(
             given = {key: it.state_dict() if key in stateful else it for key, it in own.items()}
             for key in given.keys() & stateful.keys():
                 given[key] = _sharded.map_values(_copy_if_weight, given[key])
+        _sharded.refuse_partial_meshes(given, ranks)
         states.update(given)
 
     on_first = [key for key, it in stateful.items() if _sharded.consolidate(it, ranks)]

@@ -71,7 +71,8 @@ class Cut:
         """After a drain. The job then goes on exactly as one that resumes from this cut."""
         if ranks.size > 1:
             with between_jobs(banks):
-                pass
+                for bank in banks:  # Ending a job that has taken no step takes some empty ones.
+                    bank.first_step = self.step
 
     def ask_shards(self, holds: bool = False) -> dict[str, Moment]:
         """Raises if the job has been shut out: its dense state must not go with its successor's rows."""

@@ -11,14 +11,17 @@ import warnings
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 from weakref import WeakKeyDictionary, WeakSet, ref
 
 import embank
 from embank import Job, Table
 from embank._launcher import cache_identity
 from embank._local import check_that_ranks_share
-from embank.torch._ranks import Ranks, RollCall, SomeRanks
+from embank.torch._ranks import Company, Ranks, RollCall, SomeRanks
+
+if TYPE_CHECKING:
+    from embank.torch._bank import Bank
 
 # A job that the user has declared with `Client.job` is theirs to close. The others are here, each with the
 # identities of its tables.
@@ -147,6 +150,7 @@ class Membership:
         self.members_by_store = SomeRanks(ranks, numbers, name)
         self.members = ranks if len(members) == ranks.size else self.members_by_store
         self.roll_call = RollCall(name, len(members))
+        self.company = Company(name, self.members)
         hosts = list(dict.fromkeys(it.cache for it in members))
         trainers = [it.rank for it in members if it.cache == own.cache]
         declared: list[Job] = []
@@ -235,6 +239,13 @@ def is_in_step_with_others(tables: Sequence[Table]) -> bool:
 def membership_of(job: Job | None) -> Membership | None:
     """``None`` unless an optimizer has declared the job."""
     return _MEMBERSHIPS[job]() if job and job in _MEMBERSHIPS else None
+
+
+def refuse_first_rank_alone(banks: Sequence[Bank], ranks: Ranks, call: str) -> None:
+    """Before the first collective of a ``call`` that needs all ``ranks``, if they are in one job."""
+    for membership in dict.fromkeys(it.membership for it in banks):
+        if membership and (membership.members.group, membership.members.size) == (ranks.group, ranks.size):
+            membership.company.require(call, membership.tables[0].client._options["timeout"])
 
 
 def refuse_declared_jobs(tables: Sequence[Table]) -> None:

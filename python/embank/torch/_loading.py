@@ -387,6 +387,7 @@ def _write(values: Mapping[Bank, Tensor | None], job: Job | None) -> None:
                 "came within the client's timeout. Each must load all of its tables in one call. Or load "
                 "before making embank.torch.Optimizer, or use embank.torch.save and resume."
             )
+        membership.company.require("load_state_dict()", timeout)
         with awaiting_other_ranks("load_state_dict()", timeout):
             membership.members.gather(None)
         _refuse_together(values, membership.members)

@@ -8,12 +8,13 @@ from __future__ import annotations
 import hashlib
 import pickle
 from collections.abc import Mapping
+from dataclasses import dataclass
 from typing import Any
 
 import torch
 import torch.distributed as dist
 from torch import Tensor
-from torch.utils._pytree import tree_map_only
+from torch.utils._pytree import tree_leaves, tree_map_only
 
 from embank.torch._ranks import Ranks
 from embank.torch._sharded import is_sharded
@@ -22,11 +23,18 @@ Differences = list[tuple[tuple[Any, ...], Any]]
 """Values of one rank, each with the keys that lead to it through nested dictionaries and lists."""
 
 
+@dataclass
+class _Container:
+    form: object
+    """Its type, and its keys in their order."""
+    parts: dict[Any, Any]
+
+
 def gather_differences(state: Mapping[str, Any], ranks: Ranks) -> dict[str, list[Differences]]:
     """For each key under which the ranks differ, how each one does. Only the first rank gets the result."""
     if ranks.size == 1:
         return {}
-    first = ranks.on_first(lambda: _outline(dict(state))) or {}
+    first = ranks.on_first(lambda: _outline(dict(state)).parts) or {}
     own: dict[str, Differences] = {}
 
     def compare() -> None:
@@ -56,9 +64,9 @@ def are_only_weights(by_rank: list[Differences]) -> bool:
 def _outline(value: Any) -> Any:
     """The containers of ``value`` with a hash for everything else, which is small enough to send."""
     if isinstance(value, dict):
-        return {key: _outline(it) for key, it in value.items()}
+        return _Container(_form(value), {key: _outline(it) for key, it in value.items()})
     if type(value) in (list, tuple):
-        return [_outline(it) for it in value]
+        return _Container(_form(value), dict(enumerate(map(_outline, value))))
     if is_sharded(value):  # It is gathered whole.
         return None
     if (
@@ -66,20 +74,34 @@ def _outline(value: Any) -> Any:
         and value.layout == torch.strided
         and not value.is_quantized
     ):
-        memory = value.detach().cpu().flatten().contiguous().view(torch.uint8).numpy()
-        return str(value.shape), hashlib.sha256(memory.data).digest()
+        memory = value.detach().cpu().flatten().contiguous()
+        # With fewer than two elements, any stride counts as contiguous.
+        contents = memory.as_strided(memory.shape, (1,)).view(torch.uint8).numpy()
+        return str(value.shape), str(value.dtype), hashlib.sha256(contents.data).digest()
     return hashlib.sha256(pickle.dumps(sorted(map(repr, value)) if type(value) is set else value)).digest()
 
 
 def _differences(value: Any, first: Any, path: tuple[Any, ...]) -> Differences:
-    keys: Any
-    if isinstance(value, dict) and isinstance(first, dict) and value.keys() == first.keys():
-        keys = value
-    elif type(value) in (list, tuple) and isinstance(first, list) and len(value) == len(first):
-        keys = range(len(value))
-    else:
-        return [] if _outline(value) == first else [(path, tree_map_only(Tensor, Tensor.cpu, value))]
-    return [it for key in keys for it in _differences(value[key], first[key], (*path, key))]
+    if isinstance(first, _Container) and _form(value) == first.form:
+        parts = zip(
+            value if isinstance(value, dict) else range(len(value)), first.parts.values(), strict=True
+        )
+        return [it for key, part in parts for it in _differences(value[key], part, (*path, key))]
+    if (
+        isinstance(first, _Container)
+        and isinstance(value, dict)
+        and value.keys() == first.parts.keys()
+        and any(map(is_sharded, tree_leaves(value)))
+    ):
+        # Only the first rank has those whole, and TorchRec lists each rank's own tables first.
+        return [it for key in value for it in _differences(value[key], first.parts[key], (*path, key))]
+    return [] if _outline(value) == first else [(path, tree_map_only(Tensor, Tensor.cpu, value))]
+
+
+def _form(value: Any) -> object:
+    if isinstance(value, dict):
+        return type(value).__name__, [(type(key).__name__, key) for key in value]
+    return (type(value).__name__, len(value)) if type(value) in (list, tuple) else None
 
 
 def _replace(value: Any, path: tuple[Any, ...], own: Any) -> Any:

@@ -151,6 +151,31 @@ class SomeRanks(Ranks):
         return f"embank/{self._name}/gathered/{number}/{rank}"
 
 
+class Company:
+    """Keeps the first rank out of a collective to which no other comes, as after ``if rank == 0:``.
+
+    The others do not give up on the first, which is often busy with an evaluation.
+    """
+
+    def __init__(self, name: str, ranks: Ranks) -> None:
+        self._name, self._ranks, self._meetings = name, ranks, 0
+
+    def require(self, call: str, timeout: float) -> None:
+        if self._ranks.size == 1:
+            return
+        store, deadline = default_store(), time.monotonic() + timeout
+        key, earlier = f"embank/{self._name}/arrivals", self._meetings * (self._ranks.size - 1)
+        while store.add(key, int(not self._ranks.is_first)) <= earlier and self._ranks.is_first:
+            if time.monotonic() > deadline:
+                raise RuntimeError(
+                    f"no other rank has come to {call} within the client's timeout of {timeout:g} s. In a "
+                    "job of several ranks, every rank must call it, and not only rank 0. If the others are "
+                    "only late, put a barrier before it."
+                )
+            time.sleep(0.005)
+        self._meetings += 1
+
+
 class RollCall:
     """Finds out whether all ranks have come to a point, before a collective that would hang without one.
 

@@ -24,6 +24,7 @@ from embank.torch._checkpoint import banks_in, check_is_mapping, find_banks, mod
 from embank.torch._cut import between_jobs
 from embank.torch._errors import RowsMismatch, is_accepting
 from embank.torch._gaps import UNCOUNTED_STEPS, take_over_gaps
+from embank.torch._job import refuse_first_rank_alone
 from embank.torch._moments import describe, is_at, is_trained_on, moments_of
 from embank.torch._ownership import Notes, Ownership, on_any_rank
 from embank.torch._ranks import Ranks
@@ -104,6 +105,7 @@ def resume(
     ranks, url = Ranks(group, "resume()"), _native.absolute_url(place)
     targets = {key: it for key, it in state.items() if hasattr(it, "load_state_dict")}
     _sharded.refuse_unsupported(models_in(targets))
+    refuse_first_rank_alone(banks_in(models_in(targets)), ranks, "resume()")
     with ranks.in_step():
         cluster = _cluster_if_it_matters(url, targets, ranks)
         if (found := ranks.on_first(lambda: _read_save(url, number, tables == "roll back", cluster))) is None:

@@ -17,7 +17,7 @@ from torch.distributed._shard.sharded_tensor.api import ShardedTensor
 from torch.distributed._shard.sharded_tensor.shard import Shard
 from torch.optim import Optimizer
 from torch.optim.optimizer import register_optimizer_step_pre_hook
-from torch.utils._pytree import tree_map
+from torch.utils._pytree import tree_leaves, tree_map
 
 from embank.torch._ranks import Ranks
 
@@ -106,6 +106,19 @@ def refuse_unsupported(model: nn.Module) -> None:
     """The first FSDP's optimizer holds plain tensors, which nothing marks as shards."""
     if any(_is_instance(it, "torch.distributed.fsdp", "FullyShardedDataParallel") for it in model.modules()):
         raise TypeError("FullyShardedDataParallel is not supported: shard the model with fully_shard")
+
+
+def refuse_partial_meshes(state: Any, ranks: Ranks) -> None:
+    """Only the first rank's tensors are kept whole, and those of ranks outside their mesh may be others."""
+    meshes = {
+        it.device_mesh for it in tree_leaves(state) if _is_instance(it, "torch.distributed.tensor", "DTensor")
+    }
+    everyone = dist.get_process_group_ranks(ranks.group or dist.group.WORLD) if meshes else ()
+    if any(not set(it.mesh.flatten().tolist()).issuperset(everyone) for it in meshes):
+        raise ValueError(
+            "the state has a tensor that is sharded over only some of the ranks, and a save would keep only "
+            "rank 0's. Use torch.distributed.checkpoint for such a model, with embank.torch.save_tables."
+        )
 
 
 def gather(state: Any, keep: bool) -> Any:

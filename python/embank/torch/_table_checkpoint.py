@@ -29,6 +29,7 @@ from embank.torch._errors import RowsMismatch
 from embank.torch._job import (
     end_jobs_of_other_models,
     refuse_declared_jobs,
+    refuse_first_rank_alone,
 )
 from embank.torch._moments import REPLACED, record_of
 from embank.torch._ownership import Notes, Ownership, on_any_rank
@@ -72,6 +73,7 @@ def save_tables(
         set_state_dict(model, dense, model_state_dict=saved["model"], optim_state_dict=saved["dense"])
     """
     banks, ranks = banks_of(model), Ranks(group, "save_tables()")
+    refuse_first_rank_alone(banks, ranks, "save_tables()")
     location = _native.absolute_url(os.fspath(url))
     with ranks.in_step():
         cut = Cut(banks, ranks, drain=True, holds=False)
@@ -139,6 +141,7 @@ def restore_tables(
         ValueError: A table is in a job that you have declared. Declare it afterwards.
     """
     banks, ranks = banks_of(model), Ranks(group, "restore_tables()")
+    refuse_first_rank_alone(banks, ranks, "restore_tables()")
     with ranks.in_step():
         notes = Notes.read(saved, saved["url"], banks, ranks)
         ownership = Ownership.find(notes, banks, trains, ranks, may_train=not _is_only_evaluated(model))
