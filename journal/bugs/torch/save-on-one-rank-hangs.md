@@ -6,7 +6,7 @@
 
 **Cause.** Rank 0 entered a collective, which only the process group's timeout ends.
 
-**Fix.** In a job, rank 0 first waits in the group's store for any other rank, and raises at the client's timeout. The others still wait for rank 0, which may be evaluating. Without an optimizer there is no job, and the group's timeout holds.
+**Fix.** In a job, rank 0 first waits in the group's store for any other rank, warns at the client's timeout, and raises 20 s later. The others still wait for rank 0, which may be evaluating. Without an optimizer there is no job, and the group's timeout holds.
 
 **Cost.** If all other ranks can be later than the timeout, the call needs a barrier before it.
 

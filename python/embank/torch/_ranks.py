@@ -22,6 +22,8 @@ _STILL_AT_WORK = "still at work"
 # The other ranks need this one in a drain, and would wait for their timeout if it left a sound one.
 _STUCK_AFTER_S = 2.0
 _ALONE_AFTER_S = 60.0
+# Between the warning at the client's timeout and the error, since ranks drift apart in an evaluation.
+_GRACE_S = 20.0
 
 
 class Ranks:
@@ -163,16 +165,20 @@ class Company:
     def require(self, call: str, timeout: float) -> None:
         if self._ranks.size == 1:
             return
-        store, deadline = default_store(), time.monotonic() + timeout
-        key, earlier = f"embank/{self._name}/arrivals", self._meetings * (self._ranks.size - 1)
-        while store.add(key, int(not self._ranks.is_first)) <= earlier and self._ranks.is_first:
-            if time.monotonic() > deadline:
-                raise RuntimeError(
-                    f"no other rank has come to {call} within the client's timeout of {timeout:g} s. In a "
-                    "job of several ranks, every rank must call it, and not only rank 0. If the others are "
-                    "only late, put a barrier before it."
-                )
-            time.sleep(0.005)
+        store, key = default_store(), f"embank/{self._name}/arrivals"
+        if not self._ranks.is_first:
+            store.add(key, 1)
+            return
+        earlier, deadline = self._meetings * (self._ranks.size - 1), time.monotonic() + timeout + _GRACE_S
+        with awaiting_other_ranks(call, timeout):
+            while (is_alone := store.add(key, 0) <= earlier) and time.monotonic() < deadline:
+                time.sleep(0.005)
+        if is_alone:
+            raise RuntimeError(
+                f"no other rank has come to {call} within {timeout + _GRACE_S:g} s. In a job of several "
+                "ranks, every rank must call it, and not only rank 0. If the others are only late, put a "
+                "barrier before it."
+            )
         self._meetings += 1
 
 
