@@ -35,6 +35,11 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A table's own rate hid a scheduler on the dense optimizer](torch/own-rate-hides-a-scheduler.md)
 - [A table that `dense=` held and another optimizer trained never moved](torch/wrapped-optimizer-drops-anothers-rows.md)
 - [The step after one that raised was unscaled twice](torch/step-after-an-error-is-unscaled-twice.md)
+- [`total += loss` kept every step's rows](torch/kept-loss-keeps-the-rows.md)
+- [A table in a reentrant checkpoint ended DDP's second step](torch/reentrant-checkpoint-under-ddp.md)
+- [A table in two DDP wrappers let the ranks' weights part](torch/table-in-two-ddp-wrappers.md)
+- [A scheduler inside `Join` hung the second epoch](torch/scheduler-under-join.md)
+- [A copy of a state dict on several hosts lacked held gradients](torch/copy-lacks-held-gradients.md)
 - [A row under a lease decayed twice for one step if hosts prefetched differently](torch/uneven-prefetch-decays-twice.md)
 - [`weight_decay` on a table's own group was ignored](torch/weight-decay-on-a-tables-group.md)
 

@@ -1,6 +1,7 @@
 """A loop sees through `prefetch` what it would see of the loader itself."""
 
 import gc
+from itertools import islice
 from types import SimpleNamespace
 from weakref import ref
 
@@ -78,3 +79,8 @@ def test_an_unfinished_pass_does_not_keep_another_loops_batches(model):
         optimizer.step()
     gc.collect()
     assert sum(it() is not None for it in batches) < 30
+
+
+def test_a_stream_goes_on_where_the_last_loop_stopped(model):
+    batches = embank.torch.prefetch((torch.tensor([it]) for it in range(9)), model)
+    assert [it.item() for _ in range(3) for it in islice(batches, 3)] == [*range(9)]

@@ -8,4 +8,4 @@
 
 **What it cost.** None.
 
-**The test.** The last of `tests/pytorch/test_prefetch_as_the_loader.py`.
+**The test.** The fourth of `tests/pytorch/test_prefetch_as_the_loader.py`.

@@ -4,7 +4,7 @@
 
 **The cause.** The wrapper was a generator, which any exception ends, with the batches that it had taken.
 
-**The fix.** It is an iterator object. It reads no further after a loader's exception, and raises that in its place. Any other exception leaves its queue whole.
+**The fix.** It is an iterator object. It reads no further after a loader's exception, and raises that in its place. Any other exception leaves its queue whole. A second loop over a generator goes on with that queue, where it used to lose two batches.
 
 **What it cost.** None.
 

@@ -7,7 +7,8 @@ each of them would cost more than their arithmetic (see `journal/design/pytorch-
 from __future__ import annotations
 
 from collections import OrderedDict
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
+from functools import partial
 from typing import Any
 
 import torch
@@ -17,19 +18,19 @@ from embank.torch._ddp import SIGNAL_SCALE
 from embank.torch._gradient import Rows, Sparse, largest_of, not_differentiable
 from embank.torch._kernels import Wanted as Wanted
 from embank.torch._kernels import kernels_for
-from embank.torch._tracing import profiled, refuse_compiled_autograd, unless_unused
+from embank.torch._tracing import after_backward, profiled, refuse_compiled_autograd, unless_unused
 from embank.torch._trainer import note_gradient
 
 
-def attach(wanted: Sequence[Wanted], calls: object, device: Any) -> Sequence[Tensor]:
-    """The outputs on ``device``, in the autograd graph. That keeps the ``calls`` alive."""
+def attach(wanted: Sequence[Wanted], calls: Sequence[object], device: Any) -> Sequence[Tensor]:
+    """The outputs on ``device``, in the autograd graph. That keeps each one's call until backward."""
     with profiled("embank::lookup"):
         if not torch.is_grad_enabled():
             return kernels_for(wanted, device).forward()
         inputs = [it.bank.weight() for it in wanted]
         if any(it.bank.signal is not None for it in wanted):
             inputs += [it.bank.signal if it.bank.weight().requires_grad else None for it in wanted]
-        return _Lookup.apply((wanted, calls, kernels_for(wanted, device)), *inputs)  # type: ignore[no-any-return]
+        return _Lookup.apply(_Node(wanted, calls, device), *inputs)  # type: ignore[no-any-return]
 
 
 def new_gradient(source: Sparse) -> Rows:
@@ -37,13 +38,32 @@ def new_gradient(source: Sparse) -> Rows:
     return Rows.of(source, source.bank.shape, weight.dtype, weight.device)
 
 
+class _Node:
+    """What the backward passes need. Each module that shares it may have one of its own."""
+
+    def __init__(self, wanted: Sequence[Wanted], calls: Sequence[object], device: Any) -> None:
+        self.wanted, self._calls, self._device = wanted, calls, device
+        self.kernels = kernels_for(self.wanted, device)
+
+    def release(self, passed: Collection[int], needs: Sequence[bool]) -> _Node | None:
+        """After a pass that frees the graph, which a kept loss outlives. Returns what is still needed."""
+        if len(passed) == len(self.wanted):
+            return None
+        self._calls = [None if at in passed or not needs[at] else it for at, it in enumerate(self._calls)]
+        if not any(self._calls):
+            return None
+        self.wanted = [it._replace(rows=it.rows[:0].copy()) for it in self.wanted]
+        self.kernels = kernels_for(self.wanted, self._device)
+        return self
+
+
 class _Lookup(torch.autograd.Function):
     """Its inputs are the weights, and then their signals for DDP, if they have any."""
 
     @staticmethod
-    def forward(ctx: Any, node: tuple[Sequence[Wanted], object, Any], *_inputs: Any) -> tuple[Tensor, ...]:
+    def forward(ctx: Any, node: _Node, *_inputs: Any) -> tuple[Tensor, ...]:
         # It saves no tensor, since each module that shares it may have a backward pass of its own.
-        ctx.node, outputs = node, node[2].forward()
+        ctx.node, outputs = node, node.kernels.forward()
         ctx.set_materialize_grads(False)
         if len(outputs) > 1 and not all(is_trained := ctx.needs_input_grad[1 : 1 + len(outputs)]):
             ctx.mark_non_differentiable(*(it for it, has in zip(outputs, is_trained, strict=True) if not has))
@@ -53,7 +73,13 @@ class _Lookup(torch.autograd.Function):
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def backward(ctx: Any, *gradients: Tensor | None) -> tuple[Tensor | None, ...]:
         refuse_compiled_autograd()
-        (wanted, _, kernels), needs = ctx.node, ctx.needs_input_grad
+        if (node := ctx.node) is None:
+            if all(it is None for it in gradients):
+                return (None,) * len(ctx.needs_input_grad)
+            raise RuntimeError(
+                "Trying to backward through the graph a second time. Give the first retain_graph=True."
+            )
+        wanted, kernels, needs = node.wanted, node.kernels, ctx.needs_input_grad
         by_place = enumerate(gradients * (len(wanted) // len(gradients)))  # A collection has one output.
         given = {place: it for place, it in by_place if it is not None and needs[1 + place]}
         results: list[Tensor | None] = [None] * len(needs)
@@ -70,6 +96,10 @@ class _Lookup(torch.autograd.Function):
             if len(needs) > 1 + len(wanted):
                 for place, signal in zip(given, _signals(sums, largest), strict=True):
                     results[1 + len(wanted) + place] = signal if needs[1 + len(wanted) + place] else None
+        if not torch._C._autograd._get_current_graph_task_keep_graph():
+            # A checkpoint may yet repeat the calls in this pass.
+            after_backward(partial(id, node._calls))
+            ctx.node = node.release(given, needs[1:])
         return tuple(results)
 
 

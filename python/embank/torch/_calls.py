@@ -9,6 +9,8 @@ from functools import partial
 from typing import TYPE_CHECKING, Any
 from weakref import ref
 
+import torch
+
 from embank import _packed
 from embank.torch import _device
 from embank.torch._autograd import Wanted, attach
@@ -45,14 +47,15 @@ class Watch:
         """It takes the place of any that `owner` has on this thread. ``groups`` has the expected calls."""
         self._modules, self.groups, self._only_training = modules, groups, only_training
         self._watchers, self._owner = WATCHERS.by_id, id(owner)
-        self._last_step = Trainer.steps + _STEPS_WATCHED
+        self._last_step, self._with_grad = Trainer.steps + _STEPS_WATCHED, torch.is_grad_enabled()
         self.calls: list[Request] = []
         self.in_train_mode: set[TableModule] = set()
         """The modules that were so at the first of the calls."""
         self._watchers[self._owner] = self
 
-    def note(self, request: Request, training: bool) -> None:
-        if Trainer.steps > self._last_step:
+    def note(self, request: Request, training: bool, with_grad: bool) -> None:
+        # A reentrant checkpoint's call must stay out of the others' node, or DDP would hear of it twice.
+        if Trainer.steps > self._last_step or (self._with_grad and not with_grad):
             return
         if request[0]._key in self._modules and (training or not self._only_training):
             if not self.calls:

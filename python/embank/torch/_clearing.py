@@ -67,7 +67,9 @@ class Clearing:
     def _follow(self) -> None:
         witness, self._witness = self._witness, None
         weights = [it for it in self._with_gradients() if it.grad.source in self._left] if self._left else []
-        self._at_step = {it: self._at_step[it] for it in weights if it in self._at_step}
+        self._at_step = {
+            it: self._at_step[it] for it in weights if it in self._at_step and it.grad.source.has_rows
+        }
         if self._steps() > self._step:
             self._at_step = {it: _copy(it.grad) for it in weights}
         elif weights and witness and self._were_cleared(*witness):

@@ -215,6 +215,8 @@ def revert(model: M) -> M:
                 f"the module of {module._table_names} was not made by convert, or is tied to one outside "
                 "this model. Use Client.export or table.read(ids) for its rows."
             )
+    for module in modules:
+        module._banks[0].refuse_stale_copy()
     found = {bank: bank.read() for bank in dict.fromkeys(it._banks[0] for it in modules)}
     if (names := [it.names[0] for it, (_, is_beyond) in found.items() if is_beyond]) and not is_accepting():
         raise RowsMismatch(

@@ -11,7 +11,7 @@ import copy
 from collections.abc import Iterable
 from functools import partial
 from typing import Any
-from weakref import WeakSet
+from weakref import WeakSet, ref
 
 import torch
 import torch.distributed as dist
@@ -65,6 +65,7 @@ def _on_wrapping(parallel: Any, name: str, model: nn.Module | None) -> None:
         if weight.requires_grad and not has_objections:
             signal = nn.Parameter(torch.zeros(1, dtype=torch.float32, device=weight.device))
             bank.signal = signals[f"embank_signal_{number}"] = signal
+            reducer.signalled.append(ref(bank))
         for module in bank.modules:
             module._follow_weights()
 
@@ -103,6 +104,12 @@ def _after_forward(parallel: Any, _args: Any, output: Any) -> None:
         )
     banks, is_synchronised = parallel._embank_banks, parallel.require_backward_grad_sync
     reducer = REDUCERS.get(parallel)
+    for found in reducer.signalled if reducer and torch.is_grad_enabled() else ():
+        if (bank := found()) and bank.reducer is not reducer:
+            raise WeightError(
+                f"a later DistributedDataParallel has wrapped the tables {bank.names} too, and a table can "
+                "train in only one. Wrap one module that holds all its users."
+            )
     for trainer in {it.trainer for it in banks if it.trainer}:  # This rank may have used no table.
         trainer.clearing.before_forward()
 

@@ -91,6 +91,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
     # GradScaler then calls step() after an overflow too, which lets it drop the bad gradients
     # even in a loop that relies on model.zero_grad().
     _step_supports_amp_scaling = True
+    _has_been_in_join = False
 
     def __init__(
         self,
@@ -308,6 +309,9 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 "the rows' gradients are always divided by the number of all ranks, so they cannot follow "
                 "divide_by_initial_world_size=False. Leave that option out."
             )
+        if self._has_been_in_join:
+            self._refuse_parted_schedules()
+        self._has_been_in_join = True
         before_step = partial(self._rows_state.before_push, [])
         return EmptySteps(self._membership, self._trainer.exchange, before_step, self._trainer.may_object)
 
@@ -367,6 +371,18 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         for module in self._table_modules:
             module._follow_fsdp()
             vars(module).pop("_followed_through", None)  # Until now any one rank may have loaded its padding.
+
+    def _refuse_parted_schedules(self) -> None:
+        """A shard would refuse only one host's step, and leave the others waiting."""
+        own = {it["table"]: float(it["lr"]) for it in self._rate_groups() if "initial_lr" in it}
+        first: dict[str, float] = {}
+        for name, rate in (it for rates in self._ranks.gather(own) for it in rates.items()):
+            if first.setdefault(name, rate) != rate:
+                raise WeightError(
+                    f"the ranks' rates for the table {name!r} have parted, to {first[name]:g} and {rate:g}, "
+                    "as when one runs out of data under Join and misses steps of its scheduler. Step that "
+                    "once an epoch, or make up the missed steps after Join."
+                )
 
     def _unheld(self) -> list[Any]:
         """The tables' weights that no dense optimizer is known to hold."""

@@ -6,6 +6,7 @@ import sys
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
+from inspect import isfunction
 from itertools import repeat
 from typing import Any, Generic, TypeVar
 
@@ -111,7 +112,12 @@ class Prefetching(Generic[T]):
         self.loader, self._prefetcher = loader, prefetcher
 
     def __iter__(self) -> Iterator[T]:
-        return self._prefetcher.iterate(map(next, repeat(iter(self.loader))), self.loader)
+        batches = iter(self.loader)
+        epoch = self._prefetcher.iterate(map(next, repeat(batches)), self.loader)
+        # The next loop over a stream goes on where this one stops. An `__iter__` in Python may rewind it.
+        if batches is self.loader and not isfunction(type(batches).__iter__):
+            epoch = vars(self).setdefault("_only_pass", epoch)
+        return epoch
 
     def __len__(self) -> int:
         return len(self.loader)  # type: ignore[arg-type]
@@ -231,11 +237,6 @@ class _Epoch(Generic[T]):
         if self._ending is not None and not ahead:
             self._ending.end_of_dataloader, self._ending = True, None
         return next(self._in_use)
-
-    def close(self) -> None:
-        """Ends the pass early, as for a generator."""
-        self._in_use, self._batches, self._raised, self._ending = iter(()), iter(()), [], None
-        self._ahead.clear()
 
     def _take(self) -> None:
         outer = self._loader_at_its_end()

@@ -28,6 +28,8 @@ class Reducer:
         self._parallel = ref(parallel)
         self.roll_call: Any = None
         """Under ``Join``: the all-reduce that counts the ranks which have data for the latest pass."""
+        self.signalled: list[Any] = []
+        """Weak references to the banks whose signals it waits for."""
         REDUCERS[parallel] = self
 
     def own_hook(self) -> str | None:

@@ -163,6 +163,8 @@ def snapshot(weight: Weight) -> Tensor:
         return bank.saved.awaited.to(weight.device, weight.dtype, copy=True)
     else:
         bank.saved.before_lookup(bank)
+        if bank.is_small:
+            bank.refuse_stale_copy()
         if (rows := _rows_if_all(weight)) is not None:
             return rows
         _warn_of_size(bank)

@@ -209,7 +209,9 @@ class TableModule(nn.Module):
             is_in_place = place is self._device or place == _device.place_of(self._device)
             if made_as is form and is_in_place and output.requires_grad == has_graph:
                 return [output]
-        return attach(list(map(Wanted, self._banks, call.packs, call.rows, forms)), call, self._device)
+        return attach(
+            list(map(Wanted, self._banks, call.packs, call.rows, forms)), [call] * len(forms), self._device
+        )
 
     def _call_for(
         self, asked: Asked, training: bool, with_grad: bool, has_graph: bool, offsets: bytes | None = None
@@ -238,7 +240,7 @@ class TableModule(nn.Module):
             self._fetch(call, training)
         calls.remember(call, self.training, has_graph)
         for watch in [*WATCHERS.by_id.values()]:
-            watch.note((self, asked, offsets), training)
+            watch.note((self, asked, offsets), training, with_grad)
         return call
 
     def _fetch(self, call: Call, training: bool) -> None:

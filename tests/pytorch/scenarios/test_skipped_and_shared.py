@@ -99,3 +99,17 @@ def test_the_step_after_one_that_raised_is_unscaled_once(run):
         except embank.Unavailable:
             hook.remove()
         scaler.update()
+
+
+@pytest.mark.parametrize(("clears_all", "expected"), [(False, -101), (True, -100)])
+def test_rows_that_step_less_often_lose_only_what_was_cleared(make_table, clears_all, expected):
+    rows = embank.torch.Embedding(make_table(dim=1, optimizer=embank.Sgd(1.0), init=embank.Zeros()))
+    model = nn.ModuleList([rows, top := nn.Linear(1, 1)])
+    dense, optimizer = torch.optim.SGD(top.parameters(), LR), embank.torch.Optimizer(model)
+    for size in 1, 10, 100:
+        (size * rows(torch.tensor([0])) + top.bias).sum().backward()
+        if size != 10:
+            dense.step()
+        (model if size == 10 and clears_all else dense).zero_grad(set_to_none=False)
+    optimizer.step()
+    assert rows.eval()(torch.tensor([0])).item() == expected
