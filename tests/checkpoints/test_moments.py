@@ -35,6 +35,20 @@ def client():
         yield client
 
 
+def test_a_table_that_whole_restores_spare_follows_its_earlier_moments(
+    client: embank.Client, tmp_path: Path
+) -> None:
+    client.table("other", 2)
+    client.checkpoint(tmp_path / "other")
+    seen = []
+    for _ in range(3):
+        seen += [step(create(client)), client.checkpoint(tmp_path / "both").moments["ads"]]
+        client.restore(tmp_path / "other", overwrite=True)
+    assert all(map(step(create(client)).follows, seen))
+    client.restore(tmp_path / "both", checkpoint=1, overwrite=True)
+    assert not [step(create(client)) for _ in range(4)][-1].follows(seen[-1])
+
+
 def test_every_write_makes_a_new_moment_and_nothing_else_does(client: embank.Client) -> None:
     table = create(client)
     seen = [moment(table), step(table), step(table)]

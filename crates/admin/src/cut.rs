@@ -110,7 +110,11 @@ impl Transfers {
         }
         let states = catalog.tables.into_iter().enumerate().map(|(place, info)| {
             let stats = sums.iter().map(|server| &server[place]).sum();
-            TableState { moment: TableMoment::new(self.id, catalog.history, info.id, &stats), info, stats }
+            TableState {
+                moment: TableMoment::new(self.id, info.history_in_moments(catalog.history), info.id, &stats),
+                info,
+                stats,
+            }
         });
         Ok((states.collect(), fingerprints.into_values().collect()))
     }

@@ -71,7 +71,12 @@ impl Operator {
                 stats = TableStats { moment, origin, overwrites: 1, ..TableStats::default() };
             }
             TableState {
-                moment: TableMoment::new(status.cluster, status.history, info.id, &stats),
+                moment: TableMoment::new(
+                    status.cluster,
+                    info.history_in_moments(status.history),
+                    info.id,
+                    &stats,
+                ),
                 info,
                 stats,
             }

@@ -452,7 +452,12 @@ impl Save<'_> {
                 retention,
                 retention_counts,
                 time_ms,
-                moment: Some(TableMoment::new(self.transfers.id, self.catalog.history, id, &stats)),
+                moment: Some(TableMoment::new(
+                    self.transfers.id,
+                    table.history_in_moments(self.catalog.history),
+                    id,
+                    &stats,
+                )),
                 salt,
                 candidates: stats.candidates,
             }

@@ -160,6 +160,11 @@ impl Transfers {
                     (false, 0, old.map(TableInfo::id_in_cursors));
             }
             if loader == Loader::WholeRestore {
+                let restored = BTreeSet::from_iter(staged.tables.iter().map(|table| table.id));
+                for spared in catalog.tables.iter_mut().filter(|it| !it.loading && !restored.contains(&it.id))
+                {
+                    spared.branch_history.get_or_insert(catalog.history);
+                }
                 catalog.history = catalog.history.next();
             }
             Ok(())

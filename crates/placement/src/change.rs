@@ -422,6 +422,7 @@ mod tests {
             salt: None,
             closed_by: 0,
             cursor_id: None,
+            branch_history: None,
             heartbeats: 0,
         };
         assert!(stored(&(vec![table],)).len() <= MAX_SETTINGS_BYTES * 3 / 4);

@@ -47,6 +47,7 @@ impl Twin {
                 salt,
                 closed_by: 0,
                 cursor_id: None,
+                branch_history: None,
                 heartbeats,
             } = *table
             else {
@@ -91,6 +92,7 @@ impl Twin {
                 salt: twin.salt,
                 closed_by: 0,
                 cursor_id: None,
+                branch_history: None,
                 heartbeats: twin.heartbeats,
             })
         };

@@ -101,6 +101,9 @@ pub struct TableInfo {
     /// Above 0 in a restore's hidden table. See [`Catalog::restores`].
     #[serde(default)]
     pub heartbeats: u64,
+    /// The history that its moments go by, if only restores of other tables have begun the later ones.
+    #[serde(default)]
+    pub branch_history: Option<History>,
 }
 
 impl TableInfo {
@@ -121,6 +124,7 @@ impl TableInfo {
             salt: None,
             closed_by: 0,
             cursor_id: None,
+            branch_history: None,
             heartbeats: 0,
         }
     }
@@ -133,6 +137,11 @@ impl TableInfo {
     /// What deltas and versions call it. Unlike its id, this outlasts a restore.
     pub fn id_in_cursors(&self) -> TableId {
         self.cursor_id.unwrap_or(self.rows_id())
+    }
+
+    /// The history that its moments go by, in a cluster that is in the `present` one.
+    pub fn history_in_moments(&self, present: History) -> History {
+        self.branch_history.unwrap_or(present)
     }
 
     /// Whether an import or a restore is filling it. Its name is then followed by a space and a token, and workers

@@ -208,6 +208,7 @@ fn the_fingerprints_of_tables_keep_their_values_and_their_bytes() {
         salt: None,
         closed_by: 0,
         cursor_id: None,
+        branch_history: None,
         heartbeats: 0,
     };
     assert_eq!(info.fingerprint(), Fingerprint(3_973_549_179));

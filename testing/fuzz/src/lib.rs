@@ -75,6 +75,7 @@ pub fn catalog() -> Catalog {
         salt: None,
         closed_by: 0,
         cursor_id: None,
+        branch_history: None,
         heartbeats: 0,
     });
     Catalog { revision: 1, last_table: TableId(4), tables: tables.collect(), ..Catalog::default() }

@@ -247,6 +247,7 @@ fn first_map(plan: &Plan) -> ClusterMap {
         salt: None,
         closed_by: 0,
         cursor_id: None,
+        branch_history: None,
         heartbeats: 0,
     });
     let tables = Vec::from_iter(tables);

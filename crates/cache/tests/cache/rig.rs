@@ -144,6 +144,7 @@ impl Rig {
             salt: None,
             closed_by: 0,
             cursor_id: None,
+            branch_history: None,
             heartbeats: 0,
         };
         let catalog =

@@ -489,6 +489,7 @@ mod tests {
             salt: None,
             closed_by: 0,
             cursor_id: None,
+            branch_history: None,
             heartbeats: 0,
             ..TableInfo::new(TableId(id), name, TableSpec::new(1, Optimizer::sgd(1.0), Init::Zeros))
         };

@@ -299,6 +299,7 @@ impl ClusterMap {
         self.cold_starts = self.late_losses().map(|(start, _)| ColdStart { history, ..start }).collect();
         self.catalog.history = history;
         self.catalog.last_loss = self.catalog.history;
+        self.catalog.tables.iter_mut().for_each(|table| table.branch_history = None);
         self.catalog.revision += 1;
     }
 

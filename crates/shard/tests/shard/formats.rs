@@ -42,6 +42,7 @@ fn entries() -> Vec<LogEntry> {
         salt: None,
         closed_by: 0,
         cursor_id: None,
+        branch_history: None,
         heartbeats: 0,
     }];
     let catalog =

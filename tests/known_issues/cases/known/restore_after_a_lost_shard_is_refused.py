@@ -4,8 +4,8 @@ Symptom: four servers hold two shards, and are three quarters full, as the sizin
 are lost and replaced by empty servers of the same size, and the loss is accepted. `embank restore --overwrite` of the very
 rows that the cluster had is then refused. In the control the servers are only half full.
 
-Cause: `shortage` (crates/admin/src/room.rs) spreads the table's growth evenly over the shards, though all of it goes to
-the lost one.
+Cause: a restore needs room for a hidden twin of the table, and `--min-in-memory 1` lets none of that go to disk. Dropping
+the table first makes the room, as the error says.
 
 Right: the restore succeeds.
 """
