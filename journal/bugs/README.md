@@ -560,6 +560,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A slow store held training up](checkpoints/slow-store-holds-training-up.md)
 - [One false empty listing made a prune remove all old rows](checkpoints/empty-listing-prunes-all-rows.md)
 - [The index of an export with state had no checksum](checkpoints/parts-index-has-no-checksum.md)
+- [An import kept a dead rank's values](checkpoints/import-keeps-a-dead-ranks-values.md)
 
 ### Pruning
 

@@ -157,3 +157,19 @@ def test_a_changed_index_of_a_part_is_refused_and_one_of_0_3_is_read(client, nam
     index.write_text(json.dumps(earlier | {"format": 1}))
     client.import_table(f"{name}.copy", tmp_path)
     assert client.table(f"{name}.copy").optimizer.lr == 1.25
+
+
+@pytest.mark.parametrize("storage", ["f32", "int16"])
+def test_a_restarted_rank_may_add_its_ids_again_only_with_the_same_rows(client, name, storage):
+    info = client.table(name, 4, storage=storage).info
+
+    def import_twice(second):
+        importing = client.begin_import([info], overwrite=True)
+        for weights in WEIGHTS, second:
+            (rank := client.join_import(importing.ticket)).add(name, weights)
+            receipt = rank.flush()
+        return importing.finish([receipt])
+
+    with pytest.raises(ValueError, match="twice with different rows"):
+        import_twice(2 * WEIGHTS)
+    assert import_twice(WEIGHTS) == {name: 10}

@@ -160,6 +160,11 @@ impl Import {
                     ),
                 }));
             }
+            if stored[place].overwrites > 0 {
+                return Err(Error::Invalid(format!(
+                    "an id of {name:?} has come twice with different rows, as from a restarted process: import it anew"
+                )));
+            }
             resumed.push(ResumedTable { table: ids[place], moment: Moment(checksum), ..Default::default() });
         }
         transfers.request(ShardId(0), TransferRequest::Resume(resumed))?;

@@ -36,7 +36,7 @@ pub(crate) struct PushStats {
     pub loaded_at: LogIndex,
     retired_ttl_shortened_ms: Retired,
     retired_holds: Retired,
-    /// How many of the `updates` have set a row's values.
+    /// How many of the `updates` have set a row's values. In an unfinished import, 1 if an id has come with two rows.
     pub overwrites: u64,
     /// The shard's time when the table last went from no `max_rows` to one while it was in use, or got short leases.
     pub limited_ms: Option<u64>,

@@ -113,6 +113,14 @@ impl ShardTable {
         for (i, given) in rows.enumerate().filter(|(i, _)| done.get(*i) != Some(&true)) {
             planted!(Bug::RestoreSkipsRows if i % 8 == 7 && stamp_of(given.header).is_some(), continue);
             let (slot, is_new) = self.rows.find_or_insert(&batch.0, i, given.header.id);
+            let stored = match self.spec.storage {
+                Storage::F32 => given.floats,
+                Storage::Int16 => {
+                    floats.as_mut_bytes().copy_from_slice(given.floats);
+                    self.spec.encode(&floats, Rounding::Nearest, &mut words);
+                    words.as_bytes()
+                }
+            };
             if is_new || { given.header.version } > { self.rows.row(slot).header.version } {
                 let usage = RowUsage::of(given.header).checked().into();
                 let changed_at = match stamp_of(given.header) {
@@ -120,16 +128,14 @@ impl ShardTable {
                     Some(stamp) => position_and_age(at.index, now_ms.saturating_sub(stamp)),
                     None => at.index,
                 };
-                let stored = match self.spec.storage {
-                    Storage::F32 => given.floats,
-                    Storage::Int16 => {
-                        floats.as_mut_bytes().copy_from_slice(given.floats);
-                        self.spec.encode(&floats, Rounding::Nearest, &mut words);
-                        words.as_bytes()
-                    }
-                };
                 let header = RowHeader { changed_at, usage, ..*given.header };
                 overwrite(&mut self.rows, &mut self.versions, slot, header, stored);
+            } else if stamp_of(given.header).is_none()
+                && { self.rows.row(slot).header.version } == Version(1)
+                && self.rows.row(slot).words.as_bytes() != stored
+            {
+                // An import has sent one id with two rows. This keeps it from finishing.
+                self.push_stats.overwrites = 1;
             }
         }
         Ok(())
