@@ -10,4 +10,4 @@
 
 **Cost.** One more commit for each block of a relayed restore or an import. It was not measured.
 
-**Test.** `only_the_primary_says_that_a_block_is_loaded_even_if_it_would_add_no_row`, in `crates/checkpoint/tests/old_routes.rs`, fails without the fix. The case with real processes has not been run again.
+**Test.** `only_the_primary_says_that_a_block_is_loaded_even_if_it_would_add_no_row`, in `crates/checkpoint/tests/old_routes.rs`, fails without the fix. Since [restores go by a twin](../../design/restore-by-twin.md), every block is logged, and the extra commit has gone. Both cases with real processes pass then. In one, the backup needed 72 MiB in place of 48, or the restore is refused for lack of room.
