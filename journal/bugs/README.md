@@ -448,6 +448,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A cluster on one disk did not start once that had filled](storage/coordinator-had-no-room-to-start.md)
 - [A worker could fill the log by counting rows](storage/counting-rows-fills-the-log.md)
 - [A `degraded` shard's log filled its primary's disk](storage/degraded-primary-never-trimmed.md)
+- [The log that was kept for a dead server filled its partner's disk](storage/kept-log-fills-the-disk.md)
 - [A program that filled the disk during a removal left no room for the next](storage/disk-filled-during-a-removal.md)
 - [Writes were refused though rows could have left memory](storage/refused-though-rows-could-leave.md)
 - [A drop made no room on a disk that lost its last byte while the server was down](storage/disk-filled-while-server-was-down.md)

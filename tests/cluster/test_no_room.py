@@ -12,7 +12,7 @@ import pytest
 
 import embank
 from harness import NO_CACHE, Cluster, Load, wait_until
-from known_issues import counting_table, expect, known_issue, ones, within
+from known_issues import counting_table, ones
 
 pytestmark = pytest.mark.usefixtures("no_rows_on_disk")
 
@@ -154,7 +154,6 @@ def test_a_degraded_shard_outlives_its_primary_once_its_old_holder_is_back(
         assert set(table.read(ids[::100])[0].flat) == {11}
 
 
-@known_issue("A degraded shard's log fills its primary's disk until the dead server is forgotten")
 def test_a_degraded_shards_log_gives_way_to_writes(tmp_path: Path) -> None:
     cluster = Cluster(tmp_path, servers=2, shards=1, server_flags=["--disk-reserve", "96MiB"])
     primary, holder = cluster.servers
@@ -174,7 +173,6 @@ def test_a_degraded_shards_log_gives_way_to_writes(tmp_path: Path) -> None:
         small = cluster.new_server()
         small.args += ["--memory", "8MiB"]
         cluster.id_of(small.start())
-        dead = cluster.id_of(holder)
         holder.kill()
         wait_until(lambda: cluster.status()["shards"][0]["state"] == "degraded", "the shard is degraded")
         add(20)
@@ -182,14 +180,5 @@ def test_a_degraded_shards_log_gives_way_to_writes(tmp_path: Path) -> None:
         with (disk / "clutter").open("wb") as clutter:
             os.posix_fallocate(clutter.fileno(), 0, shutil.disk_usage(disk).free - (40 << 20))
         wait_until(lambda: "the disk is full" in primary.log.read_text(), "the disk is full")
-
-        def has_room() -> bool:
-            return "there is room again" in primary.log.read_text()
-
-        made_room = within(2, has_room)
-        assert f"embank forget {cluster.address} {dead}" in cluster.run("status")
-        cluster.run("forget", dead)
-        wait_until(has_room, "the log goes")
-        add(1)
-        assert set(table.read(ids[::100])[0].flat) == {22}
-    expect(made_room, "the primary kept its log, and refused writes")
+        add(30)
+        assert set(table.read(ids[::100])[0].flat) == {51}

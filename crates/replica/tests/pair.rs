@@ -841,6 +841,38 @@ fn a_degraded_shards_primary_keeps_its_log_on_a_low_disk_while_other_rows_may_ne
 }
 
 #[test]
+fn either_holder_of_a_degraded_shard_gives_up_its_log_once_writes_need_the_room() {
+    for (full, is_written) in [(0, true), (0, false), (1, true), (1, false)] {
+        let mut pair = Pair::new();
+        let mut map = pair.map.clone();
+        (map.shards[0].lacks_room, map.shards[0].keeps_log) = (true, true);
+        pair.obey(&map);
+        pair.make_backup_drift();
+        let began = pair.replicas[0].0.report().tip.index;
+        (0..100).for_each(|_| _ = push_hundred(&mut pair, 0).unwrap());
+        pair.replicas[full].0.set_headroom(Headroom { memory: true, disk: false });
+        pair.wait(Duration::from_secs(1));
+        if is_written {
+            assert!(refusal(push_hundred(&mut pair, 0)).is_some());
+        }
+        pair.wait(Duration::from_secs(if is_written { 1 } else { 5 }));
+        let bases = pair.replicas.each_ref().map(|it| it.0.report().base.index);
+        assert!(bases[full].0 > began.0 + 150 && bases[1 - full] <= began, "{full}: {bases:?}");
+
+        pair.replicas[full].0.set_headroom(Headroom::AMPLE);
+        map.shards[0].lacks_room = false;
+        pair.obey(&map);
+        pair.wait(Duration::from_secs(5));
+        // The backup hears of a commit with the next heartbeat.
+        while pair.replicas[0].0.report().committed != pair.replicas[1].0.report().committed {
+            pair.wait(Duration::from_millis(100));
+        }
+        let [primary, backup] = pair.replicas.each_ref().map(|it| it.0.shard().unwrap());
+        assert_eq!((primary.applied(), primary.digest()), (backup.applied(), backup.digest()), "{full}");
+    }
+}
+
+#[test]
 fn a_backup_that_is_catching_up_is_sent_no_more_rows_than_will_fit() {
     let mut pair = pair_with_rows(5000, 0, |_| {});
     pair.wait(Duration::from_secs(1));

@@ -30,7 +30,7 @@ pub struct Placement {
     /// A loss was accepted with no rows left anywhere, so the forming primary starts an empty shard.
     pub from_scratch: bool,
     /// The backup lacks room, and another server may have rows that its log carries on from. So the primary keeps that
-    /// log even on a full disk: without it, those rows could only be replaced, and a new backup would not fit them.
+    /// log until writes need its room: without it, those rows can only be replaced.
     pub keeps_log: bool,
     /// The primary of the epoch before, if the active one came by a [switch](Self::switch) and its holders are not yet
     /// known to have its first entry. Until they hear of it, that epoch goes on.

@@ -169,6 +169,15 @@ impl Follower {
         if append.has_rows {
             core.log.anchor = core.log.anchor.max(append.committed.min(core.log.tip()));
         }
+        if append.released > core.log.base() {
+            if !core.headroom.disk {
+                core.state.abandon_copy(&mut core.out);
+            }
+            // A copy that is arriving needs the log since it began.
+            if core.state.has_nothing() {
+                core.log.trim(append.released.min(core.log.saved), &mut core.out);
+            }
+        }
         if let Some(digest) = append.digest {
             core.state.expect_digest(digest);
         }

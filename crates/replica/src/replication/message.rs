@@ -73,6 +73,8 @@ pub(crate) struct Append {
     pub cut_ids: Vec<CutIds>,
     /// For a follower that does not keep up: the least memory of the primary's rows, which its own will come to. Otherwise 0.
     pub memory_bytes: u64,
+    /// A follower without rows may trim its log up to here, because writes need the room.
+    pub released: LogIndex,
 }
 
 /// The short names of the ids that belong at this `offset` of what is left of one of an [`Append`]'s records.

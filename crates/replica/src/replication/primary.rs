@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use embank_placement::{FollowerStatus, Member, Pair, Placement, RowsHeld, Waits};
+use embank_placement::{Durability, FollowerStatus, Member, Pair, Placement, RowsHeld, Waits};
 use embank_planted::planted;
 use embank_shard::LogEntry;
 use embank_store::Record;
@@ -16,6 +16,7 @@ use embank_wire::{Epoch, Full, LogIndex, Mark, Refusal, ServerId, Time};
 
 use crate::Core;
 use crate::interface::time_for;
+use crate::replication::kept_log::KeptLog;
 use crate::replication::message::Headroom;
 use crate::replication::message::Message;
 use crate::replication::progress::Progress;
@@ -50,6 +51,7 @@ pub(crate) struct Primary {
     is_backup_log_only: bool,
     /// See [`Placement::keeps_log`].
     keeps_log: bool,
+    own_log: KeptLog,
     learner: Option<Progress>,
     /// Commits and leases need the learner too. That lasts until the epoch ends.
     awaits_learner: bool,
@@ -76,6 +78,7 @@ impl Primary {
             backup,
             is_backup_log_only: false,
             keeps_log: false,
+            own_log: KeptLog::default(),
             learner: None,
             awaits_learner: false,
         }
@@ -151,11 +154,33 @@ impl Primary {
             let saved = self.awaited().map(|follower| follower.saved).fold(core.log.saved, LogIndex::min);
             planted!(Bug::NoWaitForBackup, let saved = core.log.saved);
             core.log.commit(saved);
-            // A log that no other server's rows need is not worth the writes of all shards on the disk.
-            let needs_room = self.is_backup_log_only && !self.keeps_log && !core.headroom.disk;
-            if needs_room || self.backup.as_ref().is_none_or(|backup| backup.rows != RowsHeld::Missing) {
-                core.log.anchor = core.log.committed;
+            self.release_logs(core);
+        }
+    }
+
+    /// Lets each holder trim what it no longer keeps for an absent server.
+    fn release_logs(&mut self, core: &mut Core) {
+        let Some(backup) = self.backup.as_mut().filter(|backup| backup.rows == RowsHeld::Missing) else {
+            (core.log.anchor, self.own_log) = (core.log.committed, KeptLog::default());
+            if let Some(backup) = &mut self.backup {
+                (backup.kept_log, backup.released) = Default::default();
             }
+            return;
+        };
+        self.own_log.note_disk(core.now, core.headroom.disk);
+        if self.is_backup_log_only && !self.keeps_log && !core.headroom.disk {
+            self.own_log.give_up();
+        }
+        if self.own_log.is_given_up() {
+            core.log.anchor = core.log.committed;
+        }
+        backup.kept_log.note_disk(core.now, backup.headroom.disk);
+        if backup.kept_log.is_given_up() {
+            // If we crash, the backup's log must still carry on from our disk.
+            backup.released = match core.settings.durability {
+                Durability::Memory => core.state.saved(),
+                _ => core.state.applied().unwrap_or_default(),
+            };
         }
     }
 
@@ -211,7 +236,7 @@ impl Primary {
                 .any(|it| it.lag.throttles_writes(core) && is_moving(it))
     }
 
-    /// Refuses if either holder is short of memory or disk.
+    /// Refuses if either holder is short of memory or disk. Its [kept log](KeptLog) then makes way for the next try.
     pub fn check_headroom(&self, core: &Core) -> Result<(), Refusal> {
         let backup = self.backup.iter().map(|backup| {
             let memory = backup.headroom.memory || self.is_backup_log_only;
@@ -226,6 +251,11 @@ impl Primary {
                 return Err(Refusal::Full(Full::Memory(server)));
             }
             if !disk {
+                match &self.backup {
+                    Some(backup) if backup.member.server == server => backup.kept_log.give_up(),
+                    _ if server == core.me.server => self.own_log.give_up(),
+                    _ => {}
+                }
                 return Err(Refusal::Full(Full::Disk(server)));
             }
         }

@@ -9,6 +9,7 @@ use embank_wire::{Epoch, LogIndex, Time};
 
 use crate::replication::copy::Copier;
 use crate::replication::estimate::Estimator;
+use crate::replication::kept_log::KeptLog;
 use crate::replication::lag::Lag;
 use crate::replication::log::{LogCursor, record_bytes};
 use crate::replication::message::Headroom;
@@ -53,6 +54,9 @@ pub(crate) struct Progress {
     pub lag: Lag,
     pub estimator: Estimator,
     pub cursor: LogCursor,
+    pub kept_log: KeptLog,
+    /// See [`Append::released`].
+    pub released: LogIndex,
     copier: Copier,
 }
 
@@ -94,6 +98,8 @@ impl Progress {
             lag: Lag::new(core),
             estimator: Estimator::default(),
             cursor: LogCursor::default(),
+            kept_log: KeptLog::default(),
+            released: LogIndex(0),
             copier: Copier::default(),
         }
     }
@@ -228,6 +234,7 @@ impl Progress {
                 digest,
                 cut_ids: Vec::new(),
                 memory_bytes: if self.keeps_up() { 0 } else { core.least_memory_bytes() },
+                released: self.released,
             };
             self.send(Message::Append(append), core);
         }

@@ -131,6 +131,7 @@ mod tests {
             digest: None,
             cut_ids: Vec::new(),
             memory_bytes: 0,
+            released: LogIndex(0),
         };
         let whole = PeerMessage { shard: ShardId(0), epoch: Epoch(1), message: Message::Append(append) };
         let (mut message, mut whole_bytes, mut short_bytes) = (whole.clone(), Vec::new(), Vec::new());

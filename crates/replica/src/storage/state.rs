@@ -149,6 +149,11 @@ impl AppliedState {
         }
     }
 
+    /// Whether it has no rows, and none are arriving.
+    pub fn has_nothing(&self) -> bool {
+        matches!(self.rows, Rows::Missing)
+    }
+
     pub fn shard(&self) -> Option<&Shard> {
         if let Rows::Present { shard, .. } = &self.rows { Some(shard) } else { None }
     }
