@@ -429,6 +429,8 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [`--copy-rate 0` never rebuilt a shard](cluster/copy-rate-zero-never-rebuilds.md)
 - [`drain` said "may be stopped" while the server was still needed](cluster/drain-returned-in-mid-move.md)
 - [A failover just after a slow disk was relieved stalled two shards for 35 s](cluster/failover-to-a-slow-disk.md)
+- [A trial never ended, and shards never healed](cluster/trial-never-ends.md)
+- [A sound server was taken for a slow one, and whole copies were given up](cluster/sound-server-taken-for-slow.md)
 - [`embank.local(path)` could not reopen a folder with another number of shards](cluster/local-cannot-reopen-other-shards.md)
 - [`embank.local(path)` hung on a damaged folder](cluster/local-hangs-on-a-damaged-folder.md)
 - [An operator's call waited 10 s for a paused primary](cluster/operators-call-waits-for-paused-primary.md)

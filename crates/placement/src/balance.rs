@@ -145,7 +145,11 @@ fn end_move(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) {
     {
         return map.shards[shard.0 as usize].drop_learner();
     }
-    if monitor.is_on_trial(member) && !is_awaited {
+    // No trial holds back a shard that lacks its second copy.
+    if monitor.is_on_trial(member)
+        && !is_awaited
+        && !pair.members().any(|it| monitor.last_lacked_rows(it, shard))
+    {
         return;
     }
     let placement = &mut map.shards[shard.0 as usize];
@@ -210,7 +214,7 @@ fn recall_retiring_replica(map: &mut ClusterMap, monitor: &Monitor, shard: Shard
     map.shards[shard.0 as usize].learner = retiring.map(|member| Learner::new(member, backup.server));
 }
 
-/// The move that helps most: from a backup that has no room for the rows, off a drained server,
+/// The move that helps most: from a backup that has no room for the rows or is slow, off a drained server,
 /// or from a fuller server to an emptier one.
 fn next_move(map: &ClusterMap, monitor: &Monitor) -> Option<(ShardId, Learner)> {
     let (load, space) = (Load::of(map), FreeSpace::of(map, monitor));
@@ -233,7 +237,9 @@ fn next_move(map: &ClusterMap, monitor: &Monitor) -> Option<(ShardId, Learner)> 
     };
     let rescue = map.placements().find_map(|(shard, placement)| {
         let pair = placement.active.filter(|_| placement.forming.is_none() && placement.learner.is_none())?;
-        let backup = placement.log_only_backup().filter(|_| is_ready(monitor, pair.primary, shard, pair))?;
+        let slow = pair.backup.filter(|&backup| monitor.leaves_by_learner(map, shard, backup));
+        let backup =
+            placement.log_only_backup().or(slow).filter(|_| is_ready(monitor, pair.primary, shard, pair))?;
         Some((shard, Learner::new(target_for(shard, backup, pair.primary)?, backup.server)))
     });
     if rescue.is_some() {

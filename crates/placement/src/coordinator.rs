@@ -22,6 +22,7 @@ use crate::abandoned_restores::AbandonedRestores;
 use crate::change::{self, Change};
 use crate::free_space::FreeSpace;
 use crate::intents::KnownIntents;
+use crate::lateness::Evidence;
 use crate::lineage::Relation;
 use crate::map::{ClusterMap, CoordinatorId, Incarnation, Intent, Member, Pair, Placement, ServerState};
 use crate::marks::Mark;
@@ -578,6 +579,11 @@ impl Coordinator {
     /// The same, for one server.
     pub fn standing(&self, server: ServerId) -> Option<Standing> {
         self.monitor.standing(server)
+    }
+
+    /// Why `server` was last relieved.
+    pub fn evidence(&self, server: ServerId) -> Option<Evidence> {
+        self.monitor.evidence(server)
     }
 
     /// For how long logs have waited for `server` beyond their usual waits, since this coordinator started.

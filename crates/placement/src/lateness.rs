@@ -42,13 +42,30 @@ pub(crate) struct Sample {
 
 /// What speaks against one server. Times are in failure timeouts.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Evidence {
+pub struct Evidence {
+    /// How long it has held up logs, over the last forty periods or so.
+    pub cost: f64,
     /// The recent lateness that no single partner explains.
     pub blame: f64,
     /// How many times as late its ties are as those of the rest of the cluster, both recently and in the long run.
     pub ratio: f64,
+    /// The recent waits for its own disk.
+    pub disk: MeanWaits,
+    /// Those between it and its partners.
+    pub partners: MeanWaits,
+    /// One partner's word was enough.
+    pub is_suspect: bool,
     /// Its own disk was late about as much as its partners found it to be.
     pub is_disk: bool,
+}
+
+/// A server's mean wait of one kind, beside that of the rest of the cluster.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct MeanWaits {
+    /// The mean of its ties.
+    pub own: f64,
+    /// The median of those that it has no part in, or 0 if there are none.
+    pub peers: f64,
 }
 
 /// All that has lately been timed. A *period* is one failure timeout, and all times are counted in those.
@@ -170,7 +187,39 @@ impl Lateness {
     ) -> Evidence {
         let weigh = |late| self.weigh(server, is_suspect, &is_explained, late);
         let (recent, long_run) = (weigh(|tie| tie.late), weigh(|tie| tie.long_run_late));
-        Evidence { ratio: recent.ratio.min(long_run.ratio), ..recent }
+        Evidence {
+            cost: self.servers[&server].cost,
+            ratio: recent.ratio.min(long_run.ratio),
+            disk: self.mean_waits(server, true, &is_explained),
+            partners: self.mean_waits(server, false, &is_explained),
+            is_suspect,
+            ..recent
+        }
+    }
+
+    fn mean_waits(
+        &self,
+        server: ServerId,
+        for_disk: bool,
+        is_explained: impl Fn(ServerId) -> bool,
+    ) -> MeanWaits {
+        let (mut own, mut peers) = (Vec::new(), Vec::new());
+        for (&(waiter, awaited), tie) in &self.ties {
+            if (waiter == awaited) == for_disk
+                && tie.waited > 0.0
+                && !ends(waiter, awaited).any(&is_explained)
+            {
+                let means = if waiter == server || awaited == server { &mut own } else { &mut peers };
+                // A wait that has not ended counts as one.
+                means.push(tie.waited / tie.count.max(1.0));
+            }
+        }
+        peers.sort_by(f64::total_cmp);
+        planted!(Bug::JudgesServerAlone, peers.clear());
+        MeanWaits {
+            own: own.iter().sum::<f64>() / own.len().max(1) as f64,
+            peers: peers.get(peers.len().saturating_sub(1) / 2).copied().unwrap_or(0.0),
+        }
     }
 
     fn weigh(
@@ -199,7 +248,12 @@ impl Lateness {
         let mean = blame / (partners.len() + 1) as f64;
         let peers_mean = pairs.values().sum::<f64>() / pairs.len().max(1) as f64;
         planted!(Bug::JudgesServerAlone, let peers_mean = 0.0);
-        Evidence { blame, ratio: mean / peers_mean.max(f64::EPSILON), is_disk: disk >= worst * DISK_SHARE }
+        Evidence {
+            blame,
+            ratio: mean / peers_mean.max(f64::EPSILON),
+            is_disk: disk >= worst * DISK_SHARE,
+            ..Evidence::default()
+        }
     }
 
     /// The servers whose logs have lately spent most of their time waiting for slow syncs.

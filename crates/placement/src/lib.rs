@@ -41,6 +41,7 @@ mod twins;
 pub use change::Change;
 pub use coordinator::{Coordinator, Decision};
 pub use former_rows::FormerRows;
+pub use lateness::{Evidence, MeanWaits};
 pub use lineage::{Lineage, MapVersion, Relation};
 pub use map::{
     ClusterMap, ClusterSettings, ColdStart, Contact, CoordinatorId, Durability, GivenUp, Incarnation, Intent,

@@ -24,12 +24,12 @@ use embank_rows::ShardId;
 use embank_wire::{ServerId, Time};
 
 use crate::eligibility::{self, Candidate};
-use crate::lateness::Sample;
+use crate::lateness::{Evidence, Sample};
 use crate::map::{ClusterMap, Contact, Incarnation, Member, Pair, Position, ServerEntry, ServerState};
 use crate::marks::{Mark, Marks};
 use crate::reachability::EXCUSED_TIMEOUTS;
 use crate::report::{FollowerStatus, ReplicaReport, Report, RowsHeld};
-use crate::slow_servers::{SlowServers, Standing};
+use crate::slow_servers::{Culprit, SlowServers, Standing};
 
 const MAX_RETIRED: usize = 256;
 
@@ -209,7 +209,8 @@ impl Monitor {
         self.handle_marks(&report.marks);
         let is_copying = report.replicas.iter().any(|replica| {
             let learner_is_behind = replica.learner.is_some_and(|(_, it)| it == FollowerStatus::Behind);
-            replica.rows != RowsHeld::Ready || replica.rebuild.is_some() || learner_is_behind
+            let is_rebuilt = replica.rows != RowsHeld::Ready || replica.rebuild.is_some();
+            (is_rebuilt && !map.placement(replica.shard).lacks_room) || learner_is_behind
         });
         self.note_waits(map, &report, is_copying);
         // A log that waits for room is on a full disk, which has its own rule.
@@ -536,6 +537,10 @@ impl Monitor {
         self.slow_servers.standing(self.now, server)
     }
 
+    pub fn evidence(&self, server: ServerId) -> Option<Evidence> {
+        self.slow_servers.evidence(server)
+    }
+
     pub fn held_up(&self, server: ServerId) -> Duration {
         self.slow_servers.held_up(server)
     }
@@ -543,6 +548,20 @@ impl Monitor {
     /// Whether it is so much slower than its peers that any of them is a better home for a shard.
     pub fn is_slow(&self, member: Member) -> bool {
         matches!(self.standing(member.server), Some(Standing::Relieved(..)))
+    }
+
+    /// Whether it is slow, but stays the holder of its whole copy of `shard` until a learner has another.
+    /// Only a slow disk is seen by the server itself. Any other verdict may be false.
+    pub fn leaves_by_learner(&self, map: &ClusterMap, shard: ShardId, member: Member) -> bool {
+        matches!(self.standing(member.server), Some(Standing::Relieved(Culprit::Other, _)))
+            && map.placement(shard).active.is_some_and(|pair| pair.members().any(|it| it == member))
+            && !self.last_lacked_rows(member, shard)
+    }
+
+    /// Whether its last report, however old, said that it has no rows of `shard`.
+    pub fn last_lacked_rows(&self, member: Member, shard: ShardId) -> bool {
+        let replica = self.servers.get(&member.server).and_then(|heard| heard.report.replica(shard));
+        replica.is_none_or(|it| it.rows == RowsHeld::Missing)
     }
 
     /// Whether it was slow, and has yet to show that it no longer is.

@@ -84,13 +84,18 @@ fn needs_repair(map: &ClusterMap, monitor: &Monitor, shard: ShardId, pair: Pair)
         return false;
     }
     pair.members().any(|member| !map.is_running(member) || monitor.is_unhealthy(member))
-        || pair.members().any(|member| monitor.is_slow(member))
+        || monitor.is_slow(pair.primary)
+        || pair.backup.is_some_and(|backup| is_too_slow_to_wait_for(map, monitor, shard, backup))
         || !map.is_spread(pair)
         || pair.backup.is_none_or(|backup| monitor.is_link_broken(pair.primary, backup))
         || pair.backup.is_some_and(|backup| is_unreachable_newcomer(map, monitor, shard, backup))
         || monitor
             .replica(pair.primary, shard)
             .is_some_and(|it| it.rows == RowsHeld::Missing || it.has_unreadable_rows)
+}
+
+fn is_too_slow_to_wait_for(map: &ClusterMap, monitor: &Monitor, shard: ShardId, backup: Member) -> bool {
+    monitor.is_slow(backup) && !monitor.leaves_by_learner(map, shard, backup)
 }
 
 /// Whether `backup` cannot be dialled, and is no holder. A holder has shown that its partner can reach it.
@@ -199,7 +204,7 @@ fn cheapest_pair(
             primary_slow: monitor.is_slow(primary),
             broken_links: monitor.broken_links_of(primary)
                 + backup.map_or(0, |backup| monitor.broken_links_of(backup)),
-            backup_slow: backup.is_some_and(|backup| monitor.is_slow(backup)),
+            backup_slow: backup.is_some_and(|backup| is_too_slow_to_wait_for(map, monitor, shard, backup)),
             backup_on_trial: backup
                 .is_some_and(|it| monitor.is_on_trial(it) && !current.members().any(|held| held == it)),
             backup_needs,

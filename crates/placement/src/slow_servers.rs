@@ -1,7 +1,8 @@
 //! Finds the servers that work, but so much worse than their peers that they hold up training.
 //!
 //! Every step waits for every shard, so one bad disk, link or processor sets the pace of a whole job. The odd one out
-//! is [relieved](crate::repair) like a server that has failed, except that it keeps what has nowhere else to go. After
+//! is [relieved](crate::repair) like a server that has failed, except that it keeps what has nowhere else to go.
+//! Unless its disk is to blame the verdict may be false, so a whole copy then stays until a learner can replace it. After
 //! a back-off it is tried as a learner, for which no commit waits. A restart clears its record.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +22,9 @@ const RELAPSE_COST: f64 = 1.0;
 const LEAST_BLAME: f64 = 1.0;
 /// And it must be so many times as late as the rest of the cluster.
 const ODD_RATIO: f64 = 6.0;
+/// Lateness is what is left beyond a threshold, so one that is just over it has an endless ratio to peers that are just
+/// under. So its whole waits must also be this many times theirs.
+const WAIT_RATIO: f64 = 3.0;
 /// The first back-off, how it grows with each relapse, and the longest.
 const FIRST_BACK_OFF: u32 = 30;
 const BACK_OFF_GROWTH: u32 = 4;
@@ -77,6 +81,7 @@ pub(crate) struct SlowServers {
 struct Record {
     back_off: Duration,
     stage: Stage,
+    evidence: Evidence,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -130,7 +135,7 @@ impl SlowServers {
             let others = self.records.iter().filter(|&(&other, it)| other != server && it.is_out()).count();
             planted!(Bug::RelievesAnyNumber, let others = 0);
             if others < most_relieved(servers) {
-                self.relieve(now, server, culprit);
+                self.relieve(now, server, culprit, evidence);
             } else {
                 self.kept.insert(server, (culprit, named_until));
             }
@@ -146,6 +151,10 @@ impl SlowServers {
             Some(Stage::OnTrial { .. }) => Some(Standing::OnTrial),
             Some(Stage::Trusted { .. }) | None => self.kept.get(&server).map(|it| Standing::Kept(it.0)),
         }
+    }
+
+    pub fn evidence(&self, server: ServerId) -> Option<Evidence> {
+        self.records.get(&server).map(|record| record.evidence)
     }
 
     pub fn held_up(&self, server: ServerId) -> Duration {
@@ -169,19 +178,23 @@ impl SlowServers {
         let weigh = |server| (server, self.lateness.evidence(server, is_suspect(server), is_relieved));
         let (server, evidence) =
             costly.map(|(server, _)| weigh(server)).max_by(|a, b| a.1.blame.total_cmp(&b.1.blame))?;
-        (evidence.blame >= LEAST_BLAME && evidence.ratio >= ODD_RATIO).then_some((server, evidence))
+        // A freeze is one long wait among many short ones, and barely moves their mean.
+        let stands_out = self.silent_at.contains_key(&server)
+            || [evidence.disk, evidence.partners].iter().any(|it| it.own > it.peers * WAIT_RATIO);
+        (evidence.blame >= LEAST_BLAME && evidence.ratio >= ODD_RATIO && stands_out)
+            .then_some((server, evidence))
     }
 
     fn is_on_trial(&self, server: ServerId) -> bool {
         self.records.get(&server).is_some_and(|record| matches!(record.stage, Stage::OnTrial { .. }))
     }
 
-    fn relieve(&mut self, now: Time, server: ServerId, culprit: Culprit) {
+    fn relieve(&mut self, now: Time, server: ServerId, culprit: Culprit, evidence: Evidence) {
         let grown = self.records.get(&server).map(|record| record.back_off * BACK_OFF_GROWTH);
         planted!(Bug::TrustsSlowServerAgain, let grown = None);
         let back_off = grown.unwrap_or(self.timeout * FIRST_BACK_OFF).min(self.timeout * LONGEST_BACK_OFF);
         let stage = Stage::Relieved { culprit, until: now + back_off };
-        self.records.insert(server, Record { back_off, stage });
+        self.records.insert(server, Record { back_off, stage, evidence });
     }
 
     fn advance_records(&mut self, now: Time) {

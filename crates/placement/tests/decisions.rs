@@ -28,6 +28,9 @@ struct Cluster {
     slow: BTreeSet<u32>,
     /// All waits so far for each server's disk.
     waits: BTreeMap<u32, Waits>,
+    /// How long each of a tick's two waits for a follower takes, in microseconds, if not as long as its disk.
+    link_us: BTreeMap<u32, u64>,
+    link_waits: BTreeMap<u32, Waits>,
     /// Those whose logs have waited for the disk for too long.
     stalled: BTreeSet<u32>,
     /// What is free on the disks that are not ample.
@@ -67,6 +70,8 @@ impl Cluster {
             learners: 0,
             slow: BTreeSet::new(),
             waits: BTreeMap::new(),
+            link_us: BTreeMap::new(),
+            link_waits: BTreeMap::new(),
             stalled: BTreeSet::new(),
             disk_bytes: BTreeMap::new(),
             max_replicas: BTreeMap::new(),
@@ -97,6 +102,10 @@ impl Cluster {
                 },
             };
         }
+        for (&server, us) in &self.link_us {
+            let waits = self.link_waits.entry(server).or_default();
+            (waits.count, waits.total_us) = (waits.count + 2, waits.total_us + 2 * us);
+        }
         let reports: Vec<Report> = self.servers.keys().map(|&server| self.report(server)).collect();
         reports.into_iter().for_each(|report| self.coordinator.handle_report(self.now, report));
         for server in self.servers.keys() {
@@ -119,6 +128,9 @@ impl Cluster {
             let waits_for = |it: Option<Member>| {
                 it.and_then(|it| self.waits.get(&it.server.0).copied()).unwrap_or_default()
             };
+            let over_link = |it: Option<Member>| {
+                it.and_then(|it| self.link_waits.get(&it.server.0).copied()).unwrap_or(waits_for(it))
+            };
             let has_rows = placement.log_only_backup() != Some(member(server));
             ReplicaReport {
                 rows_bytes: 0,
@@ -138,8 +150,8 @@ impl Cluster {
                 catalog: self.map().catalog.revision,
                 sync_wait: Duration::from_secs(self.slow.contains(&server).into()),
                 disk_waits: waits_for(Some(member(server))),
-                backup_waits: waits_for(placement.newest().and_then(|pair| pair.backup).filter(|_| leads)),
-                learner_waits: waits_for(placement.learner.map(|it| it.member).filter(|_| leads)),
+                backup_waits: over_link(placement.newest().and_then(|pair| pair.backup).filter(|_| leads)),
+                learner_waits: over_link(placement.learner.map(|it| it.member).filter(|_| leads)),
                 backup: leads.then_some(FollowerStatus::CaughtUp),
                 learner: placement.learner.filter(|_| leads).map(|it| {
                     (it.member, if it.is_awaited { FollowerStatus::Level } else { FollowerStatus::CaughtUp })
@@ -430,6 +442,49 @@ fn no_shard_is_copied_for_a_disk_that_is_slow_now_and_then_or_for_half_of_the_di
         (4, 0, 0),
         "it only stops leading"
     );
+    assert!(cluster.map().is_redundant());
+}
+
+#[test]
+fn the_longest_of_many_long_queues_is_not_slow() {
+    let mut cluster = Cluster::new(48, 12, 1);
+    let before = cluster.map().shards.clone();
+    cluster.link_us = (0..12).map(|server| (server, if server < 5 { 4000 } else { 33_000 })).collect();
+    cluster.link_us.insert(11, 48_000);
+    cluster.run(120);
+    assert_eq!((cluster.coordinator.slow_servers(), &cluster.map().shards), (vec![], &before));
+}
+
+#[test]
+fn a_server_with_a_slow_link_keeps_each_copy_until_a_learner_has_another() {
+    let mut cluster = Cluster::new(16, 4, 1);
+    cluster.link_us.insert(0, 48_000);
+    for _ in 0..250 {
+        let before = cluster.map().shards.clone();
+        cluster.tick();
+        for (before, after) in before.iter().zip(&cluster.map().shards) {
+            assert!(after.newest().unwrap().members().all(|it| before.members().any(|had| had == it)));
+        }
+    }
+    assert_eq!(cluster.copies_on(0), 0);
+}
+
+#[test]
+fn a_trial_does_not_hold_back_a_shard_that_has_one_copy() {
+    let mut cluster = Cluster::new(6, 3, 1);
+    cluster.slow.insert(0);
+    cluster.run(15);
+    cluster.slow.clear();
+    cluster.disk_bytes.extend([(0, 1), (3, 1)]);
+    cluster.servers.insert(3, 3);
+    while cluster.coordinator.standing(ServerId(0)) != Some(Standing::OnTrial) {
+        cluster.tick();
+    }
+    cluster.servers.remove(&2);
+    cluster.run(3);
+    assert!(cluster.map().shards.iter().all(|placement| placement.lacks_room));
+    cluster.disk_bytes.remove(&0);
+    cluster.run(5);
     assert!(cluster.map().is_redundant());
 }
 

@@ -177,9 +177,11 @@ impl MapSync {
         for (server, standing) in slow {
             let Standing::Relieved(culprit, _) = standing else { continue };
             if !before.contains(&server) {
+                let evidence = self.coordinator.placement.lock().evidence(server).unwrap_or_default();
                 tracing::warn!(
                     server = server.0,
                     ?culprit,
+                    ?evidence,
                     "a server is much slower than its peers, and gives up its shards"
                 );
             }
