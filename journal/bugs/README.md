@@ -209,6 +209,8 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [With `ZeroRedundancyOptimizer`, no optimizer state was saved](torch/zero-optimizer-state-not-saved.md)
 - [A job exited with 0 though its background save had failed](torch/failed-background-save-exited-with-0.md)
 - [An exit cut a background save short](torch/exit-cut-a-background-save-short.md)
+- [A finished background save kept the process group's store](torch/save-kept-the-groups-store.md)
+- [A background save delayed the last flush](torch/save-delayed-the-last-flush.md)
 - [A finished background save raised on other ranks](torch/finished-save-raised-on-other-ranks.md)
 - [Under Adam, a job that resumes from a save trains the rows at a third to a sixth of the rate](torch/adam-forgets-its-step-at-a-restore.md)
 - [Under row-wise Adagrad, an original script that shards a table by columns cannot load `rows.exporting()`'s files](torch/export-does-not-load-by-columns.md)
@@ -294,6 +296,9 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A second notice of pre-emption ended the close](jobs/second-notice-ended-the-close.md)
 - [An exit beside a paused agent took two timeouts](jobs/exit-beside-a-paused-agent-took-two-timeouts.md)
 - [A drain and a close succeeded after an accepted loss](jobs/drain-succeeded-after-an-accepted-loss.md)
+- [A signal's handler took the place of a loss](jobs/signal-took-the-place-of-a-loss.md)
+- [Dropping another table silenced a job's close](jobs/dropping-another-table-silenced-the-close.md)
+- [A job ended well after its table alone was restored](jobs/job-ended-well-after-its-table-was-restored.md)
 - [A loss just before a close paged nobody](jobs/loss-before-a-close-paged-nobody.md)
 - [Copies from before a job were served after it](jobs/copies-outlived-a-job.md)
 - [`reopen` changed the bits without being counted](jobs/reopen-changed-the-bits-uncounted.md)

@@ -29,8 +29,13 @@ class Background:
         return not all(future.done() for future in list(self._untold))
 
     def wait(self) -> None:
-        for future in list(self._untold):
-            future.exception()
+        """An exit that a signal's handler asks for meanwhile waits too."""
+        try:
+            for future in list(self._untold):
+                future.exception()
+        except SystemExit:
+            self.wait()
+            raise
 
     def raise_failure(self) -> None:
         """Raise the latest of them, once. The log has them all."""

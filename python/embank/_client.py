@@ -460,7 +460,7 @@ class Client:
         self._restores.note(restored.tables, identity)
         for job in self._jobs.values() if tables is None else ():
             job._step.is_undone_on_purpose = True
-        self._replacements.update(list(restored.tables))
+        self._note_replaced(list(restored.tables))
         return restored
 
     def export(
@@ -567,7 +567,7 @@ class Client:
                 (optimizer, init, storage, overwrite),
             )
             rows = self._transfers(progress).import_files(name, os.fspath(source), choice, settings)
-            self._replacements[name] += 1
+            self._note_replaced([name])
             return rows
         weights = as_weights(source)
         if optimizer is None:
@@ -577,7 +577,7 @@ class Client:
             importing.add(name, weights, ids=ids, state=state)
             receipt = importing.flush()
         rows = importing.finish([receipt])[name]
-        self._replacements[name] += 1
+        self._note_replaced([name])
         return rows
 
     # `out`, here and in `read_many`, is off by default: see `Table.lookup` in _table.py.
@@ -665,6 +665,10 @@ class Client:
 
     def __repr__(self) -> str:
         return f"Client({self._address!r})"
+
+    def _note_replaced(self, names: list[str]) -> None:
+        self._replacements.update(names)
+        self._connect().note_replaced(names)
 
     def _prepare(self, tables: Iterable[Table], make: Callable[[], _native.Updates]) -> _native.Updates:
         """Return the updates of these `tables` that `make` returns, having noted that they are trained."""

@@ -70,6 +70,14 @@ class Connection:
         """Flush and disconnect. `cause` is the exception, if any, that ends the client's use."""
         if self.native.is_forked():
             return
+        try:
+            self._close(cause)
+        except SystemExit:  # From a signal's handler.
+            self._background.raise_failure()
+            raise
+        self._background.raise_failure()
+
+    def _close(self, cause: BaseException | None) -> None:
         timeout = _SECONDS_AFTER_CTRL_C if isinstance(cause, KeyboardInterrupt) else math.inf
         try:
             self.await_background(cause)
@@ -82,7 +90,6 @@ class Connection:
                 with self._closing:
                     if self.native.is_closed() and not (self._is_closing or self._is_released):
                         self._release()
-        self._background.raise_failure()
 
     def await_background(self, cause: BaseException | None) -> None:
         """Let the saves that are under way end, unless the `cause` of the close is Ctrl-C."""
@@ -90,9 +97,14 @@ class Connection:
             return
         with ExitStack() as stack:
             stack.callback(self._background.wait)
-            # After a notice of pre-emption there may be time to deliver the updates, but not for the save.
+            stack.callback(self.deliver_before_background)
             for step in list(self.open_steps) if cause else ():
                 stack.callback(self.close_job, step, cause)
+
+    def deliver_before_background(self) -> None:
+        """After a notice of pre-emption there may be time to deliver the updates, but not for a save."""
+        if not self.is_closed and self._background.is_busy():
+            self.native.deliver()
 
     def close_job(self, step: OpenStep, cause: BaseException | None) -> None:
         """Leave the job that `step` is of, and flush."""
@@ -194,6 +206,13 @@ def _before_exit_handlers() -> None:
             _start_last_thread()
 
 
+def _before_joining_threads() -> None:
+    """Python waits for the thread of a background save before it runs any exit handler."""
+    for connection in list(_open_connections):
+        with suppress(SystemExit):  # The program is ending as it is.
+            connection.deliver_before_background()
+
+
 def _set_exit_status() -> None:
     # Exceptions are ignored this late, and `os._exit` would skip other libraries' clean-up and leave open
     # files unwritten. But Python documents that a standard stream's failed last flush sets the status.
@@ -204,6 +223,7 @@ def _set_exit_status() -> None:
 # Registered before any connection's function, so it runs after them all.
 _AfterExitHandlers()
 with suppress(RuntimeError):  # The interpreter is shutting down.
+    threading._register_atexit(_before_joining_threads)  # type: ignore[attr-defined]
     threading._register_atexit(_before_exit_handlers)  # type: ignore[attr-defined]
 
 

@@ -136,7 +136,8 @@ class Job:
             ValueError: Gradients were given to `update` since the last `step`.
             Unavailable: A shard, host or trainer, which it names, did not answer in time.
             JobEnded: As for `step`.
-            HistoryChanged: A restore or an accepted loss may have undone steps that were acknowledged.
+            HistoryChanged: A restore, an import or an accepted loss may have undone acknowledged steps.
+            TableDropped: Another client has dropped a table that the job trained, and no call has said so.
             UpdatesLost: Earlier updates were refused.
         """
         self._check_open()
@@ -192,8 +193,8 @@ class Job:
 
         Raises:
             UpdatesLost: The flush failed, or gradients were given to `update` since the last `step`.
-            HistoryChanged: Another's restore, or an accepted loss, may have undone the job's steps, and no
-                lookup, step or drain has raised that.
+            HistoryChanged: Another's restore or import, or an accepted loss, may have undone the job's steps
+                on a table. No lookup, step or drain has raised that, nor was that table reopened.
         """
         self._close(None)
 

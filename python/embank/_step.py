@@ -120,13 +120,16 @@ def close_and_report(
         if report:
             raise report
     except BaseException as error:
-        if report and error is not report:  # A signal handler's exception has taken its place.
+        failure = report or (cause if isinstance(cause, Error) else None)
+        if failure and not is_failure(error):  # A signal's handler would have the program end well.
+            raise failure from error
+        if report and error is not report:  # A handler's exception has taken its place.
             warn(str(report), RuntimeWarning)
         raise
     finally:
         if more := _close_steps(steps, unstepped):
             warn(str(more), RuntimeWarning)
-        report = None  # Its traceback holds this frame.
+        report = failure = None  # Its traceback holds this frame.
 
 
 def is_failure(cause: BaseException | None) -> bool:

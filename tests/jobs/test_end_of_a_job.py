@@ -1,7 +1,12 @@
 """What a job's last calls tell, and what its end leaves behind."""
 
+import ctypes
 import re
+import signal
+import sys
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from functools import partial
 from urllib.request import urlopen
 
 import pytest
@@ -69,3 +74,72 @@ def test_no_copy_from_before_a_job_is_served_after_it(connect, name):
     with declaring.result(), peer.client.job(name, [peer], trainer=1, trainers=2):
         step(table, peer)
     assert (table.lookup(IDS) == 2).all()
+
+
+@pytest.mark.parametrize("last_call", ["drain", "close", "lookup", "own restore"])
+@pytest.mark.parametrize("trainers", [1, 2])
+def test_a_job_is_told_once_that_its_table_alone_was_restored(tmp_path, name, trainers, last_call):
+    with embank.local() as operator:
+        places = [{"trainer": it, "trainers": trainers} for it in range(trainers)]
+        tables = [declare_job(embank.connect(operator.address), name, **it) for it in places]
+        operator.checkpoint(tmp_path)
+        step(*tables)
+        for table in tables:
+            table.flush()
+        for client in [it.client for it in tables] if last_call == "own restore" else [operator]:
+            client.restore(tmp_path, tables=[name], overwrite=True)
+        for table in tables:
+            if last_call == "lookup":
+                with pytest.raises(embank.TableDropped):
+                    table.lookup([10**6])
+
+        def end(table):
+            if last_call in ("drain", "close"):
+                with pytest.raises(embank.HistoryChanged):
+                    getattr(table.job, last_call)()
+
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(end, tables))
+        for table in tables:
+            table.client.close()
+
+
+def test_dropping_another_table_does_not_silence_the_close(tmp_path, name):
+    with embank.local() as operator:
+        table = declare_job(embank.connect(operator.address), name)
+        open_table(table.client, "scratch")
+        operator.checkpoint(tmp_path)
+        step(table)
+        table.flush()
+        operator.restore(tmp_path, overwrite=True)
+        with pytest.raises(embank.HistoryChanged):
+            wait_until(lambda: table.prefetch([]), "it raises")
+        table.client.drop_table("scratch")
+        with pytest.raises(embank.HistoryChanged):
+            table.client.close()
+
+
+def test_a_pending_signal_does_not_take_the_place_of_a_loss(connect, name):
+    table = open_table(connect(), name, staleness=embank.Staleness(adaptive=False))
+    table.lookup(IDS)
+    table.update(IDS, ONES)
+    connect().drop_table(name)
+    table.update([10**6], ONES[:1])
+    before = signal.signal(signal.SIGUSR1, lambda *_: sys.exit(0))
+    # No Python code runs between these, so the signal is pending when the flush fails.
+    calls = partial(ctypes.CDLL(None)["raise"], signal.SIGUSR1), partial(table.client._connect().flush)
+    try:
+        with pytest.raises(embank.UpdatesLost):
+            with suppress(SystemExit):
+                list(map(partial.__call__, calls))
+            table.client.flush()
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+
+
+def test_a_drain_tells_of_anothers_drop(connect, name):
+    step(table := declare_job(connect(), name))
+    table.flush()
+    connect().drop_table(name)
+    with pytest.raises(embank.TableDropped):
+        table.job.drain()

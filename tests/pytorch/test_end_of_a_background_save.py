@@ -6,7 +6,7 @@ import sys
 import pytest
 
 import embank
-from harness import free_port
+from harness import free_port, wait_until
 from harness.process import PATIENCE_S
 
 PROGRAM = """
@@ -82,6 +82,58 @@ with embank.connect({client.address!r}) as client:
     saving = begin(client)
     input()
     assert saving.result().id == 1
+"""
+        first, second = (start(code, tmp_path, name, rank) for rank in range(2))
+        try:
+            assert_ends_with(0, first)
+        finally:
+            assert_ends_with(0, second)
+
+
+@pytest.mark.parametrize("ending", ["with client: sys.exit(0)", "client.close()", "sys.exit(0)"])
+def test_the_cache_is_delivered_before_the_save_is_waited_for(tmp_path, name, ending):
+    with embank.local() as client:
+        table = client.table("held", 1, optimizer=embank.Sgd(1.0), staleness=embank.Staleness(adaptive=False))
+        code = f"""
+client = embank.connect({client.address!r}, cache=embank.CacheConfig(flush_interval=3600))
+begin(client, input)
+table = client.table("held")
+for _ in range(5):
+    table.update([1], table.lookup([1]) * 0 + 1)
+{ending}
+"""
+        program = start(code, tmp_path, name)
+        try:
+            wait_until(lambda: table.read([1])[1][0] == 5, "the updates have come")
+        finally:
+            assert_ends_with(0, program)
+
+
+def test_a_notice_during_the_wait_does_not_hide_the_failure(tmp_path, name):
+    code = """
+import signal, time
+signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
+with embank.local() as client:
+    waits, wait = threading.Event(), client._background.wait
+    client._background.wait = lambda: (waits.set(), wait())
+    notice = lambda: (time.sleep(0.2), os.kill(os.getpid(), signal.SIGTERM))
+    begin(client, lambda: (waits.wait(), notice(), notice(), time.sleep(1), fail()))
+"""
+    assert "no room for the save" in assert_ends_with(1, start(code, tmp_path, name))
+
+
+def test_the_groups_store_is_let_go_with_the_result(tmp_path, name):
+    with embank.local() as client:
+        code = f"""
+import weakref, embank.torch._saving as module
+class Store:
+    def __getattr__(self, name): return getattr(dist.distributed_c10d._get_default_store(), name)
+held = weakref.WeakSet()
+module.default_store = lambda: (held.add(store := Store()), store)[1]
+dist.init_process_group("gloo", "tcp://127.0.0.1:{free_port()}", rank=int(sys.argv[3]), world_size=2)
+with embank.connect({client.address!r}) as client:
+    (saving := begin(client)).result()
+    assert not held
 """
         first, second = (start(code, tmp_path, name, rank) for rank in range(2))
         try:

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use embank_cache::{CacheConfig, Control, Count, Handle, Stats};
 use embank_rows::TableId;
+use embank_wire::control::Listing;
 use embank_wire::{Cause, Claim, Generation, History, Routes, TableInfo};
 use hashbrown::HashMap;
 use parking_lot::Mutex;
@@ -20,7 +21,7 @@ use crate::host::{RunningHost, Trainer};
 use crate::session::{Answer, Counts, Departure, Operation, Session};
 use crate::side_by_side;
 
-/// How long a drain waits for a coordinator's word on the history. A job must be able to do without one.
+/// How long a drain or a close waits for a coordinator's word on a job's tables. It must be able to do without one.
 const HISTORY_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A restore may keep a table's id, but never its history.
@@ -63,6 +64,8 @@ struct OpenTable {
     past: Counts,
     /// Its generation, as it was last given or handed from one cache to another. The cache in use may have taken one since.
     claim: Claim,
+    /// Whether this client has itself put another table in its place.
+    is_replaced_on_purpose: bool,
 }
 
 impl Caches {
@@ -89,15 +92,48 @@ impl Caches {
         self.state.lock().routes.clone()
     }
 
-    /// Tells a cache the cluster's history, if a coordinator answers in a moment. One with nothing to send would hear
-    /// of a new one only in its own time.
-    pub fn refresh_history(&self, session: &dyn Session) -> Result<()> {
-        match self.control.with_timeout(HISTORY_TIMEOUT)?.routes() {
-            Ok(routes) if routes.cluster == self.routes().cluster => session
-                .call(&Operation::Control(Control::History(routes.history)), &mut [], self.timeout())
-                .map(drop),
+    /// Tells a job's cache what has become of its tables, and fails if one that the job has trained is gone.
+    /// A cache with nothing to send would not hear of that.
+    pub fn check_rows_stand(&self, job: &str, session: &dyn Session) -> Result<()> {
+        let Some(listing) = self.quick_listing()? else { return Ok(()) };
+        let tell = |control| session.call(&Operation::Control(control), &mut [], self.timeout());
+        tell(Control::History(listing.routes.history))?;
+        let state = self.state.lock();
+        let gone = Vec::from_iter(state.tables.iter().filter_map(|(&key, table)| {
+            let (_, handle) = table.job.as_ref().filter(|it| it.0 == job)?;
+            let name = &table.info.name;
+            let why = if state.is_replaced(key, &listing) {
+                Error::HistoryChanged
+            } else if listing.place_of(name).is_none() && listing.routes.revision >= state.routes.revision {
+                Cause::TableDropped { table: Some(name.clone()) }.into()
+            } else {
+                return None;
+            };
+            Some((key.0, *handle, why))
+        }));
+        drop(state);
+        let mut checked = Ok(());
+        for (table, handle, why) in gone {
+            if session.counts(Some(handle), self.timeout()).is_counted_on {
+                tell(Control::Abandon { table, successor: None, is_intended: false })?;
+                checked = Err(why);
+            }
+        }
+        checked
+    }
+
+    /// The cluster's tables, if a coordinator answers in a moment.
+    fn quick_listing(&self) -> Result<Option<Listing>> {
+        match self.control.with_timeout(HISTORY_TIMEOUT).and_then(|control| control.listing()) {
             Err(Error::Interrupted) => Err(Error::Interrupted),
-            _ => Ok(()),
+            listing => Ok(listing.ok().filter(|it| it.routes.cluster == self.routes().cluster)),
+        }
+    }
+
+    /// See [`crate::Client::note_replaced`].
+    pub fn note_replaced(&self, names: &[String]) {
+        for table in self.state.lock().tables.values_mut() {
+            table.is_replaced_on_purpose |= names.contains(&table.info.name);
         }
     }
 
@@ -121,6 +157,7 @@ impl Caches {
             job: None,
             past: Counts::default(),
             claim: Claim::None,
+            is_replaced_on_purpose: false,
         };
         let table = state.tables.entry(key).or_insert_with(|| new().into());
         if info.fingerprint() != table.info.fingerprint() {
@@ -271,28 +308,53 @@ impl Caches {
         let closed = session.call(&Operation::Close(departure), &mut [], timeout).err();
         let closed = closed.into_iter().chain(untold).reduce(worse).map_or(Ok(()), Err);
         let mut state = self.state.lock();
-        if is_open(&state) {
-            state.jobs.remove(name);
-            state.past.add(Counts { agent: None, ..session.counts(None, timeout) });
-            let (mut claims, all) = (Vec::new(), session.all_counts(timeout));
-            let rows_moved = session.counts(Some(Handle(0)), timeout).table.rows_moved;
-            for table in state.tables.values_mut() {
-                if let Some((_, handle)) = table.job.take_if(|(job, _)| job == name) {
-                    let mut counts = all.get(handle.0 as usize).cloned().unwrap_or_default();
-                    counts.table.rows_moved.clone_from(&rows_moved);
-                    table.claim = table.claim.merge(counts.claim);
-                    claims.extend(table.own.map(|own| (own, table.claim)));
-                    table.past.add(counts);
-                }
-            }
-            if let Some(own) = state.own.as_ref().filter(|_| !state.is_closed) {
-                // Another thread may have looked rows up there while the job was being declared.
-                let evict = Operation::Control(Control::Evict(claims.iter().map(|it| it.0).collect()));
-                let evicted = own.call(&evict, &mut [], timeout);
-                return closed.and(evicted).and(self.give_claims(&**own, claims));
+        if !is_open(&state) {
+            return closed;
+        }
+        state.jobs.remove(name);
+        state.past.add(Counts { agent: None, ..session.counts(None, timeout) });
+        let (mut claims, mut trained, all) = (Vec::new(), Vec::new(), session.all_counts(timeout));
+        let rows_moved = session.counts(Some(Handle(0)), timeout).table.rows_moved;
+        for (&key, table) in &mut state.tables {
+            if let Some((_, handle)) = table.job.take_if(|(job, _)| job == name) {
+                let mut counts = all.get(handle.0 as usize).cloned().unwrap_or_default();
+                counts.table.rows_moved.clone_from(&rows_moved);
+                table.claim = table.claim.merge(counts.claim);
+                claims.extend(table.own.map(|own| (own, table.claim)));
+                trained.extend(counts.is_counted_on.then_some(key));
+                table.past.add(counts);
             }
         }
-        closed
+        let handed_back = state.own.as_ref().filter(|_| !state.is_closed).map_or(Ok(()), |own| {
+            // Another thread may have looked rows up there while the job was being declared.
+            let evict = Operation::Control(Control::Evict(claims.iter().map(|it| it.0).collect()));
+            own.call(&evict, &mut [], timeout).and(self.give_claims(&**own, claims))
+        });
+        drop(state);
+        closed.and(handed_back)?;
+        if !trained.is_empty()
+            && let Some(listing) = self.quick_listing()?
+            && trained.iter().any(|&key| self.state.lock().is_replaced(key, &listing))
+        {
+            return Err(Error::HistoryChanged);
+        }
+        Ok(())
+    }
+
+    /// See [`crate::Client::deliver`]. The client's own cache goes first, since a job may wait for other hosts.
+    pub fn deliver(&self) {
+        let state = self.state.lock();
+        let mut keys = Vec::from_iter(state.tables.keys().copied());
+        keys.sort_by_key(|key| state.tables[key].job.is_some());
+        let routes = Vec::from_iter(keys.into_iter().flat_map(|key| state.all_routes(key)));
+        drop(state);
+        for (session, table) in routes {
+            let delivered =
+                session.call(&Operation::Control(Control::Deliver(table)), &mut [], self.timeout());
+            if let Err(Error::Unavailable(_) | Error::HostMissing(_) | Error::Interrupted) = delivered {
+                return;
+            }
+        }
     }
 
     /// Forgets a table in every cache, with its updates. The table that has replaced it may have the same id.
@@ -410,6 +472,14 @@ impl State {
         let table = &self.tables[&key];
         let in_job = table.job.as_ref().map(|(job, handle)| (self.jobs[job].clone(), *handle));
         self.own.clone().zip(table.own).into_iter().chain(in_job).collect()
+    }
+
+    /// Whether someone else has ended a table's history, or given its name to another. An older `listing` says no.
+    fn is_replaced(&self, key @ (id, history): TableKey, listing: &Listing) -> bool {
+        let OpenTable { info, is_replaced_on_purpose, .. } = &*self.tables[&key];
+        let now = listing.place_of(&info.name).map(|place| &listing.tables[place]);
+        let has_successor = now.is_some_and(|now| now.id != id && now.revision > info.revision);
+        !is_replaced_on_purpose && (listing.routes.history > history || has_successor)
     }
 
     fn check_free(&self, name: &str, keys: &[TableKey]) -> Result<()> {

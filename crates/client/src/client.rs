@@ -151,6 +151,16 @@ impl Client {
         self.caches.flush()
     }
 
+    /// Notes that this client has itself replaced the tables of these `names`, which its jobs then need not be told.
+    pub fn note_replaced(&self, names: &[String]) {
+        self.caches.note_replaced(names);
+    }
+
+    /// Sends all that the caches hold, as far as that can be done, and leaves any failure for a later call to report.
+    pub fn deliver(&self) {
+        self.caches.deliver();
+    }
+
     /// Frees the cache of `table` if a restore or an import has replaced it with `successor`. Unless this client has
     /// done that itself, so that it `is_intended`, the successor's next write or flush reports the updates given up.
     pub fn forget_if_superseded(&self, table: &Table, successor: &Table, is_intended: bool) -> Result<()> {

@@ -171,10 +171,10 @@ impl Job {
     /// once, and the timeout starts anew while updates are being acknowledged. If the call fails, it can be repeated.
     /// Other jobs simply flush.
     ///
-    /// It fails if the job's history is over, since what was acknowledged may then be gone.
+    /// It fails if the job's history is over or a table was replaced, since what was acknowledged may then be gone.
     pub fn drain(&self) -> Result<()> {
         self.deliver_all()?;
-        self.caches.refresh_history(&*self.session)?;
+        self.caches.check_rows_stand(&self.name, &*self.session)?;
         self.settle()
     }
 

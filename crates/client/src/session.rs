@@ -216,6 +216,8 @@ pub struct Counts {
     pub(crate) claim: Claim,
     /// The lowest that it can still take. Nor is this added up.
     pub(crate) heard: Generation,
+    /// Whether that trainer [counts on](embank_cache::Group::counts_on) the table's rows. Nor this.
+    pub(crate) is_counted_on: bool,
 }
 
 /// The process that holds a shared cache.
@@ -238,7 +240,7 @@ impl Counts {
     }
 }
 
-impl dyn Session {
+impl dyn Session + '_ {
     /// A cache that cannot be reached has no counts.
     pub(crate) fn counts(&self, table: Option<Handle>, timeout: Duration) -> Counts {
         match self.call(&Operation::Counts(table), &mut [], timeout) {

@@ -212,6 +212,20 @@ impl Client {
         detached(py, || client.flush())
     }
 
+    fn deliver(&self, py: Python<'_>) -> PyResult<()> {
+        let client = self.0.get()?;
+        closing(py, false, |_| {
+            client.deliver();
+            Ok(())
+        })
+    }
+
+    fn note_replaced(&self, py: Python<'_>, names: Vec<String>) -> PyResult<()> {
+        let client = self.0.get()?;
+        py.detach(|| client.note_replaced(&names));
+        Ok(())
+    }
+
     fn forget_if_superseded(
         &self,
         py: Python<'_>,

@@ -6,7 +6,7 @@ use embank_client::Departure;
 use embank_wire::{Cause, DeltaFault, Error, FileFault, Full};
 use pyo3::exceptions::{PyKeyboardInterrupt, PyValueError};
 use pyo3::prelude::*;
-use pyo3::types::PyDict;
+use pyo3::types::{PyDict, PyString};
 
 pub(crate) use crate::unforked::Unforked;
 
@@ -53,8 +53,16 @@ pub(crate) fn detached<T: Send>(
         // A handler's exception is never swallowed, even if it came too late to stop the call.
         (Ok(_) | Err(Error::Interrupted), Some(interruption)) => Err(interruption),
         (Err(Error::Interrupted), None) => Err(PyKeyboardInterrupt::new_err(())),
-        (Err(error), interruption) => {
+        (Err(error), mut interruption) => {
+            let is_loss = matches!(
+                error,
+                Error::UpdatesLost(_) | Error::HistoryChanged | Error::Refused(Cause::TableDropped { .. })
+            );
             let raised = to_python(py, error).unwrap_or_else(|failure| failure);
+            // A loss is told only once. Handlers that ran while it was on its way up could take its place.
+            while is_loss && let Err(late) = py.check_signals() {
+                interruption = Some(late);
+            }
             // Setting no cause would hide the exception that was being handled.
             if interruption.is_some() {
                 raised.set_cause(py, interruption);
@@ -89,7 +97,10 @@ fn to_python(py: Python<'_>, error: Error) -> PyResult<PyErr> {
         }
         Error::Interrupted | Error::Closed => "Error",
     };
-    let error = py.import("embank")?.getattr(class)?.call((message,), Some(&attributes))?;
+    // This runs no Python code, not even `__init__`, so no signal's handler can raise in the middle of it.
+    let class = py.import("embank")?.getattr(class)?;
+    let error = class.call_method1("__new__", (&class, message))?;
+    attributes.iter().try_for_each(|(name, value)| error.setattr(name.cast_into::<PyString>()?, value))?;
     // Unlike `from_value`, this chains it to any exception that is being handled, as `raise` does.
     Ok(PyErr::from_type(error.get_type(), error.unbind()))
 }

@@ -26,7 +26,9 @@ pub enum Error {
     #[error("{0}")]
     Denied(String),
     /// Open the table again, and reload whatever was trained along with it.
-    #[error("the cluster has started a new history, by a restore or an accepted loss: open the table again")]
+    #[error(
+        "the cluster has started a new history, by a restore or an accepted loss, or a job's table has been replaced: open the table again"
+    )]
     HistoryChanged,
     /// Earlier updates will never be acknowledged. The next call may succeed.
     #[error(transparent)]

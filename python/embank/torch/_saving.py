@@ -19,8 +19,8 @@ from embank.torch._ranks import Ranks, default_store
 
 T = TypeVar("T")
 
-_POLL_SECONDS = 0.5
-# The store may end with the first rank's process, which stays so long for ranks that have yet to read it.
+_POLL_SECONDS = 0.1
+# The store may end as soon as the first rank has the outcome, so that gives the others so long to read it.
 _SECONDS_FOR_OTHERS = 10
 
 
@@ -38,20 +38,20 @@ class Saving(Generic[T]):
         self._future: Future[T] = Future()
         self._background, self._asking = client._background, threading.RLock()
         self._key = f"embank/saving/{uuid.uuid4().hex}"
-        store = default_store() if dist.is_initialized() and ranks.size > 1 else None
-        self._store, others = None if ranks.is_first else store, ranks.size - 1
+        # Let go before the outcome is known, or a later process group would find the old store on its port.
+        self._store = default_store() if dist.is_initialized() and ranks.size > 1 else None
+        self._is_first = ranks.is_first
 
         def tell(result: T | None, error: BaseException | None) -> None:
             with suppress(RuntimeError):  # The other ranks may have gone, and the store with them.
-                if store is not None:
-                    store.set(self._key, pickle.dumps((result, error and ranks.portable(error))))
+                if self._store is not None:
+                    self._store.set(self._key, pickle.dumps((result, error and ranks.portable(error))))
+                    deadline = time.monotonic() + _SECONDS_FOR_OTHERS
+                    while self._store.add(f"{self._key}/heard", 0) < ranks.size - 1:
+                        if time.monotonic() > deadline:
+                            break
+                        time.sleep(_POLL_SECONDS / 10)
             self._settle(result, error)
-            deadline = time.monotonic() + _SECONDS_FOR_OTHERS
-            with suppress(RuntimeError):
-                while store is not None and time.monotonic() < deadline:
-                    if store.add(f"{self._key}/heard", 0) >= others:
-                        break
-                    time.sleep(_POLL_SECONDS / 10)
 
         def run() -> None:
             try:
@@ -66,16 +66,16 @@ class Saving(Generic[T]):
             self._background.add(self._future, what)
             threading.Thread(target=run, name="embank-save", daemon=False).start()
         self._key = ranks.from_first(self._key)
-        if self._store is not None:
-            threading.Thread(
-                target=self._listen, args=[self._store], name="embank-save", daemon=False
-            ).start()
+        if not ranks.is_first and self._store is not None:
+            threading.Thread(target=self._listen, name="embank-save", daemon=False).start()
 
     def done(self) -> bool:
         """Whether it has succeeded or failed."""
         with self._asking:
-            if not self._future.done() and self._store is not None and self._store.check([self._key]):
-                self._settle(*pickle.loads(self._store.get(self._key)))
+            if not self._is_first and self._store is not None and self._store.check([self._key]):
+                outcome = pickle.loads(self._store.get(self._key))
+                self._release_first()
+                self._settle(*outcome)
         return self._future.done()
 
     def result(self, timeout: float | None = None) -> T:
@@ -92,14 +92,20 @@ class Saving(Generic[T]):
         self._background.note_told(self._future)
         return self._future.result()
 
-    def _listen(self, store: Any) -> None:
+    def _listen(self) -> None:
         """Fetches the outcome while the store is still there, unless this rank's program ends first."""
         with suppress(RuntimeError):  # Whoever asks for the result meets that too.
             while not self.done() and threading.main_thread().is_alive():
                 time.sleep(_POLL_SECONDS)
-            store.add(f"{self._key}/heard", 1)
+            self._release_first()
+
+    def _release_first(self) -> None:
+        with self._asking, suppress(RuntimeError):  # The store may end before it has answered.
+            if self._store is not None:
+                self._store.add(f"{self._key}/heard", 1)
 
     def _settle(self, result: Any, error: BaseException | None) -> None:
+        self._store = None
         if error is None:
             self._future.set_result(result)
         else:

@@ -63,8 +63,10 @@ pub struct Group {
     fetches: Fetches,
     /// For each flush under way, the shards that are not done with it.
     unfinished: BTreeMap<Ticket, BTreeSet<ShardId>>,
-    /// Why the job's acknowledged steps may be gone, once its history is over, and the trainers that know of that.
-    undone: Option<(Error, BTreeSet<Rank>)>,
+    /// Why the job's acknowledged steps may be gone, once its history is over.
+    undone: Option<Error>,
+    /// Which trainers know of which tables that their rows are gone.
+    told_of_end: BTreeSet<(Rank, Handle)>,
     out: Orders,
     has_news: bool,
 }
@@ -105,6 +107,7 @@ impl Group {
             fetches: Fetches::default(),
             unfinished: BTreeMap::new(),
             undone: None,
+            told_of_end: BTreeSet::new(),
             out: Orders::default(),
             has_news: false,
             config,
@@ -120,17 +123,19 @@ impl Group {
     /// or an overwrite must also be polled now and then, since its turn may come with time.
     pub fn poll(&mut self, now: Time, pending: &mut PendingCall) -> Poll<Result<Outcome>> {
         let polled = self.advance(now, pending);
-        if let Some((_, told)) = &mut self.undone {
-            let is_told = match pending.call {
-                Call::Control(Control::Abandon { .. }) => true,
-                // These may be made on the way to a close, by code that can do without their tables.
-                Call::Prefetch { .. } | Call::Read(_) | Call::Control(Control::Flush(_)) => false,
-                _ => matches!(polled, Poll::Ready(Err(_))),
-            };
-            told.extend(
-                (is_told || matches!(polled, Poll::Ready(Err(Error::UpdatesLost(_)))))
-                    .then_some(pending.rank),
-            );
+        let told = match (&polled, &pending.call) {
+            (Poll::Ready(Err(Error::UpdatesLost(lost))), _) => Some(&*lost.reason),
+            // These may be made on the way to a close, by code that can do without their tables.
+            (_, Call::Prefetch { .. } | Call::Read(_) | Call::Control(Control::Flush(_))) => None,
+            (Poll::Ready(Err(error)), _) => Some(error),
+            _ => None,
+        };
+        if let Some(reason) = told {
+            let is_of_all = self.undone.as_ref() == Some(reason);
+            let is_meant =
+                |it: &Handle| is_of_all || self.tables.for_writing(*it).is_err_and(|why| why == *reason);
+            let tables = self.tables.handles().into_iter().filter(is_meant);
+            self.told_of_end.extend(tables.map(|table| (pending.rank, table)));
         }
         if polled.is_ready() {
             self.end(pending);
@@ -322,6 +327,12 @@ impl Group {
         self.generations.claim(rank, table)
     }
 
+    /// Whether updates of a table were acknowledged, and the trainer has not been told that its rows are gone.
+    pub fn counts_on(&self, rank: Rank, table: Handle) -> bool {
+        !self.told_of_end.contains(&(rank, table))
+            && self.stats(table).is_some_and(|it| it.updates_acknowledged > 0)
+    }
+
     /// The counts of every table that was ever opened.
     pub fn all_stats(&self) -> impl Iterator<Item = Stats> {
         self.tables.stats()
@@ -432,12 +443,13 @@ impl Group {
             Control::Settle => {
                 ready!(self.await_shards(rank, progress, Order::Settle));
                 self.tables.check_flushed(rank, &self.tables.handles(), earlier_reports)?;
-                if let Some((reason, _)) = &self.undone {
+                if let Some(reason) = &self.undone {
                     return Poll::Ready(Err(reason.clone()));
                 }
             }
             Control::Abandon { table, successor, is_intended } => {
                 for handle in self.tables.abandon(*table, *successor, *is_intended) {
+                    self.told_of_end.insert((rank, handle));
                     self.drop_table(handle);
                 }
             }
@@ -457,9 +469,8 @@ impl Group {
                 let tables = self.tables.handles();
                 ready!(self.await_shards(rank, progress, |ticket| Order::Flush { ticket, tables }));
                 self.tables.check_flushed(rank, &self.tables.handles(), earlier_reports)?;
-                if let Some((reason, told)) = &self.undone
-                    && !told.contains(&rank)
-                    && self.all_stats().any(|it| it.updates_acknowledged > 0)
+                if let Some(reason) = &self.undone
+                    && self.tables.handles().into_iter().any(|table| self.counts_on(rank, table))
                 {
                     return Poll::Ready(Err(reason.clone()));
                 }
@@ -497,7 +508,7 @@ impl Group {
         self.out.send(Order::EndHistory);
         tables.iter().for_each(|&table| self.abandon_fetches(table));
         if self.config.job.is_some() {
-            self.undone.get_or_insert((reason.clone(), BTreeSet::new()));
+            self.undone.get_or_insert(reason.clone());
             self.end_job_with(Time::default(), reason);
         }
         self.forget_batches(&tables);

@@ -56,6 +56,7 @@ impl Trainer {
         if let Some(table) = table {
             let group = &self.host.shared.state.lock().group;
             (counts.heard, counts.claim) = (group.heard_generation(table), group.claim(self.rank, table));
+            counts.is_counted_on = group.counts_on(self.rank, table);
             counts.table = group.stats(table).unwrap_or_default();
             counts.table.rows_moved = group.rows_moved().to_vec();
         }
@@ -68,6 +69,7 @@ impl Trainer {
             table: stats,
             heard: state.group.heard_generation(table),
             claim: state.group.claim(self.rank, table),
+            is_counted_on: state.group.counts_on(self.rank, table),
             ..common.clone()
         });
         all.collect()
