@@ -45,6 +45,20 @@ def test_the_last_checkpoint_before_each_drop_of_a_day_stays(client, tmp_path):
         assert last in left_by_a_timer(client, tmp_path)
 
 
+@pytest.mark.parametrize("way", ["import", "two imports", "restore"])
+def test_it_stays_whatever_makes_the_table_anew(client, tmp_path, way):
+    client.export("ads", tmp_path / "export")
+    client.checkpoint(tmp_path / "first")
+    for _ in range(3):
+        last = client.checkpoint(tmp_path / "timer").id
+        client.drop_table("ads")
+        if way == "restore":
+            client.restore(tmp_path / "first", tables=["ads"])
+        for _ in range({"import": 1, "two imports": 2}.get(way, 0)):
+            client.import_table("ads", tmp_path / "export", overwrite=True)
+        assert last in left_by_a_timer(client, tmp_path / "timer")
+
+
 def test_a_dropped_tables_checkpoint_stays_though_a_jobs_save_has_followed_it(client, tmp_path):
     client.checkpoint(tmp_path)
     save_ads(client, tmp_path)

@@ -53,6 +53,25 @@ def test_an_answer_that_is_no_whole_listing_is_asked_for_again(s3, client, text)
     assert [it.id for it in embank.list_checkpoints(URL)] == [1]
 
 
+@pytest.mark.parametrize("status", [200, 404])
+@pytest.mark.parametrize(("method", "ending"), [("GET", "1.json"), ("HEAD", ".rows"), ("PUT", "2.json")])
+def test_a_gateways_page_says_nothing_of_a_file(s3, client, method, ending, status):
+    client.table("dropped", 1, optimizer=embank.Sgd(1.0))
+    client.checkpoint(URL)
+    pages, asked = [(status, PAGE, {"Content-Type": "text/html", "ETag": '"page"'})], []
+
+    def answer(how, key, *_):
+        if how == method and key.endswith(ending):
+            asked.append(key)
+            return pages.pop() if pages else None
+
+    s3.answer = answer
+    client.drop_table("dropped")
+    client.checkpoint(URL)
+    embank.prune_checkpoints(URL, keep=1)
+    assert [it.id for it in embank.list_checkpoints(URL)] == [1, 2] and asked.count(asked[0]) > 1
+
+
 def test_a_page_is_not_taken_for_a_files_length(s3, client):
     client.checkpoint(URL)
     answers = [(200, PAGE, {"Content-Type": "text/html"})]

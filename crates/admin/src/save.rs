@@ -287,15 +287,11 @@ impl Transfers {
 
 /// The checkpoints that a restore would take the `needed` tables from, or else all tables, but for damaged manifests.
 ///
-/// One that cannot be read just now is an error, since it may need a hold.
+/// One that is listed and cannot be read just now is an error, since it may need a hold.
 fn readable_in_force(location: &Location, needed: Option<&Needed>) -> Result<Vec<Checkpoint>> {
     let wanted = needed.map(|needed| Vec::from_iter(needed.0.iter().map(|(name, ..)| name.as_str())));
-    let readable = Checkpoint::each_before(location, u64::MAX)?.filter(|read| {
-        !matches!(
-            read,
-            Err(Error::Refused(Cause::File { fault: FileFault::Damaged | FileFault::Missing, .. }))
-        )
-    });
+    let readable = Checkpoint::each_before(location, u64::MAX)?
+        .filter(|read| !matches!(read, Err(Error::Refused(Cause::File { fault: FileFault::Damaged, .. }))));
     let advice = "Try again, or if only that manifest stays unreadable, move it away";
     Checkpoint::in_force(readable, wanted.as_deref())
         .map_err(|error| error.reword_file_error(|why| format!("{why}. {advice}")))
@@ -352,12 +348,13 @@ impl Save<'_> {
     fn hold_unless_superseded(&self, earlier: &Earlier<'_>, new: &Checkpoint) -> Result<()> {
         let Earlier { checkpoint: earlier, is_ahead } = earlier;
         let successor = |old: &SavedTable| new.tables.iter().find(|it| it.name == old.name);
-        let is_imported = |id| self.catalog.table(id).is_some_and(|it| it.is_imported);
-        // A restore of all tables gives them new ids.
-        let is_restored = |id| new.history > earlier.history && is_imported(id);
         let replaced = BTreeSet::from_iter(earlier.tables.iter().filter_map(|old| {
-            let it = successor(old).filter(|it| it.id != old.id && !is_restored(it.id))?;
-            Some((&old.name, is_imported(it.id), it.rows < old.rows / 2))
+            let it = successor(old).filter(|it| it.id != old.id)?;
+            let is_overwritten =
+                self.catalog.table(it.id).is_some_and(|it| it.is_imported && it.first_of_line() <= old.id);
+            // A restore of all tables gives them new ids.
+            let is_restored = is_overwritten && new.history > earlier.history;
+            (!is_restored).then_some((&old.name, is_overwritten, it.rows < old.rows / 2))
         }));
         let id = earlier.id;
         let why = if is_ahead.load(Relaxed) || new.history < earlier.history {
@@ -367,7 +364,7 @@ impl Save<'_> {
             self.location.hold(id)?;
             format!("its table {:?} has been dropped, or is not the saving job's", table.name)
         } else if let Some((name, ..)) =
-            replaced.iter().find(|&&(_, is_imported, has_shrunk)| !is_imported || has_shrunk)
+            replaced.iter().find(|&&(_, is_overwritten, has_shrunk)| !is_overwritten || has_shrunk)
         {
             self.location.hold(id)?;
             format!("its table {name:?} has been replaced")

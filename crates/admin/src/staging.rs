@@ -153,6 +153,10 @@ impl Transfers {
             let layout = |table: &TableInfo| (table.spec.fixed_part(), table.shard_salt());
             for table in catalog.tables.iter_mut().filter(|table| has_token(table, &staged.token)) {
                 table.name = name_to_be(table).expect("it has a token").into();
+                table.imported_over = replaced
+                    .get(&table.name)
+                    .filter(|_| loader == Loader::Import)
+                    .map(TableInfo::first_of_line);
                 let old = replaced
                     .get(&table.name)
                     .filter(|old| loader != Loader::Import && layout(old) == layout(table));

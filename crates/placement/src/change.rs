@@ -424,6 +424,7 @@ mod tests {
             cursor_id: None,
             branch_history: None,
             heartbeats: 0,
+            imported_over: None,
         };
         assert!(stored(&(vec![table],)).len() <= MAX_SETTINGS_BYTES * 3 / 4);
     }

@@ -49,6 +49,7 @@ impl Twin {
                 cursor_id: None,
                 branch_history: None,
                 heartbeats,
+                imported_over: None,
             } = *table
             else {
                 return None;
@@ -94,6 +95,7 @@ impl Twin {
                 cursor_id: None,
                 branch_history: None,
                 heartbeats: twin.heartbeats,
+                imported_over: None,
             })
         };
         let tables = twins.into_iter().map(table).collect::<Option<Vec<_>>>()?;

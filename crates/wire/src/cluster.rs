@@ -104,6 +104,9 @@ pub struct TableInfo {
     /// The history that its moments go by, if only restores of other tables have begun the later ones.
     #[serde(default)]
     pub branch_history: Option<History>,
+    /// If an import has put it in the place of a live table: that one's [`Self::first_of_line`].
+    #[serde(default)]
+    pub imported_over: Option<TableId>,
 }
 
 impl TableInfo {
@@ -126,6 +129,7 @@ impl TableInfo {
             cursor_id: None,
             branch_history: None,
             heartbeats: 0,
+            imported_over: None,
         }
     }
 
@@ -142,6 +146,11 @@ impl TableInfo {
     /// The history that its moments go by, in a cluster that is in the `present` one.
     pub fn history_in_moments(&self, present: History) -> History {
         self.branch_history.unwrap_or(present)
+    }
+
+    /// From this table on, only imports and restores over live tables have led to it, with no drop in between.
+    pub fn first_of_line(&self) -> TableId {
+        self.imported_over.unwrap_or(self.id_in_cursors())
     }
 
     /// Whether an import or a restore is filling it. Its name is then followed by a space and a token, and workers

@@ -77,6 +77,7 @@ pub fn catalog() -> Catalog {
         cursor_id: None,
         branch_history: None,
         heartbeats: 0,
+imported_over: None,
     });
     Catalog { revision: 1, last_table: TableId(4), tables: tables.collect(), ..Catalog::default() }
 }

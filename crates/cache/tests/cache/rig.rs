@@ -146,6 +146,7 @@ impl Rig {
             cursor_id: None,
             branch_history: None,
             heartbeats: 0,
+            imported_over: None,
         };
         let catalog =
             Catalog { revision: 1, last_table: table.id, tables: vec![table.clone()], ..Catalog::default() };

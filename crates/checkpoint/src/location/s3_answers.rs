@@ -1,7 +1,8 @@
 //! Checks each answer from S3 before `object_store` reads it, since that goes by the status alone.
 //!
-//! To the library, a gateway's page with status 200 is an empty listing, or a file of the page's length. Such an answer
-//! becomes a 503 here, as does a passing error that S3 reports under another status. The library repeats those requests.
+//! To the library, a gateway's page with status 200 is an empty listing, a file or a finished write, and one with 404
+//! is a missing file. Such an answer becomes a 503 here, as does a passing error that S3 reports under another status.
+//! The library repeats those requests.
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -11,11 +12,13 @@ use object_store::client::{
 };
 use object_store::path::Path;
 use reqwest::StatusCode;
-use reqwest::header::{CONTENT_TYPE, ETAG, HeaderMap, LAST_MODIFIED};
+use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, ETAG, HeaderMap, HeaderName, LAST_MODIFIED};
 use serde::{Deserialize, Serialize};
 
 /// The codes of the errors after which a request should be repeated.
 const PASSING: [&str; 4] = ["InternalError", "RequestTimeout", "ServiceUnavailable", "SlowDown"];
+
+const NOT_FROM_S3: &str = "the answer is not S3's";
 
 /// Makes HTTP clients whose answers are checked.
 #[derive(Debug)]
@@ -36,13 +39,26 @@ impl HttpService for CheckingClient {
         let query = request.uri().query().unwrap_or_default();
         let has = |name| query.split('&').any(|pair| pair.split('=').next() == Some(name));
         let (is_listing, is_removal, is_head) = (has("list-type"), has("delete"), request.method() == "HEAD");
+        // Requests for credentials pass here too, and those are not signed.
+        let is_for_s3 =
+            request.headers().get(AUTHORIZATION).is_some_and(|it| it.as_bytes().starts_with(b"AWS4"));
+        let is_read = is_head || is_for_s3 && request.method() == "GET" && query.is_empty();
+        let is_write =
+            is_for_s3 && request.method() == "PUT" && !request.headers().contains_key("x-amz-copy-source");
         let (mut head, body) = self.0.execute(request).await?.into_parts();
         let checked = match head.status.as_u16() {
             200..300 if is_listing => listing(&body.bytes().await?),
             200..300 if is_removal => unless_passing(body.bytes().await?),
-            200..300 if is_head && !describes_file(&head.headers) => {
+            200..300 if is_read && !describes_file(&head.headers) => {
                 Err("the answer does not describe a file".into())
             }
+            200..300 if is_write => {
+                Some(body.bytes().await?).filter(Bytes::is_empty).ok_or(NOT_FROM_S3.into())
+            }
+            404 if is_head && is_page(&head.headers) && !head.headers.keys().any(is_of_a_store) => {
+                Err(NOT_FROM_S3.into())
+            }
+            404 if is_for_s3 && !is_head => if_error_of_s3(body.bytes().await?),
             400 => unless_passing(body.bytes().await?),
             _ => return Ok(HttpResponse::from_parts(head, body)),
         };
@@ -110,7 +126,20 @@ fn unless_passing(body: Bytes) -> Result<Bytes, String> {
     }
 }
 
+fn if_error_of_s3(body: Bytes) -> Result<Bytes, String> {
+    let is_error = matches!(quick_xml::de::from_reader(&*body), Ok(Document::Error(_)));
+    if is_error { Ok(body) } else { Err(NOT_FROM_S3.into()) }
+}
+
+/// An answer to HEAD has no body to go by, and some stores call theirs a page.
+fn is_of_a_store(header: &HeaderName) -> bool {
+    ["x-amz", "x-goog", "x-guploader"].iter().any(|start| header.as_str().starts_with(start))
+}
+
+fn is_page(headers: &HeaderMap) -> bool {
+    headers.get(CONTENT_TYPE).is_some_and(|it| it.as_bytes().starts_with(b"text/html"))
+}
+
 fn describes_file(headers: &HeaderMap) -> bool {
-    let is_page = headers.get(CONTENT_TYPE).is_some_and(|it| it.as_bytes().starts_with(b"text/html"));
-    !is_page && (headers.contains_key(ETAG) || headers.contains_key(LAST_MODIFIED))
+    !is_page(headers) && (headers.contains_key(ETAG) || headers.contains_key(LAST_MODIFIED))
 }

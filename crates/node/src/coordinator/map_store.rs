@@ -491,6 +491,7 @@ mod tests {
             cursor_id: None,
             branch_history: None,
             heartbeats: 0,
+            imported_over: None,
             ..TableInfo::new(TableId(id), name, TableSpec::new(1, Optimizer::sgd(1.0), Init::Zeros))
         };
         let tables = &mut map.catalog.tables;

@@ -44,6 +44,7 @@ fn entries() -> Vec<LogEntry> {
         cursor_id: None,
         branch_history: None,
         heartbeats: 0,
+        imported_over: None,
     }];
     let catalog =
         Catalog { revision: 8, history: History(9), last_table: TableId(10), tables, last_loss: History(0) };
