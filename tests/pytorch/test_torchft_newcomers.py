@@ -2,6 +2,7 @@
 
 import os
 from contextlib import nullcontext
+from datetime import timedelta
 
 import pytest
 import torch
@@ -132,3 +133,28 @@ def test_a_survivor_reads_a_weight_though_the_last_round_lacks_a_host(client, tm
     converted(client)
     with lighthouse(2) as address:
         spawn(read_after_a_loss, (client.address, address, tmp_path), 2)
+
+
+def skip_a_batch(replica, address, lighthouse, folder):
+    manager = start_replica(replica, folder, lighthouse)
+    manager._pg._timeout = timedelta(seconds=5)
+    with embank.connect(address) as client:
+        model = converted(client).append(nn.Linear(1, 100))
+        dense = torch.optim.SGD(model.parameters(), 0.1)
+        optimizer = embank.torch.Optimizer(model, dense=dense, members=manager, host_timeout=5, average=True)
+        parallel, batch = with_torchft.distribute(model, manager), 0
+        while manager.current_step() < 6:
+            optimizer.zero_grad()
+            loss_of(parallel, batch := batch + 1, replica).backward()
+            if (replica, batch) != (1, 3):
+                optimizer.step()
+        optimizer.drain()
+        torch.save(model[1].state_dict(), folder / f"result-{replica}")
+    manager.shutdown(wait=False)
+
+
+def test_a_replica_that_leaves_out_a_step_is_healed(client, tmp_path):
+    converted(client)
+    with lighthouse(2) as address:
+        spawn(skip_a_batch, (client.address, address, tmp_path), 2)
+    torch.testing.assert_close(*(torch.load(tmp_path / f"result-{it}") for it in range(2)))

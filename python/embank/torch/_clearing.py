@@ -5,11 +5,12 @@ from __future__ import annotations
 from collections.abc import Callable, Sequence
 from itertools import islice
 from typing import Any
-from weakref import WeakMethod, WeakSet
+from weakref import WeakMethod, WeakSet, ref
 
 import torch
 from torch import Tensor
 
+from embank.torch._errors import WeightError
 from embank.torch._gradient import Rows, Sparse, Stage
 from embank.torch._tracing import after_backward
 
@@ -22,6 +23,9 @@ class Clearing:
     The rows may step less often than the other weights. So what they had at any optimizer's step stays.
     """
 
+    is_told = False
+    """Whether the loop has cleared the rows itself since their step. They are then left to it."""
+
     def __init__(
         self, others: Sequence[Tensor], unheld: Callable[[], list[Any]], steps: Callable[[], int]
     ) -> None:
@@ -32,6 +36,9 @@ class Clearing:
         """A weight that had a gradient when the last pass ended, and that gradient's version."""
         self._had_values: list[Tensor] = []
         """For the smallest few then, whether they had a number that `zero_` would change."""
+        self._seen: list[tuple[Tensor, Tensor, Callable[[], Tensor | None]]] = []
+        """Those weights, with their values and gradients."""
+        self._has_dropped = False
         self._left: WeakSet[Sparse] = WeakSet()
         """The rows' gradients then."""
         self._at_step: dict[Any, Any] = {}
@@ -58,11 +65,20 @@ class Clearing:
         every = ((it, it.grad) for it in self._others if it.grad is not None)
         found = list(islice(every, _WITNESSES if self._left else 0))
         self._witness = (found[0][0], found[0][1]._version) if found else None
+        self._seen = [(it, _local(it).clone(), ref(gradient)) for it, gradient in found]
         self._had_values, self._step, self._hooks = [_has_values(it) for _, it in found], self._steps(), []
 
-    def before_step(self) -> None:
-        if self._steps() == self._step:
+    def before_step(self, has_dense: bool) -> None:
+        """Without ``dense``, the other weights may be cleared because they have had their step."""
+        if has_dense and self._steps() == self._step:
             self._follow()
+        is_assigned = (it.grad is not None and it.grad is not old() for it, _, old in self._seen)
+        if self._has_dropped and not self.is_told and any(is_assigned):
+            raise WeightError(
+                "the rows' gradient went when the other weights' were cleared, but those have since been "
+                "assigned. To keep it, begin each step with zero_grad() on embank.torch.Optimizer."
+            )
+        self._has_dropped = self.is_told = False
 
     def _follow(self) -> None:
         witness, self._witness = self._witness, None
@@ -70,9 +86,15 @@ class Clearing:
         self._at_step = {
             it: self._at_step[it] for it in weights if it in self._at_step and it.grad.source.has_rows
         }
-        if self._steps() > self._step:
+        has_stepped = self._steps() > self._step
+        is_cleared = (
+            weights and witness and not (has_stepped or self.is_told) and self._were_cleared(*witness)
+        )
+        is_moved = (not torch.equal(_local(it), old) for it, old, _ in self._seen)  # As by a step by hand.
+        if has_stepped or (is_cleared and any(is_moved)):
             self._at_step = {it: _copy(it.grad) for it in weights}
-        elif weights and witness and self._were_cleared(*witness):
+        elif is_cleared:
+            self._has_dropped = True
             for weight in weights:
                 kept = self._at_step.get(weight)
                 weight.grad = None if kept is None else _copy(kept)
@@ -93,8 +115,12 @@ def _size(weight: Tensor) -> int:
 
 def _has_values(gradient: Tensor) -> Tensor:
     """On this rank. A GPU is not waited for until the answer is needed."""
-    local: Tensor = getattr(gradient, "_local_tensor", gradient)
-    return (local._values() if local.is_sparse else local).any()
+    return _local(gradient).any()
+
+
+def _local(tensor: Tensor) -> Tensor:
+    local: Tensor = getattr(tensor, "_local_tensor", tensor).detach()
+    return local._values() if local.is_sparse else local
 
 
 def _copy(gradient: Rows) -> Tensor:

@@ -231,7 +231,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         if members and not members.commits():
             self._trainer.uncounted_steps += 1
             return None
-        self._trainer.clearing.before_step()
+        self._trainer.clearing.before_step(self.dense is not None)
         try:
             result = self._step_with_hooks(closure) if closure else self._step_with_hooks()
         except BaseException:
@@ -256,6 +256,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         if self._trainer.members:
             self._trainer.members.on_zero_grad()
         super().zero_grad(set_to_none)
+        self._trainer.clearing.is_told = True
         for bank in self._banks:
             bank.due, bank.pushed, bank.steps_missed = None, None, 0
 

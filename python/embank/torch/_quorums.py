@@ -32,6 +32,9 @@ class Quorums:
         self.is_in_step = self.is_committed = False
         self._options: object = None
         self._steps = 0
+        self._rates: tuple[Any, ...] | None = None
+        """This step's exchange of rates, once it has begun."""
+        self._allreduce, manager.allreduce = manager.allreduce, self._on_allreduce
         manager._client = _Amended(manager._client, _quorum=self._ask)
         self._start_quorum, manager.start_quorum = manager.start_quorum, self._on_start_quorum
         self._should_commit, manager.should_commit = manager.should_commit, self._on_should_commit
@@ -75,7 +78,7 @@ class Quorums:
                 it.before_quorum()
             leave_tables_out(self._manager._user_state_dicts, self._manager._load_state_dict_fns)
             self._start_quorum(*args, **options)
-            self.is_in_step, self._options = True, (args, options)
+            self.is_in_step, self._options, self._rates = True, (args, options), None
         elif (args or options) and (args, options) != self._options:
             raise RuntimeError(
                 "this step has its quorum already. To give start_quorum() options, call it before the step's "
@@ -90,8 +93,9 @@ class Quorums:
             return self.is_committed
         if followers:
             self._manager.start_quorum()
+        self._offer_rates()
         self._steps += 1
-        if error := self._compare_rates(followers):
+        if error := self._compare_rates():
             self._manager.report_error(error)
         self.is_committed = False
         try:
@@ -104,17 +108,28 @@ class Quorums:
             raise error
         return self.is_committed
 
-    def _compare_rates(self, followers: list[Members]) -> WeightError | None:
-        """A shard would refuse whichever part came later. Here the replica that has run longest is right."""
+    def _on_allreduce(self, *args: Any, **options: Any) -> Any:
+        self._offer_rates()
+        return self._allreduce(*args, **options)
+
+    def _offer_rates(self) -> None:
+        """It is each step's first collective, so it meets its like whatever a replica does afterwards."""
         manager = self._manager
-        if not followers or manager.num_participants() < 2:
-            return None
-        rates = [it.rates() for it in followers]
-        own = [self._steps, _digest(rates) >> 1]
-        everyone = torch.zeros(manager.num_participants(), 2, dtype=torch.int64, device=followers[0].device())
+        if self._rates or not (self.is_in_step and self.followers) or manager.num_participants() < 2:
+            return
+        rates, device = [it.rates() for it in self.followers], self.followers[0].device()
+        own = [self._steps + 1, _digest(rates) >> 1]
+        everyone = torch.zeros(manager.num_participants(), 2, dtype=torch.int64, device=device)
         if manager.is_participating():
             everyone[manager.participating_rank()] = torch.tensor(own)
-        manager.allreduce(everyone, reduce_op=dist.ReduceOp.SUM).wait()
+        self._rates = self._allreduce(everyone, reduce_op=dist.ReduceOp.SUM), everyone, own, rates
+
+    def _compare_rates(self) -> WeightError | None:
+        """A shard would refuse whichever part came later. Here the replica that has run longest is right."""
+        if not (self._rates and self.is_in_step):
+            return None
+        manager, (work, everyone, own, rates) = self._manager, self._rates
+        work.wait()
         if manager.errored() or not manager.is_participating():
             return None
         if max(everyone.tolist(), key=lambda it: it[0])[1] == own[1]:

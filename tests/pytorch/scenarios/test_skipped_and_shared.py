@@ -113,3 +113,37 @@ def test_rows_that_step_less_often_lose_only_what_was_cleared(make_table, clears
         (model if size == 10 and clears_all else dense).zero_grad(set_to_none=False)
     optimizer.step()
     assert rows.eval()(torch.tensor([0])).item() == expected
+
+
+@each_of("every", [1, 2])
+def test_dense_weights_that_are_stepped_by_hand(run, every):
+    model = run.start(order=None).model
+    tables = [model.users.weight, model.items.weight]
+    rows = embank.torch.Optimizer(model) if run.is_converted else torch.optim.SGD(tables, LR)
+    for step in range(1, 5):
+        run.loss().backward()
+        for weight in model.top.parameters():
+            weight.data -= LR * weight.grad
+            weight.grad = None
+        if step % every == 0:
+            rows.step()
+            if not run.is_converted:
+                rows.zero_grad()
+
+
+@each_of("rows_are", ["cleared", "left"], {"left": refused})
+def test_surgery_on_the_dense_gradients(run, rows_are):
+    model = run.start(order=None).model
+    tables = [model.users.weight, model.items.weight]
+    rows = embank.torch.Optimizer(model) if run.is_converted else torch.optim.SGD(tables, LR)
+    for _ in range(2):
+        if rows_are == "cleared":
+            rows.zero_grad()
+        found = []
+        for _ in range(2):
+            model.top.zero_grad()
+            run.loss().backward()
+            found.append([it.grad for it in model.top.parameters()])
+        for weight, one, other in zip(model.top.parameters(), *found, strict=True):
+            weight.grad = one + other
+        rows.step()
