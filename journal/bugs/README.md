@@ -316,6 +316,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A step beside another thread's flush was lost in silence when the agent died](jobs/step-during-a-flush-is-lost-in-silence.md)
 - [A timeout blamed a trainer that was itself only waiting](jobs/timeout-blames-a-waiting-trainer.md)
 - [An exact job served rows a step late once its table's bounds were loosened](jobs/looser-bounds-served-rows-a-step-late.md)
+- [In a job, lookups with no step between them, as in an evaluation, take twenty times the cache's `bytes`](jobs/lookups-in-a-job-outgrow-the-cache.md)
 
 ## Retention
 
@@ -362,6 +363,9 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A wait before a cut hid an expiry early in the cut](retention/wait-hid-an-expiry-early-in-a-cut.md)
 - [A wait after a cut hid an expiry in the cut](retention/wait-hid-an-expiry-in-a-cut.md)
 - [A silent trainer lost acknowledged updates to a roll-back of memory, and was not told](retention/writer-of-another-log-passed-for-expired.md)
+- [With a small `write_bound`, `max_rows` evicts popular rows and keeps those that were seen once](retention/popular-rows-are-evicted-first.md)
+- [A straggler of one job stops expiry and eviction in a table that this job has never opened](retention/another-jobs-straggler-stops-expiry.md)
+- [With hundreds of tables, rows outlive their `ttl` many times over, and the status names nobody](retention/many-tables-expire-late.md)
 
 ## The cluster
 
@@ -447,6 +451,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [With the settings of deploy/kubernetes as they stand, the trainers can never save](cluster/kubernetes-trainers-cannot-save.md)
 - [Servers that died long ago count as votes for a dead leader, so a failover takes 11 s instead of 1 s](cluster/dead-servers-delay-a-standby.md)
 - [After etcd is restored from a recent backup, `rewrite-map` reports success, but a standby undoes it, and failover stays off](cluster/standby-undoes-a-rewritten-map.md)
+- [Step 3 of salvage.md's "cluster around an orphan" fails for the orphans of a garbled `identity`. Small harm](cluster/orphans-cluster-fails-after-a-garbled-identity.md)
 
 ## Storage
 
@@ -491,6 +496,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A worker could make a shard impossible to copy](storage/rates-make-a-shard-impossible-to-copy.md)
 - [A tenth of a second of failing reads makes both holders of a shard throw their rows away, and the shard is lost](storage/read-hiccup-makes-both-copies-give-up.md)
 - [A server whose reads of rows on disk hang keeps its shards, so one sick drive stops training while that lasts](storage/hung-reads-of-cold-rows-stall-a-shard.md)
+- [Removing wide rows that are on disk takes a server far past its `--memory`](storage/removing-wide-cold-rows-ignores-the-budget.md)
 
 ## Checkpoints and serving
 

@@ -644,3 +644,31 @@ def test_a_stray_server_of_another_prefix_does_not_stop_a_cluster_with_no_table(
         assert "belongs to another cluster" in done.stderr
         write(ours.address, ads=1)
         assert read(ours.address, "ads") == [1]
+
+
+def test_after_a_rewrite_from_an_old_map_no_running_servers_id_is_given_out_again(tmp_path):
+    with Cluster(tmp_path / "real", servers=3, shards=1) as cluster:
+        write(cluster.address, ads=1.0)
+        (server := cluster.holders(0)[0]).kill()
+        (identity := server.data / "identity").write_bytes(b"x" * len(identity.read_bytes()))
+        server.start()
+        cluster.wait_until_redundant()
+    shutil.copytree(server.data / "orphan-0", (new := tmp_path / "new") / "shard-0")
+    for it in identity, server.data / "orphan-0/map":
+        shutil.copy(it, new)
+    address, store, empty = f"127.0.0.1:{free_port()}", tmp_path / "map", tmp_path / "empty"
+    with contextlib.ExitStack() as running:
+
+        def start(folder, *args):
+            (node := Node(folder, [*args, "--data", folder])).start()
+            running.callback(node.kill)
+
+        start(store, "coordinator", "--listen", address, "--shards", 1, "--servers", 3)
+        start(new, "server", "--coordinator", address)
+        wait_until(
+            lambda: "wrote" in run_embank("rewrite-map", address, "--without", "1,2,3").stdout,
+            "it is rewritten",
+        )
+        start(empty, "server", "--coordinator", address, "--machine", "two")
+        wait_until((empty / "identity").exists, "the new server has an id", 20)
+        assert (empty / "identity").read_bytes() != (new / "identity").read_bytes()

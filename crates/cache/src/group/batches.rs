@@ -82,7 +82,7 @@ impl Batches {
         }
         let mut share = |&(table, batch): &(&Table, &Arc<Batch>)| match mode {
             Mode::Synchronous => self.room.promise(table, batch),
-            _ => Some(self.room.take_recent(table.handle)),
+            _ => Some(self.room.take_recent(table, batch)),
         };
         let admitted = Vec::from_iter(batches.iter().filter_map(|it| Some((*it, share(it)?))));
         // Rows are read a step before they are used, unless they have to be exact at once and other hosts change them.
@@ -112,7 +112,7 @@ impl Batches {
         step: u64,
         packer: &mut Packer,
     ) -> Vec<(usize, usize)> {
-        let shares = Vec::from_iter(batches.iter().map(|it| self.room.take_recent(it.0.handle)));
+        let shares = Vec::from_iter(batches.iter().map(|it| self.room.take_recent(&it.0, &it.1)));
         let places = self.add(batches, &shares, step, None, packer);
         for &(known, section) in &places {
             self.known[known].advance(section, Stage::LookedUp, &mut self.room);
@@ -186,7 +186,7 @@ impl Batches {
     pub fn note_handover(&mut self, step: u64) {
         for known in self.known.iter_mut().filter(|it| it.step <= step) {
             for (section, (_, share)) in
-                known.pack.sections.iter().zip(&mut known.uses).filter(|it| it.1.1 != Share::Recent)
+                known.pack.sections.iter().zip(&mut known.uses).filter(|it| !it.1.1.is_recent())
             {
                 self.room.give_back(section.table, share);
             }
@@ -320,7 +320,7 @@ impl Batches {
             if !self.room.has_too_many(table) {
                 return;
             } else if let Some(section) =
-                known.pack.section_of(table).filter(|&it| known.uses[it].1 == Share::Recent)
+                known.pack.section_of(table).filter(|&it| known.uses[it].1.is_recent())
             {
                 known.advance(section, Stage::Over, &mut self.room);
             }

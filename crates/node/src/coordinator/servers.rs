@@ -211,7 +211,7 @@ async fn admit(coordinator: &Coordinator, join: &Join) -> Result<(Identity, Arc<
             ))
             .into());
         }
-        _ => Identity { cluster: map.cluster, server: coordinator.jobs.assign_server_id().await? },
+        _ => Identity { cluster: map.cluster, server: unused_server_id(coordinator).await? },
     };
     // An earlier run on a machine that lost power keeps its registration until its silence is noticed.
     let deadline = Instant::now() + map.settings.failure_timeout * (SILENCE_TIMEOUTS + 1);
@@ -276,4 +276,14 @@ fn joined(map: &ClusterMap, identity: Identity) -> Joined {
     let share_among = |servers: u32| (2 * shards).div_ceil(servers.max(2));
     let first_copies = if map.is_blank() { share_among(awaited + 1) } else { 0 };
     Joined { identity, shards, copies: share_among(others), has_peers: others > 0, first_copies }
+}
+
+/// A map that was rewritten from an old copy does not know every id that has been given out.
+async fn unused_server_id(coordinator: &Coordinator) -> Result<embank_wire::ServerId, Error> {
+    loop {
+        let server = coordinator.jobs.assign_server_id().await?;
+        if !coordinator.registrations.lock().contains_key(&server) {
+            return Ok(server);
+        }
+    }
 }

@@ -15,6 +15,7 @@ use crate::replication::primary::Primary;
 use crate::retention::service_time::ServiceTime;
 use crate::retention::watermarks::Watermarks;
 use crate::rounds::Rounds;
+use crate::rounds::holders::Holders;
 
 /// A row outlives its table's `ttl` by up to one part in this many, besides the lag of the cut.
 const SWEEPS_A_TTL: u32 = 16;
@@ -31,6 +32,8 @@ pub(crate) struct Sweeper {
     /// A sweep that has given way to that of a table for which writes wait.
     interrupted: Option<Sweep>,
     next_step: Time,
+    /// The latest look found more tables to sweep than the one that it chose.
+    is_busy: bool,
     /// When each table's latest sweep began.
     swept: BTreeMap<TableId, Time>,
     /// What that sweep went by. While nobody trains the table, another would find nothing.
@@ -74,16 +77,16 @@ impl Sweeper {
     }
 
     /// A first limit has hosts with fixed leases send what they hold. One that waits for others in a round cannot, so the
-    /// eviction waits for the rounds that were open while the limit was new.
-    pub fn await_open_rounds(&mut self, rounds: &Rounds, core: &Core) {
+    /// eviction waits for those of their rounds that were open while the limit was new.
+    pub fn await_open_rounds(&mut self, rounds: &Rounds, holders: &Holders, core: &Core) {
         let Some(shard) = core.state.shard().filter(|_| core.now >= self.next_step) else { return };
         let is_fixed =
             |&table: &TableId| shard.catalog().table(table).is_some_and(|it| !it.staleness.adaptive);
         for table in shard.swept_tables().filter(|&table| shard.is_limit_new(table)).filter(is_fixed) {
             self.postponed.entry(table).or_default().new_at = core.now;
         }
-        self.postponed.retain(|_, it| {
-            if rounds.oldest().is_some_and(|opened_at| opened_at <= it.new_at) {
+        self.postponed.retain(|&table, it| {
+            if holders.waiting_since(table, rounds).is_some_and(|opened_at| opened_at <= it.new_at) {
                 it.until = core.now + SENDING_TIME;
             }
             core.now < it.until
@@ -160,7 +163,7 @@ impl Sweeper {
             waiting => waiting,
         };
         match self.stage {
-            Stage::Idle if urgent.is_none() && self.interrupted.is_none() => {}
+            Stage::Idle if urgent.is_none() && self.interrupted.is_none() && !self.is_busy => {}
             Stage::Removing(_) if is_quiet => core.wake_by(core.now),
             _ => core.wake_by(core.now + SLICE_PAUSE),
         }
@@ -181,16 +184,20 @@ impl Sweeper {
         core: &mut Core,
     ) -> Stage {
         let Some(shard) = core.state.shard() else { return Stage::Idle };
-        self.next_step = core.now + CHECK_INTERVAL;
+        (self.next_step, self.is_busy) = (core.now + CHECK_INTERVAL, false);
         self.swept.retain(|table, _| shard.catalog().table(table.owner()).is_some());
         self.swept_by.retain(|table, _| self.swept.contains_key(table));
         let may_have_aged = |table: TableId| {
             time.is_trained(table.owner(), shard)
                 || self.swept_by.get(&table) != Some(&shard.expiry_basis(table, watermarks.cut(shard, table)))
         };
-        let due =
-            shard.swept_tables().filter(|&table| self.needs_sweep(shard, table, core.now, may_have_aged));
-        let Some(table) = urgent.or_else(|| due.min_by_key(|table| self.swept.get(table))) else {
+        let due = Vec::from_iter(
+            shard.swept_tables().filter(|&table| self.needs_sweep(shard, table, core.now, may_have_aged)),
+        );
+        if due.len() > 1 {
+            (self.next_step, self.is_busy) = (core.now, true);
+        }
+        let Some(table) = urgent.or_else(|| due.into_iter().min_by_key(|table| self.swept.get(table))) else {
             return Stage::Idle;
         };
         time.tick(primary, core);

@@ -113,6 +113,12 @@ impl Holders {
         })
     }
 
+    /// When the oldest round opened in which a host waits that has trained `table`.
+    pub fn waiting_since(&self, table: TableId, rounds: &Rounds) -> Option<Time> {
+        let trainers = self.heard.values().filter(|it| it.tables.contains(table));
+        trainers.filter_map(|it| rounds.opened_at(it.writer)).min()
+    }
+
     /// Whether a writer that has yet to be heard may be such a host.
     pub fn may_be_unheard(&self, table: TableId, shard: &Shard, now: Time) -> bool {
         let is_awaited = |&writer: &WriterId| {

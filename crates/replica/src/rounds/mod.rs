@@ -84,9 +84,9 @@ struct FreeHost {
 }
 
 impl Rounds {
-    /// When the oldest open round was opened.
-    pub fn oldest(&self) -> Option<Time> {
-        self.open.values().map(|round| round.opened_at).min()
+    /// When the round opened in which `writer` has staged parts.
+    pub fn opened_at(&self, writer: WriterId) -> Option<Time> {
+        Some(self.open.get(&self.staged.get(&writer)?.0)?.opened_at)
     }
 
     /// Stages a part that follows the writer's last `logged` push, or repeats one that is staged.

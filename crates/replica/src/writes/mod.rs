@@ -189,7 +189,7 @@ impl Writes {
             self.scheduler.overflow.update(shard, jobs);
         }
         self.sweeper.shorten_leases(&mut self.time, primary, core);
-        self.sweeper.await_open_rounds(&self.rounds, core);
+        self.sweeper.await_open_rounds(&self.rounds, &self.holders, core);
         for entry in self.sweeper.advance(
             self.scheduler.overflow.table(),
             &mut self.time,

@@ -494,3 +494,27 @@ fn a_pause_in_training_ages_rows_by_a_sixteenth_of_their_ttl_whatever_fails_in_i
     train(&mut cluster, 50);
     assert_eq!(cluster.rows(), 1);
 }
+
+#[test]
+fn one_tables_sweep_follows_anothers_without_a_rest() {
+    let (mut cluster, tables) = (Cluster::new(), (2..202).map(embank_rows::TableId));
+    cluster.change_catalog(|it| {
+        it.tables.extend(tables.clone().map(|id| crate::table(id, SPEC, Staleness::default())))
+    });
+    for table in tables.clone() {
+        let host = cluster.open(JobId(0), 0, 1);
+        let mut rows = crate::builder(table, crate::Shape::of(crate::Format::F32, &SPEC), Default::default());
+        (0..50).for_each(|id| rows.add(PushedRow { id: RowId(id), updates: 1, occurrences: 1 }, &[1.0], 0));
+        cluster.push(
+            host,
+            Push { writer: host.writer, sequence: Sequence(1), rows: rows.finish(), ..Push::default() },
+        );
+    }
+    let count_large = |cluster: &Cluster| {
+        tables.clone().filter(|&it| cluster.shard().table_stats(it).unwrap().rows > 40).count()
+    };
+    assert_eq!(count_large(&cluster), 200);
+    cluster.change_catalog(|it| it.tables.iter_mut().for_each(|it| it.retention.max_rows = Some(20)));
+    cluster.wait(6 * SECOND);
+    assert_eq!(count_large(&cluster), 0);
+}

@@ -324,13 +324,17 @@ fn latest_entry(last: LogIndex, is_old: impl Fn(LogIndex) -> bool) -> LogIndex {
     })
 }
 
+/// However small the write bound is, a popular row may be idle this many times as long as one that was seen once.
+const LEAST_FAVOUR: u32 = 64;
+
 /// The least that the time between a row's uses can be, going by its last update.
 ///
 /// A host may be holding back as many updates as the row has had occurrences, up to the write bound. Dividing by that
 /// keeps a row that is in steady use from looking idle, and favours frequent rows over those that were seen once.
 #[inline]
 fn uselessness(table: &ShardTable, ages: Ages<'_>, now: LogIndex, header: &RowHeader) -> Uselessness {
-    let held = RowUsage::of(header).occurrences().min(table.staleness.write_bound as f32).max(1.0);
+    let held =
+        RowUsage::of(header).occurrences().min(table.staleness.write_bound.max(LEAST_FAVOUR) as f32).max(1.0);
     // The added millisecond tells apart rows whose ages are not known yet.
     (
         (ages.idle_ms(header).1 + 1.0) / f64::from(held),
