@@ -323,6 +323,8 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 ### Ages, eviction, admission and deletion
 
 - [A deleted row came back through its weight decay](retention/deleted-row-comes-back-through-a-copy.md)
+- [Kept gradients landed on loaded rows](retention/kept-gradients-land-on-a-load.md)
+- [Rows kept their long leases through a reset](retention/reset-rows-keep-their-leases.md)
 - [A row expired under a job's open step](retention/row-expires-under-an-open-step.md)
 - [After a failover, a load overwrote a live job's rows](retention/failover-lets-a-load-past-a-live-job.md)
 - [A pause in training emptied a table with a `ttl`](retention/pause-in-training-empties-a-table.md)

@@ -93,3 +93,25 @@ def test_a_worker_that_is_paused_right_after_its_first_step_does_not_write_over_
     with pytest.raises(embank.UpdatesLost):
         worker.run("job.close()")
     assert (table.read(IDS)[0] == 10).all()
+
+
+def test_a_table_that_is_set_back_and_reset_trains_as_a_new_one(connect, name):
+    ids = np.arange(20)
+    table = connect().table(name, 4, init=embank.Zeros(), staleness=embank.Staleness(slack=1.0))
+
+    def train(host, job_name):
+        with embank.connect(table.client.address, cache=embank.CacheConfig(wire="f32"), timeout=60) as client:
+            own, random = client.table(name), np.random.default_rng(host)
+            with client.job(job_name, [own], host=host, hosts=2) as job:
+                for _ in range(60):
+                    job.step([(own, ids, own.lookup(ids) - random.random((20, 4), np.float32))])
+                job.drain()
+
+    trials = []
+    with ThreadPoolExecutor(2) as pool:
+        for trial in range(2):
+            list(pool.map(train, range(2), [f"{name}-{trial}"] * 2))
+            trials.append(table.read(ids)[0])
+            table.overwrite(ids, np.zeros((20, 4), np.float32))
+            table.reset_state()
+    np.testing.assert_allclose(*trials, atol=1e-6)

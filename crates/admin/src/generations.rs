@@ -32,7 +32,13 @@ impl Operator {
             ServerAnswer::Drawn(generation) => generation,
             other => return Err(unexpected(other)),
         };
-        self.fence(&Fence { history, tables: tables.into(), generation, stage: FenceStage::Announce })?;
+        self.fence(&Fence {
+            history,
+            tables: tables.into(),
+            generation,
+            stage: FenceStage::Announce,
+            renews_usage: true,
+        })?;
         Ok(generation)
     }
 

@@ -264,8 +264,13 @@ impl Client {
 
     fn fence(&self, py: Python<'_>, table: &Table, generation: u64, stage: FenceStage) -> PyResult<()> {
         let (table, generation) = (table.0.get()?, Generation(generation));
-        let fence =
-            Fence { history: table.history(), tables: vec![table.description().id], generation, stage };
+        let fence = Fence {
+            history: table.history(),
+            tables: vec![table.description().id],
+            generation,
+            stage,
+            renews_usage: true,
+        };
         self.operate(py, |operator| operator.fence(&fence))
     }
 }

@@ -69,6 +69,9 @@ pub struct Fence {
     pub generation: Generation,
     /// How far the shard goes.
     pub stage: FenceStage,
+    /// Whether enforcing it also forgets the table's candidates, and a reset what its rows' leases follow from.
+    /// Only the logs of formats up to 8 have a fence without this.
+    pub renews_usage: bool,
 }
 
 /// What a [`Fence`] does. Each stage includes those before it.

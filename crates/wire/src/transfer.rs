@@ -305,6 +305,9 @@ pub struct RoundHistory {
     /// once the table has exceeded a `max_rows`. Setting or lifting one changes no lease, since it comes at no particular step.
     #[serde(default)]
     pub has_short_leases: bool,
+    /// How many of the `rounds` came before the latest reset of the optimizer's state.
+    #[serde(default)]
+    pub rounds_before_reset: u64,
 }
 
 /// What a restore gives one table on one shard, besides its rows.

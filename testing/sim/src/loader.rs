@@ -122,8 +122,13 @@ pub(crate) fn take_turn(now: Time, shard: ShardId, replica: &mut Replica, env: &
                         load.tables.iter().filter_map(|&id| state.table_stats(id)).map(|it| it.announced);
                     load.generation = announced.max().unwrap_or_default().next();
                 }
-                let fence =
-                    Fence { history, tables: load.tables.clone(), generation: load.generation, stage };
+                let fence = Fence {
+                    history,
+                    tables: load.tables.clone(),
+                    generation: load.generation,
+                    stage,
+                    renews_usage: true,
+                };
                 replica.submit(now, load.ticket, LogEntry::Fence(fence));
                 continue;
             }

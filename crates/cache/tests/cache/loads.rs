@@ -12,8 +12,13 @@ use crate::rig::*;
 
 fn load(rig: &mut Rig) {
     let generation = rig.shards[0].announced(rig.table.id).next();
-    let fence =
-        Fence { history: History(0), tables: vec![rig.table.id], generation, stage: FenceStage::Enforce };
+    let fence = Fence {
+        history: History(0),
+        tables: vec![rig.table.id],
+        generation,
+        stage: FenceStage::Enforce,
+        renews_usage: true,
+    };
     (0..SHARDS).for_each(|shard| rig.commit(ShardId(shard), LogEntry::Fence(fence.clone())).unwrap());
 }
 

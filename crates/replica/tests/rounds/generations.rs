@@ -12,7 +12,7 @@ const NEW: Claim = Claim::Proposed(Generation(1));
 impl Cluster {
     pub fn fence(&mut self, generation: u64, stage: FenceStage) -> Option<Result<(), Refusal>> {
         let (history, tables, generation) = (History(0), vec![TABLE], Generation(generation));
-        self.submit(LogEntry::Fence(Fence { history, tables, generation, stage }))
+        self.submit(LogEntry::Fence(Fence { history, tables, generation, stage, renews_usage: true }))
     }
 
     fn push_under(&mut self, claim: Claim, host: Host, push: Push) {

@@ -8,7 +8,8 @@
 //! period = the largest power of two up to (batch - hosts) / max(pace, past / rounds), from 1 to twice the old period
 //! ```
 //!
-//! `past` counts all of the row's occurrences, and `rounds` the steps that have trained the table. So a row that has fallen quiet
+//! `past` counts all of the row's occurrences, and `rounds` the steps that have trained the table, since any reset of its
+//! optimizer's state. So a row that has fallen quiet
 //! earns no longer a lease than it has had on average, because it may come back. No period is longer than
 //! [`Staleness::longest_lease`]. The row is due when `(step + hash(id)) % period == 0`. All of this follows from the
 //! log and the step's number: a read changes nothing, so a failover loses nothing.
@@ -20,8 +21,10 @@ use embank_planted::planted;
 use embank_rows::{KeptGradient, RowId, TableSpec};
 use embank_store::RowHeader;
 use embank_wire::transfer::RoundHistory;
-use embank_wire::{RowLease, Staleness, Step};
+use embank_wire::{LogIndex, RowLease, Staleness, Step};
 use zerocopy::{FromBytes, Immutable, IntoBytes, transmute};
+
+use crate::retention::ages::changed_at;
 
 /// A table whose first steps are shorter than this gets no longer leases for it. On data whose best rate is low,
 /// they cost up to 0.7% of log loss.
@@ -53,6 +56,12 @@ impl RowUsage {
     #[inline]
     pub fn of(header: &RowHeader) -> Self {
         transmute!(header.usage)
+    }
+
+    /// The same, given its table's [`crate::table::stats::PushStats::usage_reset_at`].
+    #[inline]
+    pub fn since(reset_at: LogIndex, header: &RowHeader) -> Self {
+        if changed_at(header) < reset_at { Self::default() } else { Self::of(header) }
     }
 
     /// How often the row has ever occurred.
@@ -132,7 +141,7 @@ impl Calendar {
             is_adaptive: staleness.adaptive,
             is_limited: history.has_short_leases,
             hosts,
-            rounds: history.rounds.max(1) as f32,
+            rounds: history.rounds.saturating_sub(history.rounds_before_reset).max(1) as f32,
             urgent_share: URGENT_SHARE / hosts.sqrt(),
             damping: if is_damped { DAMPING * root_of_dim / hosts.sqrt() } else { 0.0 },
             batch_scale: staleness.slack_under(&spec.optimizer) * hosts.sqrt() / first_step,

@@ -134,7 +134,7 @@ impl OpenRows<'_> {
                     table.spec.create(id, &mut floats[start..]);
                 }
             }
-            let usage = stored.map_or(RowUsage::default(), |row| RowUsage::of(row.header));
+            let usage = stored.map_or(RowUsage::default(), |row| table.usage(row.header));
             let history = self.histories.get(table.id).expect("each table has one");
             let (stepper, floats) = (Stepper::new(table, history, self.terms), &mut floats[start..]);
             let usage = stepper.step(floats, usage, sum, &mut self.scratch);

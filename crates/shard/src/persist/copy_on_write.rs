@@ -14,7 +14,7 @@ use zerocopy::IntoBytes;
 
 use crate::persist::block::{RowBlock, RowBlockBuilder};
 use crate::retention::ages::changed_at;
-use crate::table::current_floats;
+use crate::table::{current_floats, current_header};
 
 /// The size of a block, and so about the longest that taking one keeps a shard from serving: 0.1 ms.
 pub(crate) const BLOCK_BYTES: usize = 1 << 20;
@@ -122,7 +122,10 @@ impl SnapshotState {
             part.saved.push_back(new_block(row_bytes));
         }
         let floats = current_floats(&part.spec, part.state_reset_at, row, &mut self.decoded);
-        part.saved.back_mut().expect("just made sure").add(row.header, floats.as_bytes());
+        part.saved
+            .back_mut()
+            .expect("just made sure")
+            .add(&current_header(part.usage_reset_at, row.header), floats.as_bytes());
         self.saved_bytes += row_bytes as u64;
     }
 }
@@ -133,6 +136,7 @@ pub(crate) struct TableSnapshot {
     pub until: LogIndex,
     /// The table's latest reset of its optimizer's state, up to `until`.
     pub state_reset_at: LogIndex,
+    pub usage_reset_at: LogIndex,
     pub spec: TableSpec,
     /// How far the scan has come.
     pub cursor: RowCursor,

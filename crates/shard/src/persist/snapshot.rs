@@ -24,7 +24,7 @@ use crate::persist::block::{RowBlock, RowBlockBuilder};
 use crate::persist::copy_on_write::{BLOCK_BYTES, JOINT_BOUNDS, SnapshotState, TableSnapshot, new_block};
 use crate::retention::ages::changed_at;
 use crate::shard::Shard;
-use crate::table::current_floats;
+use crate::table::{current_floats, current_header};
 
 /// The most rows looked at for one block, since the shard serves nobody while a block is being taken.
 const MAX_ROWS_SCANNED: usize = 1 << 14;
@@ -137,6 +137,7 @@ impl Shard {
                 TableSnapshot {
                     since,
                     state_reset_at,
+                    usage_reset_at: table.push_stats.usage_reset_at,
                     spec: table.spec,
                     until: self.applied,
                     cursor,
@@ -281,7 +282,7 @@ impl Shard {
             planted!(Bug::CheckpointMissesRows if embank_rows::mix(row.header.id.0) % 16 == 15, return true);
             if (part.since.next()..=part.until).contains(&changed_at(row.header)) {
                 block.add(
-                    row.header,
+                    &current_header(part.usage_reset_at, row.header),
                     current_floats(&part.spec, part.state_reset_at, row, &mut state.decoded).as_bytes(),
                 );
             }

@@ -140,7 +140,7 @@ impl TableReader<'_> {
         let first_version = push_stats.first_version;
         planted!(Bug::RemovedRowLosesVersion, let first_version = embank_rows::Version(0));
         let (version, mut usage) = match stored {
-            Some(Row { header, .. }) => (header.version, RowUsage::of(header)),
+            Some(Row { header, .. }) => (header.version, table.usage(header)),
             None => (first_version, RowUsage::default()),
         };
         // A reset raises no version, so a copy that has the state may be from before it.

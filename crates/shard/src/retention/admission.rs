@@ -13,7 +13,6 @@ use embank_rows::{Init, KeptGradient, Optimizer, RowId, TableId, TableSpec};
 use embank_wire::{Contents, LogIndex, Push, PushedRow, RemovalCause, RetentionCounts, TableSet, Verdict};
 
 use crate::apply::entry::LogEntry;
-use crate::apply::lease::RowUsage;
 use crate::shard::Shard;
 use crate::table::{ApplyContext, fetch_headers};
 
@@ -35,6 +34,8 @@ pub struct Admission {
     changes: VecDeque<(LogIndex, (TableId, RowId))>,
     /// The latest entry that removes rows. Until it is applied, `pending` has rows that still seem to be stored.
     last_removal: LogIndex,
+    /// The tables whose stored candidates no longer count, each with its fence that is yet to be applied.
+    fenced: BTreeMap<TableId, LogIndex>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -57,11 +58,22 @@ struct Sighting {
 
 impl Admission {
     /// Writes its verdicts into an `entry` that has passed its checks, and is about to be logged at `index`. It must
-    /// see every push, round and removal.
+    /// see every push, round, removal and fence.
     pub fn decide(&mut self, shard: &Shard, index: LogIndex, entry: &mut LogEntry) -> RetentionCounts {
         while let Some((changed_at, key)) = self.changes.pop_front_if(|(it, _)| *it <= shard.applied) {
             if self.pending.get(&key).is_some_and(|&(_, last)| last == changed_at) {
                 self.pending.remove(&key);
+            }
+        }
+        self.fenced.retain(|_, at| *at > shard.applied);
+        if let LogEntry::Fence(fence) = entry {
+            for &table in fence.tables.iter().filter(|&&table| shard.forgets_candidates(fence, table)) {
+                let pending = self.pending.range_mut((table, RowId(0))..=(table, RowId(u64::MAX)));
+                pending
+                    .map(|(_, (it, _))| it)
+                    .filter(|it| it.count != ADMITTED)
+                    .for_each(|it| *it = Candidate::default());
+                self.fenced.insert(table, index);
             }
         }
         // It does no harm if a candidate that is being swept away counts once more, but a deleted one's gradients must go.
@@ -82,8 +94,8 @@ impl Admission {
     /// The count that an id without a row has once the log is applied.
     pub(crate) fn count(&self, shard: &Shard, table: TableId, id: RowId) -> u32 {
         let applied = || {
-            let (_, row) = shard.tables.get(&table.candidates())?.fetch_one(id)?;
-            Some(RowUsage::of(row.header).occurrences() as u32)
+            let candidates = shard.tables.get(&table.candidates())?;
+            Some(candidates.usage(candidates.fetch_one(id)?.1.header).occurrences() as u32)
         };
         self.pending.get(&(table, id)).map(|(it, _)| it.count).or_else(applied).unwrap_or(0)
     }
@@ -101,7 +113,8 @@ impl Admission {
         for (mentions, stored) in by_id().zip(stored) {
             let (first, key) = (&mentions[0], (mentions[0].table, mentions[0].id));
             let table = &shard.tables[&first.table];
-            let usage = stored.map(RowUsage::of);
+            let stored = stored.filter(|_| !self.fenced.contains_key(&first.table));
+            let usage = stored.map(|header| shard.tables[&first.table.candidates()].usage(header));
             let applied = usage.map(|it| Candidate { count: it.occurrences() as u32, kept: it.kept() });
             let before = self.pending.get(&key).map(|&(it, _)| it).or(applied).unwrap_or_default();
             let count = mentions.iter().map(|it| it.occurrences).fold(before.count, u32::saturating_add);

@@ -167,6 +167,7 @@ impl ShardTable {
             self.spec.create(id, floats);
         } else if changed_at(header) < self.push_stats.state_reset_at {
             self.spec.optimizer.reset(&mut floats[self.spec.dim..]);
+            header.usage = RowUsage::since(self.push_stats.usage_reset_at, header).into();
         }
         let from = if is_new { self.push_stats.first_version } else { header.version };
         let to = Version(from.0.saturating_add(steps.into()));
@@ -176,6 +177,12 @@ impl ShardTable {
         if is_encoded {
             self.spec.encode(&self.decoded, rounding, words);
         }
+    }
+
+    /// What one of its rows' calendar follows from.
+    #[inline]
+    pub fn usage(&self, header: &RowHeader) -> RowUsage {
+        RowUsage::since(self.push_stats.usage_reset_at, header)
     }
 
     /// Whether the entry `at` is being replayed over a row that has it already.
@@ -216,6 +223,11 @@ pub(crate) fn current_floats<'a>(
         spec.optimizer.reset(&mut scratch[spec.dim..]);
     }
     scratch
+}
+
+/// A stored row's header, given its table's [`PushStats::usage_reset_at`].
+pub(crate) fn current_header(usage_reset_at: LogIndex, header: &RowHeader) -> RowHeader {
+    RowHeader { usage: RowUsage::since(usage_reset_at, header).into(), ..*header }
 }
 
 fn digest_of(Row { header, words }: Row<'_>) -> u64 {

@@ -58,6 +58,8 @@ pub(crate) struct PushStats {
     pub closed_at: LogIndex,
     pub rewinds: Rewinds,
     pub pauses: Pauses,
+    /// A row or candidate that has not changed since this entry has never occurred, whatever is stored.
+    pub usage_reset_at: LogIndex,
     /// The latest entry that all its hosts have to hear of, even its author's. It may be too late.
     #[serde(skip)]
     pub news_at: LogIndex,
@@ -78,6 +80,7 @@ impl PushStats {
             closed_at: index,
             rewinds: self.rewinds.begin(time_offset_ms),
             pauses: self.pauses,
+            usage_reset_at: self.usage_reset_at,
             ..Self::default()
         }
     }

@@ -12,6 +12,7 @@ use embank_wire::{Claim, Fence, FenceStage, Generation, PerTable, Push, Refusal}
 use serde::{Deserialize, Serialize};
 
 use crate::shard::Shard;
+use crate::table::ShardTable;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Generations {
@@ -85,9 +86,14 @@ impl Shard {
         Ok(())
     }
 
-    pub(crate) fn fence(&mut self, Fence { tables, generation, stage, .. }: &Fence) {
+    pub(crate) fn fence(&mut self, fence @ Fence { tables, generation, stage, renews_usage, .. }: &Fence) {
         let entry_name = self.entry_name();
         for id in tables {
+            if self.forgets_candidates(fence, *id)
+                && let Some(ShardTable { push_stats: stats, .. }) = self.tables.get_mut(&id.candidates())
+            {
+                (stats.state_reset_at, stats.usage_reset_at) = (self.applied, self.applied);
+            }
             let Some(table) = self.tables.get_mut(id) else { continue };
             let stats = &mut table.push_stats;
             stats.news_at = self.applied;
@@ -103,9 +109,24 @@ impl Shard {
                 stats.raise_clock(u64::from(table.staleness.read_bound) + 1, None, self.applied);
                 planted!(Bug::ResetKeepsState, continue);
                 stats.state_reset_at = self.applied;
+                if *renews_usage {
+                    stats.usage_reset_at = self.applied;
+                    self.histories
+                        .change(*id, |it| (it.rounds_before_reset, it.peak_rate) = (it.rounds, 0.0));
+                }
             }
         }
         self.renew_overview();
+    }
+
+    /// Whether applying a `fence` now would make one of its tables forget its candidates' counts and gradients.
+    pub(crate) fn forgets_candidates(&self, fence: &Fence, table: TableId) -> bool {
+        let reached = match fence.stage {
+            FenceStage::Draw | FenceStage::Announce => return false,
+            FenceStage::Enforce => self.generations(table).enforced,
+            FenceStage::ResetState => self.generations(table).reset,
+        };
+        fence.renews_usage && reached < fence.generation && self.admitting_tables().contains(table)
     }
 
     /// After an accepted loss the shards may disagree on the numbers, and no writer of the old history is left to fence.

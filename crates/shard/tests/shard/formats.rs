@@ -53,6 +53,7 @@ fn entries() -> Vec<LogEntry> {
     let header = RowHeader { id: RowId(23), version: Version(24), usage: [25; 12], changed_at: LogIndex(26) };
     block.add(&header, &1f32.to_le_bytes());
     let history = RoundHistory {
+        rounds_before_reset: 0,
         rounds: 27,
         next_step: Step(28),
         hosts: 29,
@@ -262,9 +263,9 @@ fn a_shards_header_keeps_its_bytes() {
         cause: RemovalCause::Expired,
         cut: LogIndex(3),
     });
-    logged.apply(crate::fence(4, FenceStage::ResetState));
-    logged.apply(crate::fence(5, FenceStage::Enforce));
-    logged.apply(crate::fence(6, FenceStage::Announce));
+    logged.apply(earlier_fence(4, FenceStage::ResetState));
+    logged.apply(earlier_fence(5, FenceStage::Enforce));
+    logged.apply(earlier_fence(6, FenceStage::Announce));
     let writer = logged.open();
     logged.apply(LogEntry::Silence { writer, lasted: Duration::from_secs(7) });
     for author in [20, 21].map(Author) {
@@ -291,6 +292,11 @@ fn a_shards_header_keeps_its_bytes() {
     assert_eq!(header(&logged), include_str!("header-7.hex"));
 }
 
+fn earlier_fence(generation: u64, stage: FenceStage) -> LogEntry {
+    let LogEntry::Fence(fence) = crate::fence(generation, stage) else { unreachable!() };
+    LogEntry::Fence(embank_wire::Fence { renews_usage: false, ..fence })
+}
+
 fn unhex(hex: &str) -> bytes::Bytes {
     (0..hex.len()).step_by(2).map(|i| u8::from_str_radix(&hex[i..i + 2], 16).unwrap()).collect()
 }
@@ -302,7 +308,7 @@ fn what_format_6_has_added_to_entries_keeps_its_bytes() {
         LogEntry::Remove { table, ids: Vec::new(), cause: RemovalCause::Expired, cut: LogIndex(6) },
         LogEntry::Delete(Deletion { moves_moment: true, ..Deletion::default() }),
         LogEntry::Resume(vec![ResumedTable { moment: Moment(7), steps: 8, ..Default::default() }]),
-        crate::fence(9, FenceStage::ResetState),
+        earlier_fence(9, FenceStage::ResetState),
         LogEntry::Silence { writer, lasted: Duration::from_secs(10) },
     ];
     let pinned = [

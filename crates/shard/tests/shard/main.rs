@@ -236,6 +236,7 @@ fn fence(generation: u64, stage: FenceStage) -> LogEntry {
         tables: vec![TABLE],
         generation: Generation(generation),
         stage,
+        renews_usage: true,
     })
 }
 

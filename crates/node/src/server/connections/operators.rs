@@ -190,7 +190,15 @@ async fn draw(
         |shard: &Shard| tables.iter().map(|&table| shard.announced(table)).max().unwrap_or_default();
     let highest = hosted.drive(|replica, _| replica.shard().map(highest)).flatten();
     let generation = highest.ok_or(Refusal::NotPrimary)?.next();
-    hosted.submit(LogEntry::Fence(Fence { history, tables, generation, stage: FenceStage::Draw })).await?;
+    hosted
+        .submit(LogEntry::Fence(Fence {
+            history,
+            tables,
+            generation,
+            stage: FenceStage::Draw,
+            renews_usage: true,
+        }))
+        .await?;
     Ok(ServerAnswer::Drawn(generation))
 }
 
