@@ -253,6 +253,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A job of one host with a term was not exact](jobs/one-host-with-a-term-is-not-exact.md)
 - [Opening a table reset its `weight_decay` and `eps`](jobs/opening-a-table-resets-its-decay.md)
 - [A job's own flush can pass for a stranger's write](jobs/own-flush-passes-for-a-stranger.md)
+- [A planned regroup stranded the slower host](jobs/planned-regroup-strands-the-slower-host.md)
 - [With `prefetch`, a row under a lease decayed twice for one step](jobs/read-ahead-decays-twice.md)
 - [A job that rolled back got other leases, and so other bits](jobs/rolled-back-job-gets-other-leases.md)
 - [A job that rolled back after a late `min_count` got other bits](jobs/rolled-back-job-gets-other-rounding.md)

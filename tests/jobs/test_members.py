@@ -248,3 +248,18 @@ def test_every_step_counts_once_through_many_changes_in_mid_step(join, synchrono
         regroup(members, term, first_step=chance.randrange(50))
     regroup(hosts, 40)
     assert counts(hosts[0][0]) == {taken}
+
+
+def test_a_host_that_has_regrouped_is_missed_by_a_slower_one(join):
+    quick, slow = (join(host=it, hosts=2, term=1, settings=EXACT, timeout=40) for it in range(2))
+    for _ in range(3):
+        step(quick, slow)
+    assert counts(quick) == counts(slow) == {6}
+    quick.job.regroup(term=2, host=0, hosts=2, first_step=4)
+    step(quick)
+    taken, missing = step_until_missing(slow)
+    assert missing.hosts == [0]
+    slow.job.regroup(term=2, host=1, hosts=2, first_step=4)
+    step(slow)
+    together(quick.job.drain, slow.job.drain)
+    assert counts(slow) == {8 + taken}

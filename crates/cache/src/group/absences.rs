@@ -65,7 +65,7 @@ impl Absences {
         let settled =
             notices.iter().filter(|it| self.relinked_at.max(self.reached_at) + TIME_TO_REDIAL <= it.1);
         let mut hosts = BTreeSet::from_iter(settled.flat_map(|it| others(&it.0.gone)));
-        let mut why = "whose connections have ended".to_owned();
+        let mut why = "whose connections have ended or whose term is over".to_owned();
         if hosts.is_empty() {
             let timeout = timeout.filter(|_| self.unlinked.is_empty())?;
             let earliest = || notices.iter().filter(|it| it.0.step == step);

@@ -106,7 +106,7 @@ impl Rounds {
         };
         let (writer, tag) = (push.writer, tag_of(&push));
         let (job, host, part) = (tag.job, tag.host, tag.part);
-        self.absences.note_part(writer, job, host, connection);
+        self.absences.note_part(writer, job, host, connection, core.now);
         if self.is_first_objection(&push, logged) {
             shard.check_push(&push)?;
             // Nothing that was objected to is ever logged. Its hosts send other parts under the same numbers.

@@ -433,6 +433,9 @@ impl Writes {
             (writer.logged, writer.last_seen) = (writer.logged.max(push.sequence), core.now);
             planted!(Bug::PlainPushLeavesTwin, continue);
             // A host that leaves its job sends its parts again as plain pushes, and is no longer in the round.
+            if push.tag.is_none() && self.rounds.staged(push.writer).is_some() {
+                self.rounds.absences.note_leaving(push.writer, core.now);
+            }
             self.rounds.unstage(push.writer);
         }
         for (_, ids, cause) in entry.removals().filter(|(table, ..)| !table.is_candidates()) {
