@@ -151,3 +151,28 @@ def test_a_forked_child_that_leaves_its_parents_job_reports_nothing(tmp_path, cl
     """
     done = run_script(tmp_path, code)
     assert (done.returncode, done.stderr, table.read([1])[1]) == (0, "", [1])
+
+
+def test_a_child_keeps_none_of_its_parents_connections_open_but_all_other_sockets(tmp_path, client):
+    code = """
+        import socket, stat
+        def count_connections():
+            found = 0
+            for descriptor in range(3, 500):
+                if os.path.exists(f"/dev/fd/{descriptor}") and stat.S_ISSOCK(os.fstat(descriptor).st_mode):
+                    with socket.socket(fileno=os.dup(descriptor)) as it:
+                        found += it.family == socket.AF_INET
+            return found
+        with embank.connect(sys.argv[1]) as earlier:
+            earlier.tables()
+        own = [socket.socket() for _ in range(30)]
+        with embank.connect(sys.argv[1]) as client:
+            table = client.table(sys.argv[2], 2)
+            table.read(range(100))
+            if os.fork() == 0:
+                os._exit(count_connections())
+            assert os.waitstatus_to_exitcode(os.wait()[1]) == len(own) < count_connections()
+            table.read(range(100))
+        """
+    done = run_script(tmp_path, code, client.address, "inherited-connections")
+    assert done.returncode == 0, done.stderr

@@ -142,7 +142,10 @@ pub(crate) async fn dial(address: &str) -> io::Result<TcpStream> {
     let mut failure = io::ErrorKind::AddrNotAvailable.into();
     for resolved in lookup_host(address).await? {
         failure = match timeout(NETWORK_TIMEOUT, TcpStream::connect(resolved)).await {
-            Ok(Ok(stream)) => return Ok(stream),
+            Ok(Ok(stream)) => {
+                crate::forks::keep_from_children(&stream);
+                return Ok(stream);
+            }
             Ok(Err(error)) => error,
             Err(_) => io::ErrorKind::TimedOut.into(),
         };

@@ -12,6 +12,7 @@
 //! refused, and learns it before it has sent its token.
 
 mod entropy;
+mod forks;
 mod framed;
 mod handshake;
 mod http2;
