@@ -185,26 +185,32 @@ def test_trainers_keep_their_generation_when_their_agent_dies_early(steps: int, 
                 table.update([7], gradients)
 
 
+@pytest.fixture
+def own_client():
+    with embank.local() as client:
+        yield client
+
+
 @pytest.mark.parametrize("is_restored", [False, True])
 @pytest.mark.parametrize("way", ["load", "reset"])
-def test_no_candidate_keeps_a_gradient_from_before(client, new_table, tmp_path, way, is_restored):
+def test_no_candidate_keeps_a_gradient_from_before(own_client, new_table, tmp_path, way, is_restored):
     table, ids = (
-        new_table(optimizer=embank.Adagrad(0.5), retention=embank.Retention(min_count=2)),
+        new_table(own_client, optimizer=embank.Adagrad(0.5), retention=embank.Retention(min_count=2)),
         np.arange(50),
     )
     table.overwrite(np.arange(100, 5100), np.ones((5000, 2), np.float32))
     table.update(ids, np.ones((50, 2), np.float32))
     table.flush()
-    client.checkpoint(tmp_path, tables=[table.name])
+    own_client.checkpoint(tmp_path)
     if way == "load":
         table._load(lambda: (ids[:0], np.ones((0, 2), np.float32)), trains=True)
     else:
         table.reset_state()
     if is_restored:
-        client.checkpoint(tmp_path, tables=[table.name])
-        client.drop_table(table.name)
-        client.restore(tmp_path, tables=[table.name])
-        table = client.table(table.name)
+        own_client.checkpoint(tmp_path)
+        own_client.drop_table(table.name)
+        own_client.restore(tmp_path)
+        table = own_client.table(table.name)
     for _ in range(2):
         table.update(ids, np.zeros((50, 2), np.float32))
         table.flush()

@@ -70,8 +70,8 @@ impl Absences {
 
     /// Those of a job's `missing` hosts that have gone. A host that has had several writers is judged by its newest.
     pub fn gone(&self, job: JobId, missing: &[u32], now: Time) -> Vec<u32> {
-        let of_job = self.seats.values().filter(|seat| seat.job == job && missing.contains(&seat.host));
-        let newest = BTreeMap::from_iter(of_job.map(|seat| (seat.host, seat.ended_at)));
+        let of_job = self.seats.iter().filter(|(key, seat)| key.1 == job && missing.contains(&seat.host));
+        let newest = BTreeMap::from_iter(of_job.map(|(_, seat)| (seat.host, seat.ended_at)));
         let has_gone = |ended_at: Option<Time>| ended_at.is_some_and(|at| at + TIME_TO_REDIAL <= now);
         newest.into_iter().filter(|&(_, ended_at)| has_gone(ended_at)).map(|(host, _)| host).collect()
     }
