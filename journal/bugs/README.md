@@ -506,6 +506,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### Saving, restoring and object stores
 
+- [An accepted loss left a restored table's moment as it was](checkpoints/accepted-loss-keeps-a-restored-moment.md)
 - [Adam's exported `step` was one too high](checkpoints/adams-step-is-one-too-high.md)
 - [A `file://` URL named another folder](checkpoints/file-url-not-decoded.md)
 - [Another program's key with `//` failed every listing](checkpoints/foreign-key-fails-listings.md)

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 import embank
-from harness import NO_CACHE, wait_until
+from harness import NO_CACHE, Cluster, wait_until
 
 IDS = np.arange(50)
 ONES = np.ones((len(IDS), 2), np.float32)
@@ -201,3 +201,28 @@ def test_ranks_that_restore_at_once_all_train_on(
             for table in list(pool.map(restore, ranks)):
                 step(table)
             assert (client.table("ads").read(IDS)[0] == -5).all()
+
+
+def test_the_loss_of_any_shard_changes_the_moment_of_a_loaded_table(tmp_path):
+    with Cluster(tmp_path / "cluster", servers=3, shards=3) as cluster:
+        with embank.connect(cluster.address, timeout=60) as client:
+            step(create(client))
+            client.checkpoint(tmp_path / "saved")
+            client.restore(tmp_path / "saved", overwrite=True)
+            client.import_table("imported", ONES)
+            before = client.moments(["ads", "imported"])
+        pair = next(it for it in map(cluster.holders, range(3)) if set(it) != set(cluster.holders(0)))
+        without = ",".join(str(cluster.id_of(server)) for server in pair)
+        for action in "pause", "kill", "destroy", "start":
+            for server in pair:
+                getattr(server, action)()
+
+        def those(kind, state):
+            return [it["id"] for it in cluster.status()[kind] if it["state"] == state]
+
+        wait_until(lambda: len(those("servers", "dead")) == 2, "both are dead")
+        cluster.run(
+            "accept-loss", *wait_until(lambda: those("shards", "lost"), "a loss"), "--without", without
+        )
+        with embank.connect(cluster.address, timeout=60) as client:
+            assert not set(before) & set(client.moments(["ads", "imported"]))

@@ -313,7 +313,7 @@ impl Restore<'_> {
                 history: same.map_or_else(|| saved.round_history.clone(), |it| it.round_history(saved)),
                 retention: if shard == ShardId(0) { saved.retention_counts } else { Default::default() },
                 time_ms: saved.time_ms.saturating_sub(lags.map_or(0, |lags| lags.of(saved.id))),
-                moment: if shard == ShardId(0) { then.moment } else { Default::default() },
+                moment: then.moment.share(shard, self.transfers.shards),
                 steps: then.steps,
                 origin: Origin { checkpoint: identity, branch: then.branch, updates: then.updates },
             }

@@ -4,7 +4,7 @@
 //! *draws* the next one from shard 0, *announces* it on all shards, *enforces* it on all, and only then compares and
 //! writes rows. So no gradient from before the load lands on its rows, and whoever begins later passes on every shard.
 
-use embank_rows::{TableId, number};
+use embank_rows::{ShardId, TableId, mix, number};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::History;
@@ -94,6 +94,19 @@ number! {
     /// of one table never share a name. Expiry and eviction leave it alone, and a restore brings it back. A table that
     /// nobody has written to is at 0.
     Moment(u64)
+}
+
+impl Moment {
+    /// One `shard`'s part of a moment that is given to a whole table. Each has some, so that the loss of any changes the sum.
+    #[must_use]
+    pub fn share(self, shard: ShardId, shards: u32) -> Self {
+        let below = |shard: u32| match shard {
+            0 => 0,
+            _ if shard == shards || self.0 == 0 => self.0,
+            _ => mix(self.0 ^ mix(shard.into())),
+        };
+        Self(below(shard.0 + 1).wrapping_sub(below(shard.0)))
+    }
 }
 
 impl std::iter::Sum for Moment {

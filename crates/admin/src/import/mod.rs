@@ -167,7 +167,13 @@ impl Import {
             }
             resumed.push(ResumedTable { table: ids[place], moment: Moment(checksum), ..Default::default() });
         }
-        transfers.request(ShardId(0), TransferRequest::Resume(resumed))?;
+        transfers.on_all_shards(|shard| {
+            let share = |it: &ResumedTable| ResumedTable {
+                moment: it.moment.share(shard, transfers.shards),
+                ..it.clone()
+            };
+            transfers.request(shard, TransferRequest::Resume(resumed.iter().map(share).collect()))
+        })?;
         Ok(stored.iter().map(|it| it.rows).collect())
     }
 
