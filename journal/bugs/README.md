@@ -508,6 +508,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 - [An accepted loss left a restored table's moment as it was](checkpoints/accepted-loss-keeps-a-restored-moment.md)
 - [Adam's exported `step` was one too high](checkpoints/adams-step-is-one-too-high.md)
+- [A moment followed a later one, and rounded rows kept theirs](checkpoints/earlier-moment-follows-a-later-one.md)
 - [A `file://` URL named another folder](checkpoints/file-url-not-decoded.md)
 - [Another program's key with `//` failed every listing](checkpoints/foreign-key-fails-listings.md)
 - [One passing S3 error ended a save](checkpoints/passing-errors-under-other-statuses.md)

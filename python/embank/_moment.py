@@ -3,7 +3,7 @@
 import re
 from dataclasses import dataclass, field
 
-_FORM = re.compile(r"([0-9a-f]{16})-([0-9a-f]{16})-([0-9]+)-([0-9]+)")
+_FORM = re.compile(r"([0-9a-f]{16})-([0-9a-f]{16})-([0-9]+)-([0-9]+)(?:-([0-9]+))?")
 
 
 @dataclass(frozen=True, repr=False)
@@ -24,28 +24,30 @@ class Moment:
     _branch: int = field(compare=False)
     updates: int = field(compare=False)
     steps: int = field(compare=False)
-    # If that began with a restore: the branch that was saved, and its count of updates then.
-    _restored_from: tuple[int, int] | None = field(default=None, compare=False)
+    _edits: int = field(default=0, compare=False)  # Rises with each deletion and reset.
+    # If the branch began with a restore: the one that was saved, and its updates and edits then.
+    _restored_from: tuple[int, int, int] | None = field(default=None, compare=False)
 
     @staticmethod
     def parse(text: str) -> "Moment":
         """Read what `str` made of a moment."""
         if not (found := _FORM.fullmatch(text)):
             raise ValueError(f"{text!r} is not the moment of a table")
-        return Moment(int(found[1], 16), int(found[2], 16), int(found[3]), int(found[4]))
+        return Moment(int(found[1], 16), int(found[2], 16), int(found[3]), int(found[4]), int(found[5] or 0))
 
     def follows(self, earlier: "Moment") -> bool:
         """Return whether the table is at `earlier`, or was trained on from there with no row overwritten.
 
         A moment from `Client.moments` also knows the checkpoint that its table was last restored from.
         """
-        past = (self._branch, self.updates), self._restored_from
+        past = (self._branch, self.updates, self._edits), self._restored_from
         return self == earlier or any(
-            it and it[0] == earlier._branch and it[1] >= earlier.updates for it in past
+            it and it[0] == earlier._branch and it[1:] >= (earlier.updates, earlier._edits) for it in past
         )
 
     def __str__(self) -> str:
-        return f"{self._name:016x}-{self._branch:016x}-{self.updates}-{self.steps}"
+        edits = f"-{self._edits}" if self._edits else ""
+        return f"{self._name:016x}-{self._branch:016x}-{self.updates}-{self.steps}{edits}"
 
     def __repr__(self) -> str:
         return f"Moment.parse({str(self)!r})"

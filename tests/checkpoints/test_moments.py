@@ -226,3 +226,27 @@ def test_the_loss_of_any_shard_changes_the_moment_of_a_loaded_table(tmp_path):
         )
         with embank.connect(cluster.address, timeout=60) as client:
             assert not set(before) & set(client.moments(["ads", "imported"]))
+
+
+@pytest.mark.parametrize(
+    "edit", [lambda table: table.delete(IDS[:3]), embank.Table.reset_state], ids=["delete", "reset"]
+)
+def test_no_moment_follows_a_later_deletion_or_reset(client, tmp_path, edit):
+    before = step(table := create(client))
+    client.checkpoint(tmp_path)
+    edit(table)
+    after = embank.Moment.parse(str(moment(table)))
+    assert after.follows(before)
+    assert not before.follows(after)
+    client.restore(tmp_path, overwrite=True)
+    assert not moment(table).follows(after)
+
+
+def test_rows_that_are_rounded_on_their_way_in_have_another_moment(client, tmp_path):
+    for storage in "f32", "int16":
+        client.import_table(storage, ONES / 3, storage=storage)
+    exact, rounded = client.moments(["f32", "int16"])
+    assert exact != rounded
+    client.checkpoint(tmp_path)
+    client.restore(tmp_path, overwrite=True, storage="int16")
+    assert client.moments(["f32", "int16"]) == [rounded, rounded]

@@ -108,6 +108,9 @@ impl RestoreOptions {
         }
         let mut spec = saved.spec;
         spec.storage = self.storage_of.get(name).copied().or(self.storage).unwrap_or(spec.storage);
+        if spec.storage != saved.spec.storage {
+            moment.moment = moment.moment.stored_as(spec.storage);
+        }
         Ok(SavedTable { name: name.into(), spec, salt, moment: Some(moment), ..saved })
     }
 }
@@ -315,7 +318,12 @@ impl Restore<'_> {
                 time_ms: saved.time_ms.saturating_sub(lags.map_or(0, |lags| lags.of(saved.id))),
                 moment: then.moment.share(shard, self.transfers.shards),
                 steps: then.steps,
-                origin: Origin { checkpoint: identity, branch: then.branch, updates: then.updates },
+                origin: Origin {
+                    checkpoint: identity,
+                    branch: then.branch,
+                    updates: then.updates,
+                    edits: then.edits,
+                },
             }
         });
         tables.collect()

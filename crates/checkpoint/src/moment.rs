@@ -1,7 +1,7 @@
 //! What callers know a state of a table by: its name, and enough of its past to tell whether it follows another.
 //!
 //! A *branch* is a stretch of one table's life in which only training has moved its rows. A restore, an overwrite and
-//! a new history each begin another. Within a branch, the count of updates puts moments in order.
+//! a new history each begin another. Within a branch, the count of updates puts moments in order, and then the edits.
 
 use embank_rows::{TableId, TableSpec, mix};
 use embank_wire::transfer::TableStats;
@@ -19,20 +19,25 @@ pub struct TableMoment {
     pub updates: u64,
     /// How many steps had trained it.
     pub steps: u64,
+    /// Rises with each deletion of rows and each reset of the optimizer's state.
+    #[serde(default)]
+    pub edits: u64,
 }
 
 impl TableMoment {
     /// That of a `table` whose shards together have these `stats`.
     pub fn new(cluster: ClusterId, history: History, table: TableId, stats: &TableStats) -> Self {
         let TableStats { moment, updates, steps, overwrites, .. } = *stats;
-        Self { moment, branch: hash(&(cluster, history, table, overwrites)), updates, steps }
+        let edits = stats.retention.rows_deleted.saturating_add(stats.state_reset_at.0);
+        Self { moment, branch: hash(&(cluster, history, table, overwrites)), updates, steps, edits }
     }
 
     /// The text that state dicts keep, and that `embank.Moment` reads. Its first part names the rows.
     pub fn text(&self, spec: &TableSpec) -> String {
         // The shards give all untouched tables one moment, but their rows are alike only if they start alike.
         let name = hash(&(self.moment, spec.dim, spec.init));
-        format!("{name:016x}-{:016x}-{}-{}", self.branch, self.updates, self.steps)
+        let edits = if self.edits > 0 { format!("-{}", self.edits) } else { String::new() };
+        format!("{name:016x}-{:016x}-{}-{}{edits}", self.branch, self.updates, self.steps)
     }
 }
 

@@ -19,7 +19,7 @@ use crate::table::Table;
 
 const MAX_CACHE_THREADS: usize = 1024;
 
-type MomentAndPast = (String, Option<(u64, u64)>);
+type MomentAndPast = (String, Option<(u64, u64, u64)>);
 
 #[pyclass(frozen, module = "embank._native")]
 pub(crate) struct Client(pub Unforked<embank_client::Client>, AgentCommand);
@@ -160,7 +160,11 @@ impl Client {
     fn moments(&self, py: Python<'_>, names: Vec<String>) -> PyResult<Vec<MomentAndPast>> {
         let states = self.operate(py, |operator| operator.table_states(&names))?;
         let describe = |TableState { info, stats, moment }| {
-            let past = (stats.overwrites == 0).then_some((stats.origin.branch, stats.origin.updates));
+            let past = (stats.overwrites == 0).then_some((
+                stats.origin.branch,
+                stats.origin.updates,
+                stats.origin.edits,
+            ));
             (moment.text(&info.spec), past)
         };
         Ok(states.into_iter().map(describe).collect())

@@ -4,7 +4,7 @@
 //! *draws* the next one from shard 0, *announces* it on all shards, *enforces* it on all, and only then compares and
 //! writes rows. So no gradient from before the load lands on its rows, and whoever begins later passes on every shard.
 
-use embank_rows::{ShardId, TableId, mix, number};
+use embank_rows::{ShardId, Storage, TableId, mix, number};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::History;
@@ -97,6 +97,12 @@ number! {
 }
 
 impl Moment {
+    /// That of these rows once they are put in this `storage`, which may round them. A table that has none stays as it is.
+    #[must_use]
+    pub fn stored_as(self, storage: Storage) -> Self {
+        if storage == Storage::F32 || self.0 == 0 { self } else { Self(mix(self.0)) }
+    }
+
     /// One `shard`'s part of a moment that is given to a whole table. Each has some, so that the loss of any changes the sum.
     #[must_use]
     pub fn share(self, shard: ShardId, shards: u32) -> Self {

@@ -286,6 +286,8 @@ pub struct Origin {
     pub branch: u64,
     /// Its count of updates.
     pub updates: u64,
+    /// What tells apart its states that have as many.
+    pub edits: u64,
 }
 
 /// What a table remembers of its rounds. Leases and rates follow from it, so a job resumes exactly only with it.

@@ -165,7 +165,8 @@ impl Import {
                     "an id of {name:?} has come twice with different rows, as from a restarted process: import it anew"
                 )));
             }
-            resumed.push(ResumedTable { table: ids[place], moment: Moment(checksum), ..Default::default() });
+            let moment = Moment(checksum).stored_as(self.staged.tables[place].spec.storage);
+            resumed.push(ResumedTable { table: ids[place], moment, ..Default::default() });
         }
         transfers.on_all_shards(|shard| {
             let share = |it: &ResumedTable| ResumedTable {
