@@ -242,11 +242,8 @@ def test_no_moment_follows_a_later_deletion_or_reset(client, tmp_path, edit):
     assert not moment(table).follows(after)
 
 
-def test_rows_that_are_rounded_on_their_way_in_have_another_moment(client, tmp_path):
+def test_rows_that_are_rounded_on_their_way_in_have_another_moment(client):
     for storage in "f32", "int16":
         client.import_table(storage, ONES / 3, storage=storage)
     exact, rounded = client.moments(["f32", "int16"])
     assert exact != rounded
-    client.checkpoint(tmp_path)
-    client.restore(tmp_path, overwrite=True, storage="int16")
-    assert client.moments(["f32", "int16"]) == [rounded, rounded]

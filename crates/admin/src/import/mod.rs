@@ -168,13 +168,13 @@ impl Import {
             let moment = Moment(checksum).stored_as(self.staged.tables[place].spec.storage);
             resumed.push(ResumedTable { table: ids[place], moment, ..Default::default() });
         }
-        transfers.on_all_shards(|shard| {
+        for shard in (0..transfers.shards).map(ShardId) {
             let share = |it: &ResumedTable| ResumedTable {
                 moment: it.moment.share(shard, transfers.shards),
                 ..it.clone()
             };
-            transfers.request(shard, TransferRequest::Resume(resumed.iter().map(share).collect()))
-        })?;
+            transfers.request(shard, TransferRequest::Resume(resumed.iter().map(share).collect()))?;
+        }
         Ok(stored.iter().map(|it| it.rows).collect())
     }
 
