@@ -209,7 +209,7 @@ def test_the_loss_of_any_shard_changes_the_moment_of_a_loaded_table(tmp_path):
             step(create(client))
             client.checkpoint(tmp_path / "saved")
             client.restore(tmp_path / "saved", overwrite=True)
-            client.import_table("imported", ONES)
+            client.import_table("imported", ONES, optimizer=embank.Sgd(1.0), init=embank.Zeros())
             before = client.moments(["ads", "imported"])
         pair = next(it for it in map(cluster.holders, range(3)) if set(it) != set(cluster.holders(0)))
         without = ",".join(str(cluster.id_of(server)) for server in pair)
@@ -244,6 +244,8 @@ def test_no_moment_follows_a_later_deletion_or_reset(client, tmp_path, edit):
 
 def test_rows_that_are_rounded_on_their_way_in_have_another_moment(client):
     for storage in "f32", "int16":
-        client.import_table(storage, ONES / 3, storage=storage)
+        client.import_table(
+            storage, ONES / 3, optimizer=embank.Sgd(1.0), init=embank.Zeros(), storage=storage
+        )
     exact, rounded = client.moments(["f32", "int16"])
     assert exact != rounded

@@ -53,6 +53,7 @@ async fn handshake_as_client(address: &str, security: &Security, role: Role) -> 
     let mut stream = dial(address).await?;
     let peer = stream.peer_addr()?;
     let socket = SockRef::from(&stream).try_clone()?;
+    crate::forks::keep_from_children(&socket);
     set_socket_options(&socket, WAITING_KEEPALIVE, Some(NETWORK_TIMEOUT))?;
     let (mut sender, mut receiver) = match (read_greeting(&mut stream).await?, &security.tls_client) {
         (false, None) => plain(stream),
