@@ -251,11 +251,13 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A lookup served a row beyond the read bound after a late answer](jobs/lookup-misses-the-read-bound-after-a-late-answer.md)
 - [A solo `Adagrad` on `compact` or `int8` threw weights to thousands](jobs/lossy-wire-blew-up-adagrad.md)
 - [A new job's first step of each mature row took the old job's rate](jobs/new-job-stepped-at-the-old-jobs-rate.md)
+- [`regroup` accepted an earlier term](jobs/old-term-is-accepted.md)
 - [A job of one host with a term was not exact](jobs/one-host-with-a-term-is-not-exact.md)
 - [Opening a table reset its `weight_decay` and `eps`](jobs/opening-a-table-resets-its-decay.md)
 - [A job's own flush can pass for a stranger's write](jobs/own-flush-passes-for-a-stranger.md)
 - [A planned regroup stranded the slower host](jobs/planned-regroup-strands-the-slower-host.md)
 - [With `prefetch`, a row under a lease decayed twice for one step](jobs/read-ahead-decays-twice.md)
+- [`regroup` could never deliver a step that had raised](jobs/regroup-cannot-deliver-a-raised-step.md)
 - [A job that rolled back got other leases, and so other bits](jobs/rolled-back-job-gets-other-leases.md)
 - [A job that rolled back after a late `min_count` got other bits](jobs/rolled-back-job-gets-other-rounding.md)
 - [A second, identical trial in the same processes gave other bits](jobs/second-trial-gives-other-bits.md)

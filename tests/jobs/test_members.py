@@ -263,3 +263,24 @@ def test_a_host_that_has_regrouped_is_missed_by_a_slower_one(join):
     step(slow)
     together(quick.job.drain, slow.job.drain)
     assert counts(slow) == {8 + taken}
+
+
+def test_no_earlier_term_is_accepted_again(join):
+    table = join(term=7)
+    regroup([[table]], term=2)
+    with pytest.raises(ValueError, match="has been in term 7 already"):
+        regroup([[table]], term=7)
+    step(table)
+    assert counts(table) == {1}
+
+
+def test_a_regroup_delivers_the_step_that_raised(join):
+    quick, slow = (join(trainer=it, trainers=2, term=1, settings=EXACT) for it in range(2))
+    step(quick, slow)
+    quick.job._native.leave_rounds()
+    slow.job.step([(slow, IDS, -ONES)])
+    with pytest.raises(embank.HostMissing):
+        slow.job.step([(slow, IDS, -ONES)])
+    slow.update(IDS, -ONES)
+    regroup([[quick, slow]], term=2)
+    assert counts(slow) == {4}

@@ -32,6 +32,7 @@ struct Progress {
     /// The handover that was last dated, and all tables that any has been dated for.
     dated: Option<u64>,
     dated_tables: BTreeSet<Handle>,
+    earlier_terms: BTreeSet<u64>,
 }
 
 impl Job {
@@ -46,6 +47,7 @@ impl Job {
                 handovers: 0,
                 dated: None,
                 dated_tables: BTreeSet::new(),
+                earlier_terms: BTreeSet::new(),
                 spec,
             }),
         }
@@ -217,13 +219,23 @@ impl Job {
         self.session.call(&Operation::Control(Control::LeaveRounds), &mut [], self.caches.timeout()).map(drop)
     }
 
+    /// False for the present `term`. Fails for one that is impossible, or has the number of an earlier one.
+    pub fn is_new_term(&self, term: Term) -> Result<bool> {
+        let Progress { spec, earlier_terms, .. } = &*self.progress.lock();
+        let like = if earlier_terms.contains(&term.number) { Some(term.number) } else { spec.term };
+        Ok(spec.term() != term && JobSpec { term: like, ..spec.clone() }.next(term).map(|_| true)?)
+    }
+
     /// Leaves the rounds of the present term, and begins `term` once every trainer of this host has asked for it and all
     /// their updates are acknowledged. It waits for no other host. If the call fails, it can be repeated.
     pub fn regroup(&self, term: Term) -> Result<()> {
+        self.is_new_term(term)?;
         self.caches.catch_up()?;
         self.session.call(&Operation::Control(Control::Regroup(term)), &mut [], self.caches.timeout())?;
         let mut progress = self.progress.lock();
-        if progress.spec.term() != term {
+        let last = progress.spec.term();
+        if last != term {
+            progress.earlier_terms.insert(last.number);
             (progress.spec, progress.next_step, progress.is_drained) =
                 (progress.spec.next(term)?, term.first_step, false);
         }

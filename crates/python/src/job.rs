@@ -85,8 +85,8 @@ impl Job {
         hosts: u32,
         first_step: u64,
     ) -> PyResult<bool> {
-        let (spec, term) = (self.0.get()?.spec(), Term { number, host, hosts, first_step: Step(first_step) });
-        detached(py, || Ok(spec.term() != term && spec.next(term).map(|_| true)?))
+        let (job, term) = (self.0.get()?, Term { number, host, hosts, first_step: Step(first_step) });
+        detached(py, || job.is_new_term(term))
     }
 
     fn regroup(&self, py: Python<'_>, number: u64, host: u32, hosts: u32, first_step: u64) -> PyResult<()> {

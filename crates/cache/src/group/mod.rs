@@ -459,7 +459,10 @@ impl Group {
             }
             Control::Verdict => return self.await_verdict(rank, progress).map(Ok),
             Control::History(history) => self.handle_history(*history),
-            Control::LeaveRounds => self.leave_rounds(),
+            Control::LeaveRounds => {
+                self.leave_rounds();
+                self.terms.allow_step(rank);
+            }
             Control::Regroup(term) => ready!(self.regroup(now, rank, *term, progress))?,
             Control::Leave => {
                 self.handle_departure(now, rank);

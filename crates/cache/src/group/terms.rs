@@ -45,6 +45,11 @@ impl Terms {
         self.trainers[rank.0 as usize].has_taken_last_step = self.has_left;
     }
 
+    /// A trainer that leaves the rounds knows that they are over, and may have taken its last step before it did.
+    pub fn allow_step(&mut self, rank: Rank) {
+        self.trainers[rank.0 as usize].has_taken_last_step = false;
+    }
+
     /// Whether a trainer waits for the next term, and so hands nothing over.
     pub fn is_regrouping(&self, rank: Rank) -> bool {
         self.trainers[rank.0 as usize].awaits.is_some()
