@@ -328,6 +328,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 - [A deleted row came back through its weight decay](retention/deleted-row-comes-back-through-a-copy.md)
 - [Kept gradients landed on loaded rows](retention/kept-gradients-land-on-a-load.md)
+- [A load waited for a job that held nothing of its table](retention/load-waits-for-a-job-that-holds-nothing.md)
 - [Rows kept their long leases through a reset](retention/reset-rows-keep-their-leases.md)
 - [A row expired under a job's open step](retention/row-expires-under-an-open-step.md)
 - [After a failover, a load overwrote a live job's rows](retention/failover-lets-a-load-past-a-live-job.md)

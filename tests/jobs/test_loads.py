@@ -116,3 +116,22 @@ def test_a_table_that_is_set_back_and_reset_trains_as_a_new_one(connect, name):
             table.overwrite(ids, np.zeros((20, 4), np.float32))
             table.reset_state()
     np.testing.assert_allclose(*trials, atol=1e-6)
+
+
+def test_a_job_holds_up_only_the_loads_of_tables_that_it_may_hold_gradients_for(connect, name):
+    names, leased = [name, f"{name}-other"], embank.Staleness(write_bound=6, adaptive=False)
+    hosts = [connect(), connect()]
+    jobs = [
+        it.job(name, [open_table(it, each, staleness=leased) for each in names], host=host, hosts=2)
+        for host, it in enumerate(hosts)
+    ]
+
+    def held_after(steps, trained):
+        for _ in range(steps):
+            for job in jobs:
+                job.step([(table, IDS, ONES) for table in job.tables[:trained]])
+        on_all([job.tables[0] for job in jobs], lambda job: job._native.settle())
+        return [hosts[0]._connect().is_held(each, None) for each in names]
+
+    assert held_after(3, trained=2) == held_after(3, trained=1) == [True, True]
+    assert held_after(1, trained=1) == [True, False]

@@ -12,7 +12,7 @@ use std::time::Duration;
 use embank_rows::TableId;
 use embank_shard::{Shard, WriterState};
 use embank_wire::timings::{TIME_TO_REDIAL, WRITER_HEARTBEAT};
-use embank_wire::{Author, JobId, Part, Progress, Push, Step, TableSet, Time, WriterId};
+use embank_wire::{Author, JobId, Part, Progress, Push, Step, TableMap, TableSet, Time, WriterId};
 
 use crate::interface::ConnectionId;
 use crate::rounds::Rounds;
@@ -31,6 +31,7 @@ pub(crate) struct Holders {
 struct Holder {
     job: JobId,
     writer: WriterId,
+    /// Those that it had trained before its first part on this connection.
     tables: TableSet,
     /// See [`Progress::is_undrained`].
     is_undrained: bool,
@@ -39,8 +40,8 @@ struct Holder {
 
 /// What a host's parts have shown.
 struct Steps {
-    /// By this step it will have pushed all the gradients that it has had.
-    drained_at: Step,
+    /// For each table, the step by which it will have pushed all the gradients that it has had.
+    drained_at: TableMap<Step>,
     latest: Step,
     /// The first in which it had any.
     first: Step,
@@ -78,20 +79,20 @@ impl Holders {
         }
         let holder = self.heard.entry(connection).or_default();
         (holder.job, holder.writer) = (job_of(part.author), part.writer);
+        let end = Step(step.0.saturating_add(if has_gradients { tag.steps_to_drain.into() } else { 0 }));
         if has_gradients || tag.part == (Part::Drain { steps_left: 0 }) {
-            holder.steps.get_or_insert(Steps { drained_at: step, latest: step, first: step });
+            let drained_at = || holder.tables.zip(&holder.tables, |_, _| Some(end));
+            holder.steps.get_or_insert_with(|| Steps { drained_at: drained_at(), latest: step, first: step });
         }
-        let Some(steps) = &mut holder.steps else { return };
-        steps.latest = steps.latest.max(step);
-        if has_gradients {
-            steps.drained_at = steps.drained_at.max(Step(step.0.saturating_add(tag.steps_to_drain.into())));
-        }
-        if !holder.tables.covers(&tag.rates, |(), _| true) {
-            holder.tables = holder.tables.zip(&tag.rates, |_, _| Some(()));
+        let Some(Steps { drained_at, latest, .. }) = &mut holder.steps else { return };
+        *latest = step.max(*latest);
+        if !drained_at.covers(&tag.rates, |at, _| at >= end) {
+            *drained_at =
+                drained_at.zip(&tag.rates, |at, rate| at.filter(|&at| at >= step).max(rate.map(|_| end)));
             // A host may name any number of tables that do not exist.
-            if holder.tables.runs().len() > shard.catalog().tables.len() {
-                let listed = shard.catalog().tables_in(&holder.tables);
-                holder.tables = listed.map(|(table, ())| table.id).collect();
+            if drained_at.runs().len() > shard.catalog().tables.len() {
+                *drained_at =
+                    shard.catalog().tables_in(drained_at).map(|(table, at)| (table.id, at)).collect();
             }
         }
     }
@@ -105,11 +106,12 @@ impl Holders {
     /// A host whose first round is still open does not count. It may be waiting for the loader, which has yet to declare
     /// that job. If not, the load's generation stops it.
     pub fn hold_up_load(&self, table: TableId, own: Option<JobId>, rounds: &Rounds) -> bool {
-        let mut others = self.heard.values().filter(|it| Some(it.job) != own && it.tables.contains(table));
-        others.any(|it| match (&it.steps, rounds.staged(it.writer)) {
-            (None, _) => it.is_undrained,
-            (Some(steps), Some(_)) => it.is_undrained || steps.latest > steps.first,
-            (Some(steps), None) => steps.latest < steps.drained_at,
+        self.heard.values().filter(|it| Some(it.job) != own).any(|it| {
+            let Some(steps) = &it.steps else { return it.is_undrained && it.tables.contains(table) };
+            steps.drained_at.get(table).is_some_and(|drained_at| match rounds.staged(it.writer) {
+                Some(_) => steps.latest <= drained_at && (it.is_undrained || steps.latest > steps.first),
+                None => steps.latest < drained_at,
+            })
         })
     }
 
