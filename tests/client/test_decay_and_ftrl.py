@@ -206,3 +206,14 @@ def test_opening_a_table_changes_only_the_settings_that_are_given(new_table, kin
     for plain in kind(0.5), replace(kind(1.0), lr=0.5), pickle.loads(pickle.dumps(kind(0.5))):
         assert new_table(optimizer=plain).optimizer == first
     assert new_table(optimizer=kind(0.5, weight_decay=0.0)).optimizer == replace(first, weight_decay=0)
+
+
+@pytest.mark.parametrize("wire", ["f32", "int8", "compact"])
+def test_a_decay_that_diverges_gets_no_push_refused(connect, new_table, wire):
+    table = new_table(
+        connect(wire=wire), optimizer=embank.Sgd(1e3, weight_decay=1e3), retention=embank.Retention(ttl=1e5)
+    )
+    for step in range(100):
+        table.update(ALL, np.ones_like(table.lookup(ALL)), lr=1e3 if step < 20 else 1e-9)
+    table.flush()
+    assert (table.read(ALL)[1] == 100).all()

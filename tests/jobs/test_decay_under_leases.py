@@ -62,3 +62,25 @@ def test_it_does_so_if_one_host_does_not_prefetch(connect, name):
     decays = np.log(first / saved.read(range(rows))[0])[:, 0] / (LR * DECAY)
     excess = np.rint(decays) - used[:, :steps].any(axis=0).sum(axis=0)
     assert not excess.any(), excess[excess != 0]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a row does not remember which steps it has decayed for"
+)
+def test_a_step_decays_a_row_once_though_one_host_sends_it_early(connect, name):
+    rule, ids = embank.Sgd(LR, DECAY), np.arange(ROWS)
+    saved = connect().table(
+        name, 1, optimizer=rule, init=embank.Uniform(1, 1.001), staleness=embank.Staleness(adaptive=False)
+    )
+    first = saved.read(ids)[0]
+
+    def train(host, client):
+        table = client.table(name)
+        with client.job(name, [table], host=host, hosts=2) as job:
+            for _ in range(20):
+                job.step([(table, ids, 0 * table.lookup(ids))])
+            job.drain()
+
+    with ThreadPoolExecutor(2) as pool:
+        list(pool.map(train, range(2), [connect(wire="f32"), connect(wire="f32", bytes=0)]))
+    np.testing.assert_allclose((1 - saved.read(ids)[0] / first) / (LR * DECAY), 20, atol=0.5)

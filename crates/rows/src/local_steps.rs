@@ -87,13 +87,13 @@ impl HeldSteps {
         debug_assert!(!self.has_state);
         let sum = &mut buffer[..gradient.len()];
         if self.steps == 0 {
-            sum.copy_from_slice(gradient);
+            vectorised!({
+                sum.iter_mut().zip(gradient).for_each(|(sum, g)| *sum = g.clamp(-MAX_HELD, MAX_HELD))
+            });
             self.lr = lr;
         } else {
             let (earlier, newest) = self.adopt_lr(lr);
-            vectorised!({
-                sum.iter_mut().zip(gradient).for_each(|(sum, g)| *sum = earlier * *sum + newest * g)
-            });
+            vectorised!({ blend(sum, earlier, gradient, newest) });
         }
         self.steps += 1;
     }
