@@ -258,8 +258,9 @@ def resume(options: argparse.Namespace, state: dict[str, Any]) -> tuple[int, int
     step, ranks = saved["step"] + saved.steps_ahead, saved.get("ranks", dist.get_world_size())
     batches = saved.get("batches", saved["step"] * ranks) + saved.steps_ahead * ranks
     options.streams = saved.get("streams", 1)  # The place in the data goes by them.
-    if saved.steps_ahead:
-        save(options, state, step, batches, tables=False)  # The next restart counts from here.
+    if saved.steps_ahead or (ranks != dist.get_world_size() and options.on_restart != "roll back"):
+        has_skipped_a_save = step // options.save_every > saved["step"] // options.save_every
+        save(options, state, step, batches, tables=has_skipped_a_save)  # The next restart counts from here.
     if dist.get_rank() == 0:
         print(f"resumed at step {step}", file=sys.stderr)
     return step, batches

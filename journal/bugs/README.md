@@ -139,6 +139,8 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### State dicts, saves and optimizer state
 
+- [A resume paired a save with the rows of another copy of its cluster](torch/skip-ahead-takes-another-pasts-rows.md)
+- [`steps_ahead` was counted before the old agent had delivered](torch/skip-ahead-overtakes-the-old-agent.md)
 - [The readers' token could not load a table's own rows](torch/reader-cannot-load-the-same-rows.md)
 - [`if rank == 0: save(...)` hung](torch/save-on-one-rank-hangs.md)
 - [A roll-back to the first save gave other bits](torch/first-save-gives-other-bits.md)

@@ -1,12 +1,20 @@
 """`steps_ahead` covers every batch up to the last that has reached the rows, and few more."""
 
+import os
+import shutil
+import signal
+from contextlib import suppress
+from functools import partial
+
+import pytest
 import torch
 from counters import IDS, Counting, counters, program
-from ranks import spawn
+from ranks import on_ranks, spawn
 from test_torchft import lighthouse, start_replica
 
 import embank
 from embank.torch import Optimizer, _gaps, _save_folder, resume, save
+from harness import Cluster
 
 
 def ahead(client, folder, *names, tables="keep going", **options):
@@ -101,3 +109,54 @@ def test_the_steps_that_torchft_has_not_committed_count(client, tmp_path):
     with lighthouse(1) as address:
         spawn(fail_two_commits, (client.address, address, tmp_path), 1)
     assert 4 <= ahead(client, tmp_path / "run", "a") <= 10
+
+
+def die_in_an_outage(folder, server, table, _rank):
+    state = {"model": (model := embank.torch.Embedding(table))}
+    optimizer = Optimizer(model)
+    for name in "last", "best":
+        save(folder / name, state)
+    for _ in range(20):
+        model(IDS).sum().backward()
+        optimizer.step()
+    (folder / "agent").write_text(str(table.stats().agent.pid))
+    torch.distributed.barrier()
+    os.kill(server, signal.SIGSTOP)
+    os._exit(0)
+
+
+def test_the_steps_that_an_old_agent_has_yet_to_deliver_count(tmp_path):
+    with (
+        Cluster(tmp_path / "cluster", servers=1, shards=1) as cluster,
+        embank.connect(cluster.address) as client,
+    ):
+        server, table = cluster.servers[0].pid, client.table("a", 4)
+        with suppress(FileNotFoundError):  # The ranks leave no results.
+            on_ranks(2, partial(die_in_an_outage, tmp_path, server), table, tmp_path)
+        os.kill(agent := int((tmp_path / "agent").read_text()), signal.SIGSTOP)
+        os.kill(server, signal.SIGCONT)
+        try:
+            saved = resume(tmp_path / "last", {"model": embank.torch.Embedding(table)}, tables="skip ahead")
+        finally:
+            os.kill(agent, signal.SIGKILL)
+    assert saved.steps_ahead >= table.info.staleness.write_bound
+
+
+def test_rows_that_have_gone_on_from_an_old_copy_of_the_cluster_do_not_continue_a_later_save(tmp_path):
+    def train(steps, *folders):
+        with embank.local(tmp_path / "cluster") as client:
+            (job := Counting(client, "a")).train("a", steps=steps)
+            for folder in folders:
+                save(tmp_path / folder, job.state, tables=False)
+        (tmp_path / "cluster/address").write_text("")  # Any port will do.
+
+    train(1, "before")
+    shutil.copytree(tmp_path / "cluster", tmp_path / "copy")
+    train(1, "after")
+    shutil.rmtree(tmp_path / "cluster")
+    (tmp_path / "copy").rename(tmp_path / "cluster")
+    train(5)
+    with embank.local(tmp_path / "cluster") as client:
+        assert ahead(client, tmp_path / "before", "a") == 5
+        with pytest.raises(embank.torch.RowsMismatch, match="another run's"):
+            ahead(client, tmp_path / "after", "a")

@@ -16,7 +16,7 @@ use embank_client::ControlClient;
 use embank_rows::{ShardId, TableId};
 use embank_wire::control::{ServerAnswer, ServerCall};
 use embank_wire::transfer::{JobId, SnapshotInfo, TableStats};
-use embank_wire::{Cause, ClusterId, Outage, Routes};
+use embank_wire::{Cause, ClusterId, LogIndex, Mark, Outage, Routes};
 
 use crate::transfers::{
     KEEP_ALIVE_INTERVAL, KEEP_ALIVE_TIMEOUT, MAX_DIRECT_SHARDS, MAX_RELAYED_SHARDS, Transfers, unexpected,
@@ -63,6 +63,32 @@ impl Transfers {
     /// What [`Self::cut`] returns, with nothing held.
     pub fn states(&self, needed: &Needed) -> Result<Vec<TableState>> {
         Ok(self.ask_servers(needed, None)?.0)
+    }
+
+    /// The mark of each shard's log at its place in `positions`, or else at its end. Two copies of a cluster that have
+    /// gone their own ways have the same tables and histories, and only these tell them apart.
+    pub fn marks(&self, positions: &[LogIndex]) -> Result<Vec<(LogIndex, Option<Mark>)>> {
+        let (began, mut found) = (Instant::now(), BTreeMap::new());
+        let mut shards = Vec::from_iter((0..self.shards).map(ShardId));
+        loop {
+            let servers = by_primary(&self.pool_control.routes()?, shards.iter().copied());
+            let answers = self.pool.run("marks", servers.len(), MAX_DIRECT_SHARDS, |server, _| {
+                let shards = servers[server].iter().map(|&it| (it, positions.get(it.0 as usize).copied()));
+                let call = ServerCall::Marks { cluster: self.id, shards: shards.collect() };
+                self.pool_control.call_primary(servers[server][0], call)
+            })?;
+            for answer in answers {
+                let ServerAnswer::Marks(marks) = answer else { return Err(unexpected(answer)) };
+                found.extend(marks.into_iter().map(|(shard, position, mark)| (shard, (position, mark))));
+            }
+            shards.retain(|it| !found.contains_key(it));
+            if shards.is_empty() {
+                return Ok(found.into_values().collect());
+            } else if began.elapsed() > self.control.options().timeout {
+                return Err(Outage { shards, detail: "no primary has answered".into() }.into());
+            }
+            std::thread::sleep(RETRY_INTERVAL);
+        }
     }
 
     /// How many shards write their rows at once.

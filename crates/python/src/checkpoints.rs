@@ -68,6 +68,13 @@ impl Transfers {
             .collect())
     }
 
+    fn marks(&self, py: Python<'_>, positions: Vec<u64>) -> PyResult<Vec<(u64, Option<u64>)>> {
+        let (transfers, positions) =
+            (self.0.get()?, Vec::from_iter(positions.into_iter().map(embank_wire::LogIndex)));
+        let marks = detached(py, || transfers.marks(&positions))?;
+        Ok(marks.into_iter().map(|(position, mark)| (position.0, mark.map(|it| it.0))).collect())
+    }
+
     fn check_tables(&self, py: Python<'_>, needed: Vec<(String, u32, u64)>) -> PyResult<()> {
         let (transfers, needed) = (self.0.get()?, typed_needed(needed));
         detached(py, || transfers.catalog_for(Some(&needed)).map(drop))

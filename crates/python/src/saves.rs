@@ -50,6 +50,11 @@ impl Files {
     }
 }
 
+#[pyfunction]
+pub(crate) fn has_agent(family: &str) -> bool {
+    embank_client::agent::is_running(family)
+}
+
 /// Checks a URL, and makes a folder's path absolute.
 #[pyfunction]
 pub(crate) fn absolute_url(py: Python<'_>, url: &str) -> PyResult<String> {

@@ -65,6 +65,7 @@ impl ServerCall {
             Self::TableStats { .. } | Self::IsHeld { .. } => Access::Reader,
             Self::Fence { .. } | Self::Draw { .. } | Self::IsTrained { .. } => Access::Worker,
             Self::Cut { .. } | Self::KeepCut { .. } => Access::Worker,
+            Self::Marks { .. } => Access::Reader,
             Self::Transfer { transfer, .. } => transfer.access(),
             _ => Access::Operator,
         }

@@ -182,6 +182,8 @@ pub enum ServerCall {
     KeepCut { cluster: ClusterId, cut: crate::transfer::JobId, has_ended: bool },
     /// Takes one shard to a stage of a load: [`ServerAnswer::Fenced`].
     Fence { cluster: ClusterId, shard: ShardId, fence: Fence },
+    /// For the mark of each shard's log at a position, or else at its end: [`ServerAnswer::Marks`].
+    Marks { cluster: ClusterId, shards: Vec<(ShardId, Option<LogIndex>)> },
 }
 
 impl ServerCall {
@@ -234,6 +236,8 @@ pub enum ServerAnswer {
     Cut(Vec<(ShardId, u64)>, Vec<TableStats>),
     /// The load's generation.
     Drawn(Generation),
+    /// Of the shards whose primary the server is. A very old mark is no longer known.
+    Marks(Vec<(ShardId, LogIndex, Option<crate::Mark>)>),
 }
 
 impl From<Error> for Answer {

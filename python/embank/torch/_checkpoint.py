@@ -18,7 +18,7 @@ from embank import Client, Moment, Save, Table, _native
 from embank.torch import _per_rank, _save_lock, _sharded
 from embank.torch._bank import Bank
 from embank.torch._cut import Cut, tables_of
-from embank.torch._job import is_in_step_with_others, refuse_first_rank_alone
+from embank.torch._job import families_on_one_host, is_in_step_with_others, refuse_first_rank_alone
 from embank.torch._moments import moments_of
 from embank.torch._ownership import Notes
 from embank.torch._ranks import Ranks
@@ -136,6 +136,7 @@ def save(
             stack.callback(cut.transfers.end_cut)
         notes = Notes.take(banks, cut.moments, cut.cluster, url, ranks)
         saved = _gather_dense_state(state, client, notes, ranks)
+        saved["families"] = families_on_one_host(tables_of(banks))
         if wait:
             done = ranks.on_first(lambda: writer.finish(saved, notes))
             assert done is not None

@@ -61,6 +61,8 @@ class Membership:
     ) -> None:
         self.ranks, self.tables, self._synchronous = ranks, tables, synchronous
         self._host_timeout = host_timeout
+        # It begins the names of all its jobs, so that a resume finds their agents.
+        self._family = uuid.uuid4().hex[-16:]
         # Ranks that run freely would wait for each other in a shared cache.
         self._may_share = synchronous
         self._all_rows: Mapping[Table, int] = {}  # Stays empty if they all fit in one step.
@@ -139,7 +141,9 @@ class Membership:
         client, ranks = self.tables[0].client, self.ranks
         tables = frozenset(table.name for table in self.tables)
         identity = cache_identity(client.cache) if self._may_share else ranks.rank
-        offers = ranks.gather(_Offer(ranks.rank, uuid.uuid4().hex, (identity, tables), first_step))
+        offers = ranks.gather(
+            _Offer(ranks.rank, f"{self._family}/{uuid.uuid4().hex[:8]}", (identity, tables), first_step)
+        )
         users = self._users = Counter(table for offer in offers for table in offer.cache[1])
         self.shares_evenly = len({sum(users[table] > 1 for table in it.cache[1]) for it in offers}) == 1
         # A rank whose tables are all its own, as in a model-parallel job, trains them alone and exactly.
@@ -246,6 +250,11 @@ def refuse_first_rank_alone(banks: Sequence[Bank], ranks: Ranks, call: str) -> N
     for membership in dict.fromkeys(it.membership for it in banks):
         if membership and (membership.members.group, membership.members.size) == (ranks.group, ranks.size):
             membership.company.require(call, membership.tables[0].client._options["timeout"])
+
+
+def families_on_one_host(tables: Sequence[Table]) -> list[str]:
+    """Of the optimizers' jobs whose agent takes steps without telling the shards."""
+    return [it.name.partition("/")[0] for it in _jobs_of_optimizers(tables) if it.hosts == 1]
 
 
 def refuse_declared_jobs(tables: Sequence[Table]) -> None:

@@ -5,9 +5,11 @@ from __future__ import annotations
 import copy
 import io
 import os
+import time
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
+from functools import cache
 from pathlib import Path
 from typing import Any, Literal
 
@@ -21,10 +23,10 @@ from embank._saves import own_tables
 from embank.torch import _migration, _per_rank, _sharded
 from embank.torch._bank import Bank
 from embank.torch._checkpoint import banks_in, check_is_mapping, find_banks, models_in, without_guests
-from embank.torch._cut import between_jobs
+from embank.torch._cut import between_jobs, tables_of
 from embank.torch._errors import RowsMismatch, is_accepting
 from embank.torch._gaps import UNCOUNTED_STEPS, take_over_gaps
-from embank.torch._job import refuse_first_rank_alone
+from embank.torch._job import families_on_one_host, refuse_first_rank_alone
 from embank.torch._moments import describe, is_at, is_trained_on, moments_of
 from embank.torch._ownership import Notes, Ownership, on_any_rank
 from embank.torch._ranks import Ranks
@@ -33,6 +35,9 @@ from embank.torch._save_writer import await_background_save
 from embank.torch._saved import Saved
 from embank.torch._state_dict import Visit, visiting
 from embank.torch._table_checkpoint import RollBack, find_checkpoint, go_on_from
+
+# An agent whose trainers have died delivers their steps in much less, unless the cluster is in trouble.
+_AGENT_PATIENCE_S = 3.0
 
 _ACCEPT = "resume inside `with embank.torch.accept_current_rows():`."
 
@@ -207,6 +212,7 @@ class _Resuming:
         self._visit.may_be_ahead, loaded = True, self._visit.loaded
         models = banks_in(models_in(self._targets))
         self._ranks.on_all(self._deliver_held_steps, is_long=True)
+        undelivered = max(self._ranks.gather(self._steps_in_an_old_agent()))
         ahead = self._steps_ahead(models, skips)
         self._ranks.on_all(lambda: self._load(self._targets))
         # An object may accept its model's rows, or leave out a frozen model that it makes anew each time.
@@ -214,7 +220,7 @@ class _Resuming:
             it for it in self._banks() if it not in models and loaded.get(it, it.weight().requires_grad)
         ]
         ahead = max(ahead, self._steps_ahead(inside, skips))
-        ahead += self._ranks.on_first(self._take_over_gaps) or 0
+        ahead += undelivered + (self._ranks.on_first(self._take_over_gaps) or 0)
         reference = self._reference | {"step": self._reference.get("step", 0) + (ahead if skips else 0)}
         with between_jobs(banks := self._banks()):
             go_on_from(banks, reference, self._url, self._notes, self._ownership(), self._ranks)
@@ -226,6 +232,23 @@ class _Resuming:
         tables = [table for bank in self._banks() for table in bank.tables]
         if held := [it for it in tables if it.stats().updates_pending]:
             held[0].client.flush(held)
+
+    def _steps_in_an_old_agent(self) -> int:
+        """The most that may yet reach the rows. To shut that agent out might end a job that is alive."""
+        tables, deadline = tables_of(self._banks()), time.monotonic() + _AGENT_PATIENCE_S
+        families = set(self._saved.get("families", ())).difference(families_on_one_host(tables))
+        while any(map(_native.has_agent, families)):
+            if time.monotonic() > deadline:
+                return max(it.info.staleness.write_bound for it in tables) + UNCOUNTED_STEPS
+            time.sleep(0.05)
+        return 0
+
+    def _is_of_another_log(self) -> bool:
+        """Whether the save was made on a copy of this cluster that has gone its own way."""
+        if not (saved := self._saved.get("marks")):
+            return False
+        found = self._banks()[0].client._transfers(False).marks([position for position, _ in saved])
+        return any(now not in (None, then) for (_, now), (_, then) in zip(found, saved, strict=True))
 
     def _take_over_gaps(self) -> int:
         token = self._saved.get("token")
@@ -321,9 +344,11 @@ class _Resuming:
             own.update(on_any_rank(trainable, self._ranks))
 
         def compare() -> int:
-            ahead = 0
+            ahead, has_forked = 0, cache(self._is_of_another_log)
             for name, now in zip(names, client.moments(names) if names else (), strict=True):
-                if name in saved and now.follows(then := embank.Moment.parse(saved[name])):
+                then = embank.Moment.parse(saved[name]) if name in saved else None
+                is_trained_on_in_place = then and now != then and now._branch == then._branch
+                if then and now.follows(then) and not (is_trained_on_in_place and has_forked()):
                     was_trained = (now.steps, now.updates) != (then.steps, then.updates)
                     uncounted = UNCOUNTED_STEPS if skips and was_trained else 0
                     ahead = max(ahead, now.steps - then.steps + uncounted if name in own else 0)

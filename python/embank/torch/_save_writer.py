@@ -57,12 +57,13 @@ class SaveWriter:
                     self._folder.note_rows(self._number, self._checkpoint.id)
             else:
                 self._cut.transfers.check_tables(self._cut.needed)
+            self._marks = self._cut.transfers.marks([])
             yield
 
     def finish(self, saved: dict[str, Any], notes: Notes) -> Save:
         """Writes the dense state, puts the save in force, and removes what it replaces."""
         reference = reference_to(self._checkpoint, self._tables_url, notes, self._cut)
-        dense = _serialize(saved | {"tables": reference, "token": self._token})
+        dense = _serialize(saved | {"tables": reference, "token": self._token, "marks": self._marks})
         manifest = {
             "created": self._created,
             "token": self._token,

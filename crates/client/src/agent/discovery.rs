@@ -19,11 +19,22 @@ use super::protocol::Identity;
 
 /// The agent's name. Everyone on the host can list it, but it does not give away the identity that a hello needs.
 pub(super) fn name_of(identity: &Identity) -> String {
-    let user = rustix::process::geteuid().as_raw();
-    let hash = digest(&SHA256, &postcard::to_stdvec(identity).expect("an identity is plain data"));
-    hash.as_ref()[..16]
-        .iter()
-        .fold(format!("embank-agent-{user}-"), |name, byte| name + &format!("{byte:02x}"))
+    let family = identity.job.split_once('/').map_or("", |(family, _)| family);
+    with_hash(prefix_of(family), &postcard::to_stdvec(identity).expect("an identity is plain data"))
+}
+
+fn prefix_of(family: &str) -> String {
+    with_hash(format!("embank-agent-{}-", rustix::process::geteuid().as_raw()), family.as_bytes())
+}
+
+fn with_hash(name: String, of: &[u8]) -> String {
+    digest(&SHA256, of).as_ref()[..16].iter().fold(name, |name, byte| name + &format!("{byte:02x}"))
+}
+
+/// Whether this host has an agent, even a paused one, of any job whose name begins with `family` and a slash.
+pub fn is_running(family: &str) -> bool {
+    let sockets = std::fs::read("/proc/net/unix").unwrap_or_default();
+    String::from_utf8_lossy(&sockets).contains(&format!("@{}", prefix_of(family)))
 }
 
 /// Connects to the agent, if it is running.

@@ -37,10 +37,18 @@ use embank_link::{Security, SecurityArgs};
 use serde::{Deserialize, Serialize};
 
 #[cfg(target_os = "linux")]
+pub use self::discovery::is_running;
+#[cfg(target_os = "linux")]
 pub use self::process::{detach, serve};
 #[cfg(target_os = "linux")]
 pub(crate) use self::remote::join;
 use crate::error::{Error, Result};
+
+/// Only Linux has agents.
+#[cfg(not(target_os = "linux"))]
+pub fn is_running(_family: &str) -> bool {
+    false
+}
 
 /// How to start an agent.
 #[derive(Clone, Default)]

@@ -97,6 +97,8 @@ pub fn serve(name: String) -> io::Result<()> {
     let listener = listen(&name)?;
     starter.shutdown(Shutdown::Write)?;
     let Some(listener) = listener else { return Ok(()) };
+    // The listener goes with the last trainer. This name shows a restarted job that steps may still be on their way.
+    let _alive = listen(&format!("{name}-{}", std::process::id()))?;
     let agent = Arc::new(Agent { name, ..Agent::default() });
     accept_until_idle(starter, listener, &agent)?;
     let Some((host, _)) = agent.host.lock().take() else { return Ok(()) };

@@ -12,7 +12,7 @@ use embank_wire::control::{DeletionId, ServerAnswer, ServerCall};
 use embank_wire::frame::{MAX_BODY_BYTES, read_message};
 use embank_wire::timings::SERVER_TIMEOUT;
 use embank_wire::transfer::{JobId, TableStats, TransferReply, TransferRequest};
-use embank_wire::{ClusterId, Fence, FenceStage, History, Refusal, Role};
+use embank_wire::{ClusterId, Fence, FenceStage, History, LogIndex, Refusal, Role};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -82,6 +82,7 @@ pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<
                 is_trained(server, cluster, shard, table).await
             }
             ServerCall::Draw { cluster, history, tables } => draw(server, cluster, history, tables).await,
+            ServerCall::Marks { cluster, shards } => Ok(marks(server, cluster, shards).await),
             ServerCall::Fence { cluster, shard, fence } => log_fence(server, cluster, shard, fence).await,
             ServerCall::AwaitCatalog { cluster, shard, revision } => {
                 has_catalog(server, cluster, shard, revision).await
@@ -142,6 +143,26 @@ async fn cut(
         |(&shard, stats): (_, &Vec<_>)| (shard, TableStats::fingerprint(tables.iter().copied().zip(stats)));
     let sums = (0..tables.len()).map(|place| counted.values().map(|stats| &stats[place]).sum());
     Ok(ServerAnswer::Cut(counted.iter().map(fingerprint).collect(), sums.collect()))
+}
+
+async fn marks(
+    server: &Server,
+    cluster: ClusterId,
+    shards: Vec<(ShardId, Option<LogIndex>)>,
+) -> ServerAnswer {
+    let mut found = JoinSet::new();
+    for (shard, position) in BTreeMap::from_iter(shards) {
+        let Ok(hosted) = replica(server, cluster, shard) else { continue };
+        found.spawn(async move {
+            hosted.confirm().await.ok()?;
+            hosted.drive(|replica, _| {
+                let state = replica.shard()?;
+                let position = position.unwrap_or(state.applied());
+                Some((shard, position, state.lineage().mark_at(position)))
+            })?
+        });
+    }
+    ServerAnswer::Marks(found.join_all().await.into_iter().flatten().collect())
 }
 
 async fn is_held(
