@@ -172,3 +172,12 @@ with locked({str(tmp_path)!r}, 1):
         assert killed.stdout.readline() and killed.wait() == 0
         with _save_lock.locked(str(tmp_path), 0):
             pass
+
+
+def test_a_save_that_has_gone_is_not_taken_for_the_next_with_its_number(client, tmp_path):
+    step_and_save(job := Counting(client, "ads"), tmp_path, 1)
+    gone = step_and_save(job, tmp_path, 2, tables=False)
+    roll_back(tmp_path, job.state)
+    step_and_save(job, tmp_path, 3, tables=False)
+    with pytest.raises(embank.FileMissing):
+        resume(gone, job.state, tables="skip ahead")

@@ -112,6 +112,8 @@ def resume(
     _sharded.refuse_unsupported(models_in(targets))
     refuse_first_rank_alone(banks_in(models_in(targets)), ranks, "resume()")
     with ranks.in_step():
+        if isinstance(folder, Save):
+            ranks.on_first(lambda: SaveFolder(url).check_is_not_replaced(folder))
         cluster = _cluster_if_it_matters(url, targets, ranks)
         if (found := ranks.on_first(lambda: _read_save(url, number, tables == "roll back", cluster))) is None:
             return None

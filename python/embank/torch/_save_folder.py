@@ -34,6 +34,7 @@ from embank._saves import (
     OLD_FILE,
     OLD_NUMBER,
     complete,
+    describe,
     encode_manifest,
     file_name,
     numbers,
@@ -84,6 +85,15 @@ class SaveFolder:
     def depends_on_cluster(self) -> bool:
         """Whether a cluster has gone behind a save that another one had made."""
         return any(re.fullmatch(r"abandoned-\w+-\d+", it) for it in self._files.names())
+
+    def check_is_not_replaced(self, save: embank.Save) -> None:
+        """A roll-back, or emptying the folder, frees numbers for other saves."""
+        if (
+            "created" in (about := self._about(save.id))
+            and describe(self.url, save.id, about).created != save.created
+        ):
+            path = f"{self.url}/{file_name(save.id, 'json')}"
+            raise embank.FileMissing(f"that save has gone, and {path} is a later one's", path=path)
 
     def is_overtaken(self, number: int) -> bool:
         return file_name(number, "begun") not in self._files.names()
