@@ -49,7 +49,7 @@ def local(
     """Start a cluster on this machine and connect to it. The cluster stops when its last client is closed.
 
     It is the real thing with one server, so it keeps one copy of each row. It listens on loopback,
-    where other processes can reach it at `client.address` for as long as you keep the client.
+    where your other processes can reach it at `client.address` for as long as you keep the client.
 
     Under `torchrun`, the job has one cluster for each `path`, and one for the calls without a path. Its
     ranks may come and go in any order. As on a real cluster, the tables stay when `torchrun` restarts

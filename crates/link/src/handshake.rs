@@ -88,7 +88,7 @@ async fn handshake_as_server(
     security: &Security,
 ) -> Result<Link, Error> {
     set_socket_options(&SockRef::from(&stream), KEEPALIVE, None)?;
-    let mut greeting = Vec::new();
+    let (own, mut greeting) = (stream.local_addr()?, Vec::new());
     frame::encode(&security.tls_server.is_some(), &mut greeting)?;
     stream.write_all(&greeting).await?;
     // A caller that stays silent is given no buffers.
@@ -108,7 +108,7 @@ async fn handshake_as_server(
     };
     let hello: Hello = receiver.receive_at_most(MAX_HELLO_BYTES).await?;
     let opened = Instant::now();
-    match security.authenticate(&hello) {
+    match security.authenticate(&hello, peer, own) {
         Ok(access) => {
             sender.send(&Welcome::Accepted).await?;
             Ok(Link {

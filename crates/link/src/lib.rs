@@ -17,6 +17,8 @@ mod framed;
 mod handshake;
 mod http2;
 mod listener;
+#[cfg(target_os = "linux")]
+mod local_user;
 mod pending;
 mod progress;
 mod security;

@@ -26,7 +26,7 @@ pub struct SecurityArgs {
     // Off by default, as is EMBANK_TOKEN. Gain: only holders of the token can use the cluster. Not measured.
     // Why off: a laptop user should not have to think about it, and without `--insecure` a node that has none
     // listens only on loopback.
-    // Turn on: to listen beyond loopback, or if other users of the machine must not be operators.
+    // Turn on: to listen beyond loopback, or to share the cluster with other users of the machine.
     // Journal: journal/design/security.md.
     /// A file with this process's token, unless EMBANK_TOKEN holds it. Nodes hold the operator's
     #[arg(long, env = "EMBANK_TOKEN_FILE", value_name = "FILE")]
@@ -67,7 +67,7 @@ pub struct SecurityArgs {
     // Why off: whoever reaches the network could read or change the tables, or read etcd's password.
     // Turn on: only if all who can reach that network may do so.
     // Journal: journal/design/security.md, journal/bugs/cluster/etcd-password-in-the-clear.md.
-    /// On nodes: listen beyond loopback even without TLS and a token, and send etcd's password without TLS
+    /// On nodes: admit other users and machines even without TLS and a token, and send etcd's password without TLS
     #[arg(long, env = "EMBANK_INSECURE")]
     pub insecure: bool,
 }
@@ -155,7 +155,19 @@ impl Security {
     }
 
     /// What the caller may do, or why it may not have the role that it asks for.
-    pub(crate) fn authenticate(&self, hello: &Hello) -> Result<Access, &'static str> {
+    pub(crate) fn authenticate(
+        &self,
+        hello: &Hello,
+        peer: SocketAddr,
+        own: SocketAddr,
+    ) -> Result<Access, &'static str> {
+        #[cfg(target_os = "linux")]
+        if self.token.is_none() && !self.insecure && !crate::local_user::is_trusted(peer, own) {
+            return Err(
+                "a cluster with no token admits only the user who started it: to share it, start it with \
+                 EMBANK_TOKEN set, or with EMBANK_INSECURE=true",
+            );
+        }
         let [readers, workers, missing, wrong] = TOKEN_REFUSALS;
         match self.access_of(&hello.token) {
             Some(access) if access >= hello.role.access() => Ok(access),
