@@ -65,7 +65,7 @@ def test_it_does_so_if_one_host_does_not_prefetch(connect, name):
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a row does not remember which steps it has decayed for"
+    strict=True, raises=AssertionError, reason="weight decay can count a step twice in a job of several hosts"
 )
 def test_a_step_decays_a_row_once_though_one_host_sends_it_early(connect, name):
     rule, ids = embank.Sgd(LR, DECAY), np.arange(ROWS)
