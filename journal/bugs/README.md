@@ -139,6 +139,11 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### State dicts, saves and optimizer state
 
+- [A roll-back took a table that its program had trained and then frozen](torch/roll-back-takes-a-frozen-table.md)
+- [A Lightning evaluator rolled back through an inner model](torch/lightning-rolls-back-through-a-part.md)
+- [A warm-started job signed its table over to the save's job](torch/warm-start-signs-its-table-over.md)
+- [A roll-back wiped another program's import](torch/roll-back-wipes-an-import.md)
+- [A look at an old save cost the later ones](torch/look-at-an-old-save-costs-others.md)
 - [An old `Save` resumed a later save with its number](torch/old-save-object-names-another.md)
 - [A resume paired a save with the rows of another copy of its cluster](torch/skip-ahead-takes-another-pasts-rows.md)
 - [`steps_ahead` was counted before the old agent had delivered](torch/skip-ahead-overtakes-the-old-agent.md)

@@ -181,3 +181,14 @@ def test_a_save_that_has_gone_is_not_taken_for_the_next_with_its_number(client, 
     step_and_save(job, tmp_path, 3, tables=False)
     with pytest.raises(embank.FileMissing):
         resume(gone, job.state, tables="skip ahead")
+
+
+@pytest.mark.parametrize(("keep", "returns", "left"), [(3, True, [3, 4, 5]), (4, False, [1, 3, 4, 5])])
+def test_a_look_at_an_old_save_costs_none_that_keep_has_room_for(client, tmp_path, keep, returns, left):
+    job = Counting(client, "ads")
+    saves = [step_and_save(job, tmp_path, step, keep=9) for step in (1, 2, 3, 4)]
+    roll_back(saves[0], job.state)
+    if returns:
+        roll_back(saves[-1], job.state)
+    step_and_save(job, tmp_path, 5, keep=keep)
+    assert steps_in(tmp_path) == left

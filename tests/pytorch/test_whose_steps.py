@@ -111,7 +111,7 @@ class Module(lightning.LightningModule):
         checkpoint["tables"] = save_tables(self, self.url)
 
     def on_load_checkpoint(self, checkpoint):
-        restore_tables(self, checkpoint["tables"])
+        restore_tables(self.ads, checkpoint["tables"])  # Which is no LightningModule.
 
 
 def test_under_lightning_only_a_fit_or_the_program_that_has_trained_rolls_the_rows_back(client, tmp_path):

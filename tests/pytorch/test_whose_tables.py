@@ -168,3 +168,36 @@ def test_a_roll_back_reports_the_updates_that_were_lost_in_a_table_which_it_leav
         job.model["ads"].table.update(IDS, torch.ones(10, 1))
         with pytest.raises(embank.UpdatesLost):
             roll_back(tmp_path, job.state, trains=["trial"])
+
+
+def test_a_table_that_this_very_program_has_trained_and_frozen_is_no_longer_its_own(client, tmp_path):
+    with program(client, "a", "b") as job:
+        job.train("b")
+        job.model["b"].requires_grad_(False)
+        save(tmp_path, job.state)
+        train_elsewhere(client, "b", 2)
+        with pytest.raises(RowsMismatch, match="'b' has changed"):
+            roll_back(tmp_path, job.state)
+
+
+def test_nor_is_an_import_in_the_place_of_a_table_that_it_has_made(client, tmp_path):
+    with program(client, "a", "b", frozen="b") as job:
+        job.train("a")
+        save(tmp_path, job.state)
+        client.import_table("b", torch.full((10, 1), 7.0), optimizer=embank.Sgd(1.0), overwrite=True)
+        with pytest.raises(RowsMismatch, match="'b' has changed"):
+            roll_back(tmp_path, job.state)
+
+
+@pytest.mark.parametrize("sign", ["trains", "saves elsewhere"])
+def test_a_warm_started_job_does_not_sign_its_table_over_to_the_saves_job(client, tmp_path, sign):
+    with program(client, "a", "b") as first:
+        first.train("a")
+        save(tmp_path / "first", first.state)
+    with program(client, "a", "b") as job:
+        resume(tmp_path / "first", job.state, tables="keep going", trains=["b"] if sign == "trains" else None)
+        if sign != "trains":
+            save(tmp_path / "second", job.state)
+        job.train("b")
+    with program(client, "a", "b") as first, pytest.raises(RowsMismatch, match="'b' has changed"):
+        roll_back(tmp_path / "first", first.state)

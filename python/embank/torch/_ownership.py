@@ -13,7 +13,7 @@ from embank.torch._bank import Bank
 from embank.torch._errors import RowsMismatch, is_accepting
 from embank.torch._moments import UNKNOWN, is_untrained, record_of
 from embank.torch._ranks import Ranks
-from embank.torch._runs import has_been_updated, join_run, noted_tables, run_at
+from embank.torch._runs import has_been_updated, join_run, note_save, noted_tables, run_at
 
 _NOTES = "; notes "
 
@@ -43,6 +43,7 @@ class Notes:
         found = on_any_rank(((kind, it) for kind, its in enumerate(own) for it in its), ranks)
         names, named, trained = ([it for at, it in found if at == kind] for kind in range(len(own)))
         run = join_run(tables, url, run.id, trained, ranks)
+        note_save(tables, run)
         return Notes({name: str(moments[name]) for name in names}, named, trained, cluster, run.id)
 
     @staticmethod
@@ -71,8 +72,8 @@ class Ownership:
     """The caller has named them, or this program has trained them, or goes on training them."""
     trainable: frozenset[str]
     """It may come to train them, which proves nothing."""
-    made_here: frozenset[str]
-    """Its ``convert`` has made them."""
+    made_here: frozenset[tuple[str, int]]
+    """Its ``convert`` has made them since its last save, with these ids."""
     left_at: frozenset[tuple[str, str]]
     """The moments in which its loads have left them."""
     is_told: bool
@@ -88,12 +89,14 @@ class Ownership:
         records = {table.name: record_of(table) for it in banks for table in it.tables}
         if trains is None:
             unfrozen = set(trainable(banks, ranks) if may_train else ())
-            own = unfrozen.intersection(notes.trained).union(on_any_rank(trained_here(banks), ranks))
+            here = trained_here([it for it in banks if it.weight().requires_grad])
+            own = unfrozen.intersection(notes.trained).union(on_any_rank(here, ranks))
         else:
             own = unfrozen = set(on_any_rank([trains] if isinstance(trains, str) else trains, ranks))
             if unknown := own.difference(on_any_rank(records, ranks)):
                 raise ValueError(f"`trains` has {sorted(unknown)}, which are not among the model's tables")
-        made = on_any_rank((name for name, it in records.items() if it.was_made_here), ranks)
+        new = (table for it in banks for table in it.tables if records[table.name].was_made_here)
+        made = on_any_rank(((it.name, it._open().identity()[0]) for it in new), ranks)
         left = on_any_rank(((name, str(it.left_at)) for name, it in records.items() if it.left_at), ranks)
         return Ownership(
             frozenset(own), frozenset(unfrozen), frozenset(made), frozenset(left), trains is not None
@@ -104,7 +107,8 @@ class Ownership:
     ) -> list[str]:
         """The job's own tables, and any other whose ``saved`` rows would take the place of nobody's work."""
         listed = client.status()["tables"]
-        present, served = {it["name"] for it in listed}, {it["name"] for it in listed if not it["loading"]}
+        present = {it["name"]: it["id"] for it in listed}
+        served = {it["name"] for it in listed if not it["loading"]}
         chosen = {it for it in names if it in self.own or it not in present}
         others = sorted(served.intersection(names) - chosen)
         changes = dict.fromkeys(sorted(set(names) - served - chosen), "is being restored")
@@ -112,7 +116,7 @@ class Ownership:
             then, rows = saved.moments[name], client.table_stats(name)[0]
             # An old checkpoint cannot name an imported table's moment. Its fingerprint is checked later.
             is_same = now == then or (notes.cluster is None and now.updates == then.updates)
-            is_blank = not now.updates and (name in self.made_here or not rows)
+            is_blank = not now.updates and ((name, present[name]) in self.made_here or not rows)
             is_own_load = (name, str(now)) in self.left_at and not self.is_told
             if now != then and (is_blank or is_own_load):
                 chosen.add(name)

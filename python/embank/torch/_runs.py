@@ -40,6 +40,7 @@ class Run:
     """The tables that they know to be the job's own."""
     left_to_first: frozenset[str] = frozenset()
     """The tables for which the first rank answers, if this is another."""
+    has_saved: bool = False
     is_being_saved: bool = False
     """In the background, so that its folder may have yet to appear."""
 
@@ -77,6 +78,16 @@ def join_run(tables: Sequence[Table], url: str, run_id: str, trained: Collection
     for client in {it.client for it in tables}:
         _RUNS.setdefault(client, {})[url] = run
     return run
+
+
+def note_save(tables: Sequence[Table], run: Run) -> None:
+    """A job that saves elsewhere than it has resumed may be another one, and stops speaking for that run."""
+    run.has_saved = True
+    for runs in (_RUNS[client] for client in {it.client for it in tables}):
+        for url in [url for url, it in runs.items() if not it.has_saved]:
+            del runs[url]
+    for table in tables:
+        record_of(table).was_made_here = False
 
 
 def noted_tables(url: str, run_id: str) -> set[str]:

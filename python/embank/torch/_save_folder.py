@@ -126,13 +126,18 @@ class SaveFolder:
     def _give_up_saves_after(self, number: int, cluster: int, tables: set[str]) -> None:
         """The latest comes last, so that a kill leaves no save in force that was not before."""
         names = self._files.names()
-        for it in sorted(it for it in numbers(names, "begun") if it >= number):
+        begun, has_marks = sorted(numbers(names, "begun")), any(it.startswith("abandoned-") for it in names)
+        for it in (it for it in begun if has_marks or it >= number):
             note = self._first_file(it)
             if tables.isdisjoint(note.get("tables", ())):
                 continue
             is_undone = note["cluster"] == cluster
             mark = _abandoned(note["token"], None if is_undone else cluster)
-            if it == number:
+            if it < number:
+                # A mark holds the latest number of its time. Until then, that save had led to the later ones.
+                if mark in names and int(self._files.read(mark) or 0) >= number:
+                    self._files.remove(mark)
+            elif it == number:
                 if mark in names:
                     self._files.remove(mark)
                 for name in self._gaps(note["token"]).values() if is_undone else ():
@@ -142,7 +147,7 @@ class SaveFolder:
             elif is_undone and not note["has_rows"]:
                 self.remove(it)
             elif mark not in names:
-                self._files.publish(mark, b"")
+                self._files.publish(mark, str(begun[-1]).encode())
         if tables and _OLD_FILE_WITHOUT_ROWS in names:  # It does not say whose it is.
             self._files.publish(_abandoned("old", cluster), b"")
 
@@ -239,11 +244,11 @@ class SaveFolder:
         names = self._files.names()
         others = {it: self._about(it) for it in sorted(numbers(names, "begun|pt|json") - {number})}
         kept, wanted = {it: about for it, about in others.items() if it > number}, keep - 1
-        for it in sorted(others.keys() - kept.keys(), reverse=True):
-            is_standing = (
-                file_name(it, "json") in names and _abandoned(others[it].get("token", ""), None) not in names
-            )
-            if wanted and is_standing and others[it].get("has_rows", True):
+        standing = {
+            it for it, about in others.items() if _abandoned(about.get("token", ""), None) not in names
+        }
+        for it in sorted(others.keys() - kept.keys(), key=lambda it: (it in standing, it), reverse=True):
+            if wanted and file_name(it, "json") in names and others[it].get("has_rows", True):
                 kept[it] = others[it]
                 wanted -= "checkpoint" in others[it]  # One whose manifest was not read takes nobody's place.
             else:

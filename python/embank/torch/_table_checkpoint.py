@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import os
+import sys
 import time
+import traceback
 from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
@@ -150,10 +152,16 @@ def restore_tables(
 
 def _is_only_evaluated(model: nn.Module) -> bool:
     """Lightning calls the same hook to resume a fit, to test, and in ``load_from_checkpoint``."""
-    if not hasattr(model, "on_load_checkpoint") or getattr(model, "_fabric", True) is not None:
-        return False
-    trainer = getattr(model, "_trainer", None)
-    return trainer is None or bool(trainer.state.fn != "fit")
+    # The hook may pass any part of its module, so that is looked for among the hook's arguments too.
+    hooks = (
+        it for it, _ in traceback.walk_stack(sys._getframe()) if it.f_code.co_name == "on_load_checkpoint"
+    )
+    for module in model, *(value for it in hooks for value in it.f_locals.values()):
+        is_lightning = isinstance(module, nn.Module) and hasattr(module, "on_load_checkpoint")
+        if is_lightning and getattr(module, "_fabric", True) is None:
+            trainer = getattr(module, "_trainer", None)
+            return trainer is None or bool(trainer.state.fn != "fit")
+    return False
 
 
 class RollBack:
@@ -256,7 +264,11 @@ def go_on_from(
 
     What the save's job has trained passes only to later saves at the same ``url``.
     """
-    run_id = notes.run or run_at(banks[0].client, url).id
+    run_id = (
+        notes.run
+        if notes.run and ownership.own.issuperset(notes.trained)
+        else run_at(banks[0].client, url).id
+    )
     join_run(tables_of(banks), url, run_id, ownership.own.intersection(notes.trained), ranks)
     moments = frozenset([*notes.moments.values(), *notes.aliases])
 
