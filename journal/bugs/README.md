@@ -637,3 +637,5 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [An export lacked the rows' optimizer state under a wrapped optimizer](torch/export-under-a-wrapper-lacked-the-state.md)
 - [A script with a warm-up could not resume](torch/resume-under-a-warm-up-was-refused.md)
 - [On two hosts, a loop with `embank.torch.prefetch(loader, rows)` does not repeat the job that saved and went on](torch/resume-with-prefetch-gives-other-bits.md)
+- [A restart forgot that an import had changed the outputs' order](torch/order-guard-is-lost-by-a-save.md)
+- [`rows.restore` counted `steps_ahead` from another save than the script's checkpoint](torch/skip-ahead-counts-from-the-wrong-save.md)

@@ -8,8 +8,6 @@ from __future__ import annotations
 
 import sys
 import warnings
-from collections.abc import Callable
-from functools import partial
 from typing import Any
 
 import torch
@@ -17,22 +15,22 @@ from torchrec import KeyedTensor
 
 from embank.torch._errors import RowsMismatch
 from embank.torchrec._moving import Checkpoint, Model
-from embank.torchrec._sharded import Remote
+
+Reordering = tuple[str, bool]
+"""What to tell a model that takes ``values()`` whole, and whether it may go on."""
 
 
-def output_after_import(source: Model | Checkpoint, path: str, remote: Remote) -> Callable[..., Any]:
-    """What makes the collection's outputs from now on."""
-    ours = [name for _, names in remote.pooled.values() for name in names]
-    if len(remote.pooled) < 2:
-        return KeyedTensor  # type: ignore[no-any-return]
+def reordering_of(source: Model | Checkpoint, path: str, pooled: dict[str, Any]) -> Reordering | None:
+    """``pooled`` has the config and the outputs of each of the collection's tables."""
+    ours = [name for _, names in pooled.values() for name in names]
+    if len(pooled) < 2:
+        return None
     if isinstance(source, Model):
         theirs = list(getattr(source.root.get_submodule(path), "_embedding_names", ours))
         is_certain, is_likely, known = theirs == ours, False, f"had the order {theirs}"
     else:  # A checkpoint does not hold its plan.
-        writers = [
-            source.writers_of(f"{path}.embedding_bags.{it}.weight".lstrip(".")) for it in remote.pooled
-        ]
-        kinds = {(it.pooling, it.data_type) for it, _ in remote.pooled.values()}
+        writers = [source.writers_of(f"{path}.embedding_bags.{it}.weight".lstrip(".")) for it in pooled]
+        kinds = {(it.pooling, it.data_type) for it, _ in pooled.values()}
         is_likely = len(kinds) == len(set(map(len, writers))) == 1 and writers == sorted(writers)
         is_certain, known = is_likely and source.has_one_writer(), "had the order that its plan gave them"
     problem = (
@@ -40,10 +38,10 @@ def output_after_import(source: Model | Checkpoint, path: str, remote: Remote) -
         f"{ours}, and under TorchRec they {known}. Join them by name in the old order, as in "
         "torch.cat([pooled[key] for key in old_keys], 1)."
     )
-    return KeyedTensor if is_certain else partial(_Reordered, problem, is_likely)
+    return None if is_certain else (problem, is_likely)
 
 
-class _Reordered(KeyedTensor):  # type: ignore[misc]
+class Reordered(KeyedTensor):  # type: ignore[misc]
     def __init__(self, problem: str, may_go_on: bool, *parts: Any) -> None:
         super().__init__(*parts)
         self._problem, self._may_go_on = problem, may_go_on

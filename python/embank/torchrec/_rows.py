@@ -23,7 +23,7 @@ from embank.torchrec import _moving, _saves
 from embank.torchrec._creating import Maker
 from embank.torchrec._entries import Entries
 from embank.torchrec._optimizer_state import TableState
-from embank.torchrec._order import output_after_import
+from embank.torchrec._order import reordering_of
 from embank.torchrec._sharded import Remote
 from embank.torchrec._sharders import choosing, default_sharders
 from embank.torchrec._steps import Steps
@@ -150,7 +150,8 @@ class Rows(nn.Module):
         """Rolls the rows back to what :meth:`save` wrote, before or after the script's own load.
 
         It takes the folder's latest save. If the checkpoint that the script loads belongs with another save
-        there, as after a kill between the two, the rows go back to that one before they are next used.
+        there, as after a kill between the two, the rows go back to that one before they are next used. With
+        ``tables="skip ahead"``, load first, so that the steps are counted from that checkpoint.
 
         If ``folder`` holds a checkpoint of plain TorchRec, it imports the rows from there, and must come
         before the load. The ``options`` and the result are those of :func:`embank.torch.resume`.
@@ -175,8 +176,10 @@ class Rows(nn.Module):
                         table.reopen()
             return saved
 
-        if saved := resume(_inside(folder)):
-            self._restored = _inside(folder), resume
+        url, wanted = _inside(folder), set(self._entries.awaited.values())
+        loaded = self._steps.ranks.on_first(lambda: _saves.naming(url, wanted) if wanted else None)
+        if saved := resume(loaded or url):
+            self._restored = url, _saves.refuse_recount if options["tables"] == "skip ahead" else resume
         else:
             self.import_from(folder, optimizer_state=optimizer_state is not False)
         self._entries.was_loaded = True
@@ -236,7 +239,7 @@ class Rows(nn.Module):
         for path, remote in self._remotes.items():
             if all(it.table in pieces for it in remote.moved):
                 remote.rates.set_optimizer_step(0)
-                remote.output = output_after_import(theirs, path, remote)
+                remote.reordering = reordering_of(theirs, path, remote.pooled)
         self._entries.was_loaded = True
 
     def export_to(
@@ -285,11 +288,11 @@ class Rows(nn.Module):
 
     def _save_to_state_dict(self, destination: dict[str, Any], prefix: str, keep_vars: bool) -> None:
         for path, remote in self._remotes.items():
-            destination.update(remote.rates.give_count(prefix + path.replace(".", "/")))
+            destination.update(remote.give_notes(prefix + path.replace(".", "/")))
 
     def _load_from_state_dict(self, state: dict[str, Any], prefix: str, *_rest: Any) -> None:
         for path, remote in self._remotes.items():
-            remote.rates.take_count(state, prefix + path.replace(".", "/"))
+            remote.take_notes(state, prefix + path.replace(".", "/"))
 
     def _take(self, collection: Any, path: str, env: Any, device: Any, fused_params: Any) -> Remote:
         if path in self._remotes or self._steps.optimizer:

@@ -10,6 +10,7 @@ import torch
 
 import embank
 from embank import Save, Table
+from embank.torch._errors import RowsMismatch
 from embank.torch._moments import record_of
 from embank.torch._save_folder import SaveFolder
 
@@ -22,6 +23,13 @@ def naming(url: str, moments: set[str]) -> Save | None:
             if all(it in details for it in moments):
                 return save
     return None
+
+
+def refuse_recount(save: Save) -> None:
+    raise RowsMismatch(
+        f"the checkpoint that was loaded belongs with another save in {save.url} than the one from which "
+        "steps_ahead was counted. Call rows.restore after the load, and go by that result."
+    )
 
 
 def warn_if_late(url: str, tables: Sequence[Table]) -> None:

@@ -21,14 +21,18 @@ from torchrec.optim import CombinedOptimizer
 from torchrec.optim.fused import FusedOptimizerModule
 from torchrec.sparse.tensor_dict import maybe_td_to_kjt
 
+from embank.torch._state_dict import current_visit
 from embank.torchrec._entries import StandIn
 from embank.torchrec._inputs import Stamp, Upcoming
+from embank.torchrec._order import Reordered, Reordering
 from embank.torchrec._rules import refusal, settings_of
 from embank.torchrec._steps import Rates
 from embank.torchrec._tables import Moved, Parsed, Tables, contents
 
 if TYPE_CHECKING:
     from embank.torchrec._rows import Rows
+
+_NOTES = "_embank_notes"
 
 
 class Remote:
@@ -39,7 +43,7 @@ class Remote:
         self._is_pooled = isinstance(collection, EmbeddingBagCollection)
         self._needs_ids = not self._is_pooled and collection.need_indices()
         self.tables = Tables(moved, self._is_pooled and collection.is_weighted(), device)
-        self.output: Any = KeyedTensor
+        self.reordering: Reordering | None = None
         self.rates = Rates(moved, self._steps.finish)
         self._dtype = convert_to_fbgemm_types(dict(moved[0].settings))["output_dtype"].as_dtype()
 
@@ -99,7 +103,16 @@ class Remote:
             sizes, order = self._layout = self._layout or self._lay_out(theirs.keys())
             runs = [it.split(its, 1) for it, its in zip((ours, theirs.values()), sizes, strict=True)]
             ours = torch.cat([runs[side][number] for side, number in order], 1)
-        return self.output(list(self._widths), list(self._widths.values()), ours)
+        parts = list(self._widths), list(self._widths.values()), ours
+        return Reordered(*self.reordering, *parts) if self.reordering else KeyedTensor(*parts)
+
+    def give_notes(self, prefix: str) -> dict[str, Any]:
+        """What embank's own saves keep beside the rows. Other state dicts keep to TorchRec's keys."""
+        is_needed = (self.rates.counts_steps or self.reordering) and current_visit()
+        return {prefix + _NOTES: (self.rates.passes, self.reordering)} if is_needed else {}
+
+    def take_notes(self, state: dict[str, Any], prefix: str) -> None:
+        self.rates.passes, self.reordering = state.pop(prefix + _NOTES, (self.rates.passes, self.reordering))
 
     def _announce(self, parsed: Parsed, steps_ahead: int) -> None:
         """A job that goes on from a save has no batch announced, and one that resumes must read alike."""
@@ -230,11 +243,11 @@ class _WithRemote(ShardedModule):  # type: ignore[misc]
     def _save_to_state_dict(self, destination: dict[str, Any], prefix: str, keep_vars: bool) -> None:
         super()._save_to_state_dict(destination, prefix, keep_vars)
         destination.update(self._remote._rows._entries.give(self._remote, prefix))
-        destination.update(self._remote.rates.give_count(prefix))
+        destination.update(self._remote.give_notes(prefix))
 
     def _load_from_state_dict(self, state: dict[str, Any], prefix: str, *rest: Any) -> None:
         rest[2].extend(self._remote._rows._entries.take(self._remote, state, prefix))
-        self._remote.rates.take_count(state, prefix)
+        self._remote.take_notes(state, prefix)
         super()._load_from_state_dict(state, prefix, *rest)
 
 

@@ -13,12 +13,9 @@ from torchrec.optim.fused import FusedOptimizer
 
 import embank.torch
 from embank.torch._ranks import Ranks
-from embank.torch._state_dict import current_visit
 from embank.torch._tracing import backward_pass
 from embank.torchrec._optimizer_state import TableState
 from embank.torchrec._tables import Moved
-
-_COUNT = "_adam_steps"
 
 
 class Steps:
@@ -99,7 +96,7 @@ class Rates(FusedOptimizer):  # type: ignore[misc]
         self._rates = {it: float(it.settings["learning_rate"]) for it in moved}
         self._twins: list[tuple[int, Any]] = []
         self.counts_steps = any(isinstance(it.table.optimizer, embank.Adam) for it in moved)
-        self._passes, self._latest_pass = 0, object()
+        self.passes, self._latest_pass = 0, object()
         self.states = {it: TableState() for it in moved}
         stand_ins = {it.key: state.stand_in() for it, state in self.states.items()}
         groups = ((its, self._rates[its[0]]) for its in self._tables)
@@ -130,15 +127,8 @@ class Rates(FusedOptimizer):  # type: ignore[misc]
     def of_table(self, moved: Moved) -> FusedOptimizer:
         return _TableRate(self._rates, moved)
 
-    def give_count(self, prefix: str) -> dict[str, int]:
-        """Adam's count of steps, for embank's own saves. Other state dicts keep to TorchRec's keys."""
-        return {prefix + _COUNT: self._passes} if self.counts_steps and current_visit() else {}
-
-    def take_count(self, state: dict[str, Any], prefix: str) -> None:
-        self._passes = state.pop(prefix + _COUNT, self._passes)
-
     def set_optimizer_step(self, step: int) -> None:
-        self._passes = step
+        self.passes = step
 
     def update_hyper_parameters(self, params_dict: dict[str, Any]) -> None:
         if others := params_dict.keys() - {"lr"}:
@@ -147,13 +137,13 @@ class Rates(FusedOptimizer):  # type: ignore[misc]
 
     def for_pass(self, number: object) -> list[tuple[str, float]]:
         """Each table's name and rate."""
-        self._passes, self._latest_pass = self._passes + (number != self._latest_pass), number
+        self.passes, self._latest_pass = self.passes + (number != self._latest_pass), number
         for state in self.states.values():
             state.was_loaded = False
         rates = []
         for it, rate in self._rates.items():
             if isinstance(rule := it.table.optimizer, embank.Adam):
-                first, second = (1 - beta**self._passes for beta in rule.betas)
+                first, second = (1 - beta**self.passes for beta in rule.betas)
                 rate *= math.sqrt(second) / first
             rates.append((it.table.name, rate))
         return rates

@@ -84,3 +84,18 @@ def test_after_an_import_a_reordered_output_must_be_taken_by_name(client, tmp_pa
         pool(batch.features).values()
     assert pool(batch.features).keys() != theirs.keys()
     assert_close(KeyedTensor.regroup([pool(batch.features).wait()], [theirs.keys()])[0], theirs.values())
+    ours.rows.save(tmp_path / "moved")
+    (later := Job(new_rows(client, prefix=ours.rows._maker.prefix))).rows.restore(tmp_path / "moved")
+    with pytest.raises(RowsMismatch, match="in the old order"):
+        later.model.module.bags(batch.features).values()
+
+
+def test_steps_are_skipped_from_the_checkpoint_that_was_loaded(client, tmp_path):
+    (job := saved(client, tmp_path / "run")).train(2, 10)
+    job.rows.save(tmp_path / "run")
+    job.rows.restore(tmp_path / "run", tables="skip ahead")
+    dcp.load(job.state, checkpoint_id=tmp_path / "run")
+    with pytest.raises(RowsMismatch, match="after the load"):
+        job.model(*batches(3, 1))
+    assert job.rows.restore(tmp_path / "run", tables="skip ahead").steps_ahead >= 10
+    job.train(3)

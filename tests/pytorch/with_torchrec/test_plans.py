@@ -35,7 +35,7 @@ def check_an_export_loads_by_columns(client, folder):
 
 def check_a_new_model_with_prefetch_repeats_the_bits_of_the_one_that_saved(client, folder):
     def run():
-        job = Job(new_rows(client, prefix="", if_exists="keep", staleness=None), *RULE)
+        job = Job(new_rows(client, prefix=f"{folder.name}.", if_exists="keep", staleness=None), *RULE)
         first = 60 if embank.torch.resume(folder / "save", job.state, tables="roll back") else 0
         for step, batch in enumerate(embank.torch.prefetch(list(batches(1, 80))[first:], job.rows), first):
             job.optimizer.zero_grad()
