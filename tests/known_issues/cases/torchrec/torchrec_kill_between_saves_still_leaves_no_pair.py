@@ -7,7 +7,10 @@ Right: both restarts train on.
 `--control` is killed before that rows.save.
 """
 
-import subprocess, sys, tempfile, embank
+import subprocess
+import sys
+import tempfile
+import embank
 
 HEAD = """
 import os, sys, torch, torchrec, embank, embank.torchrec, torch.distributed as dist, torch.distributed.checkpoint as dcp
