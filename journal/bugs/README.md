@@ -455,6 +455,8 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [`--copy-rate 0` never rebuilt a shard](cluster/copy-rate-zero-never-rebuilds.md)
 - [`drain` said "may be stopped" while the server was still needed](cluster/drain-returned-in-mid-move.md)
 - [A failover just after a slow disk was relieved stalled two shards for 35 s](cluster/failover-to-a-slow-disk.md)
+- [A server that trainers could not reach stopped the job for good](cluster/trainers-cannot-reach-a-server.md)
+- [A path that spared pings stalled shards for over 30 s](cluster/pings-excuse-a-broken-path.md)
 - [A trial never ended, and shards never healed](cluster/trial-never-ends.md)
 - [A sound server was taken for a slow one, and whole copies were given up](cluster/sound-server-taken-for-slow.md)
 - [`embank.local(path)` could not reopen a folder with another number of shards](cluster/local-cannot-reopen-other-shards.md)
@@ -478,6 +480,9 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A worker could fill the log by counting rows](storage/counting-rows-fills-the-log.md)
 - [A `degraded` shard's log filled its primary's disk](storage/degraded-primary-never-trimmed.md)
 - [The log that was kept for a dead server filled its partner's disk](storage/kept-log-fills-the-disk.md)
+- [An eviction left a server with rows on disk full](storage/removed-ids-fill-the-memory.md)
+- [A dropped table's damage lost the shard at the next restart](storage/damage-outlives-the-dropped-table.md)
+- [A restart took 40% more than `--memory`](storage/restart-exceeds-the-memory.md)
 - [A program that filled the disk during a removal left no room for the next](storage/disk-filled-during-a-removal.md)
 - [Writes were refused though rows could have left memory](storage/refused-though-rows-could-leave.md)
 - [A drop made no room on a disk that lost its last byte while the server was down](storage/disk-filled-while-server-was-down.md)

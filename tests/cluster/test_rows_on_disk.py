@@ -362,3 +362,70 @@ def test_a_restart_keeps_the_tables_that_damage_has_spared(tmp_path: Path) -> No
         wait_until(lambda: state() in ("lost", "healthy"), "the shard's fate is known")
         expect(state() == "healthy", "the whole shard is lost")
         assert client.table("spared").read([0])[0] == 1
+
+
+def test_an_extent_is_written_anew_once_its_unreadable_rows_are_dropped(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=1, shards=1, server_flags=memory_for(0.2)) as cluster:
+        server, batches = cluster.servers[0], IDS.reshape(-1, BATCH // 2)
+        with connect(cluster) as client:
+            rule = embank.Sgd(lr=1.0)
+            tables = [client.table(name, dim=DIM, optimizer=rule, init=embank.Zeros()) for name in "ab"]
+            for ids in batches:
+                for value, table in enumerate(tables, 1):
+                    table.update(ids, np.full((len(ids), DIM), -value, np.float32))
+                    table.flush()
+        extent = sorted(server.data.glob("shard-0/extent-*"))[1]
+        contents, (a, b) = extent.read_bytes(), (np.full(DIM, it, np.float32).tobytes() for it in (1, 2))
+        assert b in contents, "the extent has rows of both tables"
+        places = range(8192, len(contents), 4096)
+        with extent.open("r+b") as file:
+            file.seek(next(at for at in places if contents.count(a, at - 8192, at + 8192) >= 14))
+            file.write(b"????")
+        impatient = embank.connect(cluster.address, cache=NO_CACHE, timeout=10)
+        with impatient, pytest.raises(embank.Unavailable):
+            digest(impatient.table("a"))
+
+        cluster.run("tables drop", "a")
+        wait_until(lambda: not extent.exists(), "the extent is replaced")
+        server.stop()
+        server.start()
+        with connect(cluster) as client:
+            assert all((client.table("b").read(ids)[0] == 2).all() for ids in batches)
+
+
+def test_a_restart_takes_little_more_memory_than_the_budget(tmp_path: Path) -> None:
+    """A budget of 435 MiB is the default in a container of 512."""
+    with Cluster(tmp_path, servers=1, shards=4, server_flags=["--memory", "435MiB"]) as cluster:
+        server = cluster.servers[0]
+        with connect(cluster) as client:
+            table = client.table("t", dim=DIM, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros())
+            for ids in (np.arange(800_000) % 550_000).reshape(-1, BATCH):
+                table.update(ids, np.full((BATCH, DIM), -1, np.float32))
+                table.flush()
+            server.kill()
+            server.start()
+            assert (table.read(np.arange(1000))[0] == 2).all()
+        [peak_kib] = re.findall(r"VmHWM:\s+(\d+)", Path(f"/proc/{server.pid}/status").read_text())
+        assert int(peak_kib) <= 512 << 10
+
+
+def test_removed_ids_do_not_fill_a_server_whose_table_is_limited(tmp_path: Path) -> None:
+    """About 1.5 million rows fit."""
+    with (
+        Cluster(tmp_path, servers=1, shards=1, server_flags=["--memory", "32MiB"]) as cluster,
+        connect(cluster) as client,
+    ):
+        limit = 1_200_000
+        table = client.table(
+            "t", dim=16, optimizer=embank.Sgd(lr=1.0), retention=embank.Retention(max_rows=limit)
+        )
+
+        def row_count() -> int:
+            shards = table.stats(shards=True).shards
+            assert shards
+            return shards.rows
+
+        for ids in np.arange(2 * limit).reshape(-1, BATCH):
+            table.update(ids, np.ones((BATCH, 16), np.float32))
+            table.flush()
+            wait_until(lambda: row_count() <= limit, "the eviction has caught up")

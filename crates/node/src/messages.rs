@@ -104,6 +104,8 @@ pub(crate) enum Purpose {
     StoreMarks { marks: Vec<Mark> },
     /// Asks for a witness's marks, since the map may not have its address. They are the answer.
     FetchMarks(Witness),
+    /// A primary checks that the path carries large packets. The answer is the same bytes.
+    Echo(Vec<u8>),
 }
 
 /// A server that asks for its marks.

@@ -90,7 +90,7 @@ pub(crate) fn balance(map: &mut ClusterMap, monitor: &Monitor) {
         recall_retiring_replica(map, monitor, shard);
     }
     FreeSpace::of(map, monitor).review(map);
-    hand_over_drained(map, monitor);
+    hand_over_unwanted(map, monitor);
     while let Some((shard, learner)) = next_move(map, monitor) {
         map.shards[shard.0 as usize].learner = Some(learner);
     }
@@ -108,11 +108,12 @@ pub(crate) fn balance(map: &mut ClusterMap, monitor: &Monitor) {
 }
 
 /// A drained server first stops leading, so that its copies are made from the side that stays. It may be drained
-/// because its link is bad.
-fn hand_over_drained(map: &mut ClusterMap, monitor: &Monitor) {
+/// because its link is bad. One that workers cannot reach stops leading too, and keeps its copies.
+fn hand_over_unwanted(map: &mut ClusterMap, monitor: &Monitor) {
     planted!(Bug::CopiesFromDrainedServer, return);
     let is_due = |&(_, pair, backup): &(ShardId, Pair, Member)| {
-        map.servers[&pair.primary.server].drained && may_lead(map, monitor, backup)
+        (map.servers[&pair.primary.server].drained || monitor.is_out_of_reach(pair.primary))
+            && may_lead(map, monitor, backup)
     };
     for (shard, pair, backup) in Vec::from_iter(stable_shards(map, monitor).filter(is_due)) {
         map.shards[shard.0 as usize].switch(backup, Some(pair.primary));
@@ -124,6 +125,7 @@ fn may_lead(map: &ClusterMap, monitor: &Monitor, backup: Member) -> bool {
     monitor.is_steady(backup)
         && monitor.dial(backup) == Dial::Reached
         && !monitor.is_distrusted(backup)
+        && !monitor.is_out_of_reach(backup)
         && !map.servers[&backup.server].drained
 }
 

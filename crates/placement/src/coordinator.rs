@@ -170,6 +170,17 @@ impl Coordinator {
         self.monitor.handle_dialled(member, if is_reached { Dial::Reached } else { Dial::Failed });
     }
 
+    /// Notes that a worker has long failed to connect to `address`. Returns whether a server runs there.
+    pub fn handle_out_of_reach(&mut self, address: &str) -> bool {
+        self.monitor.handle_out_of_reach(address)
+    }
+
+    /// The servers that run, and that some worker has lately been unable to reach.
+    pub fn servers_out_of_reach(&self) -> Vec<ServerId> {
+        let members = self.monitor.reports().map(|report| report.member);
+        members.filter(|&member| self.monitor.is_out_of_reach(member)).map(|member| member.server).collect()
+    }
+
     /// Notes that the operating system says that this run's process has ended.
     pub fn handle_exited(&mut self, member: Member) {
         self.monitor.handle_exited(&self.map, member);

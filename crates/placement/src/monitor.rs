@@ -10,6 +10,8 @@
 //! - More than half are silent or refuse at once: the coordinator suspects itself, and waits 5 s.
 //! - A backup answers neither its primary nor its pings for 1.25 s: the two are kept apart for 10 s. If the next backup
 //!   fails too, within 45 s, the primary goes.
+//! - It answers pings, but no new connection carries a full packet for 8 s: the same.
+//! - A worker cannot connect to a server for 8 s: its backups lead instead, until 30 s after the last such word.
 //! - A learner gets nowhere for 8 s: its move is given up, and tried again later.
 //! - A replica has not run for 4 s, a sync takes 8 s, a disk is full for 2 s, maps do not reach a server, or it gets
 //!   SIGTERM: its shards go to servers that are well, if there are any. A full disk keeps them unless another server
@@ -40,6 +42,11 @@ const CRASH_DELAY_SHARE: u32 = 20;
 /// A server that said it was starting is waited for this long, or for a failure timeout if that is longer.
 const STARTING_SILENCE: Duration = Duration::from_secs(2);
 
+/// A worker's word that it cannot reach a server is about this much of the past.
+const WORKERS_PATIENCE: Duration = Duration::from_secs(8);
+/// It counts for this long. The worker repeats it every few seconds.
+const OUT_OF_REACH: Duration = Duration::from_secs(30);
+
 // The rest are in failure timeouts.
 /// When most servers fall silent at once, the fault is more likely ours: wait this long instead.
 const MASS_SILENCE_TIMEOUTS: u32 = 5;
@@ -60,6 +67,8 @@ pub(crate) struct Monitor {
     starting: BTreeMap<Member, (Time, Vec<ShardId>)>,
     /// The runs that are known to have ended, by better proof than a network can give.
     exited: BTreeSet<Member>,
+    /// When a worker last said that it cannot reach each of these.
+    out_of_reach: BTreeMap<Member, Time>,
     /// When a primary last complained of a follower that we could hear. The lower member comes first.
     broken_links: BTreeMap<(Member, Member), Time>,
     /// The highest commit reported for each shard.
@@ -121,6 +130,7 @@ impl Monitor {
             exited,
             broken_links,
             known_committed,
+            out_of_reach: BTreeMap::new(),
             marks: Marks::default(),
             last_words: Marks::default(),
             slow_servers: SlowServers::new(timeout, now),
@@ -138,6 +148,7 @@ impl Monitor {
         }
         self.now = now;
         self.broken_links.retain(|_, at| now < *at + self.timeout * BLAME_TIMEOUTS);
+        self.out_of_reach.retain(|_, at| now < *at + OUT_OF_REACH);
         let silence = self.timeout.max(STARTING_SILENCE);
         self.starting.retain(|_, (at, _)| now < self.listening_since.max(*at) + silence);
     }
@@ -257,6 +268,21 @@ impl Monitor {
         if let Some(heard) = self.servers.get_mut(&member.server).filter(|it| it.report.member == member) {
             heard.dial = dial;
         }
+    }
+
+    /// Returns whether a server runs at that `address`.
+    pub fn handle_out_of_reach(&mut self, address: &str) -> bool {
+        let is_there = |heard: &&LastReport| heard.report.contact.address == address && self.is_fresh(heard);
+        let Some(heard) = self.servers.values().find(is_there) else { return false };
+        // Otherwise it may just have been away.
+        if self.now >= heard.since + WORKERS_PATIENCE {
+            self.out_of_reach.insert(heard.report.member, self.now);
+        }
+        true
+    }
+
+    pub fn is_out_of_reach(&self, member: Member) -> bool {
+        self.out_of_reach.contains_key(&member)
     }
 
     pub fn dial(&self, member: Member) -> Dial {

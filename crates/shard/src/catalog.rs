@@ -1,8 +1,9 @@
 //! Makes a shard's tables match its catalog, and keeps the few facts about all of them that every request needs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use embank_rows::TableId;
+use embank_store::ExtentId;
 use embank_wire::transfer::RoundHistory;
 use embank_wire::{Catalog, CatalogChange, Generation, LogIndex, TableInfo, TableMap, TableSet};
 
@@ -56,17 +57,23 @@ impl Shard {
             self.news.drop = self.applied;
         }
         if !change.dropped.is_empty() {
+            let damaged = self.damaged_extents();
             let heirs = BTreeMap::from_iter(change.changed.iter().filter_map(|it| self.hand_down_rows(it)));
             self.tables.renumber(|id| match heirs.get(&id.owner()) {
                 Some(&heir) => Some(if id.is_candidates() { heir.candidates() } else { heir }),
                 None => change.dropped.binary_search(&id.owner()).is_err().then_some(id),
             });
             change.dropped.iter().for_each(|&id| _ = self.histories.remove(id));
+            self.tier.repairable.extend(&damaged - &self.damaged_extents());
         }
         change.changed.iter().for_each(|listed| self.change_settings(listed));
         self.histories.join_equal();
         assert!(change.apply_to(&mut self.catalog), "it is for this revision");
         self.renew_overview();
+    }
+
+    fn damaged_extents(&self) -> BTreeSet<ExtentId> {
+        self.tables.values().flat_map(|table| table.damaged_extents()).collect()
     }
 
     /// Gives a table its hidden table of candidates, unless it has one. That then lasts as long as its owner.

@@ -197,6 +197,15 @@ impl Shard {
         self.tables.shrink(embank_store::SpareSlots::None)
     }
 
+    /// Forgets the older half of the removed ids of the table that has most. Returns whether any had enough for that.
+    pub fn forget_removed_ids(&mut self) -> bool {
+        let able = self.tables.values().filter(|table| table.removed.can_forget());
+        let largest = able.max_by_key(|table| table.removed.bytes()).map(|table| table.id);
+        let Some(table) = largest.and_then(|id| self.tables.get_mut(&id)) else { return false };
+        table.removed.forget_older_half();
+        true
+    }
+
     /// Whether pushes have to wait for a snapshot to catch up.
     pub fn is_throttled(&self) -> bool {
         self.snapshots.are_behind()

@@ -75,6 +75,8 @@ pub enum Call {
         #[serde(deserialize_with = "crate::strict")]
         spec: TableSpec,
     },
+    /// A worker has long failed to connect to the server at `address`. [`Answer::Done`] if one runs there.
+    CannotReach { cluster: ClusterId, address: String },
 }
 
 /// From a coordinator.

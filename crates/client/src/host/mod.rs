@@ -3,6 +3,7 @@
 //! Callers run the group under one lock, which is held for no row's arithmetic. Each lane has a thread that owns it
 //! and its sockets. One more thread, the router, follows the routes.
 
+mod bad_paths;
 mod connection;
 mod doubt;
 mod event;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use embank_wire::Routes;
 use tokio::sync::mpsc;
 
+use super::bad_paths::watch_paths;
 use super::event::Event;
 use super::queues::Message;
 use super::route_watch::{report_last_losses, watch};
@@ -19,7 +20,10 @@ pub(super) async fn run(
 ) {
     tokio::spawn(watch(shared.clone(), coordinators.clone(), shared.router.clone()));
     let mut routes = publish(&shared, routes);
+    let latest = tokio::sync::watch::Sender::new(routes.clone());
+    tokio::spawn(watch_paths(shared.clone(), coordinators.clone(), latest.subscribe()));
     loop {
+        latest.send_replace(routes.clone());
         let event = tokio::select! {
             Some(event) = inbox.recv() => event,
             () = shared.stop_router.notified() => return report_last_losses(&shared, &coordinators).await,

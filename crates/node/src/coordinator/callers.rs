@@ -85,6 +85,14 @@ pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link, 
                 Answer::Status(Box::new(status))
             }
             Call::FindTable { name } => find_table(coordinator, name).await.unwrap_or_else(Answer::from),
+            Call::CannotReach { cluster, address } => {
+                let is_ours = cluster == coordinator.routes.borrow().cluster;
+                if is_ours && coordinator.placement.lock().handle_out_of_reach(&address) {
+                    Answer::Done
+                } else {
+                    Error::unavailable("no server runs at that address").into()
+                }
+            }
             Call::ListTables => Answer::Listing(list_tables(coordinator).await),
             Call::Workers => Answer::Workers(Box::new(coordinator.workers.sum(&coordinator.map()))),
             call => {
@@ -426,6 +434,7 @@ fn planner(call: Call) -> impl Fn(&ClusterMap) -> Option<Change> {
         Call::Catalog
         | Call::FindTable { .. }
         | Call::ListTables
+        | Call::CannotReach { .. }
         | Call::ProveOperator
         | Call::Watch
         | Call::Status

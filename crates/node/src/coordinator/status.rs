@@ -99,6 +99,11 @@ impl Coordinator {
 
     fn slow_warnings(&self) -> Vec<String> {
         let (mut warnings, mut disks) = (Vec::new(), Vec::new());
+        for server in self.placement.lock().servers_out_of_reach() {
+            warnings.push(format!(
+                "Some workers cannot connect to server {server}, so its backups lead where they can. Check the firewall and the network."
+            ));
+        }
         for (server, standing) in self.placement.lock().slow_servers() {
             let fault = |culprit| match culprit {
                 Culprit::Disk => format!("Server {server} has a slow disk: see embank_sync_seconds."),

@@ -210,6 +210,8 @@ pub(crate) struct LogCursor {
     fetched: VecDeque<Record>,
     fetched_bytes: usize,
     asked: Option<LogIndex>,
+    /// The most that it asks for at once, if that is more than a batch.
+    pub max_bytes: usize,
 }
 
 impl LogCursor {
@@ -236,7 +238,7 @@ impl LogCursor {
         let from = self.fetched.back().or(record.as_ref()).map_or(index, |last| last.index.next());
         let on_disk_only = log.recent.front().map_or(log.tip().next(), |first| first.index);
         // A busy disk takes one read for each sync of the log, so this size sets the pace of a catch-up.
-        let batch_bytes = config.batch_bytes.max(config.recent_bytes / 4);
+        let batch_bytes = config.batch_bytes.max(self.max_bytes.min(config.recent_bytes / 4));
         if self.asked.is_none() && from < on_disk_only && self.fetched_bytes <= batch_bytes {
             self.asked = Some(from);
             out.disk(Command::Read { from, max_bytes: batch_bytes });

@@ -193,6 +193,7 @@ impl Progress {
     }
 
     fn stream(&mut self, reads_waiting: u64, core: &mut Core) {
+        self.cursor.max_bytes = core.share.reading_bytes();
         let stamp = LeaseStamp { sent: core.now, reads: core.reads, lease: self.lease(core) };
         let mut wants_answer = core.now >= self.due || self.reads_covered < reads_waiting;
         wants_answer |= self.large_batch.take_if(|end| Some(*end) <= core.state.applied()).is_some();

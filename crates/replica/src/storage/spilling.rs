@@ -23,6 +23,11 @@ impl MemoryShare {
         self.margin_bytes() / 4
     }
 
+    /// How much of its files a replica reads at once. It holds a few such reads, and the allocator keeps as many again.
+    pub(crate) fn reading_bytes(self) -> usize {
+        usize::try_from(self.rows_bytes / 64).unwrap_or(usize::MAX)
+    }
+
     /// Whether a shard with cold rows should give back its free slots. The rows that it fetches reuse a few.
     pub(crate) fn has_idle_slots(self, shard: &Shard) -> bool {
         shard.free_slots_bytes() > self.margin_bytes() / 8

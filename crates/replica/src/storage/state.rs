@@ -282,6 +282,7 @@ impl AppliedState {
 
     /// Applies committed entries. Returns whether it stopped only to let other work have a turn.
     pub fn apply(&mut self, log: &Log, config: &ReplicaConfig, share: MemoryShare, out: &mut Outbox) -> bool {
+        self.cursor.max_bytes = share.reading_bytes();
         let Some(mut applied) = self.applied() else { return false };
         let last = match self.rows {
             Rows::Arriving { position, .. } => position.min(log.committed),
@@ -398,7 +399,13 @@ impl AppliedState {
         } else {
             shard.cold_rows() == 0 && shard.shrink()
         };
-        is_shrinking || is_spilling || has_made_room
+        // Removed ids cannot be left on disk, and take as much as their cold rows gave back. They only keep deltas small.
+        let is_full = shard.cold_rows() > 0 && {
+            let least_bytes = self.least_memory_bytes(config);
+            share.rows_bytes < least_bytes + least_bytes / SHORT_MEMORY_PART || !headroom.memory
+        };
+        let has_forgotten = is_full && self.shard_mut().is_some_and(Shard::forget_removed_ids);
+        is_shrinking || is_spilling || has_made_room || has_forgotten
     }
 
     pub fn set_spare_disk(&mut self, bytes: u64) {
@@ -572,7 +579,9 @@ impl AppliedState {
     }
 
     fn load_more(&mut self, config: &ReplicaConfig, out: &mut Outbox) {
-        self.command(Command::Load { bytes: BLOCKS_LOADED_AT_ONCE * config.batch_bytes }, out);
+        let bytes =
+            self.cursor.max_bytes.clamp(config.batch_bytes, BLOCKS_LOADED_AT_ONCE * config.batch_bytes);
+        self.command(Command::Load { bytes }, out);
     }
 
     fn logged(&self, log: &Log) -> u64 {

@@ -232,6 +232,10 @@ impl Saver {
     /// Does a block's worth of work, unless there is none to do.
     pub fn step(&mut self, shard: &mut Shard, is_disk_low: bool) -> Option<SaveStep> {
         assert!(shard.is_consistent(), "only an exact state is saved");
+        // Any sooner, the compaction would wait for the unreadable row, and hold up every flush.
+        while let Some(extent) = shard.tier.repairable.pop() {
+            self.repair(Damaged::Extent(extent));
+        }
         if self.filling.is_none() && self.compaction.is_none() {
             self.plan_compaction(shard, is_disk_low);
         }

@@ -1,6 +1,7 @@
 //! The ids that a table has lately lost, so that a snapshot of its changes can name them.
 //!
-//! Both replicas remember about as many as the table has rows, in memory. A cursor from before them has expired.
+//! Both replicas remember about as many as the table has rows, in memory, or fewer if that is short.
+//! A cursor from before them has expired.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -37,7 +38,20 @@ impl RemovedIds {
             self.batches.push_back((index, ids.into()));
             self.size_ids += ids.len() + BATCH_OVERHEAD_IDS;
         }
-        while self.size_ids > MIN_IDS.max(rows as usize) {
+        self.keep(rows as usize);
+    }
+
+    /// Whether it has more than an empty table would keep.
+    pub fn can_forget(&self) -> bool {
+        self.size_ids > MIN_IDS
+    }
+
+    pub fn forget_older_half(&mut self) {
+        self.keep(self.size_ids / 2);
+    }
+
+    fn keep(&mut self, ids: usize) {
+        while self.size_ids > MIN_IDS.max(ids) {
             let (index, ids) = self.batches.pop_front().expect("they have a size");
             (self.complete_after, self.size_ids) = (index, self.size_ids - ids.len() - BATCH_OVERHEAD_IDS);
         }

@@ -1,7 +1,7 @@
 //! How a table's rows leave memory and return. `tier/` decides when.
 
 use embank_rows::{RowId, TableId, Version};
-use embank_store::{Address, BlockNumber, ExtentReads, Purpose, Row, RowStore, Slot, Span};
+use embank_store::{Address, BlockNumber, ExtentId, ExtentReads, Purpose, Row, RowStore, Slot, Span};
 
 use super::{ShardTable, current_floats};
 
@@ -44,6 +44,14 @@ impl ShardTable {
 
     pub fn is_cold(&self, address: Address, block: BlockNumber) -> bool {
         self.rows.is_cold(address, block)
+    }
+
+    pub fn note_damage(&self, span: Span) {
+        self.rows.note_damage(span);
+    }
+
+    pub fn damaged_extents(&self) -> impl Iterator<Item = ExtentId> {
+        self.rows.damaged_extents().into_iter()
     }
 
     pub fn bring_back(&mut self, address: Address, row: &[u8]) {

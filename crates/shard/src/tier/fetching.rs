@@ -145,6 +145,7 @@ impl Shard {
                     let Some(row) = fetch.row(i, 0, span.bytes) else {
                         planted!(Bug::UnreadableRowPassesForNew, table.lose(address));
                         planted!(Bug::UnreadableRowPassesForNew, continue);
+                        table.note_damage(span);
                         self.tier.reads.note_unreadable();
                         continue;
                     };

@@ -12,7 +12,7 @@ pub(crate) mod hand;
 use std::cell::RefCell;
 
 use embank_rows::{RowId, TableId, Version};
-use embank_store::ExtentReads;
+use embank_store::{ExtentId, ExtentReads};
 
 use self::fetching::Fetches;
 use self::hand::Hand;
@@ -26,12 +26,20 @@ pub(crate) struct Tier {
     hand: Hand,
     /// Extents are being loaded, for which tables keep the ids of their cold rows.
     pub is_loading: bool,
+    /// Extents whose unreadable rows have gone with their tables, so that they can be written anew.
+    pub repairable: Vec<ExtentId>,
 }
 
 impl Tier {
     pub fn new(config: &ShardConfig) -> Self {
         let reads = ExtentReads::new(config.is_inspected);
-        Self { reads, fetches: RefCell::default(), hand: Hand::default(), is_loading: false }
+        Self {
+            reads,
+            fetches: RefCell::default(),
+            hand: Hand::default(),
+            is_loading: false,
+            repairable: Vec::new(),
+        }
     }
 }
 

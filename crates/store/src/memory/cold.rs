@@ -3,7 +3,8 @@
 //! The index knows tags and not ids, so only reading a cold row tells whose it is. An id is *resident* once no cold row has its
 //! tag, and only a resident id may be looked up. That is why no cold row can pass for a missing one.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 
 use embank_planted::planted;
 use embank_rows::{RowId, prefetch_at};
@@ -14,7 +15,7 @@ use super::groups::{Address, GROUP_ROWS};
 use super::homes::Home;
 use super::index::COLD;
 use super::{BURST, Place, RowHeader, RowStore, Slot, SlotGuesses};
-use crate::{BlockNumber, ExtentPlace, ExtentReads, Span};
+use crate::{BlockNumber, ExtentId, ExtentPlace, ExtentReads, Span};
 
 #[derive(Default)]
 pub(super) struct Cold {
@@ -25,6 +26,8 @@ pub(super) struct Cold {
     idle: Vec<Cell<u64>>,
     /// While extents are being loaded: the ids of each group's cold rows.
     ids: Option<Vec<GroupIds>>,
+    /// The extents from which a row could not be read.
+    damaged: RefCell<BTreeSet<ExtentId>>,
 }
 
 #[derive(Clone, Default)]
@@ -100,6 +103,16 @@ pub fn find_cold<'a, K: Copy>(
 }
 
 impl RowStore {
+    /// Notes that a row in `span` could not be read.
+    pub fn note_damage(&self, span: Span) {
+        self.cold.damaged.borrow_mut().insert(span.place.extent());
+    }
+
+    /// The extents in which that has happened.
+    pub fn damaged_extents(&self) -> BTreeSet<ExtentId> {
+        self.cold.damaged.borrow().clone()
+    }
+
     /// How many rows are cold.
     #[inline]
     pub fn count_cold(&self) -> u32 {

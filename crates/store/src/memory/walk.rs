@@ -321,6 +321,7 @@ impl RowStore {
                     continue;
                 }
                 let Some(row) = read.fetch.row(read.visited, address - first, self.rows.slot_bytes()) else {
+                    self.note_damage(read.fetch.spans().nth(read.visited).expect("each stretch has a span"));
                     cursor.setback = Some((reads.clone(), reads.note_unreadable()));
                     continue;
                 };

@@ -28,6 +28,8 @@ const REDIAL_DELAY: Duration = Duration::from_millis(50);
 const MAX_IDLE: Duration = Duration::from_secs(60);
 /// How long messages wait for this server to get the map that their sender already has.
 const MAP_TIMEOUT: Duration = Duration::from_millis(100);
+/// More than an ordinary packet holds.
+const ECHO_BYTES: usize = 2000;
 
 /// One replica's outgoing links.
 #[derive(Default)]
@@ -147,6 +149,19 @@ pub(in crate::server) async fn pass_on(
     let _ = timeout(DIAL_TIMEOUT * 2, pass).await;
 }
 
+/// Sends a full packet to another server and back, on a new connection.
+pub(in crate::server) async fn echo(
+    server: Arc<Server>,
+    map: Arc<ClusterMap>,
+    to: ServerId,
+) -> Result<(), Error> {
+    let address = &map.servers.get(&to).ok_or(Error::Closed)?.contact.address;
+    let mut link = embank_link::connect(address, &server.security, Role::Node).await?;
+    let to = Identity { server: to, ..server.identity };
+    link.sender.send(&PeerHello { to, purpose: Purpose::Echo(vec![0; ECHO_BYTES]) }).await?;
+    link.receiver.receive::<Vec<u8>>().await.map(drop)
+}
+
 /// Connects to another node. It gives up early, since a new attempt gets through a healed network sooner.
 pub(in crate::server) async fn dial(address: &str, security: &embank_link::Security) -> Result<Link, Error> {
     timeout(DIAL_TIMEOUT, embank_link::connect(address, security, Role::Node))
@@ -163,6 +178,7 @@ pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<
     match purpose {
         Purpose::Replicate { from, shard } => take_messages(server, link, from, shard).await,
         Purpose::Probe => link.sender.send(&true).await,
+        Purpose::Echo(bytes) => link.sender.send(&bytes).await,
         Purpose::RelayMap(map) => {
             server.from_coordinators.send(CoordinatorMessage::Map(map)).await.map_err(|_| Error::Closed)
         }

@@ -3,6 +3,7 @@
 pub(super) mod coordinators;
 mod map_file;
 mod marks_file;
+mod path_checks;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use tokio::time::{Instant, sleep};
 use self::coordinators::keep_link;
 use self::map_file::MapFile;
 use self::marks_file::MarksFile;
+use self::path_checks::PathChecks;
 use super::Server;
 use super::connections::peers::pass_on;
 use super::replica::Summary;
@@ -53,11 +55,13 @@ pub(super) async fn run(
 
     let (mut is_leaving, mut has_flushed, mut round_times_due) = (false, false, Instant::now());
     let mut last_flush = std::pin::pin!(server.prepare_to_stop());
+    let mut paths = PathChecks::default();
     loop {
         let summaries = Vec::from_iter(server.all_replicas().iter().map(|hosted| hosted.summary()));
-        let replicas = summaries.iter().map(|it| it.report).collect();
+        let replicas = Vec::from_iter(summaries.iter().map(|it| it.report));
+        paths.advance(server, &replicas);
         for (from, at) in pinger.answers() {
-            if !server.denied_peers.read().contains(&from.server) {
+            if !server.denied_peers.read().contains(&from.server) && !paths.is_broken(from) {
                 reporter.handle_pong(at, from);
             }
         }
