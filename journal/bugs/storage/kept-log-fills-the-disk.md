@@ -8,6 +8,8 @@
 
 **The fix.** Each holder gives that log up when a write is refused for its disk, or the disk has been full for 5 s, which covers the writes of other shards
 (`crates/replica/src/replication/kept_log.rs`). It holds while a shard is `rebuilding` too. The primary decides for both, and `Append` has a new field for that.
+Our first version also gave up a log of a few entries, on a disk that something else had filled. That freed nothing, and the simulator then lost a shard with one bad disk.
+So a log under 128 MiB, or under half the size of the rows, always stays.
 
 **What it cost.** A server that returns after that needs a whole copy, and until it has one the primary's rows are the only ones. We chose that over refusing writes, which
 loses updates after one fault where this takes two. A backup that had discarded its rows, and then trimmed its log, starts empty after a restart and reports its old files as damaged.

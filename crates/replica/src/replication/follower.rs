@@ -168,6 +168,9 @@ impl Follower {
         self.primary_had_rows = (append.has_rows && !append.has_unreadable_rows).then_some(core.now);
         if append.has_rows {
             core.log.anchor = core.log.anchor.max(append.committed.min(core.log.tip()));
+            if core.has_rows() {
+                core.log.unshared_bytes = 0;
+            }
         }
         if append.released > core.log.base() {
             if !core.headroom.disk {

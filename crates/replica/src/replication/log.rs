@@ -31,6 +31,8 @@ pub(crate) struct Log {
     /// Another replica with rows has, or had, the log up to here. What follows is not trimmed, and a
     /// new backup takes all of it: with that replica's rows it makes up the shard.
     pub anchor: LogIndex,
+    /// About the bytes logged since both holders last had the rows. All that a restart finds count.
+    pub unshared_bytes: u64,
     /// The bytes appended since the process started.
     pub appended_bytes: u64,
     pub disk_waits: WaitTimer,
@@ -67,6 +69,7 @@ impl Log {
             saved: tip.index,
             committed: found.committed,
             anchor: base.index,
+            unshared_bytes: found.log_bytes,
             appended_bytes: 0,
             disk_waits: WaitTimer::default(),
             recent: VecDeque::new(),
@@ -99,6 +102,7 @@ impl Log {
     pub fn append(&mut self, record: Record) {
         self.outline.extend(Position { epoch: record.epoch, index: record.index });
         self.appended_bytes += record_bytes(&record) as u64;
+        self.unshared_bytes += record_bytes(&record) as u64;
         self.recent_bytes += record_bytes(&record);
         self.recent.push_back(record);
         self.unwritten += 1;

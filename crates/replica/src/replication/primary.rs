@@ -162,15 +162,22 @@ impl Primary {
     fn release_logs(&mut self, core: &mut Core) {
         let Some(backup) = self.backup.as_mut().filter(|backup| backup.rows == RowsHeld::Missing) else {
             (core.log.anchor, self.own_log) = (core.log.committed, KeptLog::default());
+            core.log.unshared_bytes = 0;
             if let Some(backup) = &mut self.backup {
                 (backup.kept_log, backup.released) = Default::default();
             }
             return;
         };
-        self.own_log.note_disk(core.now, core.headroom.disk);
         if self.is_backup_log_only && !self.keeps_log && !core.headroom.disk {
-            self.own_log.give_up();
+            core.log.anchor = core.log.committed;
         }
+        // A healthy shard's log may be as long. So it is not what fills the disk, and giving it up would not help.
+        let rows_bytes = core.state.shard().map_or(0, |shard| shard.rows_bytes());
+        if core.log.unshared_bytes < core.config.min_log_bytes.max(rows_bytes / 2) {
+            (self.own_log, backup.kept_log) = Default::default();
+            return;
+        }
+        self.own_log.note_disk(core.now, core.headroom.disk);
         if self.own_log.is_given_up() {
             core.log.anchor = core.log.committed;
         }
