@@ -112,7 +112,7 @@ impl Batches {
         step: u64,
         packer: &mut Packer,
     ) -> Vec<(usize, usize)> {
-        let shares = Vec::from_iter(batches.iter().map(|it| self.room.take_recent(&it.0, &it.1)));
+        let shares = Vec::from_iter(batches.iter().map(|it| self.room.take_recent(it.0, it.1)));
         let places = self.add(batches, &shares, step, None, packer);
         for &(known, section) in &places {
             self.known[known].advance(section, Stage::LookedUp, &mut self.room);

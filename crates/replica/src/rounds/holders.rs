@@ -117,7 +117,11 @@ impl Holders {
 
     /// When the oldest round opened in which a host waits that has trained `table`.
     pub fn waiting_since(&self, table: TableId, rounds: &Rounds) -> Option<Time> {
-        let trainers = self.heard.values().filter(|it| it.tables.contains(table));
+        let has_stepped = |steps: &Steps| steps.drained_at.get(table).is_some();
+        let trainers = self
+            .heard
+            .values()
+            .filter(|it| it.tables.contains(table) || it.steps.as_ref().is_some_and(has_stepped));
         trainers.filter_map(|it| rounds.opened_at(it.writer)).min()
     }
 
