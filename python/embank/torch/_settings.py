@@ -5,14 +5,19 @@ from __future__ import annotations
 import math
 import warnings
 from collections.abc import Sequence
-from weakref import WeakKeyDictionary
+from functools import cache, wraps
+from typing import Any
+from weakref import WeakKeyDictionary, WeakSet
 
 import torch
+from torch.optim.lr_scheduler import ReduceLROnPlateau
 
 from embank import Adam, Table
 from embank.torch._errors import LEAVE_IT_OUT, WeightError
 from embank.torch._groups import Group
 from embank.torch._weight import Weight
+
+_under_plateaus = WeakSet[torch.optim.Optimizer]()
 
 
 class Settings:
@@ -31,6 +36,7 @@ class Settings:
         """For each dense optimizer and table: the rate of the group that holds it, and its own."""
         self._moving = set[str]()
         """The tables whose rate has changed between two steps."""
+        _watch_plateaus()
 
     def check_tables(self, groups: list[Group]) -> None:
         """The rows take only the rate from their group. Raises for anything else that was set there."""
@@ -104,7 +110,7 @@ class Settings:
         if own != last_own:
             self._moving.add(name)
         has_schedule = name in self._moving or name in self._scheduled
-        is_on_dense = is_wrapped and hasattr(dense.step, "_wrapped_by_lr_sched")
+        is_on_dense = is_wrapped and (hasattr(dense.step, "_wrapped_by_lr_sched") or dense in _under_plateaus)
         follows = math.isclose(own, rate, rel_tol=1e-6) or math.isclose(
             rate * last_own, own * last_rate, rel_tol=1e-6
         )
@@ -130,6 +136,18 @@ class Settings:
                 RuntimeWarning,
                 stacklevel=2,
             )
+
+
+@cache
+def _watch_plateaus() -> None:
+    """Of PyTorch's schedulers, only this one leaves no mark on its optimizer."""
+
+    @wraps(step := ReduceLROnPlateau.step)
+    def note_and_step(self: ReduceLROnPlateau, *args: Any, **kwargs: Any) -> None:
+        _under_plateaus.add(self.optimizer)
+        step(self, *args, **kwargs)
+
+    ReduceLROnPlateau.step = note_and_step  # type: ignore[method-assign]
 
 
 def _base_rate(group: Group) -> float:

@@ -56,10 +56,10 @@ def test_a_wrapped_optimizer_also_holds_anothers_table(run, order):
 
 
 @refused
-@each_of("beside", ["own rate", "warm-up", "own rate and a plateau"])
+@each_of("beside", ["own rate", "warm-up", "own rate and a plateau", "warm-up and a plateau"])
 def test_a_scheduler_on_the_dense_optimizer_alone(run, beside):
     [optimizer] = run.start().optimizers
-    schedulers = [lr_scheduler.LinearLR(optimizer)] if beside == "warm-up" else []
+    schedulers = [lr_scheduler.LinearLR(optimizer)] if "warm-up" in beside else []
     if not schedulers:
         for group in optimizer.param_groups[1:]:
             group["lr"] = 0.5
