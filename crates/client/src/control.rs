@@ -170,7 +170,7 @@ impl ControlClient {
     ) -> Result<()> {
         let (salt, shards) = (table.shard_salt(), routes.primaries.len());
         // A shard first reads the rows that are on disk into memory. This many numbers take 12 MiB with Adam's state.
-        let at_once = ((1 << 20) / table.spec.dim as usize).clamp(1, ServerCall::MAX_DELETED_IDS);
+        let at_once = ((1 << 20) / table.spec.dim).clamp(1, ServerCall::MAX_DELETED_IDS);
         let mut by_shard = vec![Vec::new(); shards];
         ids.iter().for_each(|&id| by_shard[id.shard(salt, shards as u32).0 as usize].push(id));
         for (shard, ids) in (0..).map(ShardId).zip(by_shard) {
