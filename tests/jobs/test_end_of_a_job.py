@@ -143,3 +143,17 @@ def test_a_drain_tells_of_anothers_drop(connect, name):
     connect().drop_table(name)
     with pytest.raises(embank.TableDropped):
         table.job.drain()
+
+
+def test_a_drain_does_not_take_an_unsettled_map_for_a_drop(name):
+    with embank.local() as operator, embank.connect(operator.address) as client, ThreadPoolExecutor() as pool:
+        step(table := declare_job(client, name))
+
+        def change_retention():
+            for ttl in range(1000, 1020):
+                open_table(operator, "other", retention=embank.Retention(ttl=ttl))
+
+        changing = pool.submit(change_retention)
+        while not changing.done():
+            table.job.drain()
+        changing.result()

@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 
 use embank_cache::{CacheConfig, Control, Count, Handle, Stats};
 use embank_rows::TableId;
-use embank_wire::control::Listing;
 use embank_wire::{Cause, Claim, Generation, History, Routes, TableInfo};
 use hashbrown::HashMap;
 use parking_lot::Mutex;
@@ -95,39 +94,57 @@ impl Caches {
     /// Tells a job's cache what has become of its tables, and fails if one that the job has trained is gone.
     /// A cache with nothing to send would not hear of that.
     pub fn check_rows_stand(&self, job: &str, session: &dyn Session) -> Result<()> {
-        let Some(listing) = self.quick_listing()? else { return Ok(()) };
+        let handles = BTreeMap::from_iter(
+            self.state
+                .lock()
+                .tables
+                .iter()
+                .filter_map(|(&key, table)| Some((key, table.job.as_ref().filter(|it| it.0 == job)?.1))),
+        );
+        let (history, gone) = self.find_gone(handles.keys().copied())?;
         let tell = |control| session.call(&Operation::Control(control), &mut [], self.timeout());
-        tell(Control::History(listing.routes.history))?;
-        let state = self.state.lock();
-        let gone = Vec::from_iter(state.tables.iter().filter_map(|(&key, table)| {
-            let (_, handle) = table.job.as_ref().filter(|it| it.0 == job)?;
-            let name = &table.info.name;
-            let why = if state.is_replaced(key, &listing) {
-                Error::HistoryChanged
-            } else if listing.place_of(name).is_none() && listing.routes.revision >= state.routes.revision {
-                Cause::TableDropped { table: Some(name.clone()) }.into()
-            } else {
-                return None;
-            };
-            Some((key.0, *handle, why))
-        }));
-        drop(state);
+        tell(Control::History(history))?;
         let mut checked = Ok(());
-        for (table, handle, why) in gone {
-            if session.counts(Some(handle), self.timeout()).is_counted_on {
-                tell(Control::Abandon { table, successor: None, is_intended: false })?;
+        for (key, why) in gone {
+            if session.counts(Some(handles[&key]), self.timeout()).is_counted_on {
+                tell(Control::Abandon { table: key.0, successor: None, is_intended: false })?;
                 checked = Err(why);
             }
         }
         checked
     }
 
-    /// The cluster's tables, if a coordinator answers in a moment.
-    fn quick_listing(&self) -> Result<Option<Listing>> {
-        match self.control.with_timeout(HISTORY_TIMEOUT).and_then(|control| control.listing()) {
-            Err(Error::Interrupted) => Err(Error::Interrupted),
-            listing => Ok(listing.ok().filter(|it| it.routes.cluster == self.routes().cluster)),
+    /// The cluster's history, and the tables that were dropped or that another client has replaced, as far as a
+    /// coordinator tells in a moment.
+    fn find_gone(&self, keys: impl Iterator<Item = TableKey>) -> Result<(History, Vec<(TableKey, Error)>)> {
+        let (control, known, began) =
+            (self.control.with_timeout(HISTORY_TIMEOUT)?, self.routes(), Instant::now());
+        let listing = match control.listing() {
+            Ok(it) if it.routes.cluster == known.cluster && it.routes.revision >= known.revision => it,
+            Err(Error::Interrupted) => return Err(Error::Interrupted),
+            _ => return Ok((known.history, Vec::new())),
+        };
+        let mut gone = Vec::new();
+        for key in keys.filter(|key| !self.state.lock().tables[key].is_replaced_on_purpose) {
+            let name = self.state.lock().tables[&key].info.name.clone();
+            let now = match listing.place_of(&name) {
+                _ if listing.routes.history > key.1 => Err(Error::HistoryChanged),
+                Some(place) => Ok(listing.tables[place].id),
+                // A coordinator lists nothing while its map is changing.
+                None if began.elapsed() < HISTORY_TIMEOUT => control.table(&name).map(|it| it.id),
+                None => continue,
+            };
+            match now {
+                Ok(id) if id != key.0 => gone.push((key, Error::HistoryChanged)),
+                Err(Error::HistoryChanged) => gone.push((key, Error::HistoryChanged)),
+                Err(Error::Refused(Cause::TableNotFound { .. })) => {
+                    gone.push((key, Cause::TableDropped { table: Some(name) }.into()))
+                }
+                Err(Error::Interrupted) => return Err(Error::Interrupted),
+                _ => {}
+            }
         }
+        Ok((listing.routes.history, gone))
     }
 
     /// See [`crate::Client::note_replaced`].
@@ -333,8 +350,7 @@ impl Caches {
         drop(state);
         closed.and(handed_back)?;
         if !trained.is_empty()
-            && let Some(listing) = self.quick_listing()?
-            && trained.iter().any(|&key| self.state.lock().is_replaced(key, &listing))
+            && self.find_gone(trained.into_iter())?.1.iter().any(|it| it.1 == Error::HistoryChanged)
         {
             return Err(Error::HistoryChanged);
         }
@@ -472,14 +488,6 @@ impl State {
         let table = &self.tables[&key];
         let in_job = table.job.as_ref().map(|(job, handle)| (self.jobs[job].clone(), *handle));
         self.own.clone().zip(table.own).into_iter().chain(in_job).collect()
-    }
-
-    /// Whether someone else has ended a table's history, or given its name to another. An older `listing` says no.
-    fn is_replaced(&self, key @ (id, history): TableKey, listing: &Listing) -> bool {
-        let OpenTable { info, is_replaced_on_purpose, .. } = &*self.tables[&key];
-        let now = listing.place_of(&info.name).map(|place| &listing.tables[place]);
-        let has_successor = now.is_some_and(|now| now.id != id && now.revision > info.revision);
-        !is_replaced_on_purpose && (listing.routes.history > history || has_successor)
     }
 
     fn check_free(&self, name: &str, keys: &[TableKey]) -> Result<()> {
