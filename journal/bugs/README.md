@@ -624,6 +624,9 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [Checkpoints on a timer pruned the one that was being restored](checkpoints/timer-pruned-what-was-being-restored.md)
 - [One run of a timer just before a restore pruned what it was to bring back](checkpoints/timer-prunes-just-before-a-restore.md)
 - [A new primary said that blocks of a restore were loaded, and never logged them](checkpoints/unproven-primary-skipped-loads.md)
+- [An import missed that its first parts were absent](checkpoints/import-misses-first-parts.md)
+- [An import refused a whole folder of parts named by UUIDs](checkpoints/import-refuses-uuids.md)
+- [A failover failed a free-running worker's waiting `publish`](checkpoints/failover-fails-a-waiting-publish.md)
 
 ## Testing
 

@@ -271,3 +271,24 @@ def test_a_background_version_fails_sooner_than_slow_the_job_to_its_stores_pace(
         with pytest.raises(embank.Conflict, match="faster than they could be written"):
             publishing.result()
     store.shutdown()
+
+
+def test_a_free_running_workers_waiting_version_outlasts_a_failover(tmp_path, monkeypatch):
+    store, once = FaultyS3(), threading.Lock()
+    for name, value in store.env.items():
+        monkeypatch.setenv(name, value)
+
+    def fail_over(*_request):
+        if once.acquire(blocking=False):
+            cluster.holders(0)[0].kill()
+            with embank.connect(cluster.address) as other:
+                other.table("ads").update([1], np.ones((1, 8), np.float32))
+
+    with Cluster(tmp_path, servers=3, shards=1) as cluster, embank.connect(cluster.address) as client:
+        model = embank.torch.Embedding(client.table("ads", 8))
+        optimizer = embank.torch.Optimizer(model, synchronous=False)
+        model(torch.arange(9)).sum().backward()
+        optimizer.step()
+        store.fault = fail_over
+        assert publish("s3://models/ads", model) == 1 and once.locked()
+    store.shutdown()

@@ -672,8 +672,10 @@ impl Coordinator {
         self.unanimous_since = is_unanimous.then(|| self.unanimous_since.unwrap_or(now));
         // The servers that we cannot hear may be content with the leader, or dead along with it.
         let timeout = self.map.settings.failure_timeout * MINORITY_TIMEOUTS;
-        2 * against > self.map.servers.values().filter(|it| it.state != ServerState::Dead).count()
-            || self.unanimous_since.is_some_and(|since| now >= since + timeout)
+        let is_heard = |server| self.monitor.reports().any(|report| report.member.server == server);
+        let voters =
+            self.map.servers.iter().filter(|&(&id, it)| it.state != ServerState::Dead || is_heard(id));
+        2 * against > voters.count() || self.unanimous_since.is_some_and(|since| now >= since + timeout)
     }
 
     fn propose(&self, mut next: ClusterMap) -> Option<ClusterMap> {

@@ -14,7 +14,7 @@ One of four servers is dead, and all shards are healthy without it. Then the mac
 
 ## The fix
 
-Only servers that the map takes for running count.
+Only servers that the map takes for running, or that report, count.
 
 ## What it cost
 

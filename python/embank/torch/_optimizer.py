@@ -158,6 +158,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         self._failed: FailedStep | None = None
         self._last_step = LastStep(model)
         self._membership: Membership | None = None
+        self._trainer.is_synchronous = synchronous
         end_jobs_with_members(self.tables)
         if members is not None:
             self._follow_members(members, model, host_timeout)

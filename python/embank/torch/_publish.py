@@ -114,7 +114,8 @@ def publish(  # type: ignore[misc]
         except Conflict:  # A shard that has lost the cut cannot make it again if others write its tables.
             if not cuts_left or (moments := cut.ask_shards(holds=True)) == cut.moments:
                 raise
-            if not has_members and any(moments[it] != cut.moments[it] for it in own):
+            runs_on = has_members or any(it.trainer and not it.trainer.is_synchronous for it in banks)
+            if not runs_on and any(moments[it] != cut.moments[it] for it in own):
                 raise
             cut.moments = moments
             return write(cuts_left - 1)

@@ -37,6 +37,7 @@ class Trainer:
     steps = 0
     """How many steps the optimizers of this process have begun, of whatever kind."""
     clearing: Clearing
+    is_synchronous = True
 
     uncounted_steps = 0
     """Those since the last push that no table's moment counts, as after an overflow: see ``_gaps``."""

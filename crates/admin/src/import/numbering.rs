@@ -1,5 +1,9 @@
 //! Tells from the numbers in their names in what order parts come, and whether one is missing.
 
+use std::collections::BTreeMap;
+
+/// A number after one of these words is a count.
+const COUNTED: [&str; 4] = ["part", "shard", "chunk", "rank"];
 /// Numbers this far apart are taken for times, ids or the like, and not for a count of parts.
 const FAR_APART: u128 = 100;
 
@@ -21,12 +25,57 @@ pub(super) fn natural_order(name: &str) -> Key {
 
 /// What shows that a part is missing among these `files`, which are in their natural order, each with its count of rows.
 pub(super) fn find_gap<'a>(files: impl Iterator<Item = (&'a str, u64)>) -> Option<String> {
-    let parts = Vec::from_iter(files.map(|(name, rows)| Part { name, key: natural_order(name), rows }));
+    let parts = Vec::from_iter(files.map(|(name, rows)| Part { name, key: key_without_hashes(name), rows }));
     let is_one_of_others = |Part { name, key, .. }: &Part<'_>| {
         let all = key.windows(2).find(|pair| pair[0].1.trim_matches(['-', '_']) == "of")?[1].0?;
         (all != parts.len() as u128).then(|| format!("{name:?} is one of {all}"))
     };
-    parts.iter().find_map(is_one_of_others).or_else(|| find_skip(&parts, 0))
+    parts
+        .iter()
+        .find_map(is_one_of_others)
+        .or_else(|| find_skip(&parts, 0))
+        .or_else(|| find_late_start(&parts))
+}
+
+/// The digits of a hash or a UUID count nothing.
+fn key_without_hashes(name: &str) -> Key {
+    let is_hash = |word: &&str| {
+        word.len() >= 8
+            && word.bytes().all(|it| it.is_ascii_hexdigit())
+            && !word.bytes().all(|it| it.is_ascii_digit())
+    };
+    let hash = name.split(|it: char| !it.is_ascii_alphanumeric()).find(is_hash);
+    match hash.and_then(|hash| Some((hash, name.split_once(hash)?))) {
+        Some((hash, (before, after))) => {
+            [natural_order(before), vec![(None, hash.into())], key_without_hashes(after)].concat()
+        }
+        None => natural_order(name),
+    }
+}
+
+/// A count begins at 0 or 1. If several ranks each count their own parts, they all begin at the same.
+fn find_late_start(parts: &[Part<'_>]) -> Option<String> {
+    // By the word that is counted, and by what comes before it.
+    let mut counts = BTreeMap::<&str, BTreeMap<_, BTreeMap<u128, &str>>>::new();
+    for Part { name, key, .. } in parts {
+        for (place, pair) in key.windows(2).enumerate() {
+            let word =
+                COUNTED.into_iter().find(|word| pair[0].1.trim_end_matches(['-', '_']).ends_with(word));
+            if let Some((word, number)) = word.zip(pair[1].0) {
+                counts.entry(word).or_default().entry(&key[..=place]).or_default().insert(number, name);
+            }
+        }
+    }
+    counts.values().find_map(|runs| {
+        let firsts = || runs.values().filter_map(BTreeMap::first_key_value);
+        let earliest = runs.values().min_by_key(|run| run.keys().next())?;
+        let lowest = *earliest.keys().next()?;
+        let is_late = |first: u128| match first == lowest {
+            true => first > 1 && earliest.contains_key(&first.saturating_add(1)),
+            false => earliest.contains_key(&first),
+        };
+        firsts().find(|(first, _)| is_late(**first)).map(|(_, name)| format!("nothing comes before {name:?}"))
+    })
 }
 
 /// Looks for a skipped number among `parts` whose keys agree before `place`.

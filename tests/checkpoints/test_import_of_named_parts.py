@@ -1,0 +1,38 @@
+"""Which names of parts show that one is missing."""
+
+import random
+import uuid
+
+import numpy as np
+import pytest
+from safetensors.numpy import save_file
+
+import embank
+
+
+@pytest.fixture
+def client():
+    with embank.local() as client:
+        yield client
+
+
+def with_parts(folder, names):
+    (folder := folder / "parts").mkdir()
+    for at, name in enumerate(names):
+        save_file(
+            {"weights": np.ones((9, 4), "f"), "ids": np.arange(9) + 100 * at}, folder / f"{name}.safetensors"
+        )
+    return folder
+
+
+@pytest.mark.parametrize("names", ["part-2 part-3 part-4", "rank0-part0 rank0-part1 rank1-part1"])
+def test_a_count_that_begins_late_is_refused(client, tmp_path, names):
+    with pytest.raises(ValueError, match="nothing comes before"):
+        client.import_table("ads", with_parts(tmp_path, names.split()))
+
+
+def test_the_digits_of_uuids_count_nothing(client, tmp_path):
+    draw = random.Random(0)
+    folder = with_parts(tmp_path, [uuid.UUID(int=draw.getrandbits(128)) for _ in range(200)])
+    client.import_table("ads", folder, optimizer=embank.Sgd(0.1))
+    assert client.table_stats("ads")[0] == 1800
