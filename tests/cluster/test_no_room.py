@@ -12,7 +12,7 @@ import pytest
 
 import embank
 from harness import NO_CACHE, Cluster, Load, wait_until
-from known_issues import counting_table, ones
+from known_issues import counting_table, ones, within
 
 pytestmark = pytest.mark.usefixtures("no_rows_on_disk")
 
@@ -154,7 +154,8 @@ def test_a_degraded_shard_outlives_its_primary_once_its_old_holder_is_back(
         assert set(table.read(ids[::100])[0].flat) == {11}
 
 
-def test_a_degraded_shards_log_gives_way_to_writes(tmp_path: Path) -> None:
+@pytest.mark.parametrize("reason", ["a write", "time", "forget"])
+def test_a_degraded_shards_log_gives_way_to_writes(tmp_path: Path, reason: str) -> None:
     cluster = Cluster(tmp_path, servers=2, shards=1, server_flags=["--disk-reserve", "96MiB"])
     primary, holder = cluster.servers
     primary.data.mkdir()
@@ -173,12 +174,23 @@ def test_a_degraded_shards_log_gives_way_to_writes(tmp_path: Path) -> None:
         small = cluster.new_server()
         small.args += ["--memory", "8MiB"]
         cluster.id_of(small.start())
+        dead = cluster.id_of(holder)
         holder.kill()
         wait_until(lambda: cluster.status()["shards"][0]["state"] == "degraded", "the shard is degraded")
         add(20)
+        if reason == "forget":
+            wait_until(
+                lambda: f"embank forget {cluster.address} {dead}" in cluster.run("status"), "it is advised"
+            )
+            cluster.run("forget", dead)
         disk = Path(f"/proc/{primary.pid}/root{primary.data}")
         with (disk / "clutter").open("wb") as clutter:
             os.posix_fallocate(clutter.fileno(), 0, shutil.disk_usage(disk).free - (40 << 20))
         wait_until(lambda: "the disk is full" in primary.log.read_text(), "the disk is full")
+        if reason != "a write":
+            # While nobody writes, the log is kept for 5 s, unless nobody can need it.
+            assert within(
+                10 if reason == "time" else 4, lambda: "there is room again" in primary.log.read_text()
+            )
         add(30)
         assert set(table.read(ids[::100])[0].flat) == {51}
