@@ -5,6 +5,7 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -164,3 +165,15 @@ def test_ranks_that_restore_the_same_table_at_once_all_succeed(scene: Scene, sta
     with scene.held_at(stage, "--table=ads") as first:
         assert [it.wait() for it in [scene.start("--table=ads") for _ in range(4)]] == [0] * 4
     assert (first.returncode, scene.values(("ads",)), scene.values(("users",))) == (0, SAVED, LIVE)
+
+
+def test_a_trainer_waits_for_a_table_that_a_restore_is_about_to_add(scene: Scene) -> None:
+    with scene.connect() as client, ThreadPoolExecutor() as pool:
+        client.drop_table("ads")
+        with scene.held_at("checking") as restore:
+            opening = pool.submit(client.table, "ads", 256)
+            with embank.connect(scene.cluster.address, timeout=3) as hasty:
+                with pytest.raises(embank.Unavailable, match="still being restored"):
+                    hasty.table("ads", 256)
+                hasty.table("users")
+        assert (restore.returncode, set(opening.result().lookup([7])[0])) == (0, SAVED)

@@ -68,6 +68,7 @@ pub(crate) fn apply(
     let made = match change {
         Change::Init { cluster } => return init(map, monitor, *cluster),
         Change::OpenTable { name, spec, staleness, retention } => {
+            map.catalog.check_not_reserved(name)?;
             let before = map.catalog.named(name).map(|table| table.retention);
             open_table(&mut map.catalog, name, spec, *staleness, *retention)?;
             if before.zip(*retention).is_some_and(|(before, given)| before != given) {

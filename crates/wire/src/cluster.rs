@@ -240,6 +240,15 @@ impl Catalog {
         restores
     }
 
+    /// A restore reserves the names that it is about to add: such a table is neither missing nor free to be created.
+    pub fn check_not_reserved(&self, name: &str) -> Result<(), crate::Error> {
+        let is_twin = |it: &&TableInfo| it.name.split_once(' ').is_some_and(|(to_be, _)| to_be == name);
+        if self.named(name).is_none() && self.restores().values().flatten().any(is_twin) {
+            return Err(crate::Error::unavailable(format!("the table {name:?} is still being restored")));
+        }
+        Ok(())
+    }
+
     /// Whether all of a host's `tables` are here, and are others than it means. This looks at each, so keep the result.
     pub fn contradicts(&self, tables: &OpenTables) -> bool {
         let ours = || self.tables_in(&tables.ids).map(|(table, ())| table);

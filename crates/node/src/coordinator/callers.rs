@@ -145,6 +145,7 @@ async fn find_table(coordinator: &Coordinator, name: String) -> Result<Answer, E
     }
     let mut placement = coordinator.placement.lock();
     let map = placement.map().clone();
+    map.catalog.check_not_reserved(&name)?;
     match find(&map) {
         Some(table) => Ok(Answer::Table(table.into(), map.routes())),
         // A map that no server has confirmed may be an old one, or blank because the store was lost.
