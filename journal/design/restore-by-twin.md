@@ -22,7 +22,7 @@ Only the one that was chosen was built.
 
 - **A heartbeat in the catalog,** so that a dead caller's twin does not hold room for good.
 - **The later restore wins,** so a restarted job does not wait for its dead predecessor. It waits only if the earlier has other tables too, which nobody would load.
-- **Twins are added before the room is judged,** since that drops what a killed restore has left.
+- **Twins are added before the checks,** since they reserve the names. But if that would end another load, the checks come first, and count its rows as gone.
 - **Cursors go on.** The twin takes the old table's `cursor_id`. Its rows keep their saved stamps and so look unchanged, and a shard therefore sends all rows to a cursor from before `loaded_at`.
 
 ## Cost

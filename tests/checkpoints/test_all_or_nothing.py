@@ -177,3 +177,17 @@ def test_a_trainer_waits_for_a_table_that_a_restore_is_about_to_add(scene: Scene
                     hasty.table("ads", 256)
                 hasty.table("users")
         assert (restore.returncode, set(opening.result().lookup([7])[0])) == (0, SAVED)
+
+
+def test_a_refused_restore_ends_no_import(scene: Scene) -> None:
+    key = next(it for it in scene.s3.objects if it.endswith(".rows"))
+    scene.s3.objects[key] = bytes(len(scene.s3.objects[key]))
+    with scene.connect() as client:
+        info = embank.TableInfo("ads", 4, embank.Sgd(1.0), embank.Zeros(), embank.Staleness())
+        importing = client.begin_import([info], overwrite=True)
+        importing.add("ads", np.full((scene.rows, 4), 7.0), ids=range(scene.rows))
+        receipt = importing.flush()
+        with pytest.raises(embank.Refused):
+            client.restore(URL, overwrite=True)
+        importing.finish([receipt])
+    assert scene.values(("ads",)) == {7.0}

@@ -190,16 +190,28 @@ impl Restore<'_> {
             salt: saved.salt,
             ..TableInfo::new(saved.id, saved.name.clone(), saved.spec)
         }));
-        // First, since it drops what a killed restore has left, and that makes room.
+        let names = self.names();
+        let replaced = Vec::from_iter(before.tables.iter().filter(|it| names.contains(&*it.name)));
+        // A load that is bound to fail would take room from the tables that are in use.
+        let check_room = |leaving: &[&TableInfo]| {
+            if leaving.is_empty() && before.tables.iter().all(TableInfo::is_hidden) {
+                return Ok(());
+            }
+            transfers.check_room(location, sources, options.min_updates, leaving)
+        };
+        let verify = || sources.iter().try_for_each(|source| self.verify(&source.shards));
+        // Staging reserves the names, so it comes early. But it also ends other loads, which a refusal must not.
+        let is_rival = |it: &&TableInfo| name_to_be(it).is_some_and(|name| names.contains(name));
+        let rivals = Vec::from_iter(before.tables.iter().filter(is_rival));
+        if !rivals.is_empty() {
+            check_room(&rivals)?;
+            verify()?;
+        }
         let staged = transfers.stage(&tables, options.overwrite, loader)?;
         let filled = transfers.with_heartbeats(&staged, || {
-            // A load that is bound to fail would take room from the tables that are in use.
-            if before.tables.iter().any(|table| !table.is_hidden()) {
-                transfers.check_room(location, sources, options.min_updates)?;
-            }
-            let names = self.names();
-            if before.tables.iter().any(|table| names.contains(&*table.name)) {
-                sources.iter().try_for_each(|source| self.verify(&source.shards))?;
+            check_room(&[])?;
+            if rivals.is_empty() && !replaced.is_empty() {
+                verify()?;
             }
             self.fill(&staged.tables)
         });

@@ -7,9 +7,9 @@ use embank_checkpoint::{Checkpoint, Location, row_file};
 use embank_rows::{RowId, TableId, TableSpec};
 use embank_shard::RowBlock;
 use embank_wire::status::{ServerStatus, ShardCondition, ShardStatus, Status};
-use embank_wire::{Cause, Full, size};
+use embank_wire::{Cause, Full, TableInfo, size};
 
-use crate::{Result, Transfers};
+use crate::{Error, Result, Transfers};
 
 /// What the index and its lists take for a row in memory, and for one on disk.
 const HOT_OVERHEAD_BYTES: f64 = 24.0;
@@ -39,20 +39,28 @@ impl Load {
 }
 
 impl Transfers {
-    /// Refuses to load the tables of the `sources`, if some server has no room for them.
+    /// Refuses to load the tables of the `sources`, if some server has no room for them once those `leaving` have gone.
     pub(crate) fn check_room(
         &self,
         location: &Location,
         sources: &[Checkpoint],
         min_updates: u64,
+        leaving: &[&TableInfo],
     ) -> Result<()> {
+        let judge = |loads: &[Load]| -> Result<_> {
+            let status = self.control.status()?;
+            if shortage(&status, loads, &[]).is_none() {
+                return Ok(None);
+            }
+            Ok(shortage(&status, loads, &self.loads_of(leaving)?))
+        };
         let saved = || sources.iter().flat_map(|it| &it.tables);
         let mut loads = Vec::from_iter(saved().map(|it| Load {
             spec: it.spec,
             rows: it.rows as f64,
             candidates: it.candidates as f64,
         }));
-        if shortage(&self.control.status()?, &loads).is_none() {
+        if judge(&loads)?.is_none() {
             return Ok(());
         }
         if min_updates > 1 {
@@ -62,7 +70,7 @@ impl Transfers {
             }
         }
         let (mut least_lacking, mut shrunk_at) = (u64::MAX, Instant::now());
-        while let Some(Shortage { full, needed, free }) = shortage(&self.control.status()?, &loads) {
+        while let Some(Shortage { full, needed, free }) = judge(&loads)? {
             if needed - free < least_lacking {
                 (least_lacking, shrunk_at) = ((needed - free).saturating_sub(needed / 16), Instant::now());
             } else if shrunk_at.elapsed() > REPORT_DELAY {
@@ -71,6 +79,30 @@ impl Transfers {
             std::thread::sleep(POLL_INTERVAL);
         }
         Ok(())
+    }
+
+    /// What those of the `tables` that still exist hold now.
+    fn loads_of(&self, tables: &[&TableInfo]) -> Result<Vec<Load>> {
+        let mut tables = tables.to_vec();
+        while !tables.is_empty() {
+            match self.table_stats(&Vec::from_iter(tables.iter().map(|it| it.id))) {
+                Err(Error::Refused(Cause::TableDropped { .. })) => {
+                    let catalog = self.catalog()?;
+                    if tables.extract_if(.., |it| catalog.table(it.id).is_none()).count() == 0 {
+                        break;
+                    }
+                }
+                stats => {
+                    let loads = tables.iter().zip(stats?).map(|(table, it)| Load {
+                        spec: table.spec,
+                        rows: it.rows as f64,
+                        candidates: it.candidates as f64,
+                    });
+                    return Ok(loads.collect());
+                }
+            }
+        }
+        Ok(Vec::new())
     }
 }
 
@@ -94,14 +126,15 @@ fn refusal(full: Full, needed: u64, free: u64) -> Cause {
     Cause::NoRoom { full, detail }
 }
 
-fn shortage(status: &Status, loads: &[Load]) -> Option<Shortage> {
+fn shortage(status: &Status, loads: &[Load], leaving: &[Load]) -> Option<Shortage> {
     status.servers.iter().find_map(|&ServerStatus { id, usage, .. }| {
         let has_rows = |it: &&ShardStatus| {
             it.primary == Some(id) || (it.in_sync.contains(&id) && it.state != ShardCondition::Degraded)
         };
         let part = status.shards.iter().filter(has_rows).count() as f64 / status.shards.len() as f64;
-        let (usage, growth) =
-            (usage?, |bytes: &dyn Fn(&Load) -> f64| part * loads.iter().map(bytes).sum::<f64>());
+        let (usage, growth) = (usage?, |bytes: &dyn Fn(&Load) -> f64| {
+            part * (loads.iter().map(bytes).sum::<f64>() - leaving.iter().map(bytes).sum::<f64>())
+        });
         let share = f64::from(usage.min_in_memory_ppm) / 1e6;
         let free_bytes = usage.memory_budget_bytes.saturating_sub(usage.least_memory_bytes);
         let disk_bytes = usage.disk_free_bytes.saturating_sub(usage.disk_reserve_bytes);
