@@ -191,3 +191,22 @@ def test_a_refused_restore_ends_no_import(scene: Scene) -> None:
             client.restore(URL, overwrite=True)
         importing.finish([receipt])
     assert scene.values(("ads",)) == {7.0}
+
+
+def test_a_server_at_just_under_half_of_its_budget_rolls_back(tmp_path: Path) -> None:
+    with (
+        Cluster(tmp_path / "cluster", servers=2, shards=4, server_flags=["--memory", "64MiB"]) as cluster,
+        embank.connect(cluster.address, cache=NO_CACHE, timeout=PATIENCE_S) as client,
+    ):
+
+        def share() -> float:
+            usages = [it["usage"] for it in cluster.status()["servers"]]
+            return float(max(it["least_memory_bytes"] / it["memory_budget_bytes"] for it in usages))
+
+        table, rows = client.table("ads", 16, optimizer=embank.Sgd(1.0)), 1_530_000
+        for ids in np.split(np.arange(rows), rows // 30_000):
+            table.update(ids, np.ones((len(ids), 16), np.float32))
+            table.flush()
+        client.checkpoint(tmp_path / "saved")
+        wait_until(lambda: 0.45 < share() < 0.5, "the rows need just under half")
+        assert client.restore(tmp_path / "saved", overwrite=True).tables == {"ads": rows}

@@ -197,7 +197,7 @@ impl Restore<'_> {
             if leaving.is_empty() && before.tables.iter().all(TableInfo::is_hidden) {
                 return Ok(());
             }
-            transfers.check_room(location, sources, options.min_updates, leaving)
+            transfers.check_room(location, sources, options.min_updates, &replaced, leaving)
         };
         let verify = || sources.iter().try_for_each(|source| self.verify(&source.shards));
         // Staging reserves the names, so it comes early. But it also ends other loads, which a refusal must not.

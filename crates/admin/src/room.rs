@@ -45,14 +45,15 @@ impl Transfers {
         location: &Location,
         sources: &[Checkpoint],
         min_updates: u64,
+        replaced: &[&TableInfo],
         leaving: &[&TableInfo],
     ) -> Result<()> {
         let judge = |loads: &[Load]| -> Result<_> {
             let status = self.control.status()?;
-            if shortage(&status, loads, &[]).is_none() {
+            if shortage(&status, loads, &[], &[]).is_none() {
                 return Ok(None);
             }
-            Ok(shortage(&status, loads, &self.loads_of(leaving)?))
+            Ok(shortage(&status, loads, &self.loads_of(replaced)?, &self.loads_of(leaving)?))
         };
         let saved = || sources.iter().flat_map(|it| &it.tables);
         let mut loads = Vec::from_iter(saved().map(|it| Load {
@@ -126,7 +127,7 @@ fn refusal(full: Full, needed: u64, free: u64) -> Cause {
     Cause::NoRoom { full, detail }
 }
 
-fn shortage(status: &Status, loads: &[Load], leaving: &[Load]) -> Option<Shortage> {
+fn shortage(status: &Status, loads: &[Load], replaced: &[Load], leaving: &[Load]) -> Option<Shortage> {
     status.servers.iter().find_map(|&ServerStatus { id, usage, .. }| {
         let has_rows = |it: &&ShardStatus| {
             it.primary == Some(id) || (it.in_sync.contains(&id) && it.state != ShardCondition::Degraded)
@@ -136,12 +137,16 @@ fn shortage(status: &Status, loads: &[Load], leaving: &[Load]) -> Option<Shortag
             part * (loads.iter().map(bytes).sum::<f64>() - leaving.iter().map(bytes).sum::<f64>())
         });
         let share = f64::from(usage.min_in_memory_ppm) / 1e6;
+        // The estimate is on the high side. Where the tables to be replaced are seen to take less, so will their twins.
+        let estimated = part * replaced.iter().map(|it| it.memory_bytes(share)).sum::<f64>();
+        let least = usage.least_memory_bytes as f64;
+        let scale = if estimated > least { least / estimated } else { 1.0 };
         let free_bytes = usage.memory_budget_bytes.saturating_sub(usage.least_memory_bytes);
         let disk_bytes = usage.disk_free_bytes.saturating_sub(usage.disk_reserve_bytes);
         let needs = [
             Shortage {
                 full: Full::Memory(id),
-                needed: growth(&|it| it.memory_bytes(share)) as u64,
+                needed: growth(&|it| scale * it.memory_bytes(share)) as u64,
                 free: free_bytes,
             },
             Shortage {
