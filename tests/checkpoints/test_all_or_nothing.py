@@ -210,3 +210,10 @@ def test_a_server_at_just_under_half_of_its_budget_rolls_back(tmp_path: Path) ->
         client.checkpoint(tmp_path / "saved")
         wait_until(lambda: 0.45 < share() < 0.5, "the rows need just under half")
         assert client.restore(tmp_path / "saved", overwrite=True).tables == {"ads": rows}
+
+
+@pytest.mark.parametrize("stage", STAGES)
+def test_ranks_that_restore_everything_at_once_all_succeed(scene: Scene, stage: str) -> None:
+    with scene.held_at(stage) as first:
+        assert [it.wait() for it in [scene.start() for _ in range(4)]] == [0] * 4
+    assert (first.returncode, scene.values()) == (0, SAVED)

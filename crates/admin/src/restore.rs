@@ -173,10 +173,7 @@ impl Restore<'_> {
     fn run(&self, before: &Catalog) -> Result<Vec<u64>> {
         let loader = if self.options.tables.is_some() { Loader::Restore } else { Loader::WholeRestore };
         match self.replace_tables(before, loader) {
-            // A restore of all tables promises a new history, which another's restore may not have started.
-            Err(error @ Error::Refused(Cause::Conflict(_))) if loader == Loader::Restore => {
-                self.await_same_restore(before)?.ok_or(error)
-            }
+            Err(error @ Error::Refused(Cause::Conflict(_))) => self.await_same_restore(before)?.ok_or(error),
             outcome => outcome,
         }
     }
@@ -293,6 +290,10 @@ impl Restore<'_> {
         let is_ours = |table: &&TableInfo| name_to_be(table).is_some_and(|name| names.contains(name));
         loop {
             let now = self.transfers.await_restores(|_, tables| tables.iter().any(is_ours))?;
+            // A restore of all tables promises a new history, which another's restore may not have started.
+            if self.options.tables.is_none() && now.history == before.history {
+                return Ok(None);
+            }
             let new_id = |saved: &SavedTable| {
                 let table =
                     now.named(&saved.name).filter(|it| it.spec.fixed_part() == saved.spec.fixed_part())?;
