@@ -618,6 +618,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [Restoring one table made the restore of all fail](checkpoints/one-restore-failed-a-larger-one.md)
 - [A restore under another name filled the servers](checkpoints/restore-under-a-new-name-filled-the-servers.md)
 - [A second restore made a shard's rows expire](checkpoints/second-restore-aged-rows.md)
+- [A roll-back was refused during a compaction](checkpoints/roll-back-refused-during-a-compaction.md)
 - [Ranks that restored everything at once failed](checkpoints/ranks-that-restored-everything-failed.md)
 - [A roll-back was refused under half the memory budget](checkpoints/roll-back-refused-under-half-the-budget.md)
 - [A refused restore ended an import](checkpoints/refused-restore-ended-an-import.md)

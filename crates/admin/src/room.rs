@@ -1,6 +1,7 @@
 //! Whether a restore's rows will fit on the servers, beside the tables that they are to replace.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use embank_checkpoint::{Checkpoint, Location, row_file};
@@ -16,6 +17,10 @@ const HOT_OVERHEAD_BYTES: f64 = 24.0;
 const COLD_OVERHEAD_BYTES: f64 = 16.0;
 /// A server's report may be from before a drop that has made room.
 const REPORT_DELAY: Duration = Duration::from_secs(2);
+/// Compactions go on after the writes have stopped, and each takes disk before it gives back more.
+const COMPACTION_DELAY: Duration = Duration::from_secs(15);
+/// So much more room is worth waiting on for, however large the restore is.
+const PROGRESS_BYTES: u64 = 16 << 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// A table over all shards.
@@ -70,13 +75,14 @@ impl Transfers {
                 loads.extend(sample_frequent_rows(location, source, min_updates)?);
             }
         }
-        let (mut least_lacking, mut shrunk_at) = (u64::MAX, Instant::now());
-        while let Some(Shortage { full, needed, free }) = judge(&loads)? {
-            if needed - free < least_lacking {
-                (least_lacking, shrunk_at) = ((needed - free).saturating_sub(needed / 16), Instant::now());
-            } else if shrunk_at.elapsed() > REPORT_DELAY {
-                return Err(refusal(full, needed, free).into());
+        let (mut wait, began) = (Wait::default(), Instant::now());
+        while let Some(shortage) = judge(&loads)? {
+            if wait.is_in_vain(began.elapsed(), &shortage) {
+                return Err(refusal(shortage.full, shortage.needed, shortage.free).into());
             }
+            // The job's other ranks must not take this one for stuck.
+            crate::advances().fetch_add(1, Relaxed);
+            location.check_interrupt()?;
             std::thread::sleep(POLL_INTERVAL);
         }
         Ok(())
@@ -111,6 +117,25 @@ struct Shortage {
     full: Full,
     needed: u64,
     free: u64,
+}
+
+/// A restore waits for as long as room keeps coming free.
+#[derive(Default)]
+struct Wait {
+    /// Lacking less than this is progress.
+    goal_bytes: Option<u64>,
+    shrunk_at: Duration,
+}
+
+impl Wait {
+    fn is_in_vain(&mut self, now: Duration, &Shortage { full, needed, free }: &Shortage) -> bool {
+        let lacking = needed - free;
+        if self.goal_bytes.is_none_or(|goal| lacking < goal) {
+            self.goal_bytes = Some(lacking.saturating_sub((needed / 16).min(PROGRESS_BYTES)));
+            self.shrunk_at = now;
+        }
+        now - self.shrunk_at > if matches!(full, Full::Disk(_)) { COMPACTION_DELAY } else { REPORT_DELAY }
+    }
 }
 
 fn refusal(full: Full, needed: u64, free: u64) -> Cause {
@@ -185,4 +210,25 @@ fn sample_frequent_rows(location: &Location, source: &Checkpoint, min_updates: u
         candidates: 0.0,
     };
     Ok(found.into_values().map(load).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use embank_wire::ServerId;
+
+    use super::*;
+
+    #[test]
+    fn a_restore_waits_out_compactions_but_not_a_disk_that_stays_full() {
+        let mut wait = Wait::default();
+        let mut is_in_vain = |(second, free_mib): (u64, u64)| {
+            let shortage =
+                Shortage { full: Full::Disk(ServerId(1)), needed: 1000 << 20, free: free_mib << 20 };
+            wait.is_in_vain(Duration::from_secs(second), &shortage)
+        };
+        // A server's free disk in the seconds after training.
+        assert!(!(0..).zip([804, 786, 771, 753, 819, 801, 784, 768, 918]).any(&mut is_in_vain));
+        assert!(!is_in_vain((20, 918)));
+        assert!(is_in_vain((24, 918)));
+    }
 }
