@@ -41,6 +41,7 @@ PLANTED = {
     "waits-for-slow-worker": ("9", ["pause_worker"]),
     "trusts-stored-map": ("R", ["roll_back_map_in_power_cut"]),
     "removed-row-returns": ("2", ["power_cut_after_logs_were_trimmed"] * 4),
+    "copy-outlives-term": ("11", ["change_members"]),
     "term-ends-unflushed": ("11", ["change_members"]),
 }
 """Each deliberate bug of a `planted` build, the promise that it breaks, and scenarios that show it."""

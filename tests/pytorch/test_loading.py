@@ -165,7 +165,7 @@ def test_a_copy_shares_the_live_rows_only_if_asked_to(model, make_copy):
 
 
 def test_a_pickled_model_trains_the_rows_of_the_original(model, client):
-    warnings.simplefilter("ignore", embank.StalenessWarning)  # Two clients write the table.
+    warnings.filterwarnings("ignore", ".*someone else is writing it too", embank.StalenessWarning)
     torch.save(model, file := io.BytesIO())
     unpickled = torch.load(io.BytesIO(file.getvalue()), weights_only=False)
     with unpickled[0].table.client:

@@ -840,7 +840,7 @@ def test_a_load_shuts_out_a_trainer_that_was_paused_and_trains_on(client, job):
 
 @pytest.mark.parametrize("steps_alone", [True, False])
 def test_an_evaluators_load_costs_a_synchronous_job_no_step(client, steps_alone):
-    warnings.simplefilter("ignore", embank.StalenessWarning)  # Two clients write the table.
+    warnings.filterwarnings("ignore", ".*someone else is writing it too", embank.StalenessWarning)
     model, zeros = counting_model(client), plain().state_dict() | {"0.weight": torch.zeros(ROWS, 4)}
 
     def step(host):

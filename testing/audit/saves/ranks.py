@@ -12,7 +12,7 @@ from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from itertools import cycle
+from itertools import chain, cycle
 from typing import Any
 
 import numpy as np
@@ -86,7 +86,10 @@ class Rank:
         turns = [partial(self._write, kind, wait) for kind in ("save", "publish") for wait in (False, True)]
         turns.append(partial(self._write, "save", wait=False, drain=False))
         with ThreadPoolExecutor(4) as self._waiters:
-            for write in cycle(self._draw.sample(turns, len(turns))):
+            order = self._draw.sample(turns, len(turns))
+            # After the first pass, each takes another kind twice running.
+            passes = [order[: twice + 1] + order[twice:] for twice in range(len(order))]
+            for write in cycle(chain(order, *passes)):
                 if self._take_steps() != "save":
                     break
                 write()

@@ -127,6 +127,7 @@ mod tests {
         std::fs::rename(at("allowed/rows"), at("allowed/moved")).unwrap();
         symlink(at("elsewhere"), at("allowed/rows")).unwrap();
         assert!(location.create("rows/1-a-new").is_err());
+        assert!(location.backend.create("rows/1-a-new", 0).is_err(), "even with no invitation to stop it");
         assert!(location.size("rows/secret").is_err() && location.read("rows/secret", 0..6).is_err());
         drop(begun);
         assert_eq!(std::fs::read_dir(at("elsewhere")).unwrap().count(), 2);
