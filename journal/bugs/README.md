@@ -253,6 +253,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [The defaults cost 0.2% of log loss where the learning rate is far too low](jobs/defaults-miss-the-aim-at-a-low-rate.md)
 - [A diverging weight decay got pushes refused as malformed](jobs/diverging-decay-gets-pushes-refused.md)
 - [Evaluating inside a loop over `prefetch` changed the bits of training](jobs/evaluation-changes-the-bits.md)
+- [A failover forgot a dead host](jobs/failover-forgets-a-dead-host.md)
 - [A flush applied held gradients at the latest rate](jobs/flush-applied-held-gradients-at-the-last-rate.md)
 - [Under `int8` a row with one dominant column erred by several percent](jobs/int8-errs-on-a-dominant-column.md)
 - [An outside write in a run's last second brings no warning](jobs/late-outside-write-is-not-warned-of.md)

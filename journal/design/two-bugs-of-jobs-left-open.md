@@ -1,4 +1,4 @@
-# Two bugs of jobs that are left open
+# Two bugs of jobs that were left open
 
 Both were only analysed. None of these options was built.
 
@@ -13,3 +13,4 @@ Both were only analysed. None of these options was built.
 
 **A failover forgets a dead host,** so that survivors wait out their timeout. A new primary cannot tell a dead host from a paused one, since neither
 connects. Requests could name their host's seat, and a seat that stays empty could count as gone. But then a short pause during a failover would end a job that survives it today.
+It has since been [fixed another way](../bugs/jobs/failover-forgets-a-dead-host.md).

@@ -6,7 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from trainers import IDS, ONES, agent_of, declare_job, step
+from trainers import IDS, ONES, Trainer, agent_of, declare_job, step
 
 import embank
 from harness import Cluster
@@ -82,6 +82,31 @@ def test_a_killed_host_is_given_up_long_before_the_timeout_and_a_paused_one_is_n
     other.signal(signal.SIGKILL)
     assert step_until_missing(table)[1].hosts == [1]
     table.job.close()
+
+
+@pytest.mark.parametrize("dies", ["before it", "after a pause through it"])
+def test_a_failover_hides_no_dead_host_and_gives_up_no_paused_one(tmp_path, name, dies):
+    with (
+        Cluster(tmp_path, servers=3, shards=1) as cluster,
+        Trainer(cluster.address, name, host=1, hosts=2) as other,
+        embank.connect(cluster.address, timeout=60) as client,
+        ThreadPoolExecutor(1) as pool,
+    ):
+        table = declare_job(client, name, host=0, hosts=2)
+        other.begin("[step(table) for _ in range(3)] and None")
+        for _ in range(3):
+            step(table)
+        other.result()
+        primary = cluster.holders()[0]
+        other.signal(signal.SIGKILL) if dies == "before it" else other.pause()
+        primary.kill()
+        waiting = pool.submit(step_until_missing, table)
+        if dies != "before it":
+            time.sleep(12)
+            assert not waiting.done()
+            other.signal(signal.SIGKILL)
+        assert waiting.result()[1].hosts == [1]
+        table.job.close()
 
 
 def test_a_close_after_an_error_waits_for_no_other_host_or_trainer(join):

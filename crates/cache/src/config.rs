@@ -189,7 +189,7 @@ impl JobSpec {
     }
 
     /// What the shards call the rounds of this term.
-    pub(crate) fn id(&self) -> JobId {
+    pub fn id(&self) -> JobId {
         let of_name = Self::id_of(&self.name);
         planted!(Bug::RoundMixesTerms, return of_name);
         self.term.filter(|&term| term > 0).map_or(of_name, |term| JobId(mix(of_name.0 ^ mix(term))))

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use embank_rows::TableId;
 use serde::{Deserialize, Serialize};
 
+use crate::JobId;
 use crate::histogram::Histogram;
 
 /// From one worker, or the sum of several.
@@ -21,6 +22,8 @@ pub struct WorkerReport {
     pub hosts: Vec<HostSteps>,
     /// What it did with each table.
     pub tables: BTreeMap<TableId, TableTraffic>,
+    /// The rounds of its job's present term, and its number as their host. A sum has none.
+    pub seat: Option<(JobId, u32)>,
 }
 
 /// One host of one job.
@@ -99,6 +102,7 @@ impl WorkerReport {
             (id, it.since(earlier.tables.get(&id).copied().unwrap_or_default()))
         };
         Self {
+            seat: None,
             done: self.done.since(&earlier.done),
             held: self.held,
             hosts: self.hosts.iter().map(host).collect(),

@@ -112,6 +112,13 @@ pub enum Answer {
     AskAgain,
     /// The tables that can be opened without another call.
     Listing(Listing),
+    /// In a watch, whenever they change: the hosts of the watcher's job whose own watches have broken off.
+    Departed {
+        /// The rounds of one term.
+        job: crate::JobId,
+        /// Their numbers in it.
+        hosts: Vec<u32>,
+    },
 }
 
 /// Tables as [`Call::OpenTable`] would have confirmed them at once, given the settings that they have. One that is missing

@@ -4,6 +4,9 @@
 //! host, and that host has either gone or been waited for during the job's `host_timeout`. So a server that is slow or
 //! down is never taken for a missing host.
 //!
+//! A new primary has not seen the connections of a dead host end. So in the first round after a new connection, a
+//! coordinator's word that the host's watch has broken off counts for that.
+//!
 //! Both times count from this host's own last new connection at the earliest. A planned handover does not restart
 //! `host_timeout`. A notice that is older than the deadline proves nothing, so the host asks again then.
 
@@ -12,7 +15,7 @@ use std::time::Duration;
 
 use embank_rows::ShardId;
 use embank_wire::timings::TIME_TO_REDIAL;
-use embank_wire::{Absence, Error, Time};
+use embank_wire::{Absence, Error, JobId, Time};
 
 use super::Group;
 use super::steps::name;
@@ -33,6 +36,10 @@ pub(super) struct Absences {
     /// A connection may be made long before anything gets through on it.
     pub reached_at: Time,
     next_question: Time,
+    /// This host's next step at `relinked_at`. A shard that is past it has heard from every host.
+    relinked_before: u64,
+    /// The hosts that the coordinator has lost: when it said so, and this host's next step then.
+    departed: BTreeMap<u32, (Time, u64)>,
 }
 
 impl Absences {
@@ -43,10 +50,27 @@ impl Absences {
         };
     }
 
-    pub fn handle_link(&mut self, now: Time, shard: ShardId, is_connected: bool) {
+    pub fn handle_link(&mut self, now: Time, shard: ShardId, is_connected: bool, next_step: u64) {
         self.notices.remove(&shard);
-        self.relinked_at = now;
+        (self.relinked_at, self.relinked_before) = (now, next_step);
         _ = if is_connected { self.unlinked.remove(&shard) } else { self.unlinked.insert(shard) };
+    }
+
+    pub fn begin_term(&mut self) {
+        self.relinked_before = 0;
+        self.departed.clear();
+    }
+
+    /// Those of the hosts in a notice that have gone.
+    fn gone(&self, (wait, came_at): &(Wait, Time), first_step: u64) -> Vec<u32> {
+        // In a term's first step a host may have yet to start.
+        let may_be_unknown = first_step < wait.step && wait.step <= self.relinked_before;
+        // A dead host can have left parts for one step. One that took more has only lost its coordinator.
+        let is_dead = |&(at, step): &(Time, u64)| at + TIME_TO_REDIAL <= *came_at && wait.step <= step + 1;
+        let has_gone = |host: &u32| {
+            wait.gone.contains(host) || (may_be_unknown && self.departed.get(host).is_some_and(is_dead))
+        };
+        wait.hosts.iter().copied().filter(has_gone).collect()
     }
 
     /// From when the wait in a notice that came at this time counts.
@@ -55,7 +79,13 @@ impl Absences {
     }
 
     /// Why this `host` should wait no longer for these `shards`, if it should not.
-    fn judge(&self, host: u32, shards: &BTreeSet<ShardId>, timeout: Option<Duration>) -> Option<Absence> {
+    fn judge(
+        &self,
+        host: u32,
+        first_step: u64,
+        shards: &BTreeSet<ShardId>,
+        timeout: Option<Duration>,
+    ) -> Option<Absence> {
         let others = |hosts: &[u32]| Vec::from_iter(hosts.iter().copied().filter(|&other| other != host));
         let naming = |shard| self.notices.get(shard).filter(|it| !others(&it.0.hosts).is_empty());
         let notices = shards.iter().map(naming).collect::<Option<Vec<_>>>()?;
@@ -64,7 +94,7 @@ impl Absences {
         // What has ended this host's connection may have ended the others' too, and they get as long as ever to come back.
         let settled =
             notices.iter().filter(|it| self.relinked_at.max(self.reached_at) + TIME_TO_REDIAL <= it.1);
-        let mut hosts = BTreeSet::from_iter(settled.flat_map(|it| others(&it.0.gone)));
+        let mut hosts = BTreeSet::from_iter(settled.flat_map(|it| others(&self.gone(it, first_step))));
         let mut why = "whose connections have ended or whose term is over".to_owned();
         if hosts.is_empty() {
             let timeout = timeout.filter(|_| self.unlinked.is_empty())?;
@@ -94,14 +124,27 @@ impl Absences {
 }
 
 impl Group {
+    /// Takes a coordinator's word that it has lost just these `hosts` of a `job`.
+    pub fn handle_departed_hosts(&mut self, now: Time, job: JobId, hosts: &[u32]) {
+        if self.job().is_some_and(|own| own.id() == job) {
+            let heard = |host| self.absences.departed.get(host).copied().unwrap_or((now, self.steps.next));
+            self.absences.departed = hosts.iter().map(|host| (*host, heard(host))).collect();
+        }
+    }
+
+    /// For when that coordinator can no longer say that they are back.
+    pub fn forget_departed_hosts(&mut self) {
+        self.absences.departed.clear();
+    }
+
     /// Looks whether a `pending` call waits for a missing host. Call it every few hundredths of a second, and if it
     /// gives an error, [cancel](Self::cancel) the call and return that. A trainer that is leaving just stops waiting.
     pub fn check_hosts(&mut self, now: Time, pending: &PendingCall) -> Result<(), Error> {
         let Some(job) = self.config.job.as_ref().filter(|_| self.config.mode() == Mode::Synchronous) else {
             return Ok(());
         };
-        let Some(absence) = self.absences.judge(job.host, &self.awaited_shards(pending), job.host_timeout)
-        else {
+        let (first_step, shards) = (self.config.first_step(), self.awaited_shards(pending));
+        let Some(absence) = self.absences.judge(job.host, first_step, &shards, job.host_timeout) else {
             if job
                 .host_timeout
                 .is_some_and(|timeout| self.absences.take_question(now, pending.began, timeout))

@@ -280,7 +280,9 @@ impl Group {
                 self.steps.handle_waiting(shard, wait.as_ref().map(|it| (it.step, it.hosts.clone())));
                 self.absences.handle_waiting(now, shard, wait);
             }
-            Report::Link(is_connected) => self.absences.handle_link(now, shard, is_connected),
+            Report::Link(is_connected) => {
+                self.absences.handle_link(now, shard, is_connected, self.steps.next)
+            }
             Report::Reached => self.absences.reached_at = now,
             Report::Full(full) => self.steps.handle_full(shard, full),
             Report::Broken(why) => self.end_job(now, why),

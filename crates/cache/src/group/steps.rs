@@ -22,7 +22,7 @@ pub(super) struct Steps {
     /// This host's number, if it is in a job. Then every step is for every shard.
     host: Option<u32>,
     /// The number of the step that is being handed over.
-    next: u64,
+    pub next: u64,
     trainers: Vec<Trainer>,
     /// The tables that have gradients in it so far, as a list and by handle.
     stepped: Vec<Handle>,

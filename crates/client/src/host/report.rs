@@ -57,8 +57,9 @@ impl Reporter {
         };
         let done = total.since(&self.reported);
         self.reported = total;
+        let seat = job.as_ref().map(|job| (job.id(), job.host));
         let hosts = Vec::from_iter(job.map(|job| HostSteps::new(&job.name, job.host, times)));
-        WorkerReport { done, held, hosts, tables: self.unreported(tables) }
+        WorkerReport { done, held, hosts, tables: self.unreported(tables), seat }
     }
 
     fn unreported(&mut self, totals: BTreeMap<TableId, TableTraffic>) -> BTreeMap<TableId, TableTraffic> {

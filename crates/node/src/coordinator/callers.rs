@@ -184,7 +184,8 @@ async fn send_routes_once(coordinator: &Coordinator, mut link: Link) -> Result<(
 async fn stream_routes(coordinator: &Coordinator, mut link: Link) -> Result<()> {
     let mut routes = coordinator.routes.subscribe();
     routes.mark_changed();
-    let (reporting, mut told_revision) = (coordinator.workers.join(link.peer), 0);
+    let (mut reporting, mut told_revision) = (coordinator.workers.join(link.peer), 0);
+    let mut told_departed = None;
     loop {
         let changed = tokio::select! {
             changed = tokio::time::timeout(ROUTES_HEARTBEAT, routes.changed()) => changed,
@@ -206,6 +207,14 @@ async fn stream_routes(coordinator: &Coordinator, mut link: Link) -> Result<()> 
         };
         link.sender.queue(&answer)?;
         drop(answer);
+        let departed = reporting.departed();
+        if departed != told_departed {
+            let withdrawn = told_departed.map(|(job, _)| (job, Vec::new()));
+            if let Some((job, hosts)) = departed.clone().or(withdrawn) {
+                link.sender.queue(&Answer::Departed { job, hosts })?;
+            }
+            told_departed = departed;
+        }
         tokio::time::timeout(SEND_TIMEOUT, link.sender.flush()).await??;
     }
 }

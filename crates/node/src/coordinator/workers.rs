@@ -1,4 +1,6 @@
 //! The sum of the workers' reports, and the metrics made of it.
+//!
+//! The reports also name their hosts' seats. So a coordinator can bear witness to a host's end, which a new primary cannot.
 
 use std::collections::{BTreeMap, HashMap};
 use std::fmt;
@@ -6,11 +8,15 @@ use std::net::SocketAddr;
 
 use embank_placement::ClusterMap;
 use embank_rows::TableId;
+use embank_wire::JobId;
 use embank_wire::activity::{Activity, Holdings, HostSteps, StepTimes, TableTraffic, WorkerReport};
 use parking_lot::Mutex;
 use prometheus_client::metrics::MetricType::Counter;
 
 use crate::metrics::MetricsPage;
+
+/// So many of one job's seats are remembered.
+const MAX_SEATS: u32 = 4096;
 
 /// What the workers that follow this coordinator have reported.
 #[derive(Default)]
@@ -21,17 +27,20 @@ struct Sums {
     done: Activity,
     tables: BTreeMap<TableId, TableTraffic>,
     connected: HashMap<SocketAddr, (Holdings, Option<HostSteps>)>,
+    /// How many watches each host has, for the jobs that have any.
+    watches: BTreeMap<JobId, BTreeMap<u32, u32>>,
 }
 
 /// One worker's place in the sum. What it holds stops counting when this is dropped.
 pub(super) struct Reporting<'a> {
     workers: &'a Workers,
     peer: SocketAddr,
+    seat: Option<(JobId, u32)>,
 }
 
 impl Workers {
     pub fn join(&self, peer: SocketAddr) -> Reporting<'_> {
-        Reporting { workers: self, peer }
+        Reporting { workers: self, peer, seat: None }
     }
 
     pub fn sum(&self, map: &ClusterMap) -> WorkerReport {
@@ -47,11 +56,12 @@ impl Workers {
             held: sums.connected.values().map(|(held, _)| *held).fold(Holdings::default(), Holdings::plus),
             hosts: hosts.into_iter().map(|((job, host), times)| HostSteps::new(job, host, times)).collect(),
             tables: sums.tables.clone(),
+            seat: None,
         }
     }
 
     pub fn describe(&self, map: &ClusterMap, page: &mut MetricsPage) -> fmt::Result {
-        let WorkerReport { done, held, hosts, tables } = self.sum(map);
+        let WorkerReport { done, held, hosts, tables, .. } = self.sum(map);
         describe_hosts(&hosts, page)?;
         describe_tables(&tables, page)?;
         page.gauge("embank_workers", "Workers that report to this coordinator.", held.workers)?;
@@ -93,7 +103,9 @@ fn describe_tables(tables: &BTreeMap<TableId, TableTraffic>, page: &mut MetricsP
 }
 
 impl Reporting<'_> {
-    pub fn add(&self, WorkerReport { mut done, held, hosts, tables }: WorkerReport, map: &ClusterMap) {
+    pub fn add(&mut self, report: WorkerReport, map: &ClusterMap) {
+        let WorkerReport { mut done, held, hosts, tables, seat } = report;
+        self.move_to(seat.filter(|&(_, host)| host < MAX_SEATS));
         done.rows_moved.truncate(map.shards.len());
         let mut sums = self.workers.0.lock();
         sums.done = sums.done.plus(&done);
@@ -111,10 +123,65 @@ impl Reporting<'_> {
                 .add(*times);
         }
     }
+
+    /// This worker's job and those of its hosts whose watches have all broken off, if there are any.
+    pub fn departed(&self) -> Option<(JobId, Vec<u32>)> {
+        let (job, _) = self.seat?;
+        let sums = self.workers.0.lock();
+        let hosts = Vec::from_iter(sums.watches[&job].iter().filter(|it| *it.1 == 0).map(|it| *it.0));
+        (!hosts.is_empty()).then_some((job, hosts))
+    }
+
+    fn move_to(&mut self, seat: Option<(JobId, u32)>) {
+        if seat == self.seat {
+            return;
+        }
+        self.leave_seat(false);
+        self.seat = seat;
+        if let Some((job, host)) = seat {
+            *self.workers.0.lock().watches.entry(job).or_default().entry(host).or_default() += 1;
+        }
+    }
+
+    fn leave_seat(&mut self, has_broken_off: bool) {
+        let Some((job, host)) = self.seat.take() else { return };
+        let mut sums = self.workers.0.lock();
+        let watches = sums.watches.get_mut(&job).expect("its watch is counted");
+        watches.entry(host).and_modify(|count| *count -= 1);
+        if watches.values().all(|&count| count == 0) {
+            sums.watches.remove(&job);
+        } else if watches[&host] == 0 && !has_broken_off {
+            watches.remove(&host);
+        }
+    }
 }
 
 impl Drop for Reporting<'_> {
     fn drop(&mut self) {
+        self.leave_seat(true);
         self.workers.0.lock().connected.remove(&self.peer);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_host_whose_every_watch_has_broken_off_has_departed() {
+        let (workers, job) = (Workers::default(), JobId(7));
+        let watch = |host| {
+            let mut watch = workers.join(SocketAddr::from(([127, 0, 0, 1], 1)));
+            watch.move_to(Some((job, host)));
+            watch
+        };
+        let (survivor, mut moving, redialled) = (watch(0), watch(1), watch(2));
+        moving.move_to(None);
+        drop((moving, watch(2), watch(3)));
+        assert_eq!(survivor.departed(), Some((job, vec![3])));
+        let back = watch(3);
+        assert_eq!(survivor.departed(), None);
+        drop((survivor, redialled, back));
+        assert!(workers.0.lock().watches.is_empty());
     }
 }
