@@ -35,6 +35,8 @@ struct Encoder<'a> {
     taken: Taken,
     sum: Vec<f32>,
     rounded: Vec<Rounded>,
+    /// How much larger the push may be with [whole rows](whole_rows), which must fit too.
+    growth_bytes: usize,
 }
 
 /// A solo host's held steps on a lossy wire. Its copy must follow their rounding.
@@ -69,7 +71,7 @@ pub(crate) fn encode(
     };
     let blocks = sort_into_blocks(rows, &lane.tables, |row| row.table, goes_whole);
     let (taken, sum, rounded) = Default::default();
-    let mut encoder = Encoder { summands, rows, room, push, taken, sum, rounded };
+    let mut encoder = Encoder { summands, rows, room, push, taken, sum, rounded, growth_bytes: 0 };
     for (number, block) in blocks.iter().enumerate() {
         let has_all = match is_solo {
             true => encoder.add_block::<true>(lane, shard, number, block),
@@ -138,7 +140,7 @@ impl Encoder<'_> {
         let mut start = block.rows.start;
         for run in rows[block.rows.clone()].chunk_by(|a, b| a.table == b.table) {
             let end = start + run.len();
-            start = self.add_run::<IS_SOLO>(lane, shard, number, start..end, most_for_a_row);
+            start = self.add_run::<IS_SOLO>(lane, shard, number, start..end, most_for_a_row, block.is_apart);
             if start < end {
                 return false;
             }
@@ -155,12 +157,14 @@ impl Encoder<'_> {
         block: usize,
         run: std::ops::Range<usize>,
         most_for_a_row: usize,
+        goes_whole: bool,
     ) -> usize {
         let Common { tables, directory, copies, held: buffers, pushed: builder, .. } = lane;
-        let Self { summands, rows, room, push, taken, sum, rounded } = self;
-        let has_room =
-            |builder: &PushedRowsBuilder| room.holds(builder.rows() + 1, builder.bytes() + most_for_a_row);
-        if !has_room(builder) {
+        let Self { summands, rows, room, push, taken, sum, rounded, growth_bytes } = self;
+        let has_room = |builder: &PushedRowsBuilder, growth: usize| {
+            room.holds(builder.rows() + 1, builder.bytes() + growth + most_for_a_row)
+        };
+        if !has_room(builder, *growth_bytes) {
             return run.start;
         }
         let (handle, known) = (rows[run.start].table, &tables[rows[run.start].table]);
@@ -177,7 +181,7 @@ impl Encoder<'_> {
         let with_copy = (format != Format::F32 && (IS_SOLO || typical.is_some())).then_some(IS_SOLO);
         let (mut i, mut all_updates, mut most_steps, mut date) = (run.start, 0, 0, None::<Date>);
 
-        while i < run.end && (i == run.start || has_room(builder)) {
+        while i < run.end && (i == run.start || has_room(builder, *growth_bytes)) {
             prefetch_floats(directory, copies, buffers, rows, i, |row| row, with_copy);
             summands.prefetch(rows, i, |row| row, tables);
             let (row, entry) = (&rows[i], &mut directory[rows[i].slot]);
@@ -213,7 +217,12 @@ impl Encoder<'_> {
             let (updates, occurrences) =
                 (held.updates + row.updates, held.occurrences.saturating_add(row.occurrences));
             let pushed = PushedRow { id: entry.id, updates, occurrences };
+            let bytes_before = (IS_SOLO && goes_whole).then(|| builder.bytes());
             let at = builder.add_update(pushed, update, precision, mix(noise ^ entry.id.0));
+            if let Some(before) = bytes_before {
+                *growth_bytes +=
+                    (before + PushedRowsBuilder::max_row_bytes(known.shape)).saturating_sub(builder.bytes());
+            }
 
             if IS_SOLO {
                 if buffer.exists() && format != Format::F32 {

@@ -20,6 +20,7 @@ use super::shard::{Clocks, Shard};
 use super::values::kernels::{gather, write_first_values};
 use crate::arena::PackRows;
 use crate::command::{Report, Ticket};
+use crate::config::Mode;
 use crate::stream::ReadNumber;
 
 /// A lookup or a read, for all of a lane's shards. Only that lane's thread touches it.
@@ -137,7 +138,7 @@ impl Lookup {
     ) -> bool {
         if self.step > shard.step {
             return false;
-        } else if wanted.is_some() && shard.joints.get(self.cohort.id).is_none() {
+        } else if shard.stepping.is_none() && shard.joints.get(self.cohort.id).is_none() {
             shard.join(lane, &self.cohort);
             *marks = Marks::default();
         }
@@ -206,7 +207,15 @@ struct Marks {
 pub(crate) fn serve(lane: &mut Common, shard: &mut Shard) {
     let mut wanted = shard.stepping.is_none().then(|| Wanted::new(shard.step, shard));
     let (mut lookups, mut marks) = (std::mem::take(&mut shard.lookups), Marks::default());
-    lookups.retain_mut(|lookup| !lookup.serve(lane, shard, wanted.as_mut(), &mut marks));
+    // A compact row's rounding depends on its neighbours, so timing must not decide which lookups share a read. One
+    // trainer's lookups have an order, and ask in it. Those of several are rounded alone instead.
+    let takes_turns = shard.mode == Mode::Synchronous && lane.config.trainers() == 1;
+    let mut may_ask = true;
+    lookups.retain_mut(|lookup| {
+        let is_served = lookup.serve(lane, shard, wanted.as_mut().filter(|_| may_ask), &mut marks);
+        may_ask &= is_served || !takes_turns || lookup.step > shard.step;
+        !is_served
+    });
     if let Some(wanted) = wanted {
         wanted.ask(Occasion::Lookup, lane, shard);
     }

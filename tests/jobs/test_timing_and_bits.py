@@ -1,32 +1,21 @@
-"""A synchronous job of two hosts gives other bits if one host pauses between two lookups. No event is counted.
-
-The job has weight decay, the default `compact` wire and irregular steps: several batches of a table, of which some are
-not announced. One unannounced lookup returns otherwise rounded rows after a pause. This is rare: it was one of about 70
-random jobs of this kind, and no job with regular steps has shown it. So the script replays that one job.
-
-Cause, as far as it has been traced: after a lookup, `Group::look_up` in crates/cache/src/group/reading.rs has the step's
-next announced batch gathered early. If that lacks a row, `serve` in crates/cache/src/lane/lookups.rs puts it in one read
-with those of any other lookup that has come by then. Compact rounding depends on a row's neighbours, and
-`must_round_alone` in lane/asking.rs allows for that only on hosts of several trainers.
-
-Right: all runs give the same rows, or count an event.
-"""
+"""Timing decides which rows could share a read or a push. That must not show in any bit."""
 
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
-from _rig import CONTROL, cluster, judge
+import pytest
 
 import embank
+from harness import Cluster
 
 SHAPES, INITS = [(300, 64), (50, 16)], [embank.Uniform(low=-1, high=1), embank.Zeros()]
 STEPS, PAUSE_AT = 77, (75, 1, 2)
 
 
 def make_job() -> tuple[list, list]:
-    """Each step's rates, and each host's calls. The job depends on every draw, also on those that are not used."""
+    """Each step's rates, and each host's calls. The job depends on every draw, even unused ones."""
     dice, rng, steps = random.Random(22026), np.random.default_rng(22025), 250
 
     def batch(rows: int) -> np.ndarray:
@@ -93,21 +82,31 @@ def run(address: str, name: str, pauses: bool) -> tuple[dict, int]:
     return seen, events
 
 
-def check() -> tuple[bool, str]:
-    with cluster(shards=1) as running:
-        first, counted = run(running.address, "first", pauses=True)
-        for attempt in range(8):
-            seen, events = run(running.address, f"run{attempt}", pauses=CONTROL)
-            if (
-                differing := sorted(it for it in seen if (seen[it] != first[it]).any())
-            ) and not counted + events:
-                step, host, number = place = differing[0]
-                gap = abs(seen[place] - first[place]).max()
-                return (
-                    False,
-                    f"host {host}'s lookup {number} of step {step} differs by {gap:.2g}, with no event counted",
-                )
-    return True, "nine runs gave the same rows"
+@pytest.fixture
+def one_shard(tmp_path):
+    with Cluster(tmp_path, servers=2, shards=1) as cluster:
+        yield cluster.address
 
 
-judge(check)
+def test_a_pause_before_an_unannounced_lookup_changes_no_bit(one_shard):
+    first, events = run(one_shard, "first", pauses=True)
+    for attempt in range(8):
+        seen, its_events = run(one_shard, f"run{attempt}", pauses=False)
+        assert events or its_events or not [it for it in seen if (seen[it] != first[it]).any()]
+
+
+def test_a_solo_drain_of_more_whole_rows_than_fit_in_a_push_changes_no_bit(one_shard):
+    ids, ends = np.arange(60_000), []
+    for flushes in True, False:
+        with embank.connect(one_shard, cache=embank.CacheConfig(bytes="8GiB", flush_interval=15)) as client:
+            table, rng = client.table("ads", 64, optimizer=embank.Adam()), np.random.default_rng(0)
+            with client.job(f"run{flushes}", [table]) as job:
+                for batch in ids, ids[:15_000], ids[:8_000]:
+                    table.lookup(batch)
+                    job.step([(table, batch, rng.standard_normal((len(batch), 64), np.float32))])
+                    if flushes:
+                        job.drain()
+                job.drain()
+            ends.append(table.read(ids)[0])
+            client.drop_table("ads")
+    np.testing.assert_array_equal(*ends)
