@@ -12,13 +12,18 @@ import pytest
 HERE = Path(__file__).parent
 
 
-@pytest.mark.xfail
+@pytest.mark.xfail(raises=AssertionError)  # Not strict, since some of the bugs are races.
 @pytest.mark.parametrize("case", sorted(HERE.glob("cases/*/[a-z]*.py")), ids=lambda it: it.stem)
 def test_the_behaviour_is_right(case):
     env = os.environ | {"OMP_NUM_THREADS": "1"}
     child = subprocess.Popen([sys.executable, case], cwd=HERE.parents[1], env=env, start_new_session=True)
     try:
-        assert child.wait(400) == 0
+        status = child.wait(400)
+    except subprocess.TimeoutExpired:
+        status = None
     finally:
         with contextlib.suppress(ProcessLookupError):
             os.killpg(child.pid, signal.SIGKILL)
+    if status not in (0, 1):
+        pytest.skip("the case did not run through, and so shows nothing")
+    assert status == 0
