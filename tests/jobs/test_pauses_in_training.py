@@ -42,6 +42,17 @@ def test_only_the_tables_that_are_trained_age_and_those_on_every_shard(own, tmp_
         assert counts(frozen) == {2}
 
 
+def test_overwrites_of_other_rows_age_none(own):
+    with embank.connect(own.address, timeout=60) as client:
+        table = client.table("ads", **COUNTING, retention=embank.Retention(ttl=4))
+        add(table, IDS)
+        table.flush()
+        for first in range(1000, 29_000, 1000):
+            table.overwrite(IDS + first, np.ones((len(IDS), 1), np.float32))
+            time.sleep(0.25)
+        assert counts(table) == {1}
+
+
 def test_an_update_in_a_jobs_open_step_finds_its_row_or_is_reported(own, recwarn):
     with embank.connect(own.address, timeout=60) as client:
         table = client.table("ads", **COUNTING, retention=embank.Retention(ttl=6))

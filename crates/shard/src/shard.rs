@@ -332,15 +332,14 @@ impl Shard {
 
     /// The time of a table that is idle, or is being loaded, stands still.
     fn tick(&mut self, index: LogIndex, elapsed_ms: u32, idle: &TableSet) {
-        let (last_tick, then_ms) = (self.timeline.entry_before(Duration::ZERO), self.timeline.now_ms());
+        let then_ms = self.timeline.now_ms();
         self.timeline.tick(index, elapsed_ms);
         self.sums.trim();
         let now_ms = self.timeline.now_ms();
         for listed in &self.catalog.tables {
             let stats = self.tables.stats_at(self.tables.place(listed.id).expect("a listed table exists"));
             let trained_ms = stats.pauses.time_ms(then_ms);
-            let is_idle = idle.contains(listed.id) && !stats.last_writes.has_any_after(last_tick);
-            if is_idle && !listed.loading {
+            if idle.contains(listed.id) && !listed.loading {
                 stats.pauses.note_idle(then_ms);
             } else {
                 stats.pauses.note_training(now_ms, listed.retention.time_to_live());

@@ -41,6 +41,8 @@ pub(crate) struct ServiceTime {
     progress: (LogIndex, Time),
     /// The tables that hosts have trained since the last tick.
     trained: TableSet,
+    /// What was applied when the last tick was logged. Later gradients count for the next.
+    counted_to: Option<LogIndex>,
 }
 
 impl ServiceTime {
@@ -92,7 +94,7 @@ impl ServiceTime {
 
     /// Whether anybody has trained `table` since the last tick.
     pub fn is_trained(&self, table: TableId, shard: &Shard) -> bool {
-        self.trained.contains(table) || shard.is_written_since_tick(table)
+        self.trained.contains(table) || shard.is_trained_since(table, self.counted_to)
     }
 
     /// All of this primary's time in service.
@@ -102,7 +104,7 @@ impl ServiceTime {
 
     /// Forgets the log that it knew, which may be gone after an accepted loss.
     pub fn end_history(&mut self) {
-        self.last_tick = LogIndex(0);
+        (self.last_tick, self.counted_to) = (LogIndex(0), None);
     }
 
     /// Whether a tick is still to be applied. The next should wait for that, since an outage may have begun.
@@ -125,6 +127,11 @@ impl ServiceTime {
         self.idle = if self.last_tick == core.log.tip() { self.idle + elapsed } else { Duration::ZERO };
         self.unlogged -= elapsed;
         self.settled += elapsed;
+        if let Some(shard) = core.state.shard() {
+            let listed = shard.catalog().tables.iter().map(|table| table.id);
+            self.trained = listed.filter(|&table| self.is_trained(table, shard)).collect();
+            self.counted_to = Some(shard.applied());
+        }
         let idle = TableSet::all(()).difference(&std::mem::take(&mut self.trained));
         self.last_tick = primary.log(&LogEntry::Tick { elapsed_ms, idle }, core);
     }

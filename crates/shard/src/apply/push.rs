@@ -95,6 +95,9 @@ impl Shard {
                     let mut writes = EntryWrites::default();
                     writes.add(push.author, name);
                     stats.note_writes(writes, at.index);
+                    if !is_overwrite {
+                        stats.trained_at = at.index;
+                    }
                 }
                 stats.updates = stats.updates.wrapping_add(updates);
                 stats.overwrites = stats.overwrites.wrapping_add(if is_overwrite { updates } else { 0 });

@@ -120,6 +120,7 @@ impl Shard {
         for summed in self.sums.tables() {
             let stats = self.tables.stats_at(summed.place);
             stats.note_writes(summed.writes, at.index);
+            stats.trained_at = at.index;
             // Rows that were not admitted take no step.
             let steps = u64::from(summed.updates > 0);
             stats.updates = stats.updates.wrapping_add(summed.updates);

@@ -91,10 +91,10 @@ impl Shard {
         ExpiryBasis(self.ages(table).now_ms(), self.aged_since(table, cut), settings)
     }
 
-    /// Whether `table` has had a write that no [`LogEntry::Tick`] has dated yet.
-    pub fn is_written_since_tick(&self, table: TableId) -> bool {
-        let last_tick = self.timeline.entry_before(Duration::ZERO);
-        self.tables.get(&table).is_some_and(|it| it.push_stats.last_writes.has_any_after(last_tick))
+    /// Whether `table` has had gradients after a position, by default the last [`LogEntry::Tick`]'s.
+    pub fn is_trained_since(&self, table: TableId, since: Option<LogIndex>) -> bool {
+        let since = since.unwrap_or_else(|| self.timeline.entry_before(Duration::ZERO));
+        self.tables.get(&table).is_some_and(|it| it.push_stats.trained_at > since)
     }
 
     /// The tables that may have rows to remove: those with a retention, and all tables of candidates.

@@ -63,6 +63,9 @@ pub(crate) struct PushStats {
     /// The latest entry that all its hosts have to hear of, even its author's. It may be too late.
     #[serde(skip)]
     pub news_at: LogIndex,
+    /// The latest entry with gradients for it since this replica loaded its rows. Only a primary's ticks go by it.
+    #[serde(skip)]
+    pub trained_at: LogIndex,
 }
 
 impl PushStats {

@@ -32,11 +32,6 @@ impl LastWrites {
         self.latest = index;
     }
 
-    /// Whether there has been any since the entry `index`.
-    pub fn has_any_after(&self, index: LogIndex) -> bool {
-        self.latest > index
-    }
-
     /// The position of the latest write that was not this author's, or 0.
     pub fn outside(&self, author: Author) -> LogIndex {
         planted!(Bug::BlamesOwnWrite, return self.latest);
