@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from functools import cached_property
 from typing import TYPE_CHECKING, Any
 from weakref import WeakSet
@@ -10,7 +11,7 @@ from weakref import WeakSet
 import numpy as np
 from numpy.typing import NDArray
 
-from embank import Adagrad, Batch, RowwiseAdagrad, Table
+from embank import Adagrad, Batch, Error, RowwiseAdagrad, Table
 from embank._batch import Values, Versions
 from embank._packed import Packed, Tables
 from embank.torch._errors import WeightError, is_accepting
@@ -99,6 +100,12 @@ class Bank:
 
     def flush(self) -> None:
         flush_before_read(self.tables)
+
+    def date_gradient(self) -> None:
+        """Has expiry wait for a gradient that a backward pass has made, until the next step."""
+        if job := self.tables[0].job:
+            with suppress(Error):  # That step raises it, where the loop can ride it out.
+                job._native.date_step_of([it._open() for it in self.tables if it.job is job])
 
     def before_use(self) -> None:
         if self.is_superseded:

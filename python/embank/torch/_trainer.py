@@ -162,6 +162,7 @@ def note_gradient(bank: Bank) -> Any:
         bank.trainer.drop_used_gradients()
     if bank.trainer:
         bank.trainer.clearing.in_backward()
+        bank.date_gradient()
     weight, bank.latest_pass = bank.weight(), torch._C._current_graph_task_id()
     if type(earlier := weight.grad) is Rows:
         earlier.source.check_origin(will_change=True)

@@ -1,0 +1,13 @@
+# A row expired between `backward()` and `step()`
+
+**Found by** a model that tested this round's fixes of retention.
+
+**How it showed.** Its gradient trained a fresh row, and nobody was told.
+
+**Cause.** Only `update` dated an open step. The PyTorch layer keeps its gradients in `.grad`.
+
+**Fix.** A backward pass dates the step too (`Bank.date_gradient`).
+
+**Cost.** One more call to the cache in each step. A backward pass that no step follows holds expiry back until the job's next step, drain or end.
+
+**Test.** `tests/pytorch/test_expiry_before_a_step.py`.

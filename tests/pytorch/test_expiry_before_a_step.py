@@ -1,0 +1,33 @@
+"""A gradient that waits in `.grad` keeps its row from expiring."""
+
+import time
+
+import torch
+
+import embank
+from embank.torch import Embedding, Optimizer
+from harness import Cluster, keep_training, wait_until
+
+COUNTING = {"dim": 1, "optimizer": embank.Sgd(1.0), "init": embank.Zeros()}
+
+
+def test_a_gradient_finds_the_row_that_its_backward_pass_had_or_is_reported(tmp_path, recwarn):
+    with Cluster(tmp_path, 2, 1) as cluster, embank.connect(cluster.address, timeout=60) as client:
+        table = client.table("ads", **COUNTING, retention=embank.Retention(ttl=6))
+        optimizer = Optimizer(model := Embedding(table))
+
+        def count(row):
+            return table.read([row])[0][0, 0]
+
+        with keep_training(cluster.address, "ads"):
+            (-model(torch.tensor([7, 8])).sum()).backward()
+            optimizer.step()
+            table.flush()
+            time.sleep(3.5)
+            (-model(torch.tensor([7])).sum()).backward()
+            was_alive = count(7) == 1
+            time.sleep(5.5)
+            optimizer.step()
+            table.flush()
+            assert count(7) == 2 or not was_alive or table.stats().updates_overtaken
+            wait_until(lambda: count(8) == 0, "the other's expiry")
