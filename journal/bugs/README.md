@@ -339,6 +339,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### Ages, eviction, admission and deletion
 
+- [A solo step went by the age of its news, and did not renew it](retention/solo-step-goes-by-old-news.md)
 - [A row expired between `backward()` and `step()`](retention/row-expires-between-backward-and-step.md)
 - [Overwrites during a pause in training expired all trained rows](retention/overwrites-age-a-paused-table.md)
 - [A deleted row came back through its weight decay](retention/deleted-row-comes-back-through-a-copy.md)

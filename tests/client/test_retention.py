@@ -197,3 +197,20 @@ def test_nothing_of_a_deleted_row_comes_back_through_a_copy(connect, new_table, 
     table.update([7, 8], np.full((2, 2), -0.5, np.float32))
     table.flush()
     np.testing.assert_array_equal(*table.read([7, 8])[0])
+
+
+def test_a_lookup_of_another_row_does_not_prolong_a_deleted_rows_copy(connect, new_table):
+    optimizer = embank.Sgd(0.1, weight_decay=0.1)
+    table, others = new_table(connect(max_read_delay=2), optimizer=optimizer), np.arange(100, 140)
+    for _ in range(5):
+        table.update([7], np.ones_like(table.lookup([7])))
+        table.lookup(others)
+    table.flush()
+    table.lookup([7])
+    new_table(optimizer=optimizer).delete([7])
+    time.sleep(0.7)
+    table.lookup(others)
+    time.sleep(1.4)
+    table.update([7, 8], np.full((2, 2), -0.5, np.float32))
+    table.flush()
+    np.testing.assert_array_equal(*table.read([7, 8])[0])

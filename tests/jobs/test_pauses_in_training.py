@@ -94,3 +94,21 @@ def test_a_load_waits_for_an_idle_job_after_a_failover_until_it_has_drained(tmp_
             assert not loader._connect().is_held("ads", "run")
             list(pool.map(embank.Job.drain, jobs))
             assert not loader._connect().is_held("ads", None)
+
+
+def test_a_slow_step_changes_no_bit_of_a_solo_jobs_int16_rows(own):
+    def train(name, pause):
+        cache = embank.CacheConfig(flush_interval=600)
+        with embank.connect(own.address, timeout=60, cache=cache) as client:
+            rule, draw = embank.Sgd(0.1, weight_decay=0.01), np.random.default_rng(0)
+            table = client.table(name, 8, optimizer=rule, init=embank.Zeros(), storage="int16")
+            with client.job(name, [table]) as job:
+                for step in range(30):
+                    if step == 10:
+                        table.flush()
+                    rows = table.lookup(ids := draw.zipf(1.3, 200) % 500)
+                    time.sleep(pause * (step == 10))
+                    job.step([(table, ids, draw.normal(size=rows.shape).astype("f"))])
+            return table.read(np.arange(500))[0]
+
+    np.testing.assert_array_equal(train("quick", 0), train("slow", 1.3))

@@ -323,6 +323,11 @@ impl Table {
         self.format == Format::F32 || self.spec().optimizer.has_local_steps()
     }
 
+    /// Whether a merged update has some of the copy in it, which must not outlive a deletion of the row.
+    pub fn updates_show_copies(&self) -> bool {
+        self.spec().optimizer.decays() || self.spec().optimizer.sends_moves(self.format)
+    }
+
     #[inline]
     pub fn spec(&self) -> &TableSpec {
         &self.info.spec

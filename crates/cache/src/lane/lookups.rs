@@ -174,7 +174,6 @@ impl Lookup {
             };
             if let Some(filled) = filled.filter(|it| it.late.is_empty()) {
                 shard.note_gathered(cohort.id, filled.outdated_at);
-                shard.news.served_at = Some(lane.now);
                 self.fetch.finish(lane, shard.id, *as_of);
                 return true;
             }

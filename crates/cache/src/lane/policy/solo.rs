@@ -39,9 +39,7 @@ fn add(plan: &mut Plan, lane: &mut Common, news: &News, rows: &[Row], step: u64)
         let (known, standing) = (&tables[of_table[0].table], news.standing(of_table[0].table));
         let (row_floats, can_step) = (known.table.spec().row_floats(), known.table.can_step_copies());
         let may_hold = step >= standing.shared_until;
-        // Such a merged update has some of the copy in it, which must not outlive a deletion of the row.
-        let optimizer = &known.table.spec().optimizer;
-        let shows_copy = optimizer.decays() || optimizer.sends_moves(known.table.format);
+        let shows_copy = known.table.updates_show_copies();
         let oldest_clock = news.clocks.of(of_table[0].table).saturating_sub(known.read_bound);
         for (i, &row) in (start..).zip(of_table).filter(|_| !known.is_forgotten) {
             directory.look_ahead(rows, i, |row| row.slot).for_each(|it| held.prefetch_note(it.held));

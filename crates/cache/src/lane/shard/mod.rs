@@ -75,6 +75,8 @@ pub(crate) struct Shard {
     /// The latest peek, and the latest read of news alone.
     peek: ReadNumber,
     pub news_read: ReadNumber,
+    /// Until when the queued step waits for that read.
+    awaits_news_until: Option<Time>,
     /// Whether the latest step has a peek, whose answer shows that every host has taken that step.
     has_peeked: bool,
     /// Whether the group waits to hear that it may give another step.
@@ -127,6 +129,7 @@ impl Shard {
             reads: Vec::new(),
             peek: ReadNumber::default(),
             news_read: ReadNumber::default(),
+            awaits_news_until: None,
             has_peeked: false,
             owes_ready: false,
             has_reported_wait: false,
@@ -186,8 +189,13 @@ impl Shard {
         }
         self.report_progress(lane);
         self.poll_requests(lane);
-        let timers =
-            [self.flush_deadline(), self.news_deadline(), self.leaves_at, self.gives_way_until(lane)];
+        let timers = [
+            self.flush_deadline(),
+            self.news_deadline(),
+            self.leaves_at,
+            self.gives_way_until(lane),
+            self.awaits_news_until,
+        ];
         self.wakes_at = timers.into_iter().flatten().chain(self.stream.deadline()).min();
         planted!(Bug::DefaultRowOnTimeout, super::planted_bugs::wake_soon(self, lane.now));
     }

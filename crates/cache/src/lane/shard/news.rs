@@ -29,8 +29,6 @@ pub(crate) struct News {
     pub pace: u64,
     /// The time as of which the clocks are known.
     pub as_of: Option<Time>,
-    /// When a lookup was last served on them.
-    pub served_at: Option<Time>,
     /// The position of the latest answer, and the first table that it may have left out.
     pub position: LogIndex,
     pub tables_heard: Handle,
@@ -163,7 +161,6 @@ impl News {
             // So that 0 is before any.
             pace: 1,
             as_of: None,
-            served_at: None,
             position: LogIndex(0),
             tables_heard: Handle(0),
             removals: Vec::new(),
@@ -309,9 +306,9 @@ impl News {
         Some((clocks, as_of))
     }
 
-    /// Whether the clocks were heard, or were good enough for a lookup, within the last `delay`.
+    /// Whether the clocks were heard within the last `delay`.
     pub fn vouches_for_copies(&self, now: Time, delay: Duration) -> bool {
-        self.as_of.max(self.served_at).is_some_and(|at| now - at <= delay.max(SHORT_STEP))
+        self.as_of.is_some_and(|at| now - at <= delay.max(SHORT_STEP))
     }
 
     /// Whether a `min_count` may be in force for a table, by the latest answer.

@@ -36,6 +36,8 @@ use crate::lane::values::kernels::{Summands, hold};
 use crate::lane::writing::{self, Round};
 use crate::stream::{Fate, Outgoing, Receipt};
 
+/// How long a solo step waits for news, before it does without its copies.
+const NEWS_PATIENCE: Duration = Duration::from_secs(1);
 /// How long after its beginning the second half of a step waits for the trainers to take their next rows. If it began at once, it
 /// would keep the cores on which they are about to wake, and share the link with their dense gradients.
 const RIGHT_OF_WAY: Duration = Duration::from_millis(40);
@@ -213,7 +215,11 @@ impl Shard {
     /// Does the first half of a step, if one is due: all that the next step's lookups need, and nothing else. Returns
     /// whether it did.
     pub fn begin_step(&mut self, lane: &mut Common) -> bool {
-        let is_due = self.mode != Mode::Synchronous || self.is_round_over();
+        let is_due = match self.mode {
+            Mode::Synchronous => self.is_round_over(),
+            Mode::Solo => !self.await_news(lane),
+            Mode::FreeRunning => true,
+        };
         let Some(step) = self.queued.take_if(|_| is_due) else { return false };
         self.note_closed_rounds();
         self.watermark.note_step(&step.joint, &step.tables);
@@ -274,6 +280,32 @@ impl Shard {
         }
         (self.stepping, self.owes_ready) = (Some(stepping), true);
         true
+    }
+
+    /// Renews news that is too old for the queued step to use its copies, so that a pause changes none of its bits.
+    /// Returns whether the step has to wait. Only the first step of an outage does.
+    fn await_news(&mut self, lane: &mut Common) -> bool {
+        let needs_news = |step: &Arc<Step>| {
+            !self.news.vouches_for_copies(lane.now, lane.config.cache.max_read_delay)
+                && step.joint.touches(self.id)
+                && step
+                    .joint
+                    .tables
+                    .iter()
+                    .any(|it| it.table.can_step_copies() && it.table.updates_show_copies())
+        };
+        if self.news.as_of.is_none() || !self.queued.as_ref().is_some_and(needs_news) {
+            self.awaits_news_until = None;
+        } else if self.stream.reads.are_done_through(self.news_read)
+            && self.awaits_news_until.take().is_none()
+        {
+            let mut wanted = Wanted::new(self.step, self);
+            wanted.add_news(self);
+            wanted.ask(Occasion::Announcement, lane, self);
+            self.awaits_news_until = Some(lane.now + NEWS_PATIENCE);
+        }
+        self.awaits_news_until.take_if(|until| *until <= lane.now);
+        self.awaits_news_until.is_some()
     }
 
     /// Takes a `verdict` on the step that is under way, and returns whether it is the one that holds.
