@@ -2,6 +2,7 @@
 
 import time
 
+import pytest
 import torch
 
 import embank
@@ -11,9 +12,12 @@ from harness import Cluster, keep_training, wait_until
 COUNTING = {"dim": 1, "optimizer": embank.Sgd(1.0), "init": embank.Zeros()}
 
 
-def test_a_gradient_finds_the_row_that_its_backward_pass_had_or_is_reported(tmp_path, recwarn):
+@pytest.mark.parametrize("has_job", [False, True])
+def test_a_gradient_finds_the_row_that_its_backward_pass_had_or_is_reported(tmp_path, recwarn, has_job):
     with Cluster(tmp_path, 2, 1) as cluster, embank.connect(cluster.address, timeout=60) as client:
         table = client.table("ads", **COUNTING, retention=embank.Retention(ttl=6))
+        if has_job:
+            client.job("run", [table])
         optimizer = Optimizer(model := Embedding(table))
 
         def count(row):

@@ -84,6 +84,18 @@ pub fn flush_many(tables: &[&Table]) -> Result<()> {
     Ok(())
 }
 
+/// Outside a job, what [`crate::Job::date_step`] is in one. The client's next update takes the date.
+pub fn date_update(tables: &[&Table]) -> Result<()> {
+    for (caches, places) in by_client(tables.iter().copied()) {
+        let routed = caches.route_all(places.iter().map(|&it| tables[it].key), false)?;
+        for (number, (session, _)) in routed.sessions.iter().enumerate() {
+            let handles = routed.tables.iter().filter(|it| it.0 == number).map(|it| it.1).collect();
+            session.call(&Operation::Control(Control::DateStep(handles)), &mut [], caches.timeout())?;
+        }
+    }
+    Ok(())
+}
+
 /// Accepts the gradients of all the tables or, if it fails, of none. They must be of one client, and in no job.
 pub fn update_many(updates: &[Update<'_>]) -> Result<()> {
     let Some(Update { table: Table { caches, .. }, .. }) = updates.first() else { return Ok(()) };

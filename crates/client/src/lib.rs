@@ -34,7 +34,9 @@ pub mod session;
 mod side_by_side;
 mod table;
 
-pub use calls::{Fetch, Update, fetch_many, flush_many, harmed, prefetch_later, prefetch_many, update_many};
+pub use calls::{
+    Fetch, Update, date_update, fetch_many, flush_many, harmed, prefetch_later, prefetch_many, update_many,
+};
 pub use client::Client;
 pub use control::ControlClient;
 pub use embank_cache::{Arena, Buffer, CacheConfig, JobSpec, Objection, Rank, Stats, Term, Values};

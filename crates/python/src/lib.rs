@@ -69,7 +69,7 @@ mod _native {
         run_command,
         saves::{Files, absolute_url, has_agent, remove_checkpoints},
         serving::Reader,
-        table::{Table, counters, flush, harmed},
+        table::{Table, counters, date_update, flush, harmed},
         updates::{Updates, check_step, count_updates, update},
     };
 }

@@ -99,3 +99,9 @@ pub(crate) fn flush(py: Python<'_>, tables: Vec<Py<Table>>) -> PyResult<()> {
     let tables = tables.iter().map(|table| table.get().0.get()).collect::<PyResult<Vec<_>>>()?;
     detached(py, || embank_client::flush_many(&tables))
 }
+
+#[pyfunction]
+pub(crate) fn date_update(py: Python<'_>, tables: Vec<Py<Table>>) -> PyResult<()> {
+    let tables = tables.iter().map(|table| table.get().0.get()).collect::<PyResult<Vec<_>>>()?;
+    detached(py, || embank_client::date_update(&tables))
+}

@@ -11,7 +11,7 @@ from weakref import WeakSet
 import numpy as np
 from numpy.typing import NDArray
 
-from embank import Adagrad, Batch, Error, RowwiseAdagrad, Table
+from embank import Adagrad, Batch, Error, RowwiseAdagrad, Table, _native
 from embank._batch import Values, Versions
 from embank._packed import Packed, Tables
 from embank.torch._errors import WeightError, is_accepting
@@ -103,9 +103,11 @@ class Bank:
 
     def date_gradient(self) -> None:
         """Has expiry wait for a gradient that a backward pass has made, until the next step."""
-        if job := self.tables[0].job:
-            with suppress(Error):  # That step raises it, where the loop can ride it out.
+        with suppress(Error):  # That step raises it, where the loop can ride it out.
+            if job := self.tables[0].job:
                 job._native.date_step_of([it._open() for it in self.tables if it.job is job])
+            else:
+                _native.date_update([it._open() for it in self.tables])
 
     def before_use(self) -> None:
         if self.is_superseded:
