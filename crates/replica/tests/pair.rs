@@ -369,6 +369,24 @@ fn a_busy_replica_keeps_its_disk_under_twice_its_rows_unless_it_has_room_to_writ
 }
 
 #[test]
+fn the_log_gives_its_room_to_a_restore_if_the_disk_is_short_of_it() {
+    for spare_bytes in [0, u64::MAX] {
+        let mut pair = Pair::with(["one", "other"], 1 << 30, 0);
+        let writer = pair.open();
+        pair.replicas[0].0.set_spare_disk(spare_bytes);
+        push_in_a_hurry(&mut pair, writer, 1..300);
+        pair.wait(Duration::from_secs(3));
+        let (base, mut map) = (pair.replicas[0].0.report().base, pair.map.clone());
+        let twin = TableInfo::new(TableId(2), "t (twin)".into(), map.catalog.tables[0].spec);
+        map.catalog.tables.push(TableInfo { loading: true, heartbeats: 1, ..twin });
+        (map.catalog.revision, map.catalog.last_table) = (2, TableId(2));
+        pair.obey(&map);
+        pair.wait(Duration::from_secs(60));
+        assert_eq!(pair.replicas[0].0.report().base > base, spare_bytes == 0);
+    }
+}
+
+#[test]
 fn a_flush_that_finds_no_room_goes_on_when_there_is_some() {
     for (log_share, pushes) in [(0.2, 300), (1.0, 1500)] {
         let mut pair = Pair::with_log_share(log_share, ["one", "other"], USUAL_LOG_BYTES, 1 << 30);

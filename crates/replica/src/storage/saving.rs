@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use embank_shard::{SaveStep, Saver, Shard};
 use embank_store::{Command, Damaged, ExtentId, Manifest, Save};
-use embank_wire::{LogIndex, Time};
+use embank_wire::{LogIndex, TableInfo, Time};
 
 use crate::interface::{Outbox, ReplicaConfig, time_for};
 use crate::replication::log::Log;
@@ -107,6 +107,12 @@ impl Pacer {
     /// Has a flush begin, unless one is under way.
     pub fn want_flush(&mut self) {
         self.is_flush_wanted |= self.saver.flush_progress().is_none();
+    }
+
+    /// Has the log give up its room if a restore begins with these `tables`, and the disk may be short of room for it.
+    pub fn make_way_for_restore(&mut self, shard: &Shard, tables: &[TableInfo]) {
+        let begins = tables.iter().any(|it| it.heartbeats > 0 && shard.catalog().table(it.id).is_none());
+        self.is_flush_wanted |= begins && self.schedule.spare_disk_bytes / 2 < shard.rows_bytes();
     }
 
     /// Has all of the log go, however short it is, if it may hold the rows of a table that has been dropped and the disk

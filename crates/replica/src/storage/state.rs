@@ -334,6 +334,11 @@ impl AppliedState {
                 out.stats.removals += 1;
                 pacer.is_removing = true;
             }
+            match entry {
+                LogEntry::Catalog(catalog) => pacer.make_way_for_restore(shard, &catalog.tables),
+                LogEntry::CatalogChange(change) => pacer.make_way_for_restore(shard, &change.changed),
+                _ => {}
+            }
         }
         let Some(digest) = self.shard_mut().and_then(|shard| shard.apply_logged(index, entry, payload))
         else {
