@@ -41,6 +41,13 @@ def a_tensor_of_some_ranks(folder, table, rank):
         save(folder, state(float(rank)))
     assert not embank.saves(folder)
 
+    equal = state(7.0)
+    head = equal["head"] = torch.nn.ParameterList([equal["head"]])
+    save(folder, equal)
+    torch.nn.init.zeros_(head[0])
+    resume(folder, equal, tables="roll back")
+    assert head[0].to_local().tolist() == [7, 7]
+
 
 def the_step_after_a_save(folder, table, _rank):
     with embank.connect(table.client.address, cache=embank.CacheConfig(shared=False)) as client:

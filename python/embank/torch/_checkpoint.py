@@ -167,11 +167,11 @@ def _gather_dense_state(
             given = {key: it.state_dict() if key in stateful else it for key, it in own.items()}
             for key in given.keys() & stateful.keys():
                 given[key] = _sharded.map_values(_copy_if_weight, given[key])
-        _sharded.refuse_partial_meshes(given, ranks)
         states.update(given)
 
     on_first = [key for key, it in stateful.items() if _sharded.consolidate(it, ranks)]
     ranks.on_all(collect)
+    _sharded.refuse_unequal_meshes(states, ranks, _per_rank.outline)
     _sharded.align(states, ranks)
     whole = _sharded.gather(states, keep=ranks.is_first)
     everywhere = {key: it for key, it in states.items() if key not in on_first}

@@ -34,7 +34,7 @@ def gather_differences(state: Mapping[str, Any], ranks: Ranks) -> dict[str, list
     """For each key under which the ranks differ, how each one does. Only the first rank gets the result."""
     if ranks.size == 1:
         return {}
-    first = ranks.on_first(lambda: _outline(dict(state)).parts) or {}
+    first = ranks.on_first(lambda: outline(dict(state)).parts) or {}
     own: dict[str, Differences] = {}
 
     def compare() -> None:
@@ -61,12 +61,12 @@ def are_only_weights(by_rank: list[Differences]) -> bool:
     return all(isinstance(it, Tensor) and it.is_floating_point() for its in by_rank for _, it in its)
 
 
-def _outline(value: Any) -> Any:
+def outline(value: Any) -> Any:
     """The containers of ``value`` with a hash for everything else, which is small enough to send."""
     if isinstance(value, dict):
-        return _Container(_form(value), {key: _outline(it) for key, it in value.items()})
+        return _Container(_form(value), {key: outline(it) for key, it in value.items()})
     if type(value) in (list, tuple):
-        return _Container(_form(value), dict(enumerate(map(_outline, value))))
+        return _Container(_form(value), dict(enumerate(map(outline, value))))
     if is_sharded(value):  # It is gathered whole.
         return None
     if (
@@ -95,7 +95,7 @@ def _differences(value: Any, first: Any, path: tuple[Any, ...]) -> Differences:
     ):
         # Only the first rank has those whole, and TorchRec lists each rank's own tables first.
         return [it for key in value for it in _differences(value[key], first.parts[key], (*path, key))]
-    return [] if _outline(value) == first else [(path, tree_map_only(Tensor, Tensor.cpu, value))]
+    return [] if outline(value) == first else [(path, tree_map_only(Tensor, Tensor.cpu, value))]
 
 
 def _form(value: Any) -> object:

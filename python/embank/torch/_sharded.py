@@ -17,7 +17,7 @@ from torch.distributed._shard.sharded_tensor.api import ShardedTensor
 from torch.distributed._shard.sharded_tensor.shard import Shard
 from torch.optim import Optimizer
 from torch.optim.optimizer import register_optimizer_step_pre_hook
-from torch.utils._pytree import tree_leaves, tree_map
+from torch.utils._pytree import keystr, tree_leaves, tree_leaves_with_path, tree_map
 
 from embank.torch._ranks import Ranks
 
@@ -108,16 +108,27 @@ def refuse_unsupported(model: nn.Module) -> None:
         raise TypeError("FullyShardedDataParallel is not supported: shard the model with fully_shard")
 
 
-def refuse_partial_meshes(state: Any, ranks: Ranks) -> None:
-    """Only the first rank's tensors are kept whole, and those of ranks outside their mesh may be others."""
-    meshes = {
-        it.device_mesh for it in tree_leaves(state) if _is_instance(it, "torch.distributed.tensor", "DTensor")
-    }
-    everyone = dist.get_process_group_ranks(ranks.group or dist.group.WORLD) if meshes else ()
-    if any(not set(it.mesh.flatten().tolist()).issuperset(everyone) for it in meshes):
+def refuse_unequal_meshes(state: Any, ranks: Ranks, digest: Callable[[Tensor], object]) -> None:
+    """Only the first rank's tensors are kept whole, so ranks outside their mesh must have equal ones."""
+
+    def is_partial(value: Any) -> bool:
+        if not _is_instance(value, "torch.distributed.tensor", "DTensor"):
+            return False
+        everyone = dist.get_process_group_ranks(ranks.group or dist.group.WORLD)
+        return not set(value.device_mesh.mesh.flatten().tolist()).issuperset(everyone)
+
+    def contents(value: Any) -> object:
+        if _has_own_offsets(value) or value.device_mesh.get_coordinate() is None:
+            return ranks.rank  # It cannot be made whole here, and so equals no other rank's.
+        return digest(value.full_tensor())
+
+    leaves = tree_leaves_with_path(state) if any(map(is_partial, tree_leaves(state))) else []
+    own = {keystr(path): contents(it) for path, it in leaves if is_partial(it)}
+    if any(ranks.gather(own != ranks.from_first(own))):
         raise ValueError(
-            "the state has a tensor that is sharded over only some of the ranks, and a save would keep only "
-            "rank 0's. Use torch.distributed.checkpoint for such a model, with embank.torch.save_tables."
+            "the state has a tensor that is sharded over only some of the ranks and differs on the others, "
+            "and a save would keep only rank 0's. Use torch.distributed.checkpoint for such a model, with "
+            "embank.torch.save_tables."
         )
 
 
