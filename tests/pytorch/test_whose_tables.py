@@ -201,3 +201,26 @@ def test_a_warm_started_job_does_not_sign_its_table_over_to_the_saves_job(client
         job.train("b")
     with program(client, "a", "b") as first, pytest.raises(RowsMismatch, match="'b' has changed"):
         roll_back(tmp_path / "first", first.state)
+
+
+def freeze_with_steps_in_the_cache(folder, shared, table, _rank):
+    with embank.connect(table.client.address, cache=embank.CacheConfig(shared=shared)) as client:
+        state = {"model": (model := embank.torch.Embedding(client.table(table.name)))}
+        optimizer = embank.torch.Optimizer(model)
+        for step in range(4):
+            if step == 2:
+                save(folder, state)
+                saved = table.read(IDS)[0]
+            model(IDS).sum().backward()
+            optimizer.step()
+        model.requires_grad_(False)
+        with pytest.raises(RowsMismatch, match="'a' has changed"):
+            roll_back(folder, state)
+        roll_back(folder, state, trains=["a"])
+        assert (model.table.read(IDS)[0] == saved).all()
+
+
+@pytest.mark.parametrize(("ranks", "shared"), [(1, False), (2, False), (2, None)])
+def test_steps_in_the_cache_count_as_a_change_of_a_frozen_table(client, tmp_path, ranks, shared):
+    case = partial(freeze_with_steps_in_the_cache, tmp_path / "run", shared)
+    on_ranks(ranks, case, client.table("a", 4), tmp_path)

@@ -181,6 +181,13 @@ class RollBack:
         tables = self._tables = tables_of(banks)
         client, changes = tables[0].client, dict[str, dict[str, Any]]()
 
+        def deliver() -> None:
+            """The servers are asked whether these tables have changed, and cannot see into a cache."""
+            if others := [it for it in tables if it.name not in ownership.own]:
+                present = {it.name for it in client.tables()}  # The rest are restored, whatever they lost.
+                with suppress(*REPLACED):
+                    client.flush([it for it in others if it.name in present])
+
         def check() -> None:
             refuse_declared_jobs(tables)
             now = {it.name: it for it in client.tables()}
@@ -200,6 +207,7 @@ class RollBack:
                 f"as they were saved: it has {sorted(found)}. If they are new, resume with strict=False."
             )
         self._moments = {it: checkpoint.moments[it] for it in names}
+        ranks.on_all(deliver, is_long=True)
         self.names = ranks.on_first(lambda: ownership.to_roll_back(client, names, checkpoint, notes)) or []
         ranks.on_all(check)
         self._settings: dict[str, dict[str, Any]] = {}
