@@ -139,6 +139,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### State dicts, saves and optimizer state
 
+- [A resume beside an idle job skipped 66 batches](torch/resume-beside-an-idle-job.md)
 - [A roll-back of a frozen model kept later rows](torch/frozen-roll-back-keeps-later-rows.md)
 - [A save refused tensor-parallel replicas](torch/save-refuses-equal-sub-meshes.md)
 - [A roll-back took a table that its program had trained and then frozen](torch/roll-back-takes-a-frozen-table.md)

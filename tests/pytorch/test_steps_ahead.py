@@ -160,3 +160,23 @@ def test_rows_that_have_gone_on_from_an_old_copy_of_the_cluster_do_not_continue_
         assert ahead(client, tmp_path / "before", "a") == 5
         with pytest.raises(embank.torch.RowsMismatch, match="another run's"):
             ahead(client, tmp_path / "after", "a")
+
+
+def resume_beside_the_first_stage(folder, table, _rank):
+    model = embank.torch.Embedding(table)
+    optimizer = Optimizer(model)
+    for steps in 0, 3:
+        save(folder, {"model": model})
+        for _ in range(steps):
+            model(IDS).sum().backward()
+            optimizer.step()
+        for tables in "keep going", "skip ahead":
+            with embank.connect(table.client.address) as client:
+                saved = resume(folder, {"model": embank.torch.Embedding(client.table("a"))}, tables=tables)
+            assert saved.steps_ahead == steps + (
+                _gaps.UNCOUNTED_STEPS if steps and tables == "skip ahead" else 0
+            )
+
+
+def test_the_steps_in_the_programs_own_agent_are_counted_and_not_guessed(client, tmp_path):
+    on_ranks(2, partial(resume_beside_the_first_stage, tmp_path / "run"), client.table("a", 4), tmp_path)

@@ -254,7 +254,16 @@ def refuse_first_rank_alone(banks: Sequence[Bank], ranks: Ranks, call: str) -> N
 
 def families_on_one_host(tables: Sequence[Table]) -> list[str]:
     """Of the optimizers' jobs whose agent takes steps without telling the shards."""
-    return [it.name.partition("/")[0] for it in _jobs_of_optimizers(tables) if it.hosts == 1]
+    return [family_of(it) for it in _jobs_of_optimizers(tables) if it.hosts == 1]
+
+
+def family_of(job: Job) -> str:
+    return job.name.partition("/")[0]
+
+
+def open_jobs_of(families: Sequence[str]) -> list[Job]:
+    """Those that this process is in, through any of its clients."""
+    return [it for it in list(_OF_OPTIMIZERS) if family_of(it) in families and not it.closed]
 
 
 def refuse_declared_jobs(tables: Sequence[Table]) -> None:

@@ -26,7 +26,7 @@ from embank.torch._checkpoint import banks_in, check_is_mapping, find_banks, mod
 from embank.torch._cut import between_jobs, tables_of
 from embank.torch._errors import RowsMismatch, is_accepting
 from embank.torch._gaps import UNCOUNTED_STEPS, take_over_gaps
-from embank.torch._job import families_on_one_host, refuse_first_rank_alone
+from embank.torch._job import family_of, open_jobs_of, refuse_first_rank_alone
 from embank.torch._moments import describe, is_at, is_trained_on, moments_of
 from embank.torch._ownership import Notes, Ownership, on_any_rank
 from embank.torch._ranks import Ranks
@@ -222,7 +222,8 @@ class _Resuming:
             it for it in self._banks() if it not in models and loaded.get(it, it.weight().requires_grad)
         ]
         ahead = max(ahead, self._steps_ahead(inside, skips))
-        ahead += undelivered + (self._ranks.on_first(self._take_over_gaps) or 0)
+        ahead += undelivered if skips else 0  # Nothing says that those were ever taken.
+        ahead += self._ranks.on_first(self._take_over_gaps) or 0
         reference = self._reference | {"step": self._reference.get("step", 0) + (ahead if skips else 0)}
         with between_jobs(banks := self._banks()):
             go_on_from(banks, reference, self._url, self._notes, self._ownership(), self._ranks)
@@ -232,13 +233,15 @@ class _Resuming:
     def _deliver_held_steps(self) -> None:
         """If this very process has trained since the save, its steps reach the rows too, and must count."""
         tables = [table for bank in self._banks() for table in bank.tables]
-        if held := [it for it in tables if it.stats().updates_pending]:
+        tables += [it for job in open_jobs_of(self._saved.get("families", ())) for it in job.tables]
+        if held := [it for it in dict.fromkeys(tables) if it.stats().updates_pending]:
             held[0].client.flush(held)
 
     def _steps_in_an_old_agent(self) -> int:
         """The most that may yet reach the rows. To shut that agent out might end a job that is alive."""
         tables, deadline = tables_of(self._banks()), time.monotonic() + _AGENT_PATIENCE_S
-        families = set(self._saved.get("families", ())).difference(families_on_one_host(tables))
+        saved = self._saved.get("families", ())
+        families = set(saved).difference(map(family_of, open_jobs_of(saved)))
         while any(map(_native.has_agent, families)):
             if time.monotonic() > deadline:
                 return max(it.info.staleness.write_bound for it in tables) + UNCOUNTED_STEPS
