@@ -23,9 +23,6 @@ class Clearing:
     The rows may step less often than the other weights. So what they had at any optimizer's step stays.
     """
 
-    is_told = False
-    """Whether the loop has cleared the rows itself since their step. They are then left to it."""
-
     def __init__(
         self, others: Sequence[Tensor], unheld: Callable[[], list[Any]], steps: Callable[[], int]
     ) -> None:
@@ -38,7 +35,9 @@ class Clearing:
         """For the smallest few then, whether they had a number that `zero_` would change."""
         self._seen: list[tuple[Tensor, Tensor, Callable[[], Tensor | None]]] = []
         """Those weights, with their values and gradients."""
-        self._has_dropped = False
+        self.told: set[int] = set()
+        """The ids of the tables' weights that the loop has cleared since their step. Those are left to it."""
+        self._dropped: set[int] = set()
         self._left: WeakSet[Sparse] = WeakSet()
         """The rows' gradients then."""
         self._at_step: dict[Any, Any] = {}
@@ -73,12 +72,12 @@ class Clearing:
         if has_dense and self._steps() == self._step:
             self._follow()
         is_assigned = (it.grad is not None and it.grad is not old() for it, _, old in self._seen)
-        if self._has_dropped and not self.is_told and any(is_assigned):
+        if self._dropped - self.told and any(is_assigned):
             raise WeightError(
                 "the rows' gradient went when the other weights' were cleared, but those have since been "
                 "assigned. To keep it, begin each step with zero_grad() on embank.torch.Optimizer."
             )
-        self._has_dropped = self.is_told = False
+        self._dropped, self.told = set(), set()
 
     def _follow(self) -> None:
         witness, self._witness = self._witness, None
@@ -87,15 +86,14 @@ class Clearing:
             it: self._at_step[it] for it in weights if it in self._at_step and it.grad.source.has_rows
         }
         has_stepped = self._steps() > self._step
-        is_cleared = (
-            weights and witness and not (has_stepped or self.is_told) and self._were_cleared(*witness)
-        )
+        untold = [it for it in weights if id(it) not in self.told]
+        is_cleared = untold and witness and not has_stepped and self._were_cleared(*witness)
         is_moved = (not torch.equal(_local(it), old) for it, old, _ in self._seen)  # As by a step by hand.
         if has_stepped or (is_cleared and any(is_moved)):
             self._at_step = {it: _copy(it.grad) for it in weights}
         elif is_cleared:
-            self._has_dropped = True
-            for weight in weights:
+            self._dropped.update(map(id, untold))
+            for weight in untold:
                 kept = self._at_step.get(weight)
                 weight.grad = None if kept is None else _copy(kept)
 

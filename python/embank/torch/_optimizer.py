@@ -257,7 +257,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         if self._trainer.members:
             self._trainer.members.on_zero_grad()
         super().zero_grad(set_to_none)
-        self._trainer.clearing.is_told = True
+        self._trainer.clearing.told.update(id(it.weight()) for it in self._banks)
         for bank in self._banks:
             bank.due, bank.pushed, bank.steps_missed = None, None, 0
 

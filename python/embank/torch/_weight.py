@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import copy
 from collections.abc import Callable, Sequence
-from functools import partial
+from functools import partial, wraps
 from typing import Any
 from weakref import WeakKeyDictionary, ref
 
@@ -206,3 +206,20 @@ def cannot_write(bank: Bank) -> WeightError:
 def _on_gradient(owner: Callable[[], Any], gradient: Tensor) -> Tensor:
     note_gradient(owner().source.bank)
     return as_rows(owner(), gradient)
+
+
+def _follow_zero_grad() -> None:
+    """A weight without a gradient, as in the first step, would hear nothing of its module's call."""
+    zero_grad = nn.Module.zero_grad
+
+    @wraps(zero_grad)
+    def clear_and_tell(self: nn.Module, set_to_none: bool = True) -> None:
+        zero_grad(self, set_to_none)
+        for it in self.parameters():
+            if isinstance(it, Weight) and (trainer := it.source.bank.trainer):
+                trainer.clearing.told.add(id(it))
+
+    nn.Module.zero_grad = clear_and_tell  # type: ignore[method-assign]
+
+
+_follow_zero_grad()

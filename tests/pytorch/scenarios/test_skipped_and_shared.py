@@ -147,3 +147,18 @@ def test_surgery_on_the_dense_gradients(run, rows_are):
         for weight, one, other in zip(model.top.parameters(), *found, strict=True):
             weight.grad = one + other
         rows.step()
+
+
+@each_of("to_none", [True, False])
+def test_a_loop_that_clears_the_model_and_then_only_its_critic(run, to_none):
+    model = run.start(order=None).model
+    tables = [model.users.weight, model.items.weight]
+    rows = embank.torch.Optimizer(model) if run.is_converted else torch.optim.SGD(tables, LR)
+    critic = torch.optim.SGD(model.top.parameters(), LR)
+    for _ in range(3):
+        model.zero_grad(to_none)
+        run.loss().backward()
+        critic.zero_grad(to_none)
+        run.loss().backward()
+        critic.step()
+        rows.step()
