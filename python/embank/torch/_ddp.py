@@ -104,7 +104,8 @@ def _after_forward(parallel: Any, _args: Any, output: Any) -> None:
         )
     banks, is_synchronised = parallel._embank_banks, parallel.require_backward_grad_sync
     reducer = REDUCERS.get(parallel)
-    for found in reducer.signalled if reducer and torch.is_grad_enabled() else ():
+    awaits_all = torch.is_grad_enabled() and not parallel.find_unused_parameters
+    for found in reducer.signalled if reducer and awaits_all else ():
         if (bank := found()) and bank.reducer is not reducer:
             raise WeightError(
                 f"a later DistributedDataParallel has wrapped the tables {bank.names} too, and a table can "

@@ -94,3 +94,15 @@ def copy_on_a_host(table, _rank):
 
 def test_a_copy_that_might_lack_held_gradients_is_refused(make_table, tmp_path):
     assert torch.equal(*on_ranks(2, copy_on_a_host, make_table(), tmp_path))
+
+
+@pytest.mark.several_ranks
+def test_a_table_in_two_wrappers_that_find_unused_parameters(run):
+    def wrap(module):
+        return DistributedDataParallel(module, find_unused_parameters=True)
+
+    other = wrap(nn.Sequential(run.start(wrap=wrap).model.users))
+    for step in range(4):
+        run.dense.zero_grad()
+        (other(torch.tensor([run.rank])).sum() if step % 2 else run.loss()).backward()
+        run.step()
