@@ -1,5 +1,6 @@
 """A loop sees through `prefetch` what it would see of the loader itself."""
 
+import csv
 import gc
 from itertools import islice
 from types import SimpleNamespace
@@ -84,3 +85,21 @@ def test_an_unfinished_pass_does_not_keep_another_loops_batches(model):
 def test_a_stream_goes_on_where_the_last_loop_stopped(model):
     batches = embank.torch.prefetch((torch.tensor([it]) for it in range(9)), model)
     assert [it.item() for _ in range(3) for it in islice(batches, 3)] == [*range(9)]
+
+
+@pytest.mark.parametrize("read", [iter, csv.reader, lambda it: map(str, it), lambda it: (x for x in it)])
+def test_a_file_goes_on_until_it_is_rewound(model, tmp_path, read):
+    (path := tmp_path / "ids").write_text("\n".join("0123456789"))
+    with path.open() as file:
+        batches = embank.torch.prefetch(read(file), model)
+        for _ in range(2):
+            assert [int(it[0]) for _ in range(2) for it in islice(batches, 3)] == [*range(6)]
+            file.seek(0)
+
+
+def test_a_pass_can_be_closed(model):
+    batches = embank.torch.prefetch((torch.tensor([it]) for it in range(9)), model)
+    next(first := iter(batches))
+    first.close()
+    assert not list(first)
+    assert list(batches)

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import gc
+import io
 import sys
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -110,14 +112,17 @@ class Prefetching(Generic[T]):
 
     def __init__(self, loader: Iterable[T], prefetcher: _Prefetcher[T]) -> None:
         self.loader, self._prefetcher = loader, prefetcher
+        self._last: tuple[_Stream[T], Iterator[T]] | None = None
 
     def __iter__(self) -> Iterator[T]:
         batches = iter(self.loader)
-        epoch = self._prefetcher.iterate(map(next, repeat(batches)), self.loader)
         # The next loop over a stream goes on where this one stops. An `__iter__` in Python may rewind it.
-        if batches is self.loader and not isfunction(type(batches).__iter__):
-            epoch = vars(self).setdefault("_only_pass", epoch)
-        return epoch
+        if batches is not self.loader or isfunction(type(batches).__iter__):
+            return self._prefetcher.iterate(map(next, repeat(batches)), self.loader)
+        if not self._last or self._last[0].was_moved() or getattr(self._last[1], "is_closed", False):
+            stream = _Stream(batches)
+            self._last = stream, self._prefetcher.iterate(stream, self.loader)
+        return self._last[1]
 
     def __len__(self) -> int:
         return len(self.loader)  # type: ignore[arg-type]
@@ -127,6 +132,46 @@ class Prefetching(Generic[T]):
         if name.startswith("_") or name == "loader":
             raise AttributeError(name)
         return getattr(self.loader, name)
+
+
+class _Stream(Generic[T]):
+    """A loader that is its own iterator, and where it has left the files that it reads."""
+
+    def __init__(self, batches: Iterator[T]) -> None:
+        self._batches, self._files = batches, list(_files_under(batches, set()))
+        self._left_at = list(map(_position, self._files))
+
+    def __iter__(self) -> Iterator[T]:
+        return self
+
+    def __next__(self) -> T:
+        try:
+            return next(self._batches)
+        finally:
+            self._left_at = list(map(_position, self._files))
+
+    def was_moved(self) -> bool:
+        return any(_position(it) not in (None, at) for it, at in zip(self._files, self._left_at, strict=True))
+
+
+def _files_under(source: object, seen: set[int]) -> Iterator[io.IOBase]:
+    """``csv.reader``, ``map`` and the like show their sources only to the garbage collector."""
+    seen.add(id(source))
+    if isinstance(source, io.IOBase):
+        if not source.closed and source.readable():
+            yield source
+        return
+    for held in gc.get_referents(source):
+        for it in held if type(held) is tuple else (held,):
+            if isinstance(it, Iterator) and id(it) not in seen:
+                yield from _files_under(it, seen)
+
+
+def _position(file: io.IOBase) -> int | None:
+    try:
+        return file.tell()
+    except (OSError, ValueError):  # A text file has none from a `next` until a `seek`.
+        return None
 
 
 class _Prefetcher(Generic[T]):
@@ -208,6 +253,8 @@ class _Prefetcher(Generic[T]):
 class _Epoch(Generic[T]):
     """One pass over a loader. An exception would end a generator, and lose the batches that it has taken."""
 
+    is_closed = False
+
     def __init__(self, prefetcher: _Prefetcher[T], batches: Iterator[T], loader: object) -> None:
         self._prefetcher, self._batches = prefetcher, batches
         self._ahead: deque[_Ahead[T]] = deque()
@@ -237,6 +284,12 @@ class _Epoch(Generic[T]):
         if self._ending is not None and not ahead:
             self._ending.end_of_dataloader, self._ending = True, None
         return next(self._in_use)
+
+    def close(self) -> None:
+        """Ends the pass early, as for a generator."""
+        self._in_use, self._batches, self._raised, self._ending = iter(()), iter(()), [], None
+        self._ahead.clear()
+        self.is_closed = True
 
     def _take(self) -> None:
         outer = self._loader_at_its_end()
