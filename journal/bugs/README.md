@@ -38,6 +38,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [`total += loss` kept every step's rows](torch/kept-loss-keeps-the-rows.md)
 - [A table in a reentrant checkpoint ended DDP's second step](torch/reentrant-checkpoint-under-ddp.md)
 - [A table in two DDP wrappers let the ranks' weights part](torch/table-in-two-ddp-wrappers.md)
+- [A weight moved by hand kept a discarded gradient of the rows](torch/moved-weight-keeps-a-discarded-gradient.md)
 - [`prefetch` ignored that a file was rewound](torch/prefetch-ignores-a-rewind.md)
 - [Two DDP wrappers that could share a table were refused](torch/two-tasks-are-refused.md)
 - [Clearing a critic dropped the rows' gradient](torch/critic-clears-the-rows.md)

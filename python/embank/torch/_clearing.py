@@ -16,6 +16,16 @@ from embank.torch._tracing import after_backward
 
 _WITNESSES = 4
 
+_STEPPED: WeakSet[Any] = WeakSet()
+"""The optimizers of this process that have begun a step."""
+_SAW_MOVES: WeakSet[Clearing] = WeakSet()
+
+
+def before_dense_step(optimizer: Any) -> None:
+    _STEPPED.add(optimizer)
+    for it in list(_SAW_MOVES):
+        it.refuse_doubt([optimizer])
+
 
 class Clearing:
     """Looks before each backward pass whether the last one's dense gradients were cleared with no step.
@@ -38,6 +48,8 @@ class Clearing:
         self.told: set[int] = set()
         """The ids of the tables' weights that the loop has cleared since their step. Those are left to it."""
         self._dropped: set[int] = set()
+        self._kept_for: dict[int, set[int]] = {}
+        """For a table's weight, the others whose move was taken for a step by hand. All are ids."""
         self._left: WeakSet[Sparse] = WeakSet()
         """The rows' gradients then."""
         self._at_step: dict[Any, Any] = {}
@@ -67,9 +79,9 @@ class Clearing:
         self._seen = [(it, _local(it).clone(), ref(gradient)) for it, gradient in found]
         self._had_values, self._step, self._hooks = [_has_values(it) for _, it in found], self._steps(), []
 
-    def before_step(self, has_dense: bool) -> None:
+    def before_step(self, dense: Any) -> None:
         """Without ``dense``, the other weights may be cleared because they have had their step."""
-        if has_dense and self._steps() == self._step:
+        if dense is not None and self._steps() == self._step:
             self._follow()
         is_assigned = (it.grad is not None and it.grad is not old() for it, _, old in self._seen)
         if self._dropped - self.told and any(is_assigned):
@@ -77,7 +89,21 @@ class Clearing:
                 "the rows' gradient went when the other weights' were cleared, but those have since been "
                 "assigned. To keep it, begin each step with zero_grad() on embank.torch.Optimizer."
             )
-        self._dropped, self.told = set(), set()
+        self.refuse_doubt([dense, *_STEPPED] if self._kept_for else [])
+        self._dropped, self.told, self._kept_for = set(), set(), {}
+
+    def refuse_doubt(self, optimizers: Sequence[Any]) -> None:
+        """A move by hand need not be a step if the weight has an optimizer."""
+        if moved := {
+            it for table, others in self._kept_for.items() if table not in self.told for it in others
+        }:
+            groups = (group for it in optimizers for group in getattr(it, "param_groups", ()))
+            if any(id(it) in moved for group in groups for it in group["params"]):
+                raise WeightError(
+                    "an optimizer's weights were changed by hand and their gradients cleared, which may or "
+                    "may not discard the rows' gradient. Call zero_grad() on embank.torch.Optimizer at the "
+                    "start of each step, and wherever else the rows' gradient should go."
+                )
 
     def _follow(self) -> None:
         witness, self._witness = self._witness, None
@@ -88,8 +114,11 @@ class Clearing:
         has_stepped = self._steps() > self._step
         untold = [it for it in weights if id(it) not in self.told]
         is_cleared = untold and witness and not has_stepped and self._were_cleared(*witness)
-        is_moved = (not torch.equal(_local(it), old) for it, old, _ in self._seen)  # As by a step by hand.
-        if has_stepped or (is_cleared and any(is_moved)):
+        moved = {id(it) for it, old, _ in self._seen if is_cleared and not torch.equal(_local(it), old)}
+        if moved:  # As by a step by hand.
+            _SAW_MOVES.add(self)
+            self._kept_for.update(dict.fromkeys(map(id, untold), moved))
+        if has_stepped or moved:
             self._at_step = {it: _copy(it.grad) for it in weights}
         elif is_cleared:
             self._dropped.update(map(id, untold))

@@ -21,6 +21,7 @@ from torch.optim import Optimizer
 from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
 
 from embank.torch._bank import Bank
+from embank.torch._clearing import before_dense_step
 from embank.torch._errors import LEAVE_IT_OUT, WeightError
 from embank.torch._gradient import Rows, Stage, gradient_of, total, unscale_as_asked
 from embank.torch._groups import Group
@@ -237,6 +238,7 @@ def _before_any_step(optimizer: Optimizer, args: Any, kwargs: Any) -> tuple[Any,
     Trainer.steps += 1
     if not MODULES or _is_ours(optimizer):
         return None
+    before_dense_step(optimizer)
     closure, tables = args[1] if len(args) > 1 else kwargs.get("closure"), tables_in(optimizer.param_groups)
     # An optimizer that wraps this one may have begun the step.
     if tables and not any(

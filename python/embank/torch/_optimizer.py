@@ -232,7 +232,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         if members and not members.commits():
             self._trainer.uncounted_steps += 1
             return None
-        self._trainer.clearing.before_step(self.dense is not None)
+        self._trainer.clearing.before_step(self.dense)
         try:
             result = self._step_with_hooks(closure) if closure else self._step_with_hooks()
         except BaseException:

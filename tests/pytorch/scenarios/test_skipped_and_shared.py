@@ -162,3 +162,15 @@ def test_a_loop_that_clears_the_model_and_then_only_its_critic(run, to_none):
         run.loss().backward()
         critic.step()
         rows.step()
+
+
+@each_of("order", ["one optimizer", "dense first"])
+@each_of("clears", ["model", "dense"], {"dense": refused})
+def test_weights_that_are_perturbed_between_two_passes(run, clears, order):
+    run.start(lambda all: torch.optim.SGD(run.without_tables(all), LR), order=order)
+    for shift in 0.01, -0.01:
+        getattr(run, clears).zero_grad()
+        run.loss().backward()
+        for weight in run.model.top.parameters():
+            weight.data += shift
+    run.step()
