@@ -622,6 +622,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [The checkpoint before a day's second drop was pruned](checkpoints/second-drop-of-a-day.md)
 - [A gateway's 404 let a dropped table's checkpoint be pruned](checkpoints/gateways-404-skipped-a-hold.md)
 - [The checkpoint before a second drop and import was pruned](checkpoints/drop-before-an-import-was-pruned.md)
+- [Imports and restores in turn held every checkpoint](checkpoints/import-and-restore-held-every-checkpoint.md)
 - [A trainer's own tables passed for a restore](checkpoints/new-tables-passed-for-a-restore.md)
 - [A failed restore's hold made a later import pass for a restore](checkpoints/old-hold-passes-for-a-restore.md)
 - [`--keep` deleted the sound checkpoints and kept those built on a damaged file](checkpoints/prune-keeps-damaged-checkpoints.md)

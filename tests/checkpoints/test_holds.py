@@ -110,3 +110,13 @@ def test_a_prune_spares_a_checkpoint_whose_restore_began_during_its_first_remova
         assert contents(client, "ads") == saved
         assert [it.id for it in embank.list_checkpoints(url)] == [1, 2]
         s3.shutdown()
+
+
+def test_imports_and_restores_in_turn_share_one_hold(client, tmp_path):
+    client.export("ads", tmp_path / "export")
+    for _ in range(4):
+        client.import_table("ads", tmp_path / "export", overwrite=True)
+        client.checkpoint(tmp_path / "job")
+        client.restore(tmp_path / "job", tables=["ads"], overwrite=True)
+        left = left_by_a_timer(client, tmp_path / "timer")
+    assert left == [1, 4]

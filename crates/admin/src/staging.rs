@@ -153,15 +153,13 @@ impl Transfers {
             let layout = |table: &TableInfo| (table.spec.fixed_part(), table.shard_salt());
             for table in catalog.tables.iter_mut().filter(|table| has_token(table, &staged.token)) {
                 table.name = name_to_be(table).expect("it has a token").into();
-                table.imported_over = replaced
-                    .get(&table.name)
-                    .filter(|_| loader == Loader::Import)
-                    .map(TableInfo::first_of_line);
                 let old = replaced
                     .get(&table.name)
                     .filter(|old| loader != Loader::Import && layout(old) == layout(table));
                 (table.loading, table.heartbeats, table.cursor_id) =
                     (false, 0, old.map(TableInfo::id_in_cursors));
+                let first = replaced.get(&table.name).map(TableInfo::first_of_line);
+                table.imported_over = first.filter(|&it| it != table.id_in_cursors());
             }
             if loader == Loader::WholeRestore {
                 let restored = BTreeSet::from_iter(staged.tables.iter().map(|table| table.id));

@@ -104,7 +104,7 @@ pub struct TableInfo {
     /// The history that its moments go by, if only restores of other tables have begun the later ones.
     #[serde(default)]
     pub branch_history: Option<History>,
-    /// If an import has put it in the place of a live table: that one's [`Self::first_of_line`].
+    /// If it has taken a live table's place: that one's [`Self::first_of_line`], unless `cursor_id` says the same.
     #[serde(default)]
     pub imported_over: Option<TableId>,
 }
