@@ -322,6 +322,9 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A signal's handler took the place of a loss](jobs/signal-took-the-place-of-a-loss.md)
 - [Dropping another table silenced a job's close](jobs/dropping-another-table-silenced-the-close.md)
 - [A job ended well after its table alone was restored](jobs/job-ended-well-after-its-table-was-restored.md)
+- [A restore after a drain failed the other ranks](jobs/restore-after-a-drain-failed-the-other-ranks.md)
+- [A peer's drop failed a drain](jobs/peers-drop-failed-a-drain.md)
+- [A client's own import failed its job's close](jobs/own-import-failed-the-close.md)
 - [A drain took an unsettled map for a drop](jobs/drain-took-an-unsettled-map-for-a-drop.md)
 - [A loss just before a close paged nobody](jobs/loss-before-a-close-paged-nobody.md)
 - [Copies from before a job were served after it](jobs/copies-outlived-a-job.md)

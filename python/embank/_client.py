@@ -516,11 +516,11 @@ class Client:
         `embank tables list` shows an unfinished import as `NAME (loading ...)`. If a killed process leaves
         one behind, the next import of that name removes it.
         """
-        return Import(_native.Import.begin(self._transfers(progress=False), tables, overwrite, False))
+        return Import(self, _native.Import.begin(self._transfers(progress=False), tables, overwrite, False))
 
     def join_import(self, ticket: str) -> Import:
         """Take part in the import that has this `Import.ticket`. That needs the operator's token too."""
-        return Import(_native.Import.join(self._transfers(progress=False), ticket))
+        return Import(self, _native.Import.join(self._transfers(progress=False), ticket))
 
     def import_table(
         self,
@@ -573,12 +573,12 @@ class Client:
         if optimizer is None:
             raise ValueError("name an optimizer: the weights do not say how they are trained")
         table = _imports.new_table(name, weights.shape[1], optimizer=optimizer, init=init, storage=storage)
-        with Import(_native.Import.begin(self._transfers(progress), [table], overwrite, False)) as importing:
+        with Import(
+            self, _native.Import.begin(self._transfers(progress), [table], overwrite, False)
+        ) as importing:
             importing.add(name, weights, ids=ids, state=state)
             receipt = importing.flush()
-        rows = importing.finish([receipt])[name]
-        self._note_replaced([name])
-        return rows
+        return importing.finish([receipt])[name]
 
     # `out`, here and in `read_many`, is off by default: see `Table.lookup` in _table.py.
     def lookup_many(

@@ -44,8 +44,8 @@ class Import:
     Its tables stay hidden until `finish`. Leaving a `with` block by an exception cancels it for everybody.
     """
 
-    def __init__(self, native: _native.Import) -> None:
-        self._native = native
+    def __init__(self, replacer: "Client | None", native: _native.Import) -> None:
+        self._replacer, self._native = replacer, native
         self._tables = {name: (place, dim) for place, (name, dim) in enumerate(native.tables())}
         self._parts: set[tuple[str, int, int]] = set()
 
@@ -105,7 +105,10 @@ class Import:
                     f"no receipt covers part {following} of {count} of {name!r}: give every process's last"
                 )
         added = [list(zip(it.rows.values(), it._checksums, strict=True)) for it in receipts]
-        return dict(zip(self._tables, self._native.finish(added), strict=True))
+        rows = dict(zip(self._tables, self._native.finish(added), strict=True))
+        if self._replacer is not None:
+            self._replacer._note_replaced(list(rows))
+        return rows
 
     def cancel(self) -> None:
         """Drop the rows of all processes, unless it is finished. So does the next import of these names."""
@@ -150,7 +153,8 @@ def new_table(name: str, dim: int, **settings: Any) -> TableInfo:
 def import_converted(client: "Client", tables: Sequence[tuple[TableInfo, Any]], overwrite: bool) -> None:
     """Make all of a converted model's `tables` from their weights, or none."""
     infos, transfers = [info for info, _ in tables], client._transfers(progress=False)
-    with Import(_native.Import.begin(transfers, infos, overwrite, True)) as importing:
+    native = _native.Import.begin(transfers, infos, overwrite, True)
+    with Import(client if overwrite else None, native) as importing:
         importing._native.add([importing._matrix(info.name, weights) for info, weights in tables])
         receipt = importing.flush()
     importing.finish([receipt])

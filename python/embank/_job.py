@@ -137,7 +137,7 @@ class Job:
             Unavailable: A shard, host or trainer, which it names, did not answer in time.
             JobEnded: As for `step`.
             HistoryChanged: A restore, an import or an accepted loss may have undone acknowledged steps.
-            TableDropped: Another client has dropped a table that the job trained, and no call has said so.
+            TableDropped: Another client has dropped a lone trainer's table, and no call has said so.
             UpdatesLost: Earlier updates were refused.
         """
         self._check_open()
@@ -195,6 +195,7 @@ class Job:
             UpdatesLost: The flush failed, or gradients were given to `update` since the last `step`.
             HistoryChanged: Another's restore or import, or an accepted loss, may have undone the job's steps
                 on a table. No lookup, step or drain has raised that, nor was that table reopened.
+                Once the last step is drained, an import or a restore of named tables is no error.
         """
         self._close(None)
 

@@ -3,7 +3,7 @@
 //! A table is in the client's own cache unless it is in an open job. The client's own cache starts at its first use,
 //! so a trainer that only takes part in jobs has no threads or sockets for it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -50,6 +50,8 @@ struct State {
     own: Option<Arc<dyn Session>>,
     /// The open jobs, by name.
     jobs: BTreeMap<String, Arc<dyn Session>>,
+    /// Those that have taken no step since a drain succeeded.
+    drained: BTreeSet<String>,
     tables: HashMap<TableKey, Box<OpenTable>>,
     /// Of the jobs that are over.
     past: Counts,
@@ -69,12 +71,12 @@ struct OpenTable {
 
 impl Caches {
     pub fn new(control: Arc<ControlClient>, config: CacheConfig) -> Result<Self> {
-        let (routes, (own, jobs, tables, past, is_closed)) = (control.routes()?, Default::default());
+        let (routes, (own, jobs, drained, tables, past, is_closed)) = (control.routes()?, Default::default());
         Ok(Self {
             control,
             config,
             errands: Errands::default(),
-            state: Mutex::new(State { routes, own, jobs, tables, past, is_closed }),
+            state: Mutex::new(State { routes, own, jobs, drained, tables, past, is_closed }),
         })
     }
 
@@ -93,7 +95,9 @@ impl Caches {
 
     /// Tells a job's cache what has become of its tables, and fails if one that the job has trained is gone.
     /// A cache with nothing to send would not hear of that.
-    pub fn check_rows_stand(&self, job: &str, session: &dyn Session) -> Result<()> {
+    ///
+    /// A drop is no failure for a trainer that `has_peers`, since one of them may have finished and cleaned up.
+    pub fn check_rows_stand(&self, job: &str, session: &dyn Session, has_peers: bool) -> Result<()> {
         let handles = BTreeMap::from_iter(
             self.state
                 .lock()
@@ -105,7 +109,7 @@ impl Caches {
         let tell = |control| session.call(&Operation::Control(control), &mut [], self.timeout());
         tell(Control::History(history))?;
         let mut checked = Ok(());
-        for (key, why) in gone {
+        for (key, why) in gone.into_iter().filter(|it| !has_peers || it.1 == Error::HistoryChanged) {
             if session.counts(Some(handles[&key]), self.timeout()).is_counted_on {
                 tell(Control::Abandon { table: key.0, successor: None, is_intended: false })?;
                 checked = Err(why);
@@ -145,6 +149,16 @@ impl Caches {
             }
         }
         Ok((listing.routes.history, gone))
+    }
+
+    /// Notes whether a drain has answered for all of a job's steps. Its tables may then be replaced, as after its close.
+    pub fn note_drained(&self, job: &str, is_drained: bool) {
+        let drained = &mut self.state.lock().drained;
+        if is_drained {
+            drained.insert(job.into());
+        } else {
+            drained.remove(job);
+        }
     }
 
     /// See [`crate::Client::note_replaced`].
@@ -329,6 +343,7 @@ impl Caches {
             return closed;
         }
         state.jobs.remove(name);
+        let is_drained = state.drained.remove(name);
         state.past.add(Counts { agent: None, ..session.counts(None, timeout) });
         let (mut claims, mut trained, all) = (Vec::new(), Vec::new(), session.all_counts(timeout));
         let rows_moved = session.counts(Some(Handle(0)), timeout).table.rows_moved;
@@ -349,9 +364,11 @@ impl Caches {
         });
         drop(state);
         closed.and(handed_back)?;
-        if !trained.is_empty()
-            && self.find_gone(trained.into_iter())?.1.iter().any(|it| it.1 == Error::HistoryChanged)
-        {
+        if trained.is_empty() {
+            return Ok(());
+        }
+        let (history, gone) = self.find_gone(trained.into_iter())?;
+        if gone.iter().any(|(key, why)| *why == Error::HistoryChanged && (!is_drained || history > key.1)) {
             return Err(Error::HistoryChanged);
         }
         Ok(())

@@ -142,6 +142,7 @@ impl Job {
         if let Some(place) = routed.tables.iter().position(is_elsewhere) {
             return not_in_job(&updates[place]);
         }
+        self.caches.note_drained(&self.name, false);
         let stepped = self.session.call(&Operation::Step(objection), &mut operands, self.caches.timeout());
         let mut progress = self.progress.lock();
         match &stepped {
@@ -176,8 +177,11 @@ impl Job {
     /// It fails if the job's history is over or a table was replaced, since what was acknowledged may then be gone.
     pub fn drain(&self) -> Result<()> {
         self.deliver_all()?;
-        self.caches.check_rows_stand(&self.name, &*self.session)?;
-        self.settle()
+        let JobSpec { hosts, trainers, .. } = self.spec();
+        self.caches.check_rows_stand(&self.name, &*self.session, hosts > 1 || trainers > 1)?;
+        self.settle()?;
+        self.caches.note_drained(&self.name, true);
+        Ok(())
     }
 
     fn deliver_all(&self) -> Result<()> {
