@@ -2,16 +2,37 @@
 
 ## Bugs
 
-[The README](../README.md#known-issues) lists 159 open bugs: 20 losses, 59 wrong answers, 45 outages and 35 others. [The fixed ones](bugs/README.md) have an entry each.
+Of the 181 bugs that were known at `0b440a62`, 179 are fixed. [Each has an entry](bugs/README.md), as have the testers' later finds.
+[The README](../README.md#known-issues) lists the 8 open ones that have a case, and [the known issues](../docs/reference/known-issues.md) 8 older ones.
 
-- Begun, and not in this tree: restores through a hidden twin, ownership in roll-backs and loads, rows that do not age in a pause, imports that miss nothing, and a kill between TorchRec's two saves.
-- No tester has yet tried to break the fixes since `0b440a62`, and their cost is not measured.
-- `test_a_trainer_reads_nothing_in_place_of_its_dead_agents_note` now expects the loss from the flush. It has had no second reader.
-- The cases in `tests/known_issues/cases` are not strict: one that passes, or whose set-up breaks, does not fail the run.
-- Servers refuse the direct saves of 0.3's clients, but the protocol is still 8.
-- A failed background save raises at the close even after a later save has succeeded.
-- Not traced: one failure each, on a busy machine, of the tests of a dropped table's lost updates and of `quarter-cpu`.
-- Not tried: a GPU, an upgrade with real processes, and the brief's three failures with hundreds of workers.
+| Kind | Open | Tried |
+|---|---|---|
+| Wrong answer | Weight decay counts a step twice on several hosts | [Analysed](design/two-bugs-of-jobs-left-open.md) |
+| Wrong answer | An evaluation on several hosts lacks held gradients | No |
+| Wrong answer | Readers of exports and saves ignore `padding_idx` | No |
+| Outage | Paused workers hold up other jobs' large calls | No |
+| Outage | A restore after a shard's loss is refused on full servers | No |
+| Outage | A cut-off torchft host holds up its only peer | Analysed |
+| Outage | A kill between TorchRec's two saves, after moving in or with `tables=False` | Analysed |
+| Other | All hosts fetch their hot rows at once after a drain | No |
+
+### Fixes that leave a gap
+
+The known issues list those that were read in the code and have no test. Three of them could lose data. Each bug's entry has its other remaining triggers.
+
+- A restart peaks at 472 MiB under `--memory 435MiB`. A bad path stalls training for 10 to 17 s, and a trainer's path that drops only large packets is not found.
+- False verdicts of slowness have their likeliest cause fixed, but the hour on full links has not been run again.
+- A job's restart from a plain state dict of small tables needs `replace_current_rows()`, which is less easy than it was.
+- Whether another optimizer's `zero_grad` skips a batch is inferred. Testers broke that twice, and it now raises in the doubtful cases that are known.
+- A dead publisher leaves readers serving old rows with no error.
+
+### Checks that are owed
+
+- The repairs of the last testers' finds have had no tester of their own. Nor have regroups, a degraded shard's log, bad paths and the pace of sweeps.
+- A second reader judged the changed tests up to `e5bc7a8e`. Not every objection is known to be met: the time limit of the degraded log's test, and the earlier workload of `test_one_host_with_a_term_sees_each_of_its_steps`.
+- The tests of the degraded log and of most restore fixes were not seen to fail without their fixes, though their scripts were.
+- Not traced: one failure each, on a busy machine, of the tests of a dropped table's lost updates, of `quarter-cpu`, and of `pushes_whose_rows_would_not_fit_on_either_holder_are_refused_before_the_log`.
+- Not done: four failing seeds of `a_removal_leads_back_to_writes`, most of the review of tests that 0.3 loosened, the long campaigns, verdicts on the present code, and any run on a GPU.
 
 ## Marks
 
@@ -97,7 +118,7 @@ The latest figure for each mark. Bold figures miss it. The final product code is
 
 | Mark | Figure |
 |---|---|
-| No known issue gives wrong rows | **[Many do](../README.md#known-issues)** |
+| No known issue gives wrong rows | **[Three do](../README.md#known-issues)** |
 | 1,500 faults; five runs of each scene; 200 power cuts | 1,821, and every rule held; 19 of 20, and the last once it repeats a failed restore; 216 |
 | [The promises](../testing/audit/verdicts.md) | 96 held, 40 narrowed, **8 refuted** by known issues, 3 unchecked |
 | Every planted bug is caught | **One of the audit's 55 was noticed only under other promises than its own** |
@@ -113,11 +134,8 @@ The latest figure for each mark. Bold figures miss it. The final product code is
 ## Loose ends
 
 - Sound servers can be taken for slow ones, as in the calm hours above.
-- A restore that fails after it has begun leaves the table closed and its newer rows gone. An outage longer than its timeout is enough, and so is a table that only just fits.
 - [The second reading](design/last-second-reading.md) lists two more doubts about restores.
 - A free-running step of 1.2 million new ids under a `min_count` takes a quarter longer than under `ab2880d4`.
 - The first step after a drained save reads table by table: 234 ms of CPU against 55, with 400 tables.
-- A save from before the first step claims the optimizer's unfrozen tables that nobody has trained yet, even if another job trains one later.
-- A bad path between two servers alone, or between one server and the trainers, is not found. Under `in_backward`, `top` takes the all-reduce for loading.
+- Under `in_backward`, `top` takes the all-reduce for loading.
 - Each new table still takes its own call to the coordinator.
-- `save` or `load_state_dict` on one rank alone waits until the process group's timeout.

@@ -670,3 +670,4 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [On two hosts, a loop with `embank.torch.prefetch(loader, rows)` does not repeat the job that saved and went on](torch/resume-with-prefetch-gives-other-bits.md)
 - [A restart forgot that an import had changed the outputs' order](torch/order-guard-is-lost-by-a-save.md)
 - [`rows.restore` counted `steps_ahead` from another save than the script's checkpoint](torch/skip-ahead-counts-from-the-wrong-save.md)
+- [A critic's `zero_grad` cost the rows their first gradient](torch/critics-clearing-drops-the-first-gradient.md)

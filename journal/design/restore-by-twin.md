@@ -31,12 +31,20 @@ Every roll-back logs the whole table, and the next delta or version holds all ro
 Some restores that worked are now refused before any change: with `--min-in-memory 1` on servers over half full, on small disks, or if the index alone takes half the memory.
 A full catalog whose tables all have other settings than the checkpoint's takes two restores, of half the tables each.
 
-Seconds for a roll-back of a million rows of 64 floats, on two servers at 80% of `--memory`. The versions ran alternately, as development builds on five cores of a very busy machine, and not under `bench_run`.
+Seconds for a roll-back of a million rows of 64 floats, on two servers at 80% of `--memory`. The versions ran alternately, as development builds on five cores of a very busy machine.
 
 | Rows changed | In place | By twin |
 |---|---|---|
 | 1% | 0.25, 0.24, 0.23 | 1.81, 1.36, 1.82 |
 | All | 2.12, 1.75, 2.02 | 1.52, 2.07, 2.36 |
 
-Four such roll-backs in a row all fitted on disks of 2 and 3.5 times the rows plus the guide's 300 MB for each shard, and with four million rows at 2.6 and 3.5 times. Each is one run.
+On a quiet machine of 32 cores, release builds of `0b440a62` and `0a771a4b` ran alternately. The roll-back is of 2 million rows under `embank.local()` with 1% changed, and every row was checked.
+The main job is `python benchmarks scoreboard equal-1000 --seeds 11 --steps 140 --heldout 16384 --rivals none`, whose log loss was 0.5223661 in all six runs. Another tenant disturbed the third pair.
+
+| | `0b440a62` | `0a771a4b` |
+|---|---|---|
+| A roll-back, in seconds | 0.33, 0.29, 0.52 | 0.78, 0.85, 1.16 |
+| The main job, in thousand samples a second | 149, 155, 68 | 161, 143, 71 |
+
+Four roll-backs of a million rows in a row all fitted on disks of 2 and 3.5 times the rows plus the guide's 300 MB for each shard, and with four million rows at 2.6 and 3.5 times. Each is one run.
 At 3.5 times without those 300 MB, one of four was refused, since the check does not count the room that a flush of the log would free.

@@ -89,6 +89,16 @@ class Clearing:
                 "the rows' gradient went when the other weights' were cleared, but those have since been "
                 "assigned. To keep it, begin each step with zero_grad() on embank.torch.Optimizer."
             )
+        if (
+            (dropped := self._dropped - self.told)
+            and dropped - set(map(id, self._with_gradients()))
+            and any(it.grad is not None and _has_values(it.grad) for it in self._others)
+        ):
+            raise WeightError(
+                "the rows' gradient went when the other weights' were cleared, but only those have had "
+                "another pass. Begin each step with zero_grad() on embank.torch.Optimizer, and call it "
+                "wherever else the rows' gradient should go."
+            )
         self.refuse_doubt([dense, *_STEPPED] if self._kept_for else [])
         self._dropped, self.told, self._kept_for = set(), set(), {}
 
