@@ -3,13 +3,15 @@
 ## Bugs
 
 Of the 181 bugs that were known at `0b440a62`, 179 are fixed. [Each has an entry](bugs/README.md), as have the testers' later finds.
-[The README](../README.md#known-issues) lists the 8 open ones that have a case, and [the known issues](../docs/reference/known-issues.md) 8 older ones.
+[The README](../README.md#known-issues) lists the 10 open ones that have a case, and [the known issues](../docs/reference/known-issues.md) 8 older ones.
 
 | Kind | Open | Tried |
 |---|---|---|
 | Wrong answer | Weight decay counts a step twice on several hosts | [Analysed](design/two-bugs-of-jobs-left-open.md) |
 | Wrong answer | An evaluation on several hosts lacks held gradients | No |
 | Wrong answer | Readers of exports and saves ignore `padding_idx` | No |
+| Wrong answer, new since 0.3 | A critic's `zero_grad` between two passes drops the rows' first gradient, unless the loop has cleared the rows in that step | Three other triggers are fixed. The inference should give way to an error |
+| Wrong answer, new since 0.3 | `prefetch` misses a rewind of a text file past its header | One other trigger is fixed. Keeping batches between loops should be undone for files |
 | Outage | Paused workers hold up other jobs' large calls | No |
 | Outage | A restore after a shard's loss is refused on full servers | No |
 | Outage | A cut-off torchft host holds up its only peer | Analysed |
@@ -23,7 +25,6 @@ The known issues list those that were read in the code and have no test. Three o
 - A restart peaks at 472 MiB under `--memory 435MiB`. A bad path stalls training for 10 to 17 s, and a trainer's path that drops only large packets is not found.
 - False verdicts of slowness have their likeliest cause fixed, but the hour on full links has not been run again.
 - A job's restart from a plain state dict of small tables needs `replace_current_rows()`, which is less easy than it was.
-- Whether another optimizer's `zero_grad` skips a batch is inferred. Testers broke that twice, and it now raises in the doubtful cases that are known.
 - A dead publisher leaves readers serving old rows with no error.
 
 ### Checks that are owed
@@ -31,7 +32,8 @@ The known issues list those that were read in the code and have no test. Three o
 - The repairs of the last testers' finds have had no tester of their own. Nor have regroups, a degraded shard's log, bad paths and the pace of sweeps.
 - A second reader judged the changed tests up to `e5bc7a8e`. Not every objection is known to be met: the time limit of the degraded log's test, and the earlier workload of `test_one_host_with_a_term_sees_each_of_its_steps`.
 - The tests of the degraded log and of most restore fixes were not seen to fail without their fixes, though their scripts were.
-- Not traced: one failure each, on a busy machine, of the tests of a dropped table's lost updates, of `quarter-cpu`, and of `pushes_whose_rows_would_not_fit_on_either_holder_are_refused_before_the_log`.
+- **Not traced: the audit's `counting` run refuted promise 7 once,** on an overloaded machine. A leased job's lookup beside a stranded primary held more than a later version. The guess is that the next fault killed a trainer before that round was applied. Fourteen more runs passed, and the test is unchanged.
+- Also not traced: one failure each, on a busy machine, of the tests of a dropped table's lost updates, of `quarter-cpu`, and of `pushes_whose_rows_would_not_fit_on_either_holder_are_refused_before_the_log`.
 - Not done: four failing seeds of `a_removal_leads_back_to_writes`, most of the review of tests that 0.3 loosened, the long campaigns, verdicts on the present code, and any run on a GPU.
 
 ## Marks
@@ -118,7 +120,7 @@ The latest figure for each mark. Bold figures miss it. The final product code is
 
 | Mark | Figure |
 |---|---|
-| No known issue gives wrong rows | **[Three do](../README.md#known-issues)** |
+| No known issue gives wrong rows | **[Five do](../README.md#known-issues)** |
 | 1,500 faults; five runs of each scene; 200 power cuts | 1,821, and every rule held; 19 of 20, and the last once it repeats a failed restore; 216 |
 | [The promises](../testing/audit/verdicts.md) | 96 held, 40 narrowed, **8 refuted** by known issues, 3 unchecked |
 | Every planted bug is caught | **One of the audit's 55 was noticed only under other promises than its own** |

@@ -649,6 +649,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [An import missed that its first parts were absent](checkpoints/import-misses-first-parts.md)
 - [An import refused a whole folder of parts named by UUIDs](checkpoints/import-refuses-uuids.md)
 - [A failover failed a free-running worker's waiting `publish`](checkpoints/failover-fails-a-waiting-publish.md)
+- [A small live table let a restore that was too large pass the check of room](checkpoints/small-table-hides-a-large-twin.md)
 
 ## Testing
 

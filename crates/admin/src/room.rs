@@ -162,16 +162,17 @@ fn shortage(status: &Status, loads: &[Load], replaced: &[Load], leaving: &[Load]
             part * (loads.iter().map(bytes).sum::<f64>() - leaving.iter().map(bytes).sum::<f64>())
         });
         let share = f64::from(usage.min_in_memory_ppm) / 1e6;
-        // The estimate is on the high side. Where the tables to be replaced are seen to take less, so will their twins.
+        // The estimate is on the high side. Where the tables to be replaced are seen to take less, so will as much of their twins.
         let estimated = part * replaced.iter().map(|it| it.memory_bytes(share)).sum::<f64>();
         let least = usage.least_memory_bytes as f64;
         let scale = if estimated > least { least / estimated } else { 1.0 };
+        let memory = growth(&|it| it.memory_bytes(share));
         let free_bytes = usage.memory_budget_bytes.saturating_sub(usage.least_memory_bytes);
         let disk_bytes = usage.disk_free_bytes.saturating_sub(usage.disk_reserve_bytes);
         let needs = [
             Shortage {
                 full: Full::Memory(id),
-                needed: growth(&|it| scale * it.memory_bytes(share)) as u64,
+                needed: (memory - (1.0 - scale) * memory.min(estimated)) as u64,
                 free: free_bytes,
             },
             Shortage {
