@@ -40,6 +40,8 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A table in two DDP wrappers let the ranks' weights part](torch/table-in-two-ddp-wrappers.md)
 - [A weight moved by hand kept a discarded gradient of the rows](torch/moved-weight-keeps-a-discarded-gradient.md)
 - [`prefetch` ignored that a file was rewound](torch/prefetch-ignores-a-rewind.md)
+- [`prefetch` missed a rewind past a header](torch/prefetch-guessed-at-rewinds.md)
+- [The rows lost the first of two gradients when a loop cleared its critic](torch/clearing-was-guessed.md)
 - [Two DDP wrappers that could share a table were refused](torch/two-tasks-are-refused.md)
 - [Clearing a critic dropped the rows' gradient](torch/critic-clears-the-rows.md)
 - [A scheduler inside `Join` hung the second epoch](torch/scheduler-under-join.md)

@@ -82,24 +82,70 @@ def test_an_unfinished_pass_does_not_keep_another_loops_batches(model):
     assert sum(it() is not None for it in batches) < 30
 
 
-def test_a_stream_goes_on_where_the_last_loop_stopped(model):
-    batches = embank.torch.prefetch((torch.tensor([it]) for it in range(9)), model)
-    assert [it.item() for _ in range(3) for it in islice(batches, 3)] == [*range(9)]
+class Lines:
+    def __init__(self, file):
+        self.file = file
+
+    def __iter__(self):
+        return self
+
+    def __next__(self):
+        return next(self.file)
 
 
-@pytest.mark.parametrize("read", [iter, csv.reader, lambda it: map(str, it), lambda it: (x for x in it)])
-def test_a_file_goes_on_until_it_is_rewound(model, tmp_path, read):
+@pytest.fixture(params=[iter, csv.reader, lambda it: map(str, it), lambda it: (x for x in it), Lines])
+def stream(request, tmp_path):
     (path := tmp_path / "ids").write_text("\n".join("0123456789"))
     with path.open() as file:
-        batches = embank.torch.prefetch(read(file), model)
-        for _ in range(2):
-            assert [int(it[0]) for _ in range(2) for it in islice(batches, 3)] == [*range(6)]
+        yield file, request.param(file)
+
+
+def test_one_iterator_goes_on_where_the_last_loop_stopped(model, stream):
+    batches = iter(embank.torch.prefetch(stream[1], model))
+    assert [int(it[0]) for _ in range(4) for it in islice(batches, 3)] == [*range(10)]
+
+
+@pytest.mark.parametrize("is_rewound", [False, True])
+def test_a_second_loop_is_refused_while_batches_are_held(model, stream, is_rewound):
+    file, reader = stream
+    batches = embank.torch.prefetch(reader, model)
+    next(iter(batches))
+    if is_rewound:
+        file.seek(0)
+        next(reader)
+    with pytest.raises(RuntimeError, match="call prefetch"):
+        iter(batches)
+    if is_rewound:
+        assert [int(it[0]) for it in embank.torch.prefetch(reader, model)] == [*range(1, 10)]
+
+
+def test_a_file_that_was_read_to_its_last_line_can_be_rewound_past_its_header(model, tmp_path):
+    (path := tmp_path / "ids").write_text("id\n0\n1\n2\n")
+    with path.open() as file:
+        batches = embank.torch.prefetch(reader := csv.reader(file), model)
+        for _ in range(3):
             file.seek(0)
+            next(reader)
+            assert list(islice(batches, 3)) == [["0"], ["1"], ["2"]]
+
+
+def test_a_loader_that_rewinds_itself_may_be_left_early(model):
+    class Counting:
+        def __iter__(self):
+            self.numbers = iter(range(9))
+            return self
+
+        def __next__(self):
+            return next(self.numbers)
+
+    batches = embank.torch.prefetch(Counting(), model)
+    assert [list(islice(batches, 2)) for _ in range(2)] == [[0, 1]] * 2
 
 
 def test_a_pass_can_be_closed(model):
-    batches = embank.torch.prefetch((torch.tensor([it]) for it in range(9)), model)
+    batches = embank.torch.prefetch(map(torch.tensor, range(9)), model)
     next(first := iter(batches))
     first.close()
     assert not list(first)
-    assert list(batches)
+    with pytest.raises(RuntimeError, match="taken more batches"):
+        iter(batches)

@@ -72,6 +72,8 @@ class Bank:
         """A weak reference to the gradient that the rows have stepped on ahead of that optimizer."""
         self.unscaled_with: Tensor | None = None
         """The verdict with which a ``GradScaler`` has unscaled this step's gradient for one optimizer."""
+        self.is_cleared_by_loop = False
+        """Whether the loop itself has cleared the weight's gradient since the rows' last step."""
         self.steps_missed, self.last_gradient_at = 0, -1
 
         self.signal: Tensor | None = None
@@ -183,9 +185,10 @@ class Bank:
             self.signal.grad = None
 
     def drop_gradient(self) -> None:
+        """For this layer's own use. The loop's clearing comes to the weight."""
         self.due = self.pushed = self.unscaled_with = None
         if (weight := self.weight()) is not None:
-            weight.grad = None
+            weight.grad, self.is_cleared_by_loop = None, self.is_cleared_by_loop
 
     def __reduce__(self) -> tuple[Any, ...]:
         return Bank, self._settings(), {"saved": self.saved.for_pickle(self)}

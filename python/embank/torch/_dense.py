@@ -21,7 +21,7 @@ from torch.optim import Optimizer
 from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
 
 from embank.torch._bank import Bank
-from embank.torch._clearing import before_dense_step
+from embank.torch._clearing import WATCHING
 from embank.torch._errors import LEAVE_IT_OUT, WeightError
 from embank.torch._gradient import Rows, Stage, gradient_of, total, unscale_as_asked
 from embank.torch._groups import Group
@@ -238,8 +238,10 @@ def _before_any_step(optimizer: Optimizer, args: Any, kwargs: Any) -> tuple[Any,
     Trainer.steps += 1
     if not MODULES or _is_ours(optimizer):
         return None
-    before_dense_step(optimizer)
     closure, tables = args[1] if len(args) > 1 else kwargs.get("closure"), tables_in(optimizer.param_groups)
+    for clearing in list(WATCHING):
+        if not closure:  # That may yet clear the rows.
+            clearing.before_dense_step(optimizer)
     # An optimizer that wraps this one may have begun the step.
     if tables and not any(
         it.step and it.step.owner() not in (optimizer, None) for it in _gates_of(optimizer)
@@ -267,6 +269,8 @@ def _close_and_hide(optimizer: Any, closure: Callable[[], Any] | None) -> Any:
 
 @torch.compiler.disable  # type: ignore[untyped-decorator]
 def _after_any_step(optimizer: Optimizer, *_args: Any) -> None:
+    if not _is_ours(optimizer):
+        WATCHING.clear()
     if isinstance(gate := vars(optimizer).get("_init_group"), Gate):
         if gate.is_compiled and gate.step and not gate.step.groups_seen:
             gate.pass_tables(optimizer.param_groups)

@@ -76,6 +76,8 @@ class Sparse:
     found_inf: Tensor | None = None
     """The verdict of a ``GradScaler`` that has checked it."""
     is_unscaled = False
+    is_in_doubt = False
+    """Whether the loop may have meant to discard a term of it: see ``_clearing.py``."""
     origin: tuple[Callable[[], Tensor | None], int] | None = None
     """A weak reference to the tensor that was assigned to ``.grad`` and copied here, and its version."""
 
@@ -208,6 +210,7 @@ class Sparse:
         self.stage, self.is_placeholder, self.is_reduced = Stage.FRESH, is_placeholder, is_reduced
         self.is_unscaled, self.reduction = is_unscaled, reduction
         self.found_inf, self.largest = found_inf, largest
+        self.is_in_doubt = any(it.is_in_doubt for it in terms)
         return self
 
     def follow_scaler(self) -> None:
@@ -272,8 +275,9 @@ class Rows(Hollow):
         old, source.fill = source.terms[0][1][:0], 0
         source.set(source.bank.no_ids, old.copy() if source.is_in_cache else old.clone())
         source.largest, source.found_inf, source.is_unscaled = None, None, False
-        source.stage = Stage.FRESH
+        source.stage, source.is_in_doubt = Stage.FRESH, False
         if getattr(getattr(source.bank.weight(), "grad", None), "source", None) is source:
+            source.bank.is_cleared_by_loop = True
             source.bank.drop_signal()
         return self
 

@@ -131,7 +131,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
 
         self.dense = dense
         self._trainer = Trainer(self, self._banks, self._ranks, average=average, in_backward=in_backward)
-        self._trainer.clearing = Clearing(list(dense_parameters(model)), self._unheld, lambda: Trainer.steps)
+        self._trainer.clearing = Clearing(list(dense_parameters(model)), self._unheld)
         self._pusher = Pusher(self._table_modules, self._banks, self._trainer, dense)
         self.tables, self._numbers = self._pusher.tables, self._pusher.numbers
         betas = dense.defaults.get("betas") if dense else None
@@ -209,7 +209,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
 
         With ``dense``, the rows step when its rule reads the gradients: after its hooks, and before any
         weight moves. A gradient that a dense optimizer holds stays until it is cleared, as in PyTorch. Any
-        other needs no :meth:`zero_grad`: it goes when the model's other gradients are cleared or added to.
+        other needs no :meth:`zero_grad`: this uses it up. But if the loop leaves that out, and clears all
+        the other weights' gradients before any optimizer has used them, this raises ``WeightError``.
 
         If this raises, no table has accepted its gradient, and all are kept: call it again, after
         :meth:`zero_grad` if you want to drop them. A signal handler may raise, as on Ctrl-C, after they were
@@ -232,7 +233,6 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         if members and not members.commits():
             self._trainer.uncounted_steps += 1
             return None
-        self._trainer.clearing.before_step(self.dense)
         try:
             result = self._step_with_hooks(closure) if closure else self._step_with_hooks()
         except BaseException:
@@ -257,8 +257,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         if self._trainer.members:
             self._trainer.members.on_zero_grad()
         super().zero_grad(set_to_none)
-        self._trainer.clearing.told.update(id(it.weight()) for it in self._banks)
         for bank in self._banks:
+            bank.is_cleared_by_loop = True
             bank.due, bank.pushed, bank.steps_missed = None, None, 0
 
     def add_param_group(self, param_group: dict[str, Any]) -> None:
@@ -425,6 +425,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         if failed:
             failed.put_gradients_back()
         try:
+            self._trainer.clearing.before_step()
             self._pusher.has_pushed = self._begin_rows_step()
             if not self._pusher.has_pushed:
                 self._push()

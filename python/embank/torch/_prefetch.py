@@ -2,13 +2,11 @@
 
 from __future__ import annotations
 
-import gc
-import io
+import dis
 import sys
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
-from inspect import isfunction
 from itertools import repeat
 from typing import Any, Generic, TypeVar
 
@@ -44,6 +42,10 @@ def prefetch(
     """Yields ``loader``'s batches unchanged, having asked for the rows of the next ones.
 
     An exception of the loader's comes in its place among the batches, and the loop may go on after it.
+
+    A loop that stops early leaves the loader ``depth`` steps ahead. If that is an iterator, such as a file or
+    a generator, a second loop over the result then raises ``RuntimeError``. To go on where the first
+    stopped, keep one ``iter()`` of the result. After a rewind, call this again.
 
     Ids are found inside any tuples, lists, dictionaries and dataclasses, and among the features of a
     ``KeyedJaggedTensor``. Under ``torch.compile``, all tables share one exchange with each server only if
@@ -81,9 +83,10 @@ def _wrap(loader: Iterable[T], prefetcher: _Prefetcher[T]) -> Iterable[T]:
     if not issubclass(plain := type(loader), DataLoader):
         return Prefetching(loader, prefetcher)
 
+    loops = _Loops(prefetcher)
+
     def iterate(self: Any) -> Iterator[T]:
-        # A loader may be its own iterator, and `iter` of that would lead back here.
-        return prefetcher.iterate(map(next, repeat(plain.__iter__(self))), self)
+        return loops.begin(plain.__iter__(self), self, plain)
 
     def delete(self: Any) -> None:
         if vars(self) is not vars(loader) and hasattr(plain, "__del__"):  # The loader cleans up for itself.
@@ -111,18 +114,10 @@ class Prefetching(Generic[T]):
     """Like the loader that it wraps, it has a length and can be iterated once for each epoch."""
 
     def __init__(self, loader: Iterable[T], prefetcher: _Prefetcher[T]) -> None:
-        self.loader, self._prefetcher = loader, prefetcher
-        self._last: tuple[_Stream[T], Iterator[T]] | None = None
+        self.loader, self._loops = loader, _Loops(prefetcher)
 
     def __iter__(self) -> Iterator[T]:
-        batches = iter(self.loader)
-        # The next loop over a stream goes on where this one stops. An `__iter__` in Python may rewind it.
-        if batches is not self.loader or isfunction(type(batches).__iter__):
-            return self._prefetcher.iterate(map(next, repeat(batches)), self.loader)
-        if not self._last or self._last[0].was_moved() or getattr(self._last[1], "is_closed", False):
-            stream = _Stream(batches)
-            self._last = stream, self._prefetcher.iterate(stream, self.loader)
-        return self._last[1]
+        return self._loops.begin(iter(self.loader), self.loader, type(self.loader))
 
     def __len__(self) -> int:
         return len(self.loader)  # type: ignore[arg-type]
@@ -134,44 +129,28 @@ class Prefetching(Generic[T]):
         return getattr(self.loader, name)
 
 
-class _Stream(Generic[T]):
-    """A loader that is its own iterator, and where it has left the files that it reads."""
+class _Loops(Generic[T]):
+    """The loops over one loader. Each is a new pass, unless the loader has no code that could begin one."""
 
-    def __init__(self, batches: Iterator[T]) -> None:
-        self._batches, self._files = batches, list(_files_under(batches, set()))
-        self._left_at = list(map(_position, self._files))
+    def __init__(self, prefetcher: _Prefetcher[T]) -> None:
+        self._prefetcher = prefetcher
+        self._stream: tuple[Iterator[T], _Epoch[T]] | None = None
 
-    def __iter__(self) -> Iterator[T]:
-        return self
-
-    def __next__(self) -> T:
-        try:
-            return next(self._batches)
-        finally:
-            self._left_at = list(map(_position, self._files))
-
-    def was_moved(self) -> bool:
-        return any(_position(it) not in (None, at) for it, at in zip(self._files, self._left_at, strict=True))
+    def begin(self, batches: Iterator[T], loader: object, kind: type) -> Iterator[T]:
+        if self._stream and self._stream[0] is batches and (last := self._stream[1]).resume():
+            return last
+        # A loader may be its own iterator, and `iter` of that could rewind it, or lead back here.
+        epoch = self._prefetcher.iterate(map(next, repeat(batches)), loader)
+        if isinstance(epoch, _Epoch) and _is_stream(kind, batches is loader):
+            self._stream = batches, epoch
+        return epoch
 
 
-def _files_under(source: object, seen: set[int]) -> Iterator[io.IOBase]:
-    """``csv.reader``, ``map`` and the like show their sources only to the garbage collector."""
-    seen.add(id(source))
-    if isinstance(source, io.IOBase):
-        if not source.closed and source.readable():
-            yield source
-        return
-    for held in gc.get_referents(source):
-        for it in held if type(held) is tuple else (held,):
-            if isinstance(it, Iterator) and id(it) not in seen:
-                yield from _files_under(it, seen)
-
-
-def _position(file: io.IOBase) -> int | None:
-    try:
-        return file.tell()
-    except (OSError, ValueError):  # A text file has none from a `next` until a `seek`.
-        return None
+def _is_stream(kind: type, is_own_iterator: bool) -> bool:
+    """Whether ``__iter__`` does nothing but return an iterator that exists, as ``return self`` does."""
+    if (code := getattr(getattr(kind, "__iter__", None), "__code__", None)) is None:
+        return is_own_iterator
+    return all(it.opname.startswith(("RESUME", "LOAD_", "RETURN_VALUE")) for it in dis.get_instructions(code))
 
 
 class _Prefetcher(Generic[T]):
@@ -253,7 +232,7 @@ class _Prefetcher(Generic[T]):
 class _Epoch(Generic[T]):
     """One pass over a loader. An exception would end a generator, and lose the batches that it has taken."""
 
-    is_closed = False
+    _is_closed = _has_dropped_batches = False
 
     def __init__(self, prefetcher: _Prefetcher[T], batches: Iterator[T], loader: object) -> None:
         self._prefetcher, self._batches = prefetcher, batches
@@ -285,11 +264,27 @@ class _Epoch(Generic[T]):
             self._ending.end_of_dataloader, self._ending = True, None
         return next(self._in_use)
 
+    def resume(self) -> bool:
+        """For another loop over a stream, which may have been rewound. Says whether this can serve it."""
+        if self._is_ahead():
+            raise RuntimeError(
+                "an earlier loop over this iterator stopped after prefetch had taken more batches from it, "
+                "and prefetch cannot know whether they still come next. To go on where a loop stopped, make "
+                "`batches = iter(prefetch(...))` once, and loop over that. To start again, rewind the "
+                "iterator and call prefetch() again."
+            )
+        self._raised.clear()
+        return not self._is_closed
+
+    def _is_ahead(self) -> bool:
+        has_error = any(not isinstance(it, StopIteration) for it in self._raised)
+        return bool(self._ahead) or has_error or self._has_dropped_batches
+
     def close(self) -> None:
         """Ends the pass early, as for a generator."""
+        self._is_closed, self._has_dropped_batches = True, self._is_ahead()
         self._in_use, self._batches, self._raised, self._ending = iter(()), iter(()), [], None
         self._ahead.clear()
-        self.is_closed = True
 
     def _take(self) -> None:
         outer = self._loader_at_its_end()

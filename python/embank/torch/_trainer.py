@@ -153,7 +153,7 @@ class Trainer:
             bank.pushed, weight = None, bank.weight()
             gradient = None if weight is None else weight.grad
             if type(gradient) is Rows and gradient.source.stage in (Stage.PUSHED, Stage.USED_UP):
-                weight.grad = None
+                weight.grad, bank.is_cleared_by_loop = None, False
 
 
 def note_gradient(bank: Bank) -> Any:

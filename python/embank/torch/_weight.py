@@ -176,7 +176,8 @@ class Weight(Hollow):
             given, value = value, as_rows(self, value)
             if value is not given and not given.is_inference():
                 value.source.origin = ref(given if given._base is None else given._base), given._version
-        if value is None and own.signal is not None and own.weight() is self:
+        if value is None and own.weight() is self:
+            own.is_cleared_by_loop = True
             own.drop_signal()
         _store_gradient(self, value)
 
@@ -216,8 +217,8 @@ def _follow_zero_grad() -> None:
     def clear_and_tell(self: nn.Module, set_to_none: bool = True) -> None:
         zero_grad(self, set_to_none)
         for it in self.parameters():
-            if isinstance(it, Weight) and (trainer := it.source.bank.trainer):
-                trainer.clearing.told.add(id(it))
+            if isinstance(it, Weight):
+                it.source.bank.is_cleared_by_loop = True
 
     nn.Module.zero_grad = clear_and_tell  # type: ignore[method-assign]
 

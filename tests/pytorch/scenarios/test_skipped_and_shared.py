@@ -9,33 +9,41 @@ import embank.torch
 from scenarios.outcomes import each_of, raises, refused
 from scenarios.run import LR
 
+SKIPS = dict.fromkeys(["none", "zeros", "forward first", "empty step"], refused)
 
-def skip_some(run, how, **options):
+
+def skip_some(run, how, clears="dense", **options):
     run.start(lambda all: torch.optim.SGD(run.without_tables(all), LR), **options)
     scaler = torch.amp.GradScaler("cpu", enabled=how == "overflow")
     for step in range(6):
         loss = run.loss() if how == "forward first" else None
-        run.dense.zero_grad(set_to_none=how != "zeros")
+        getattr(run, clears).zero_grad(set_to_none=how != "zeros")
         loss = run.loss() if loss is None else loss
         scaler.scale(loss * (1e38 if how == "overflow" and step == 2 else 1)).backward()
         if how == "empty step" and step == 2:
-            run.dense.zero_grad()
+            getattr(run, clears).zero_grad()
         elif how != "overflow" and step in (0, 2, 3):
             continue
+        run.all_is_well()
         for optimizer in run.optimizers:
             scaler.step(optimizer)
         scaler.update()
 
 
 @each_of("order", ["one optimizer", "dense first", "rows first"])
-@each_of("how", ["none", "zeros", "forward first", "overflow"])
-def test_rows_outside_the_dense_optimizer_skip_its_batches(run, how, order):
+@each_of("how", [*SKIPS, "overflow"], SKIPS)
+def test_clearing_only_the_dense_optimizer_skips_an_overflow_and_no_other_batch(run, how, order):
     skip_some(run, how, order=order)
 
 
+@each_of("how", SKIPS)
+def test_clearing_the_model_skips_a_batch(run, how):
+    skip_some(run, how, "model")
+
+
 @pytest.mark.several_ranks
-@each_of("how", ["zeros", "overflow", "empty step"])
-def test_they_do_so_under_ddp(run, how):
+@each_of("how", [*SKIPS, "overflow"], SKIPS)
+def test_all_ranks_skip_or_refuse_alike(run, how):
     skip_some(run, how, wrap=nn.parallel.DistributedDataParallel)
 
 
@@ -101,14 +109,14 @@ def test_the_step_after_one_that_raised_is_unscaled_once(run):
         scaler.update()
 
 
-@pytest.mark.parametrize(("clears_all", "expected"), [(False, -101), (True, -100)])
+@pytest.mark.parametrize(("clears_all", "expected"), [(False, -111), (True, -100)])
 def test_rows_that_step_less_often_lose_only_what_was_cleared(make_table, clears_all, expected):
     rows = embank.torch.Embedding(make_table(dim=1, optimizer=embank.Sgd(1.0), init=embank.Zeros()))
     model = nn.ModuleList([rows, top := nn.Linear(1, 1)])
     dense, optimizer = torch.optim.SGD(top.parameters(), LR), embank.torch.Optimizer(model)
     for size in 1, 10, 100:
         (size * rows(torch.tensor([0])) + top.bias).sum().backward()
-        if size != 10:
+        if size != 10 or not clears_all:
             dense.step()
         (model if size == 10 and clears_all else dense).zero_grad(set_to_none=False)
     optimizer.step()
@@ -120,6 +128,7 @@ def test_dense_weights_that_are_stepped_by_hand(run, every):
     model = run.start(order=None).model
     tables = [model.users.weight, model.items.weight]
     rows = embank.torch.Optimizer(model) if run.is_converted else torch.optim.SGD(tables, LR)
+    rows.zero_grad()
     for step in range(1, 5):
         run.loss().backward()
         for weight in model.top.parameters():
@@ -127,8 +136,7 @@ def test_dense_weights_that_are_stepped_by_hand(run, every):
             weight.grad = None
         if step % every == 0:
             rows.step()
-            if not run.is_converted:
-                rows.zero_grad()
+            rows.zero_grad()
 
 
 @each_of("rows_are", ["cleared", "left"], {"left": refused})
