@@ -113,11 +113,14 @@ def test_a_prune_spares_the_checkpoint_that_is_being_restored(s3: FaultyS3, clie
     assert not [it for it in s3.objects if "restoring" in it]
 
 
-def test_also_right_after_another_restore_of_it_has_ended(s3: FaultyS3, client: embank.Client) -> None:
+@pytest.mark.parametrize("tables", [None, ["ads"]])
+def test_also_right_after_another_restore_of_it_has_ended(
+    s3: FaultyS3, client: embank.Client, tables: list[str] | None
+) -> None:
     client.checkpoint(URL)
     client.checkpoint(URL, full=True)
-    with restoring(s3, client, checkpoint=1, tables=["ads"], overwrite=True):
-        client.restore(URL, checkpoint=1, tables=["ads"], overwrite=True)
+    with restoring(s3, client, checkpoint=1, tables=tables, overwrite=True):
+        client.restore(URL, checkpoint=1, tables=tables, overwrite=True)
         assert embank.prune_checkpoints(URL, keep=1) == []
     assert embank.prune_checkpoints(URL, keep=1) == [1]
 

@@ -219,6 +219,21 @@ def test_ctrl_c_leaves_no_part_of_a_checkpoint(tmp_path: Path) -> None:
         assert not [path for path in url.rglob("*") if path.is_file()]
 
 
+@pytest.mark.parametrize("flags", ["--memory 180MB", "--memory 320MB --min-in-memory 1"])
+def test_a_restore_over_the_live_table_fits_on_servers_of_the_guides_size(tmp_path: Path, flags: str) -> None:
+    """The rows take 130 MB. They may fill 80% of the memory, or half of that if none may go to disk."""
+    with Cluster(tmp_path, servers=2, shards=SHARDS, server_flags=flags.split()) as cluster:
+        fill(cluster.address)
+        with embank.connect(cluster.address, cache=NO_CACHE) as client:
+            saved = client.table("counts").read(IDS)[0]
+            client.checkpoint(tmp_path / "saved")
+            client.table("counts").update(IDS[TRAINED], np.ones((len(TRAINED), DIM), np.float32))
+            client.flush()
+            client.restore(tmp_path / "saved", overwrite=True)
+            rows, versions = client.table("counts").read(IDS)
+            assert np.array_equal(rows, saved) and versions.sum() == ROWS
+
+
 def test_an_import_that_does_not_fit_leaves_the_live_table(tmp_path: Path) -> None:
     url = tmp_path / "saved"
     with Cluster(
@@ -229,6 +244,7 @@ def test_an_import_that_does_not_fit_leaves_the_live_table(tmp_path: Path) -> No
             client.checkpoint(url)
             with pytest.raises(embank.Full, match="drop the tables that it replaces"):
                 client.restore(url, overwrite=True)
+            assert client.table("counts").read(IDS)[1].sum() == ROWS
             client.drop_table("counts")
             client.restore(url)
             client.export("counts", tmp_path / "served")

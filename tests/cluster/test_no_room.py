@@ -4,6 +4,7 @@ import contextlib
 import os
 import shutil
 import signal
+import time
 from pathlib import Path
 from typing import Any
 
@@ -187,10 +188,11 @@ def test_a_degraded_shards_log_gives_way_to_writes(tmp_path: Path, reason: str) 
         with (disk / "clutter").open("wb") as clutter:
             os.posix_fallocate(clutter.fileno(), 0, shutil.disk_usage(disk).free - (40 << 20))
         wait_until(lambda: "the disk is full" in primary.log.read_text(), "the disk is full")
-        if reason != "a write":
-            # While nobody writes, the log is kept for 5 s, unless nobody can need it.
-            assert within(
-                10 if reason == "time" else 4, lambda: "there is room again" in primary.log.read_text()
-            )
-        add(30)
+        if reason == "a write":
+            table.update(ids, -ones(len(ids), 256))
+        elif reason == "time":
+            # While nobody writes, the log is worth more than its room for so long. The test above needs that.
+            time.sleep(5)
+        assert within(2, lambda: "there is room again" in primary.log.read_text())
+        add(30 - (reason == "a write"))
         assert set(table.read(ids[::100])[0].flat) == {51}

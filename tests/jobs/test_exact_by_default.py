@@ -33,9 +33,10 @@ def test_a_bound_that_implies_no_slack_gives_exact_sums(cluster, name, bounds):
 
 @pytest.mark.parametrize("synchronous", [True, False])
 @pytest.mark.parametrize("regroups", [False, True])
-def test_one_host_with_a_term_sees_each_of_its_steps(connect, name, synchronous, regroups):
+@pytest.mark.parametrize(("bounds", "unused"), [({"adaptive": False}, 0), ({"slack": 10}, 0.5)])
+def test_one_host_with_a_term_sees_each_of_its_steps(connect, name, synchronous, regroups, bounds, unused):
     client, random = connect(), np.random.default_rng(0)
-    table = client.table(name, 16, staleness=embank.Staleness(slack=10))
+    table = client.table(name, 16, staleness=embank.Staleness(**bounds))
     weights, sums = table.read(IDS)[0], np.zeros((len(IDS), 1), np.float32)
     with client.job(name, [table], hosts=1 + regroups, term=1, synchronous=synchronous) as job:
         if regroups:
@@ -43,7 +44,7 @@ def test_one_host_with_a_term_sees_each_of_its_steps(connect, name, synchronous,
         for gradients in random.standard_normal((40, len(IDS), 16), np.float32):
             np.testing.assert_allclose(table.lookup(IDS), weights, atol=1e-5)
             table.prefetch(IDS)
-            gradients[is_unused := random.random(len(IDS)) < 0.5] = 0
+            gradients[is_unused := random.random(len(IDS)) < unused] = 0
             job.step([(table, IDS[~is_unused], gradients[~is_unused])])
             sums += (gradients * gradients).mean(axis=1, keepdims=True)
             weights -= table.optimizer.lr * gradients / np.sqrt(sums + 1e-20)

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 pub struct Twin {
     id: TableId,
     of: TableId,
+    /// Empty if it is that of the twin before, as it is for all but the first of one restore.
     rest_of_name: String,
     revision: u64,
     is_imported: bool,
@@ -32,6 +33,7 @@ impl Twin {
         }
         let live = catalog.tables.iter().filter(|table| !table.is_hidden());
         let live = BTreeMap::from_iter(live.map(|table| (table.name.as_str(), table)));
+        let mut last_rest = String::new();
         let twin = |table: &TableInfo| {
             let TableInfo {
                 id,
@@ -56,10 +58,11 @@ impl Twin {
             };
             let (stem, rest) = name.split_at(name.find(' ').filter(|_| loading)?);
             let of = live.get(stem)?;
+            let is_repeated = std::mem::replace(&mut last_rest, rest.to_owned()) == rest;
             Some(Twin {
                 id,
                 of: of.id,
-                rest_of_name: rest.to_owned(),
+                rest_of_name: if is_repeated { String::new() } else { rest.to_owned() },
                 revision,
                 is_imported,
                 starts_with_short_leases,
@@ -77,11 +80,15 @@ impl Twin {
 
     /// Undoes [`Self::take_from`]. Returns `None` if the two do not belong together.
     pub fn put_back(twins: Vec<Twin>, catalog: &mut Catalog) -> Option<()> {
+        let mut rest_of_name = String::new();
         let table = |twin: Twin| {
+            if !twin.rest_of_name.is_empty() {
+                rest_of_name = twin.rest_of_name;
+            }
             let of = catalog.table(twin.of).filter(|_| catalog.table(twin.id).is_none())?;
             Some(TableInfo {
                 id: twin.id,
-                name: of.name.clone() + &twin.rest_of_name,
+                name: of.name.clone() + &rest_of_name,
                 spec: twin.spec.unwrap_or(of.spec),
                 staleness: twin.staleness.unwrap_or(of.staleness),
                 revision: twin.revision,

@@ -706,7 +706,7 @@ fn all_tables_that_a_cluster_takes_have_room_for_their_hidden_copies() {
 }
 
 #[test]
-fn a_full_catalog_can_be_restored_over_tables_with_other_settings_half_at_a_time() {
+fn a_full_catalog_can_be_restored_over_tables_with_other_settings() {
     let mut cluster = Cluster::new(1, 2, 1);
     let init = Init::Normal { mean: 0.1, std: 0.1, seed: !1 };
     let spec = TableSpec::new(1, Optimizer::sgd(1.0), init);
@@ -748,19 +748,18 @@ fn a_full_catalog_can_be_restored_over_tables_with_other_settings_half_at_a_time
         next
     };
     let all = cluster.map().catalog.clone();
-    let refusal = cluster.change(Change::ReplaceCatalog(with_twins(all.clone(), &all.tables))).unwrap_err();
-    assert!(refusal.contains("a few at a time") && cluster.map().catalog == all);
-    for half in all.tables.chunks(all.tables.len().div_ceil(2)) {
-        let mut next = with_twins(cluster.map().catalog.clone(), half);
-        assert_eq!(cluster.change(Change::ReplaceCatalog(next.clone())), Ok(true));
-        next.tables.drain(..half.len());
-        for (twin, old) in next.tables.iter_mut().filter(|table| table.loading).zip(half) {
-            (twin.name, twin.cursor_id) = (old.name.clone(), Some(old.id));
-            (twin.loading, twin.heartbeats) = (false, 0);
-        }
-        next.revision += 1;
-        assert_eq!(cluster.change(Change::ReplaceCatalog(next)), Ok(true));
+    let mut next = with_twins(all.clone(), &all.tables);
+    assert_eq!(cluster.change(Change::ReplaceCatalog(next.clone())), Ok(true));
+    let mut stored = next.clone();
+    Twin::put_back(Twin::take_from(&mut stored), &mut stored).unwrap();
+    assert!(stored == next);
+    next.tables.drain(..all.tables.len());
+    for (twin, old) in next.tables.iter_mut().zip(&all.tables) {
+        (twin.name, twin.cursor_id) = (old.name.clone(), Some(old.id));
+        (twin.loading, twin.heartbeats) = (false, 0);
     }
+    next.revision += 1;
+    assert_eq!(cluster.change(Change::ReplaceCatalog(next)), Ok(true));
 }
 
 #[test]

@@ -24,3 +24,9 @@ pub(crate) fn next_twin(shard: &crate::Shard, id: embank_rows::TableId) -> emban
 pub(crate) fn is_hidden(shard: &crate::Shard, id: embank_rows::TableId) -> bool {
     shard.catalog.table(id).is_some_and(|table| table.is_hidden())
 }
+
+/// The table that a restore has put in the place of `id`, or else that itself.
+pub(crate) fn successor(shard: &crate::Shard, id: embank_rows::TableId) -> embank_rows::TableId {
+    let twin = shard.catalog.tables.iter().find(|it| (it.id_in_cursors()..it.id).contains(&id));
+    twin.filter(|_| shard.catalog.table(id).is_none()).map_or(id, |twin| twin.id)
+}

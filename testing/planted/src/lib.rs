@@ -228,6 +228,8 @@ bugs! {
     TrustsStoredMap = "trusts-stored-map",
     /// The pages that are read for cold rows are not checked.
     TrustsWhatIsRead = "trusts-what-is-read",
+    /// A restored table answers to the id of the one that it replaced, under which versions then fall.
+    TwinServesOldId = "twin-serves-old-id",
     /// A cold row that cannot be read counts as never written.
     UnreadableRowPassesForNew = "unreadable-row-passes-for-new",
     /// A cache serves an older version of a row than it has served before.

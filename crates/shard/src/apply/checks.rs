@@ -112,6 +112,7 @@ impl Shard {
     /// A table that is in use.
     #[inline]
     pub(crate) fn table(&self, id: TableId) -> Result<&ShardTable, Refusal> {
+        planted!(Bug::TwinServesOldId, let id = crate::planted_bugs::successor(self, id));
         match self.tables.get(&id) {
             Some(table) if !table.is_loading && !id.is_candidates() => Ok(table),
             _ => self.listed(id, false).map(|_| &self.tables[&id]),

@@ -1,4 +1,4 @@
-//! Roll-backs under random faults, and four ways to get one wrong.
+//! Roll-backs under random faults, and five ways to get one wrong.
 
 use embank_planted::Bug;
 use embank_sim::Mode;
@@ -15,6 +15,7 @@ fn a_roll_back_gives_the_saved_rows_and_a_reader_follows_it() {
 fn each_flaw_of_a_roll_back_is_caught() {
     for (bug, reason) in [
         (Bug::LoadedRowLooksUnchanged, "a reader differs"),
+        (Bug::TwinServesOldId, "version fell:"),
         (Bug::RestoreSkipsRows, "differs from the save"),
         (Bug::LateLoadReachesNextTwin, "differs from the save"),
         (Bug::ReadsHalfLoadedTwin, "half a roll-back:"),
