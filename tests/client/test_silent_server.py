@@ -76,6 +76,14 @@ CUT_AMID_REPLIES = """
     time.sleep(7.5)
 """
 
+# Too short for the connection to be given up. Left alone, TCP tries again after 3 s, and next after 6 s.
+SHORT_CUT = """
+    rule = f"tcp {sys.argv[2]} {port} tcp flags & psh == psh drop"
+    nft(f"table ip cut {{ chain in {{ type filter hook input priority 0; {rule}; }}; }}")
+    reading = ThreadPoolExecutor().submit(table.read, ids[:1])
+    time.sleep(3.5)
+"""
+
 # An earlier request's reply comes after the last was lost. That one is too large to be repeated within 12 s.
 REPLY_AFTER_A_LOSS = """
     server.pause()
@@ -167,3 +175,9 @@ def test_a_worker_that_only_listens_finds_that_the_servers_end_is_gone(tmp_path)
 
 def test_a_cut_between_two_replies_is_not_left_to_the_servers_backed_off_timer(tmp_path):
     assert float(run_alone(CUT_AMID_REPLIES + HEALING, tmp_path, shards=8)) < 2.5
+
+
+@pytest.mark.skipif(not Path("/proc/sys/net/ipv4/tcp_rto_max_ms").exists(), reason="needs Linux 6.15")
+@pytest.mark.parametrize("port", ["dport", "sport"], ids=["request", "reply"])
+def test_a_connection_that_outlives_a_cut_answers_within_a_second_of_its_end(tmp_path, port):
+    assert float(run_alone(SHORT_CUT + HEALING, tmp_path, port)) < 1.8

@@ -164,7 +164,24 @@ fn set_socket_options(
     socket.set_tcp_keepalive(&probes.with_interval(probe_after.min(HANDSHAKE_TIMEOUT)))?;
     #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(give_up_after)?;
+    #[cfg(target_os = "linux")]
+    retransmit_every_second(socket);
     Ok(())
+}
+
+/// TCP doubles the pause between its retries, so a connection would stay silent after a cut for as long as the cut lasted.
+///
+/// Linux has this limit from 6.15 on. An older kernel refuses it, and then only a new connection ends that silence.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "no safe crate offers TCP_RTO_MAX_MS")]
+fn retransmit_every_second(socket: &Socket) {
+    const TCP_RTO_MAX_MS: libc::c_int = 44;
+    let (fd, milliseconds) = (std::os::fd::AsRawFd::as_raw_fd(socket), 1_000 as libc::c_int);
+    let bytes = size_of_val(&milliseconds) as libc::socklen_t;
+    // SAFETY: the kernel reads `bytes` from `milliseconds`, which outlives the call.
+    unsafe {
+        libc::setsockopt(fd, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, (&raw const milliseconds).cast(), bytes)
+    };
 }
 
 fn plain(stream: TcpStream) -> (Sender, Receiver) {
