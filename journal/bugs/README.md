@@ -162,6 +162,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A rank got rank 0's order of a dictionary](torch/rank-gets-the-firsts-order.md)
 - [Ranks resumed with another sub-mesh's weights](torch/ranks-get-anothers-shards.md)
 - [A step failed when a save's store did](torch/step-fails-with-the-saves-store.md)
+- [A paused job woke and replaced its successor's saves](torch/woken-job-replaces-its-successors-saves.md)
 - [A deletion made a resume skip two batches](torch/deletion-counts-as-steps.md)
 - [Under torchft `steps_ahead` was short for each lost host](torch/steps-ahead-misses-lost-hosts.md)
 - [`steps_ahead` missed a scaler's overflows](torch/steps-ahead-misses-overflows.md)

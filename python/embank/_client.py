@@ -112,6 +112,7 @@ class Client:
         self._connecting = threading.Lock()
         self._closed = False
         self._jobs: dict[str, Job] = {}  # By the names of their tables.
+        self._shared_jobs: list[str] = []  # The names of its latest jobs that have had other trainers.
         self._named: dict[str, dict[str, Any]] = {}  # For each table, the settings that callers have given.
         self._harms = Harms()
         self._background = Background()
@@ -337,6 +338,8 @@ class Client:
             job._declare(first_step)
             job._connection.open_steps += [job._step]
             self._jobs |= by_table
+            if hosts * trainers > 1 or term is not None:
+                self._shared_jobs = [*self._shared_jobs[-999:], name]
             job._native.is_confirmed = True  # No signal handler runs between this and the return.
         except BaseException as error:
             job._withdraw(error)

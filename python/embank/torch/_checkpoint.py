@@ -16,6 +16,7 @@ from torch.utils._pytree import tree_leaves
 
 from embank import Client, Moment, Save, Table, _native
 from embank.torch import _per_rank, _save_lock, _sharded
+from embank.torch._attempts import Saver
 from embank.torch._bank import Bank
 from embank.torch._cut import Cut, tables_of
 from embank.torch._job import families_on_one_host, is_in_step_with_others, refuse_first_rank_alone
@@ -127,7 +128,9 @@ def save(
         cut = Cut(banks, ranks, drain=drain if tables else None, holds=tables and not wait)
         if tables and drain:
             cut.start_job_afresh(banks, ranks)
-        writer = SaveWriter(url, client, cut, has_rows=tables, tables_url=tables_url, keep=keep)
+        writer = SaveWriter(
+            Saver.of(banks, url), client, cut, has_rows=tables, tables_url=tables_url, keep=keep
+        )
         if wait:
             if tables and ranks.size == 1 and is_in_step_with_others(tables_of(banks)):
                 stack.enter_context(_save_lock.leaving_together(url, client._options["timeout"]))

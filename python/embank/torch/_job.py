@@ -23,6 +23,8 @@ from embank.torch._ranks import Company, Ranks, RollCall, SomeRanks
 if TYPE_CHECKING:
     from embank.torch._bank import Bank
 
+OPTIMIZERS_PREFIX = "torch-"
+
 # A job that the user has declared with `Client.job` is theirs to close. The others are here, each with the
 # identities of its tables.
 _OF_OPTIMIZERS: WeakKeyDictionary[Job, set[object]] = WeakKeyDictionary()
@@ -165,7 +167,7 @@ class Membership:
             found.update(table._open().identity() for table in self.tables)
             try:
                 job = client.job(
-                    f"torch-{name}",
+                    OPTIMIZERS_PREFIX + name,
                     self.tables,
                     host=hosts.index(own.cache),
                     hosts=len(hosts),

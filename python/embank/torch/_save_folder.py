@@ -42,6 +42,7 @@ from embank._saves import (
     own_tables,
     read_manifest,
 )
+from embank.torch._attempts import Saver
 from embank.torch._runs import run_of_note
 
 _OLD_FILE_WITHOUT_ROWS = "dense-alone.pt"
@@ -53,13 +54,33 @@ class SaveFolder:
     def __init__(self, url: str) -> None:
         self.url, self._files = url, _native.Files(url)
 
-    def begin(self, token: str, has_rows: bool, cluster: int, tables: Collection[str]) -> int:
+    def begin(self, token: str, has_rows: bool, cluster: int, tables: Collection[str], saver: Saver) -> int:
         """Returns the number of a new save."""
         number = max(numbers(self._files.names(), "begun|pt|json"), default=0) + 1
-        note = json.dumps({"token": token, "has_rows": has_rows, "cluster": cluster, "tables": list(tables)})
+        about = {"token": token, "has_rows": has_rows, "cluster": cluster, "tables": list(tables)}
+        note = json.dumps({**about, **saver.note(lambda: self.latest_notes().values())})
         while not self._files.publish(file_name(number, "begun"), note.encode()):
             number += 1
         return number
+
+    def latest_notes(self) -> dict[int, dict[str, Any]]:
+        """The first files of the last save that has finished, and of those that have begun since."""
+        names, notes = self._files.names(), {}
+        for number in sorted(numbers(names, "begun"), reverse=True):
+            notes[number] = self._first_file(number)
+            if not notes[number] and file_name(number, "begun") not in self._files.names():
+                return self.latest_notes()  # A save that the listing lacks has replaced it.
+            if file_name(number, "json") in names and "checkpoint" in self._about(number):
+                break
+        return notes
+
+    def refuse_if_succeeded(self, number: int, saver: Saver) -> None:
+        """Whoever begins a save after this gets a higher ``number``, which this one cannot replace."""
+        try:
+            saver.refuse_if_succeeded(number, self.latest_notes())
+        except embank.Conflict:
+            self.remove(number)
+            raise
 
     def note_rows(self, number: int, checkpoint: int) -> None:
         """Records that the save of this ``number`` has made a checkpoint under ``tables/``."""

@@ -17,6 +17,7 @@ import torch
 import embank
 from embank import Checkpoint, Client, Save, _saves
 from embank.torch import _gaps, _progress, _save_lock
+from embank.torch._attempts import Saver
 from embank.torch._cut import Cut
 from embank.torch._ownership import Notes
 from embank.torch._runs import run_at
@@ -30,8 +31,9 @@ os.register_at_fork(after_in_child=_IN_BACKGROUND.clear)
 
 class SaveWriter:
     def __init__(
-        self, url: str, client: Client, cut: Cut, *, has_rows: bool, tables_url: str | None, keep: int
+        self, saver: Saver, client: Client, cut: Cut, *, has_rows: bool, tables_url: str | None, keep: int
     ) -> None:
+        self._saver, url = saver, saver.url
         self._url, self._client, self._cut, self._keep = url, client, cut, keep
         self._has_rows, self._tables_url = has_rows, tables_url
         self._rows_url = tables_url or _saves.own_tables(url)
@@ -48,8 +50,9 @@ class SaveWriter:
                 self._folder.clear_unfinished()
                 stack.push(self._clear_after_failure)
             self._number = self._folder.begin(
-                self._token, self._has_rows, self._cut.cluster, self._cut.moments
+                self._token, self._has_rows, self._cut.cluster, self._cut.moments, self._saver
             )
+            self._folder.refuse_if_succeeded(self._number, self._saver)
             self._has_number.set()
             if self._has_rows:
                 self._checkpoint = write_rows(self._cut, self._client, self._rows_url, not self._tables_url)
@@ -73,6 +76,8 @@ class SaveWriter:
             "checkpoint": reference["checkpoint"],
             "run": None if notes.moments.keys() <= set(notes.trained) else notes.run,  # Whose notes it needs.
         }
+        if self._has_rows:  # After a pause they may be a successor's.
+            self._folder.refuse_if_succeeded(self._number, self._saver)
         try:
             if self._checkpoint and not self._tables_url:  # The earlier rows are about to go.
                 self._cut.transfers.verify_added(self._rows_url, self._checkpoint.id)

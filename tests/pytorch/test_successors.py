@@ -1,0 +1,110 @@
+"""A job that was given up for dead does not replace its successor's saves."""
+
+from contextlib import ExitStack
+
+import pytest
+from counters import IDS, counters, program
+
+import embank
+from embank.torch import _attempts, _save_writer, resume, save
+
+pytestmark = pytest.mark.filterwarnings("ignore:staleness may have hurt")
+
+
+class Process:
+    """Stands for a program of its own, which knows only its own attempts."""
+
+    def __init__(self, model, folder, train=None):
+        self.model, self.folder, self.attempts, self.train = model, folder, {}, train
+
+    def call(self, function, values, **options):
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(_attempts, "_ATTEMPTS", self.attempts)
+            return function(self.folder, {"model": self.model} | values, **options)
+
+    def save(self, step, **options):
+        return self.call(save, {"step": step}, **options)
+
+    def resume(self, tables="skip ahead"):
+        return self.call(resume, {}, tables=tables)
+
+
+@pytest.fixture
+def start(client, tmp_path):
+    def start():
+        job = stack.enter_context(program(client, "a"))
+        return Process(job.model, tmp_path, lambda: job.train("a"))
+
+    with ExitStack() as stack:
+        yield start
+
+
+def steps(folder):
+    return [it.values["step"] for it in embank.saves(folder)]
+
+
+@pytest.mark.parametrize("tables", [True, False])
+@pytest.mark.parametrize("past", ["saved", "resumed and saved", "resumed", "found no save", "not trained"])
+def test_a_job_that_wakes_after_its_successors_save_cannot_save(start, tmp_path, past, tables):
+    old, new = start(), start()
+    if past in ("resumed", "not trained"):
+        start().save(0)
+    if past != "saved":
+        old.resume()
+    if "saved" in past:
+        old.save(1)
+    if past != "not trained":
+        old.train()
+    new.resume()
+    new.train()
+    new.save(100, tables=tables)
+    with pytest.raises(embank.Conflict, match="taken this job's place"):
+        old.save(2, tables=tables)
+    assert steps(tmp_path)[-1] == 100
+    new.save(101)
+    assert old.resume()["step"] == 101
+    old.save(102)
+
+
+def test_nor_finish_the_save_in_which_it_was_paused(start, tmp_path, monkeypatch):
+    def pause(*arguments):
+        monkeypatch.undo()
+        new.resume()
+        new.train()
+        new.save(100, tables=False)
+        return _save_writer.write_rows(*arguments)
+
+    old, new = start(), start()
+    old.save(1)
+    monkeypatch.setattr(_save_writer, "write_rows", pause)
+    with pytest.raises(embank.Conflict, match="taken this job's place"):
+        old.save(2)
+    assert steps(tmp_path) == [1, 100]
+
+
+def test_a_resume_alone_takes_nobodys_place_and_a_save_since_does_not_take_its(start, tmp_path):
+    old, new = start(), start()
+    old.resume()
+    old.save(1)
+    new.resume("keep going")
+    for step, job in enumerate([old, new, start()]):
+        job.train()
+        job.save(step)
+        assert steps(tmp_path) == [step]
+
+
+def test_the_trainers_of_a_declared_job_each_resume_and_save(client, tmp_path):
+    with ExitStack() as stack:
+        clients = [stack.enter_context(embank.connect(client.address)) for _ in range(2)]
+        hosts = [Process(counters(it, "a"), tmp_path) for it in clients]
+        tables = [it.model["a"].table for it in hosts]
+        for host in hosts:
+            host.resume()
+            host.save(0)
+        for step in 1, 2:
+            for number, table in enumerate(tables):
+                with table.client.job(f"j{step}", [table], host=number, hosts=2, synchronous=False) as job:
+                    job.step([(table, IDS.numpy(), [[1.0]] * len(IDS))])
+            for host in hosts:
+                host.save(step)
+    assert steps(tmp_path) == [2]
