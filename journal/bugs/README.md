@@ -663,6 +663,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [The audit blamed a job that was told of a full disk 5 ms after it](testing/audit-blames-a-loss-told-after-the-spell.md)
 - [`make chaos` refuted promise 5 when a trainer started late](testing/audit-blames-a-step-that-was-not-whole.md)
 - [`make chaos` refuted promise 9, with no wrong row](testing/audit-finds-calls-late.md)
+- [The audit refuted promise 7 for a round that a death had cut short](testing/audit-convicts-a-round-cut-short.md)
 - [The audit found no lost shard after it had lost one](testing/audit-finds-no-lost-shard.md)
 - [The audit missed three planted bugs](testing/audit-missed-planted-bugs.md)
 - [`make fuzz-row_file` stopped at its first input](testing/row-file-fuzzer-never-ran.md)

@@ -94,7 +94,17 @@ def _lookups_belong_to_their_versions(history: History, verdict: Verdict) -> Non
     # Any other push may come between a peek and its round, so only a job that is alone is held to this.
     if first.has_intruder or not first.kind.hosts_meet:
         return
-    lookups = lookups.where(lookups.latest < history.broken_at(first.name))
+    broken = history.broken_at(first.name)
+    lookups = lookups.where(lookups.latest < broken)
+    # Two rounds can be open at once. A host's death may cut them short, as promise 7 says, so the versions
+    # that are read after it need not hold all that their peeks did.
+    steps = np.array([call.data.get("step", -1) for call in history.calls])[lookups.call]
+    was_open = (steps >= max(steps.max(initial=0) - 1, 0)) & (broken < history.ends)
+    _one_step_ahead_at_most(verdict, lookups.where(~was_open), reads)
+    _one_step_ahead_at_most(verdict, lookups.where(was_open), reads.where(reads.latest < broken))
+
+
+def _one_step_ahead_at_most(verdict: Verdict, lookups: Served, reads: Served) -> None:
     top = reads.version.max(initial=0) + 2  # Counts down from the top, to find the least of the later reads.
     ceiling = int(reads.tags.sum(axis=1).max(initial=0)) + 1
     later = Staircase(reads.row, _as_time(top - reads.version), ceiling - reads.tags.sum(axis=1), reads.call)

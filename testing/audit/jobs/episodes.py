@@ -25,7 +25,7 @@ SCENARIOS = [
     *("isolate_host:joint", "kill_trainer:joint", "kill_agent:joint"),
     *("kill_amid_failover:fading", "pause_host:fading", "kill_agent:fading_free", "isolate_host:fading_free"),
     *("pause_trainer:admitting", "isolate_host:rough", "kill_trainer:rough"),
-    *("linger:free", "kill_beside_lingerer:leased"),
+    *("linger:free", "kill_beside_lingerer:leased", "kill_after_a_peek:leased"),
 ]
 
 _PATIENCE_S = 30.0
@@ -79,6 +79,17 @@ class JobEpisode:
                     time.sleep(self._draw.uniform(0, 2))
                 with faults.kill(server):
                     time.sleep(self._draw.uniform(0, 3))
+            cluster.operator.await_redundancy(cluster.supervise)
+
+    def kill_after_a_peek(self) -> None:
+        """A cut-off primary answers peeks at a round that it cannot commit. Its heir never gets one part."""
+        cluster, host = self._cluster, self._any_host
+        server = self._draw.choice(cluster.servers)
+        with cluster.recorder.call("episode", name=f"kill_after_a_peek:{self._attempt.job}"):
+            with self._faults.partition([server], [node for node in cluster.nodes if node is not server]):
+                time.sleep(0.3)
+                with self._killed(host, self._team.on_host(host), cache=True):
+                    time.sleep(SLACK_S)
             cluster.operator.await_redundancy(cluster.supervise)
 
     def kill_beside_pause(self) -> None:

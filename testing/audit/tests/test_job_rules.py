@@ -188,6 +188,25 @@ def leased_a_peek_runs_two_steps_ahead(story: Story, wrong: bool) -> str:
     return "7"
 
 
+def leased_a_death_cuts_short_a_round_that_was_long_over(story: Story, wrong: bool) -> str:
+    story.update(2)
+    story.serve(story.cat, "lookup", 2, version=0)
+    story.step += 1 + wrong
+    story.serve(story.cat, "lookup", 2, version=0)
+    story.add("operator", "abandon", name="leased-0")
+    story.serve(story.onlooker, "read", 1, version=1)
+    return "7"
+
+
+def leased_a_round_is_cut_short_before_any_death(story: Story, wrong: bool) -> str:
+    story.update(2)
+    story.serve(story.cat, "lookup", 2, version=0)
+    story.add("operator", "abandon", name=f"leased-{int(wrong)}")
+    story.serve(story.onlooker, "read", 1, version=1)
+    story.add("operator", "abandon", name="leased-0")
+    return "7"
+
+
 def free_a_host_waits_for_another(story: Story, wrong: bool) -> str:
     story.add("operator", "episode", worker="free-0.host0").latest += 5
     story.serve(story.cat if wrong else story.bob, "lookup", 0, version=0, seconds=4)
