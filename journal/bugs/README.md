@@ -162,6 +162,9 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A rank got rank 0's order of a dictionary](torch/rank-gets-the-firsts-order.md)
 - [Ranks resumed with another sub-mesh's weights](torch/ranks-get-anothers-shards.md)
 - [A step failed when a save's store did](torch/step-fails-with-the-saves-store.md)
+- [`"skip ahead"` skipped 66 more batches beside another program's idle agent](torch/skip-ahead-beside-an-idle-agent.md)
+- [`steps_ahead` was too low after a crash during an outage of the store](torch/skip-ahead-misses-steps-of-an-outage.md)
+- [A save without a drain refused a state dict among its values](torch/undrained-save-refuses-a-state-dict.md)
 - [A paused job woke and replaced its successor's saves](torch/woken-job-replaces-its-successors-saves.md)
 - [A deletion made a resume skip two batches](torch/deletion-counts-as-steps.md)
 - [Under torchft `steps_ahead` was short for each lost host](torch/steps-ahead-misses-lost-hosts.md)

@@ -12,3 +12,14 @@
 | Proof by writes, noted beside the save | Chosen. `resume` and a job's return to its own best state need no new argument |
 
 **What it costs.** A plain state dict does not say who wrote it, so a restart from an older one looks like an evaluator. It has to load inside `replace_current_rows()`. About 70 of our own tests needed that block.
+
+**Why that restart cannot be made easy again.** Take a job that saves `best.pt` at step 3, trains to step 10 and ends. A restart and an experiment that starts from the same file then make the same calls on the same cluster. The first wants seven steps discarded, and the second must not destroy them. Only the caller knows which it is. These were weighed, and none was built:
+
+| Option | Why not |
+|---|---|
+| Allow the load if the table's last trainer has gone | So has a daily job between its runs, or one that has finished |
+| Put off the write until the loader's first step | It spares an evaluator, but not a warm start |
+| Mark the copied tensor with its table and moment | The stranger has the same file. Files of 0.3 have no mark |
+| Also ask for the optimizer's state dict | A warm start may load that too, and it comes after the model's |
+
+`resume` needs no such word, since its `tables="roll back"` already is one.

@@ -1,6 +1,7 @@
 """Saves that leave the rows on the cluster, and resuming from those by skipping ahead."""
 
 import contextlib
+import functools
 import itertools
 
 import pytest
@@ -164,3 +165,21 @@ def test_no_batch_is_trained_twice_however_soon_each_attempt_ends(table, tmp_pat
             firsts.append(attempt(client))
     assert all(20 <= later - first <= 26 for first, later in itertools.pairwise(firsts)), firsts
     assert sum(it.read(range(200))[0] for it in tables).max() == 1
+
+
+def save_a_state_dict_too(folder, table, _rank):
+    model = nn.Sequential(nn.Embedding(8, 4), nn.Linear(4, 1))
+    embank.torch.convert(model, table.client, optimizer=embank.Adagrad(0.1), prefix=table.name)
+    state = {"model": model, "optimizer": embank.torch.Optimizer(model)}
+    for options in {"tables": False}, {"drain": False}, {}:
+        train(state, 2)
+        embank.torch.save(folder, state | {"weights": model.state_dict()}, **options)
+        train(state, 2)
+        embank.torch.save(folder, state | {"weights": model.state_dict()}, wait=False, **options).result()
+    saved = embank.torch.resume(folder, state, tables="keep going")
+    assert torch.equal(saved["weights"]["0.weight"], model[0].weight)
+
+
+def test_a_state_dict_among_the_values_needs_no_drain_on_several_hosts(make_table, tmp_path):
+    table = make_table(cache=embank.CacheConfig(shared=False))
+    on_ranks(2, functools.partial(save_a_state_dict_too, tmp_path / "run"), table, tmp_path)

@@ -77,7 +77,7 @@ def test_a_deletion_is_no_step(client, tmp_path):
     assert ahead(client, tmp_path, "a", tables="skip ahead") == 0
 
 
-def test_a_store_that_fails_costs_no_step_and_is_told_later(client, tmp_path, monkeypatch, caplog):
+def test_a_store_that_fails_costs_no_step_and_is_told_later(client, tmp_path, monkeypatch):
     def fail(*_):
         raise embank.FileError("out of reach", path="")
 
@@ -87,7 +87,25 @@ def test_a_store_that_fails_costs_no_step_and_is_told_later(client, tmp_path, mo
         patch.setattr(_save_folder.SaveFolder, "write_gaps", fail)
         drop_batches(job, 3)
     job.train("a")
-    assert "out of reach" in caplog.text and ahead(client, tmp_path, "a") == 4
+    assert ahead(client, tmp_path, "a") == 4
+
+
+@pytest.mark.parametrize("table", ["a", "unfrozen"])
+def test_no_step_is_missed_if_the_job_dies_while_its_store_fails(client, tmp_path, table):
+    with program(client, "a", "unfrozen", frozen=["unfrozen"]) as job:
+        job.train("a")
+        for name in "best", "store/last":
+            save(tmp_path / name, job.state)
+        (tmp_path / "store").rename(tmp_path / "away")
+        (tmp_path / "store").touch()
+        job.model.requires_grad_(True)
+        for _ in range(3):
+            drop_batches(job, 5)
+            job.train(table, steps=5)
+    (tmp_path / "store").unlink()
+    (tmp_path / "away").rename(tmp_path / "store")
+    for name in "best", "store/last":
+        assert 30 <= ahead(client, tmp_path / name, "a", "unfrozen") <= 32
 
 
 def fail_two_commits(_process, address, lighthouse, folder):
@@ -180,3 +198,21 @@ def resume_beside_the_first_stage(folder, table, _rank):
 
 def test_the_steps_in_the_programs_own_agent_are_counted_and_not_guessed(client, tmp_path):
     on_ranks(2, partial(resume_beside_the_first_stage, tmp_path / "run"), client.table("a", 4), tmp_path)
+
+
+def resume_beside_another_programs_idle_job(folder, table, _rank):
+    optimizer = Optimizer(model := embank.torch.Embedding(table))
+    save(folder, {"model": model})
+    model(IDS).sum().backward()
+    optimizer.step()
+    optimizer.drain()
+    with embank.connect(table.client.address) as client, pytest.MonkeyPatch.context() as patch:
+        patch.setattr("embank.torch._resume.open_jobs_of", lambda _: [])
+        patch.setattr("embank.torch._resume._AGENT_PATIENCE_S", 15)
+        saved = resume(folder, {"model": embank.torch.Embedding(client.table("a"))}, tables="skip ahead")
+    assert saved.steps_ahead == 1 + _gaps.UNCOUNTED_STEPS
+
+
+def test_an_agent_that_has_delivered_all_its_steps_adds_none(client, tmp_path):
+    work = partial(resume_beside_another_programs_idle_job, tmp_path / "run")
+    on_ranks(2, work, client.table("a", 4), tmp_path)

@@ -50,6 +50,19 @@ impl Operator {
             .map(drop)
     }
 
+    /// Adds `steps` that had no gradients to the counts of the tables with these `names`.
+    pub fn count_steps(&self, names: &[impl AsRef<str>], steps: u32) -> Result<()> {
+        let is_named = |it: &&TableInfo| !it.is_hidden() && names.iter().any(|name| name.as_ref() == it.name);
+        let tables = Vec::from_iter(self.status()?.tables.iter().filter(is_named).map(|it| it.id));
+        self.ask_all_shards(|cluster, shard| ServerCall::CountSteps {
+            cluster,
+            shard,
+            tables: tables.clone(),
+            steps,
+        })
+        .map(drop)
+    }
+
     /// The tables that now have these `names`. While one is being written, it gets a moment that it may never have had.
     pub fn table_states(&self, names: &[impl AsRef<str>]) -> Result<Vec<TableState>> {
         for _ in 1..ATTEMPTS {

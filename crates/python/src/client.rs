@@ -176,6 +176,10 @@ impl Client {
         Ok(states.iter().map(|state| state.stats.origin.checkpoint).collect())
     }
 
+    fn count_steps(&self, py: Python<'_>, names: Vec<String>, steps: u32) -> PyResult<()> {
+        self.operate(py, |operator| operator.count_steps(&names, steps))
+    }
+
     fn announce_generation(&self, py: Python<'_>, table: &Table) -> PyResult<u64> {
         let table = table.0.get()?;
         Ok(self

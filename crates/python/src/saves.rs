@@ -51,8 +51,8 @@ impl Files {
 }
 
 #[pyfunction]
-pub(crate) fn has_agent(family: &str) -> bool {
-    embank_client::agent::is_running(family)
+pub(crate) fn agent_may_hold_steps(family: &str) -> bool {
+    embank_client::agent::may_hold_steps(family)
 }
 
 /// Checks a URL, and makes a folder's path absolute.

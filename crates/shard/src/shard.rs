@@ -252,6 +252,13 @@ impl Shard {
             LogEntry::Tick { elapsed_ms, idle } => self.tick(index, *elapsed_ms, idle),
             LogEntry::Delete(deletion) => self.delete(at, deletion),
             LogEntry::ShortenLeases(table) => self.shorten_leases(*table),
+            LogEntry::CountSteps { tables, steps } => {
+                for id in tables {
+                    let Some(table) = self.tables.get_mut(id) else { continue };
+                    table.push_stats.plain_steps =
+                        table.push_stats.plain_steps.saturating_add((*steps).into());
+                }
+            }
             LogEntry::Fence(fence) => self.fence(fence),
             LogEntry::RetiredFence(_) | LogEntry::RetiredGiveUp(_) | LogEntry::RetiredShutOut(_) => {}
         }

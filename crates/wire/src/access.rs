@@ -63,7 +63,9 @@ impl ServerCall {
     pub fn access(&self) -> Access {
         match self {
             Self::TableStats { .. } | Self::IsHeld { .. } => Access::Reader,
-            Self::Fence { .. } | Self::Draw { .. } | Self::IsTrained { .. } => Access::Worker,
+            Self::Fence { .. } | Self::Draw { .. } | Self::IsTrained { .. } | Self::CountSteps { .. } => {
+                Access::Worker
+            }
             Self::Cut { .. } | Self::KeepCut { .. } => Access::Worker,
             Self::Marks { .. } => Access::Reader,
             Self::Transfer { transfer, .. } => transfer.access(),

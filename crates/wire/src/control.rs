@@ -193,6 +193,9 @@ pub enum ServerCall {
     Fence { cluster: ClusterId, shard: ShardId, fence: Fence },
     /// For the mark of each shard's log at a position, or else at its end: [`ServerAnswer::Marks`].
     Marks { cluster: ClusterId, shards: Vec<(ShardId, Option<LogIndex>)> },
+    /// Adds `steps` that had no gradients to one shard's [`TableStats::steps`] of these tables: [`ServerAnswer::Fenced`].
+    /// A repeat adds them again, since that count only has to be high enough.
+    CountSteps { cluster: ClusterId, shard: ShardId, tables: Vec<TableId>, steps: u32 },
 }
 
 impl ServerCall {

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from embank import Adagrad, Batch, Error, RowwiseAdagrad, Table, _native
 from embank._batch import Values, Versions
 from embank._packed import Packed, Tables
-from embank.torch._errors import WeightError, is_accepting
+from embank.torch._errors import WeightError, needs_held_gradients
 from embank.torch._job import Membership, flush_before_read
 from embank.torch._record import BankRecord
 from embank.torch._snapshot import Snapshot
@@ -152,7 +152,7 @@ class Bank:
         """Raises if a copy that stands for the model might lack some of its steps."""
         job = (table := self.tables[0]).job
         is_in_rounds = job and job.synchronous and job.hosts > 1 and job.term is None
-        if job and is_in_rounds and job._drained_at != job.next_step and not is_accepting():
+        if job and is_in_rounds and job._drained_at != job.next_step and needs_held_gradients():
             found = next(it.staleness for it in self.client.tables() if it.name == table.name)
             is_leased = isinstance(table.optimizer, Adagrad | RowwiseAdagrad) or not found.adaptive
             weight = self.weight()

@@ -6,7 +6,7 @@ import copy
 import operator
 import os
 from collections.abc import Iterable, Mapping
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
 from typing import Any, Literal, overload
 
 import torch
@@ -19,6 +19,7 @@ from embank.torch import _per_rank, _save_lock, _sharded
 from embank.torch._attempts import Saver
 from embank.torch._bank import Bank
 from embank.torch._cut import Cut, tables_of
+from embank.torch._errors import without_held_gradients
 from embank.torch._job import families_on_one_host, is_in_step_with_others, refuse_first_rank_alone
 from embank.torch._moments import moments_of
 from embank.torch._ownership import Notes
@@ -121,7 +122,8 @@ def save(
         return cut.moments
 
     refuse_first_rank_alone(banks_in(models_in(state)), ranks, "save()")
-    with ranks.in_step(), ExitStack() as stack:
+    copying = nullcontext() if tables and drain else without_held_gradients()
+    with ranks.in_step(), copying, ExitStack() as stack:
         banks = without_guests(find_banks(state, ranks)[0], state)
         client = tables_of(banks)[0].client
         ranks.on_first(lambda: await_background_save(url, to_end=tables))

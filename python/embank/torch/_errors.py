@@ -12,6 +12,7 @@ LEAVE_IT_OUT = "To handle only the other weights, take them from embank.torch.de
 
 _ACCEPTING = ContextVar("accepting", default=False)
 _REPLACING = ContextVar("replacing", default=False)
+_IS_UNDRAINED = ContextVar("is_undrained", default=False)
 
 
 class WeightError(embank.Error, RuntimeError):
@@ -66,6 +67,20 @@ def replace_current_rows() -> Iterator[None]:
         yield
     finally:
         _REPLACING.reset(token)
+
+
+@contextmanager
+def without_held_gradients() -> Iterator[None]:
+    """For a save whose caller has turned the drain off, and so does without them in its copies too."""
+    token = _IS_UNDRAINED.set(True)
+    try:
+        yield
+    finally:
+        _IS_UNDRAINED.reset(token)
+
+
+def needs_held_gradients() -> bool:
+    return not (_IS_UNDRAINED.get() or is_accepting())
 
 
 def is_replacing() -> bool:

@@ -1,20 +1,23 @@
 """The steps since a save that had no gradient for its tables, as after an overflow.
 
 Skipping ahead counts steps by the tables' moments, which those have not moved. So the first rank keeps a
-bound on them beside the save, and raises it before it hands over a step that would exceed it.
+bound on them beside the save, and raises it before it hands over a step that would exceed it. Training does
+not depend on the store: while that fails, the shards add those steps to the tables' own counts.
 """
 
 from __future__ import annotations
 
-import logging
 import time
 from collections.abc import Collection, Iterable, Sequence
+from contextlib import suppress
 from typing import Any
 from weakref import WeakKeyDictionary
 
 import numpy as np
 
-from embank import Client, FileError, Table
+from embank import Client, Error, FileError, Table
+from embank.torch._moments import record_by_name
+from embank.torch._runs import current_run, run_at
 from embank.torch._save_folder import SaveFolder
 
 UNCOUNTED_STEPS = 2
@@ -51,26 +54,41 @@ def take_over_gaps(client: Client, names: Collection[str], url: str, token: str)
 
 def note_step(optimizer: object, client: Client, tables: Sequence[Table], stepped: Iterable[Any]) -> None:
     """``stepped`` has the places in ``tables`` of those that have gradients, as arrays."""
-    if watched := _WATCHED.get(client):
+    if watched := list(_WATCHED.get(client, {}).values()):
         places = list(stepped)
-        for gaps in list(watched.values()):
-            gaps.note_step(optimizer, tables, places)
+        counted = [it for it in watched if it.note_step(optimizer, tables, places)]
+        for gaps in sorted(counted, key=lambda it: not it.has_failed):
+            if (excess := gaps.raise_bound(client)) and (told := _tell_shards(client, gaps, excess)):
+                for it in watched:
+                    it.note_told(told, excess)
+
+
+def _tell_shards(client: Client, gaps: _Gaps, steps: int) -> list[str]:
+    """Returns the tables whose moments now count so many more steps. If none, the next step tries again."""
+    run = run_at(client, gaps.url)
+    own = [it for it in gaps.numbers if it in run.trained or record_by_name(client, it).is_own]
+    if own := [it for it in own if it not in run.unnoted] or own:
+        with suppress(Error):  # The step meets that itself.
+            client._connect().count_steps(own, steps)
+            return own
+    return []
 
 
 class _Gaps:
     """Optimizers with different tables share a step, so the next begins when a table comes up again."""
 
     def __init__(self, names: Collection[str], url: str, token: str, earlier: int) -> None:
-        self._url, self._token = url, token
-        self._numbers = {name: number for number, name in enumerate(names)}
+        self.url, self._token = url, token
+        self.numbers = {name: number for number, name in enumerate(names)}
         self._places: WeakKeyDictionary[object, tuple[Any, Any]] = WeakKeyDictionary()
         # The last place is for the tables that the save lacks.
         self._missed, self._is_in_step = np.full(len(names) + 1, earlier), np.ones(len(names), bool)
-        self._bound, self._retry_at, self._has_warned = earlier, 0.0, False
+        self._bound, self._retry_at, self.has_failed = earlier, 0.0, False
 
-    def note_step(self, optimizer: object, tables: Sequence[Table], stepped: list[Any]) -> None:
+    def note_step(self, optimizer: object, tables: Sequence[Table], stepped: list[Any]) -> bool:
+        """Returns whether the save has any of these tables."""
         if optimizer not in self._places:
-            numbers = np.array([self._numbers.get(it.name, -1) for it in tables])
+            numbers = np.array([self.numbers.get(it.name, -1) for it in tables])
             self._places[optimizer] = numbers, numbers[numbers >= 0]
         numbers, saved = self._places[optimizer]
         if self._is_in_step[saved].any():
@@ -79,22 +97,24 @@ class _Gaps:
         self._is_in_step[saved] = True
         for places in stepped:
             self._missed[numbers[places]] -= 1
-        if len(saved) and self._bound < (least := int(self._missed[:-1].min())):
-            self._write(least + min(least // 4, _MOST_IN_ADVANCE))
+        return bool(len(saved))
 
-    def _write(self, bound: int) -> None:
-        """Training does not depend on the store, and the job may have no right to write there."""
-        if (began := time.monotonic()) < self._retry_at:
-            return
-        try:
-            SaveFolder(self._url).write_gaps(self._token, bound)
-            self._bound = bound
-        except FileError as error:
-            self._retry_at = began + _RETRY_AFTER * (time.monotonic() - began)
-            if not self._has_warned:
-                logging.getLogger("embank").warning(
-                    "until it can be written, a resume from %s will skip too few batches: %s",
-                    self._url,
-                    error,
-                )
-            self._has_warned = True
+    def note_told(self, names: Iterable[str], steps: int) -> None:
+        self._missed[[self.numbers.get(it, -1) for it in names]] -= steps
+
+    def raise_bound(self, client: Client) -> int:
+        """Returns the steps that it still leaves out, since the store fails or is read-only."""
+        run, missed = current_run(client, self.url), self._missed[:-1]
+        if run and run.unnoted and (known := (run.trained - run.unnoted) & self.numbers.keys()):
+            missed = missed[[self.numbers[it] for it in known]]  # A resume would count only their steps.
+        if (least := int(missed.min())) > self._bound and (began := time.monotonic()) >= self._retry_at:
+            try:
+                if run and run.unnoted:
+                    run.write_note()
+                    return self.raise_bound(client)
+                bound = least + min(least // 4, _MOST_IN_ADVANCE)
+                SaveFolder(self.url).write_gaps(self._token, bound)
+                self._bound = bound
+            except FileError:
+                self._retry_at, self.has_failed = began + _RETRY_AFTER * (time.monotonic() - began), True
+        return max(least - self._bound, 0)

@@ -247,7 +247,7 @@ class _Resuming:
         tables, deadline = tables_of(self._banks()), time.monotonic() + _AGENT_PATIENCE_S
         saved = self._saved.get("families", ())
         families = set(saved).difference(map(family_of, open_jobs_of(saved)))
-        while any(map(_native.has_agent, families)):
+        while any(map(_native.agent_may_hold_steps, families)):
             if time.monotonic() > deadline:
                 return max(it.info.staleness.write_bound for it in tables) + UNCOUNTED_STEPS
             time.sleep(0.05)

@@ -40,6 +40,8 @@ class Run:
     """The tables that they know to be the job's own."""
     left_to_first: frozenset[str] = frozenset()
     """The tables for which the first rank answers, if this is another."""
+    unnoted: set[str] = field(default_factory=set)
+    """Those of ``trained`` whose note the store has yet to take."""
     has_saved: bool = False
     is_being_saved: bool = False
     """In the background, so that its folder may have yet to appear."""
@@ -47,11 +49,9 @@ class Run:
     def note(self, names: Collection[str]) -> None:
         if not (new := sorted(set(names) - self.trained - self.left_to_first)):
             return
-        contents = json.dumps(new).encode()
+        self.unnoted.update(new)
         try:
-            files = _native.Files(self.url)
-            if self.is_being_saved or files.names():  # Or the saves have been deleted.
-                files.publish(f"trains-{self.id}-{_digest(contents)}", contents)
+            self.write_note()
         except embank.Error as error:
             logging.getLogger("embank").warning(
                 "resuming from %s will need `trains`, since %s cannot be noted there: %s",
@@ -61,13 +61,24 @@ class Run:
             )
         self.trained.update(new)
 
+    def write_note(self) -> None:
+        if self.unnoted:
+            files, contents = _native.Files(self.url), json.dumps(sorted(self.unnoted)).encode()
+            if self.is_being_saved or files.names():  # Or the saves have been deleted.
+                files.publish(f"trains-{self.id}-{_digest(contents)}", contents)
+            self.unnoted.clear()
+
 
 _RUNS: WeakKeyDictionary[Client, dict[str, Run]] = WeakKeyDictionary()
 
 
+def current_run(client: Client, url: str) -> Run | None:
+    return _RUNS.get(client, {}).get(url)
+
+
 def run_at(client: Client, url: str) -> Run:
     """A new one, unless this client has saved or resumed there."""
-    return _RUNS.get(client, {}).get(url) or Run(url, uuid.uuid4().hex)
+    return current_run(client, url) or Run(url, uuid.uuid4().hex)
 
 
 def join_run(tables: Sequence[Table], url: str, run_id: str, trained: Collection[str], ranks: Ranks) -> Run:

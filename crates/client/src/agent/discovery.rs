@@ -16,6 +16,7 @@ use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, connec
 
 use super::channel::Channel;
 use super::protocol::Identity;
+use super::sign;
 
 /// The agent's name. Everyone on the host can list it, but it does not give away the identity that a hello needs.
 pub(super) fn name_of(identity: &Identity) -> String {
@@ -31,10 +32,11 @@ fn with_hash(name: String, of: &[u8]) -> String {
     digest(&SHA256, of).as_ref()[..16].iter().fold(name, |name, byte| name + &format!("{byte:02x}"))
 }
 
-/// Whether this host has an agent, even a paused one, of any job whose name begins with `family` and a slash.
-pub fn is_running(family: &str) -> bool {
+/// Whether this host has an agent, even a paused one, that may hold steps of a job whose name begins with `family` and a slash.
+pub fn may_hold_steps(family: &str) -> bool {
     let sockets = std::fs::read("/proc/net/unix").unwrap_or_default();
-    String::from_utf8_lossy(&sockets).contains(&format!("@{}", prefix_of(family)))
+    let prefix = format!("@{}", prefix_of(family));
+    String::from_utf8_lossy(&sockets).lines().any(|it| it.contains(&prefix) && it.ends_with(sign::SUFFIX))
 }
 
 /// Connects to the agent, if it is running.

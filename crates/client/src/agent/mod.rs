@@ -28,6 +28,8 @@ pub mod protocol;
 mod remote;
 pub mod service;
 #[cfg(target_os = "linux")]
+mod sign;
+#[cfg(target_os = "linux")]
 mod wait;
 
 use std::ffi::OsString;
@@ -37,7 +39,7 @@ use embank_link::{Security, SecurityArgs};
 use serde::{Deserialize, Serialize};
 
 #[cfg(target_os = "linux")]
-pub use self::discovery::is_running;
+pub use self::discovery::may_hold_steps;
 #[cfg(target_os = "linux")]
 pub use self::process::{detach, serve};
 #[cfg(target_os = "linux")]
@@ -46,7 +48,7 @@ use crate::error::{Error, Result};
 
 /// Only Linux has agents.
 #[cfg(not(target_os = "linux"))]
-pub fn is_running(_family: &str) -> bool {
+pub fn may_hold_steps(_family: &str) -> bool {
     false
 }
 

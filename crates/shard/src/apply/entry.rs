@@ -69,6 +69,8 @@ pub enum LogEntry {
     Round(Round),
     /// As [`Self::Catalog`], with only the tables that differ. It changes nothing unless it is for the shard's revision.
     CatalogChange(CatalogChange),
+    /// The tables' job has taken so many steps without a gradient, and could not note that beside its save.
+    CountSteps { tables: Vec<TableId>, steps: u32 },
 }
 
 impl LogEntry {
@@ -116,7 +118,7 @@ impl LogEntry {
             Self::Delete(it) => {
                 ENVELOPE_BYTES + 8 * (it.ids.len() + it.candidates.len() + it.abandoned.len())
             }
-            Self::Fence(fence) => size_of_val(&fence.tables[..]),
+            Self::Fence(Fence { tables, .. }) | Self::CountSteps { tables, .. } => size_of_val(&tables[..]),
             Self::Round(round) => round.overlaps.bytes() + round.rates.max_bytes(),
             _ => 0,
         };

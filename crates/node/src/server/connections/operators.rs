@@ -83,7 +83,12 @@ pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<
             }
             ServerCall::Draw { cluster, history, tables } => draw(server, cluster, history, tables).await,
             ServerCall::Marks { cluster, shards } => Ok(marks(server, cluster, shards).await),
-            ServerCall::Fence { cluster, shard, fence } => log_fence(server, cluster, shard, fence).await,
+            ServerCall::CountSteps { cluster, shard, tables, steps } => {
+                log(server, cluster, shard, LogEntry::CountSteps { tables, steps }).await
+            }
+            ServerCall::Fence { cluster, shard, fence } => {
+                log(server, cluster, shard, LogEntry::Fence(fence)).await
+            }
             ServerCall::AwaitCatalog { cluster, shard, revision } => {
                 has_catalog(server, cluster, shard, revision).await
             }
@@ -190,13 +195,13 @@ async fn is_trained(
     found.flatten().map(ServerAnswer::Trained).ok_or(Refusal::Busy)
 }
 
-async fn log_fence(
+async fn log(
     server: &Server,
     cluster: ClusterId,
     shard: ShardId,
-    fence: Fence,
+    entry: LogEntry,
 ) -> Result<ServerAnswer, Refusal> {
-    replica(server, cluster, shard)?.submit(LogEntry::Fence(fence)).await.map(|()| ServerAnswer::Fenced)
+    replica(server, cluster, shard)?.submit(entry).await.map(|()| ServerAnswer::Fenced)
 }
 
 /// Of two loads that find the same generation free, one is refused as busy and asks again.
