@@ -162,6 +162,10 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A rank got rank 0's order of a dictionary](torch/rank-gets-the-firsts-order.md)
 - [Ranks resumed with another sub-mesh's weights](torch/ranks-get-anothers-shards.md)
 - [A step failed when a save's store did](torch/step-fails-with-the-saves-store.md)
+- [A killed save left a draft for good](torch/killed-save-leaves-a-draft.md)
+- [A TorchRec state dict that was moved to the host still followed training](torch/state-dict-on-the-host-follows-training.md)
+- [A TorchRec script's last push failed in silence](torch/last-pass-fails-in-silence.md)
+- [TorchRec's delta tracker left the moved tables out](torch/delta-tracker-leaves-tables-out.md)
 - [`"skip ahead"` skipped 66 more batches beside another program's idle agent](torch/skip-ahead-beside-an-idle-agent.md)
 - [`steps_ahead` was too low after a crash during an outage of the store](torch/skip-ahead-misses-steps-of-an-outage.md)
 - [A save without a drain refused a state dict among its values](torch/undrained-save-refuses-a-state-dict.md)

@@ -192,3 +192,11 @@ def test_a_look_at_an_old_save_costs_none_that_keep_has_room_for(client, tmp_pat
         roll_back(saves[-1], job.state)
     step_and_save(job, tmp_path, 5, keep=keep)
     assert steps_in(tmp_path) == left
+
+
+def test_the_drafts_of_a_killed_save_go(client, tmp_path):
+    save(tmp_path, (job := Counting(client, "a")).state)
+    for name in "save-000001.json", "save-000009.begun", "notes":
+        (tmp_path / f"{name}.{'0' * 16}.draft").touch()
+    save(tmp_path, job.state)
+    assert sorted(it.name.partition(".")[0] for it in tmp_path.glob("*.draft")) == ["notes", "save-000009"]

@@ -25,3 +25,14 @@ A folder that is used again also holds the rows that changed between its last tw
 ## The test
 
 `tests/pytorch/with_torchrec/test_one_folder.py`.
+
+## Two more triggers
+
+A model that tested this fix found that the kill still left no pair at the first save after moving in, and with `tables=False`. A count of saves was the wrong rule, and `restore` took any save in the folder to mean that TorchRec's own checkpoint had been replaced.
+
+- `rows.save` now spares the save that its program last made or restored, of either kind.
+- If the script loads the plain TorchRec checkpoint that lies beside the restored save, the rows are imported from it before their next use. Importing at once would be wrong for a script that has since kept its checkpoints elsewhere. This also mends an export into a folder that has older saves.
+- Without a roll-back, `restore` reads which save the folder's checkpoint belongs with, so that it counts the steps from there.
+- An import no longer vouches for a checkpoint that only names other rows.
+
+It costs one more dense file in the folder, and a second transfer in such a restart.

@@ -67,6 +67,7 @@ class EarlyPush:
     def __init__(self, model: nn.Module, weights: Sequence[Weight], push: Callable[[], None]) -> None:
         self._push, self._tables, self._has_pushed = WeakMethod(push), weights, False
         self._error: Exception | None = None
+        self.on_error: Callable[[Exception], None] = lambda _: None
         self._weights, self._has_refused = list(dense_parameters(model)), False
         self._pass, self._awaited = -1, 0
         _Scalers.follow(torch.amp.GradScaler)
@@ -153,3 +154,4 @@ class EarlyPush:
             RuntimeError,
         ) as error:  # Raising here would leave DDP's all-reduce unfinished.
             self._error = error
+            self.on_error(error)

@@ -31,6 +31,7 @@ from embank.torch._job import family_of, open_jobs_of, refuse_first_rank_alone
 from embank.torch._moments import describe, is_at, is_trained_on, moments_of
 from embank.torch._ownership import Notes, Ownership, on_any_rank
 from embank.torch._ranks import Ranks
+from embank.torch._runs import run_at
 from embank.torch._save_folder import SaveFolder
 from embank.torch._save_writer import await_background_save
 from embank.torch._saved import Saved
@@ -132,6 +133,7 @@ def resume(
             resuming.roll_back(number)
         else:
             plain.steps_ahead = resuming.keep_going(skips=tables == "skip ahead")
+        run_at(resuming.client, url).last_save = number
         begin_attempt(url, attempt)
         return plain
 
@@ -188,6 +190,10 @@ class _Resuming:
             for key, it in targets.items()
         }
         self._wanting_rows = list(self._copies)
+
+    @property
+    def client(self) -> embank.Client:
+        return self._banks()[0].client
 
     def roll_back(self, number: int) -> None:
         def plan() -> RollBack:

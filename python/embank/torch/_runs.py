@@ -42,6 +42,8 @@ class Run:
     """The tables for which the first rank answers, if this is another."""
     unnoted: set[str] = field(default_factory=set)
     """Those of ``trained`` whose note the store has yet to take."""
+    last_save: int | None = None
+    """The number of the one that it has last made, or resumed from."""
     has_saved: bool = False
     is_being_saved: bool = False
     """In the background, so that its folder may have yet to appear."""

@@ -47,6 +47,7 @@ from embank.torch._runs import run_of_note
 
 _OLD_FILE_WITHOUT_ROWS = "dense-alone.pt"
 _FOLDER_FLAG = 0x10
+_DRAFT = re.compile(r"save-(\d{6,})\.[\w-]+\.[0-9a-f]{16}\.draft")  # What a kill leaves of a small file.
 _ROWS_NOTE = re.compile(r"save-(\d{6,})\.rows-(\d+)")
 
 
@@ -119,15 +120,15 @@ class SaveFolder:
     def is_overtaken(self, number: int) -> bool:
         return file_name(number, "begun") not in self._files.names()
 
-    def prune(self, number: int, manifest: dict[str, Any], keep: int) -> None:
+    def prune(self, number: int, manifest: dict[str, Any], keep: int, spared: int | None) -> None:
         """Removes what the save of this ``number`` replaces. It is in force even if that fails."""
         try:
             if manifest["tables_url"]:  # A prune there cannot see this folder's manifests.
                 _native.Files(manifest["tables_url"]).publish(f"saved-{manifest['checkpoint']}", b"")
             if manifest["has_rows"]:
-                self._prune_all(number, manifest, keep)
+                self._prune_all(number, manifest, keep, spared)
             else:
-                self._remove_saves_without_rows(before=number)
+                self._remove_saves_without_rows(number, spared)
         except embank.Error as error:
             logging.getLogger("embank").warning("old saves stay in %s for now: %s", self.url, error)
 
@@ -180,7 +181,7 @@ class SaveFolder:
             )
         return bool(self._about(number).get("is_called_off"))
 
-    def _remove_saves_without_rows(self, before: int) -> None:
+    def _remove_saves_without_rows(self, before: int, spared: int | None) -> None:
         """Those that have followed the last save with rows, which has removed any before it."""
         names = self._files.names()
         for number in sorted((it for it in numbers(names, "begun|json") if it < before), reverse=True):
@@ -188,6 +189,8 @@ class SaveFolder:
             if about.get("has_rows", True):
                 if is_complete:
                     break
+            elif number == spared:
+                continue
             # A number that a writer may still use must stay taken, unless a higher one is.
             elif (is_complete or before in numbers(names, "json")) and not about.get("is_called_off"):
                 self.remove(number)
@@ -257,11 +260,14 @@ class SaveFolder:
             return dict(json.loads(self._files.read(file_name(number, "begun"))))
         return {}
 
-    def _prune_all(self, number: int, manifest: dict[str, Any], keep: int) -> None:
+    def _prune_all(self, number: int, manifest: dict[str, Any], keep: int, spared: int | None) -> None:
         names = self._files.names()
         for it in numbers(names, "begun").difference(complete(names)):
             if it < number:
                 self._files.remove(file_name(it, "begun"))
+        for draft in filter(None, map(_DRAFT.fullmatch, names)):
+            if int(draft[1]) < number:
+                self._files.remove(draft[0])
         names = self._files.names()
         others = {it: self._about(it) for it in sorted(numbers(names, "begun|pt|json") - {number})}
         kept, wanted = {it: about for it, about in others.items() if it > number}, keep - 1
@@ -272,6 +278,8 @@ class SaveFolder:
             if wanted and file_name(it, "json") in names and others[it].get("has_rows", True):
                 kept[it] = others[it]
                 wanted -= "checkpoint" in others[it]  # One whose manifest was not read takes nobody's place.
+            elif it == spared:
+                kept[it] = others[it]
             else:
                 self.remove(it)
         if OLD_FILE in names and not wanted:

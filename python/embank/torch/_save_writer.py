@@ -10,6 +10,7 @@ import time
 import uuid
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
+from contextvars import ContextVar
 from typing import Any
 
 import torch
@@ -27,6 +28,17 @@ from embank.torch._table_checkpoint import reference_to, write_rows
 _IN_BACKGROUND: dict[tuple[str, bool], SaveWriter] = {}
 """By URL, and by whether they have rows."""
 os.register_at_fork(after_in_child=_IN_BACKGROUND.clear)
+_SPARES_LAST = ContextVar("spares_last", default=False)
+
+
+@contextmanager
+def sparing_the_last_save() -> Iterator[None]:
+    """For a save that counts only with a file that its caller writes afterwards."""
+    token = _SPARES_LAST.set(True)
+    try:
+        yield
+    finally:
+        _SPARES_LAST.reset(token)
 
 
 class SaveWriter:
@@ -38,6 +50,7 @@ class SaveWriter:
         self._has_rows, self._tables_url = has_rows, tables_url
         self._rows_url = tables_url or _saves.own_tables(url)
         self._token, self._created = uuid.uuid4().hex, time.time()
+        self._spares_last = _SPARES_LAST.get() and keep > 1
         self._checkpoint: Checkpoint | None = None
         self._has_number, self._is_over, self._advances = threading.Event(), threading.Event(), 0
 
@@ -89,7 +102,11 @@ class SaveWriter:
         else:
             if not is_in_force:
                 raise embank.Conflict(f"a roll-back has undone the step that was being saved to {self._url}")
-            self._folder.prune(self._number, manifest, self._keep)
+            run = run_at(self._client, self._url)
+            self._folder.prune(
+                self._number, manifest, self._keep, run.last_save if self._spares_last else None
+            )
+            run.last_save = self._number
         if _IN_BACKGROUND.get((self._url, self._has_rows)) is not self:
             _gaps.watch_gaps(self._client, notes.moments, self._url, self._token)
         _gaps.forget_earlier_saves(self._client, self._url, self._token)

@@ -7,17 +7,22 @@ may be restored before the load or after, but a script that forgets them cannot 
 from __future__ import annotations
 
 from collections.abc import Callable
+from functools import partial, wraps
 from typing import TYPE_CHECKING, Any, NoReturn
 
 import torch
 from torch import Tensor, nn
 from torch.distributed.checkpoint.metadata import ChunkStorageMetadata
+from torchrec.distributed import model_parallel
 
 from embank import Table
 from embank.torch._errors import RowsMismatch, WeightError, is_accepting
 from embank.torch._hollow import Hollow
-from embank.torch._moments import describe, is_at, moments_of, record_of
+from embank.torch._moments import UNKNOWN, describe, is_at, moments_of, record_of
 from embank.torch._state_dict import MomentTensor, Named, current_visit, moments_to_save
+from embank.torchrec._moving import Checkpoint
+from embank.torchrec._rules import refusal
+from embank.torchrec._saves import being_loaded
 from embank.torchrec._tables import Moved
 
 if TYPE_CHECKING:
@@ -32,11 +37,14 @@ class Entries:
         """Those for which a load has said which rows the script expects."""
         self.imported: set[Table] = set()
         """Those that have just got their rows from TorchRec, whose own entries for them then load."""
+        self.importable: Checkpoint | None = None
+        """TorchRec's own, beside the save that was just restored. Loading it asks for its rows instead."""
         self.with_rows: Callable[[Moved], Tensor] | None = None
         """Makes the entries during an export."""
 
     def give(self, remote: Remote, prefix: str) -> dict[str, Tensor]:
-        entries = {prefix + it.key: (self.with_rows or self._entry)(it) for it in remote.moved}
+        make = self.with_rows or partial(self._entry, remote.device)
+        entries = {prefix + it.key: make(it) for it in remote.moved}
         if visit := current_visit():  # It is `embank.torch.save` or `resume`, which then covers the rows.
             visit.banks.update(dict.fromkeys(remote.tables._banks))
             return {key: it.clone() for key, it in entries.items()}
@@ -63,6 +71,19 @@ class Entries:
                 self.accounted_for.add(table)
         self.was_loaded = True
 
+    def plan_load(self, table: Table) -> bool:
+        """Returns whether ``torch.distributed.checkpoint`` is to read the table's entry."""
+        if is_accepting():
+            return False
+        if not (table in self.imported or self.importable) or not (found := being_loaded()):
+            return table not in self.imported
+        checkpoint, moments = found
+        if table in self.imported:
+            return moments != {None}
+        if is_importable := self.importable and checkpoint.is_same_as(self.importable):
+            self.awaited[table] = UNKNOWN
+        return not is_importable
+
     def unresumed(self) -> set[str]:
         """The awaited moments that are not those of the save which was resumed."""
         return {saved for table, saved in self.awaited.items() if not record_of(table).has_resumed(saved)}
@@ -79,9 +100,10 @@ class Entries:
                 )
         self.awaited.clear()
 
-    def _entry(self, moved: Moved) -> Tensor:
+    def _entry(self, device: torch.device, moved: Moved) -> Tensor:
+        """It is on the model's device, so that ``cpu()`` copies it whenever it copies the other entries."""
         shape = moved.config.num_embeddings, moved.config.embedding_dim
-        return _Entry.of(_Present(self, moved.table), shape, torch.float32)
+        return _Entry.of(_Present(self, moved.table), shape, torch.float32, device)
 
 
 class _Present(Named):
@@ -119,7 +141,7 @@ class _Entry(MomentTensor):
 
     def __create_chunk_list__(self) -> list[ChunkStorageMetadata]:
         """What ``torch.distributed.checkpoint`` is to read."""
-        is_wanted = not (self.source.table in self.source.entries.imported or is_accepting())
+        is_wanted = self.source.entries.plan_load(self.source.table)
         return [ChunkStorageMetadata(torch.Size([0, 0]), self.shape)] * is_wanted
 
 
@@ -150,6 +172,29 @@ class _Absent(Named):
             f"the rows of {self.names} are on the cluster, and cannot be set through this parameter. Give "
             "their config an init_fn, and leave them out with in_backward_optimizer_filter."
         )
+
+
+def _refuse_delta_tracker(kind: Any) -> None:
+    """One would leave these tables out of its deltas. It asks no module, so its search is wrapped."""
+
+    @wraps(find := kind.fqn_to_feature_names)
+    def find_unless_moved(tracker: Any) -> Any:
+        for path, module in (
+            () if getattr(tracker, "_fqn_to_feature_map", None) else tracker._model.named_modules()
+        ):
+            if isinstance(module, StandIn) and set(path.split(".")).isdisjoint(tracker._fqns_to_skip or ()):
+                advice = "Name it in fqns_to_skip and export its deltas from the cluster"
+                raise refusal(path.rpartition(".")[2], "its ids tracked by TorchRec", advice)
+        return find(tracker)
+
+    kind.fqn_to_feature_names = find_unless_moved
+
+
+# Earlier releases of TorchRec have the second name, or no tracker.
+if _kind := vars(model_parallel).get("ModelDeltaTrackerTrec") or vars(model_parallel).get(
+    "ModelDeltaTracker"
+):
+    _refuse_delta_tracker(_kind)
 
 
 def _not_a_tensor(table: Table) -> RowsMismatch:

@@ -21,6 +21,7 @@ from embank.torch._errors import RowsMismatch, WeightError
 from embank.torch._hollow import Hollow
 from embank.torch._ranks import Ranks
 from embank.torch._sharded import local_parts
+from embank.torch._state_dict import MomentTensor
 from embank.torchrec._tables import Moved
 
 _PIECE_BYTES = 16 << 20
@@ -133,6 +134,17 @@ class Checkpoint:
                 raise _lacks_state(key, moved)
         return self._pieces(moved, keys)
 
+    def moment_of(self, key: str) -> str | None:
+        """What a weight's entry names, or ``None`` if it holds the rows."""
+        found = self._find(key)
+        saved = self._header(found, self._tensors[found].chunks[0])
+        return next(iter(saved.source.moments.values())) if isinstance(saved, MomentTensor) else None
+
+    def is_same_as(self, other: Checkpoint) -> bool:
+        ours, theirs = self._metadata, other._metadata
+        ids = [getattr(it.storage_meta, "save_id", None) for it in (ours, theirs)]
+        return bool(ids[0] == ids[1] and ours.storage_data == theirs.storage_data)
+
     def writers_of(self, key: str) -> list[int]:
         """The rank that wrote each shard of a weight."""
         found = self._find((self._prefix or "") + key)
@@ -203,13 +215,7 @@ class Checkpoint:
         """Where a shard's numbers begin in its file."""
         if (index := MetadataIndex(key, chunk.offsets)) not in self._starts:
             where = self._metadata.storage_data[index]
-            if getattr(where, "transform_descriptors", None):
-                raise ValueError(
-                    "this checkpoint is compressed. Load it with TorchRec, and import that model."
-                )
-            with self._open(key, chunk) as file, FakeTensorMode():
-                saved = torch.load(self._reader._slice_file(file, where), weights_only=True)
-            if isinstance(saved, Hollow):
+            if isinstance(saved := self._header(key, chunk), Hollow):
                 raise RowsMismatch(
                     f"{self._reader.path} only names the rows of {key}, and lacks rows.save()'s part"
                 )
@@ -219,6 +225,14 @@ class Checkpoint:
                 )
             self._starts[index] = where.offset + saved.untyped_storage()._checkpoint_offset
         return self._starts[index]
+
+    def _header(self, key: str, chunk: Any) -> Any:
+        """A shard without its numbers."""
+        where = self._metadata.storage_data[MetadataIndex(key, chunk.offsets)]
+        if getattr(where, "transform_descriptors", None):
+            raise ValueError("this checkpoint is compressed. Load it with TorchRec, and import that model.")
+        with self._open(key, chunk) as file, FakeTensorMode():
+            return torch.load(self._reader._slice_file(file, where), weights_only=True)
 
     def _open(self, key: str, chunk: Any) -> Any:
         files, where = self._reader.fs, self._metadata.storage_data[MetadataIndex(key, chunk.offsets)]

@@ -16,8 +16,9 @@ from embank import Client, Job, Save, Staleness, Table
 from embank._config import Init, Storage
 from embank.torch._cut import between_jobs
 from embank.torch._errors import RowsMismatch, WeightError
-from embank.torch._moments import record_of
+from embank.torch._moments import UNKNOWN, record_of
 from embank.torch._ranks import Ranks
+from embank.torch._save_writer import sparing_the_last_save
 from embank.torch._table_checkpoint import banks_of
 from embank.torchrec import _moving, _saves
 from embank.torchrec._creating import Maker
@@ -95,6 +96,8 @@ class Rows(nn.Module):
         self._awaits_optimizer = False
         self._restored: tuple[str, Callable[[Save], object]] | None = None
         """The place of the last restore, and how to repeat it with another save, until the rows are used."""
+        self._import: Callable[[], None] = lambda: None
+        """From the folder of the last restore."""
         self._remotes: dict[str, Remote] = {}
         self._steps, self._entries = Steps(self.collections), Entries()
 
@@ -142,7 +145,10 @@ class Rows(nn.Module):
             return None
         self._steps.ranks.on_first(lambda: _saves.warn_if_late(_inside(folder), self.tables))
         options = {"keep": 2} | options
-        return embank.torch.save(_inside(folder), {"rows": self}, group=self._steps.ranks.group, **options)
+        with sparing_the_last_save():
+            return embank.torch.save(
+                _inside(folder), {"rows": self}, group=self._steps.ranks.group, **options
+            )
 
     def restore(
         self, folder: str | os.PathLike[str], *, optimizer_state: bool | None = None, **options: Any
@@ -151,7 +157,8 @@ class Rows(nn.Module):
 
         It takes the folder's latest save. If the checkpoint that the script loads belongs with another save
         there, as after a kill between the two, the rows go back to that one before they are next used. With
-        ``tables="skip ahead"``, load first, so that the steps are counted from that checkpoint.
+        ``tables="skip ahead"``, load first unless ``torch.distributed.checkpoint`` has written to ``folder``
+        itself, so that the steps are counted from that checkpoint.
 
         If ``folder`` holds a checkpoint of plain TorchRec, it imports the rows from there, and must come
         before the load. The ``options`` and the result are those of :func:`embank.torch.resume`.
@@ -161,7 +168,7 @@ class Rows(nn.Module):
         """
         self._steps.abandon()
         self._entries.imported.clear()
-        self._restored = None
+        self._restored = self._entries.importable = None
         if not self._remotes:
             return None
         options = {"tables": "roll back", "group": self._steps.ranks.group} | options
@@ -177,11 +184,18 @@ class Rows(nn.Module):
             return saved
 
         url, wanted = _inside(folder), set(self._entries.awaited.values())
+        beside, named = _saves.look_into(folder, self._by_key()) or (None, ())
+        if (
+            not wanted and options["tables"] != "roll back"
+        ):  # The steps cannot be counted again after the load.
+            wanted = set(filter(None, named))
         loaded = self._steps.ranks.on_first(lambda: _saves.naming(url, wanted) if wanted else None)
+        self._import = partial(self.import_from, folder, optimizer_state=optimizer_state is not False)
         if saved := resume(loaded or url):
+            self._entries.importable = beside if named == {None} else None
             self._restored = url, _saves.refuse_recount if options["tables"] == "skip ahead" else resume
         else:
-            self.import_from(folder, optimizer_state=optimizer_state is not False)
+            self._import()
         self._entries.was_loaded = True
         self._awaits_optimizer = optimizer_state is None and bool(with_state)
         return saved
@@ -309,7 +323,7 @@ class Rows(nn.Module):
             moments = ranks.on_first(lambda: self._maker.client.moments([it.table.name for it in moved]))
             remote.rates.set_optimizer_step(max(it.steps for it in moments or ()))
         for bank in remote.tables._banks:
-            bank.saved.before_cut = self._entries.check
+            bank.saved.before_cut = self._before_cut
         self.collections["/" + path.replace(".", "/")] = remote.tables
         return remote
 
@@ -325,6 +339,10 @@ class Rows(nn.Module):
     def _states(self) -> dict[Moved, TableState]:
         return {it: state for remote in self._remotes.values() for it, state in remote.rates.states.items()}
 
+    def _before_cut(self) -> None:
+        self._steps.raise_failure()
+        self._entries.check()
+
     def _before_export(self) -> None:
         if self._maker.unbounded:
             raise ValueError("TorchRec cannot hold the ids of unbounded tables. Use Client.export_parts.")
@@ -332,13 +350,15 @@ class Rows(nn.Module):
 
     def _match_load(self) -> None:
         """Makes sure that the rows are those which belong with the state dict that was loaded."""
+        if self._entries.importable and UNKNOWN in self._entries.awaited.values():
+            self._import()
         if self._entries.awaited:
             if self._restored and (wanted := self._entries.unresumed()):
                 url, resume = self._restored
                 if save := self._steps.ranks.on_first(lambda: _saves.naming(url, wanted)):
                     resume(save)
             self._entries.check()
-        self._restored = None
+        self._restored = self._entries.importable = None
 
     def _before_use(self, is_training: bool) -> None:
         self._match_load()

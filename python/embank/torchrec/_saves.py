@@ -3,8 +3,11 @@
 from __future__ import annotations
 
 import io
+import sys
+import traceback
 import warnings
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+from typing import Any
 
 import torch
 
@@ -12,7 +15,9 @@ import embank
 from embank import Save, Table
 from embank.torch._errors import RowsMismatch
 from embank.torch._moments import record_of
+from embank.torch._ranks import Ranks
 from embank.torch._save_folder import SaveFolder
+from embank.torchrec._moving import Checkpoint
 
 
 def naming(url: str, moments: set[str]) -> Save | None:
@@ -23,6 +28,26 @@ def naming(url: str, moments: set[str]) -> Save | None:
             if all(it in details for it in moments):
                 return save
     return None
+
+
+def look_into(place: Any, keys: Iterable[str]) -> tuple[Checkpoint, set[str | None]] | None:
+    """The script's checkpoint, if it is readable, and the moments that it names. ``None`` is for rows."""
+    try:
+        checkpoint = Checkpoint(place, Ranks(None), None, None)
+        return checkpoint, set(map(checkpoint.moment_of, keys))
+    except Exception:  # It may be of any kind, or missing. The script's own load reports what is wrong.
+        return None
+
+
+def being_loaded() -> tuple[Checkpoint, set[str | None]] | None:
+    """The same for the entry whose load ``torch.distributed.checkpoint`` is planning. It tells no tensor."""
+    found: dict[str, Any] = {}
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        if frame.f_globals.get("__name__", "").startswith("torch.distributed.checkpoint"):
+            found = {
+                it: frame.f_locals[it] for it in ("fqn", "storage_reader") if it in frame.f_locals
+            } | found
+    return look_into(found["storage_reader"], [found["fqn"]]) if len(found) == 2 else None
 
 
 def refuse_recount(save: Save) -> None:

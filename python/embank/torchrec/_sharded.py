@@ -106,6 +106,11 @@ class Remote:
         parts = list(self._widths), list(self._widths.values()), ours
         return Reordered(*self.reordering, *parts) if self.reordering else KeyedTensor(*parts)
 
+    @property
+    def device(self) -> torch.device:
+        weight = self.tables._banks[0].weight()
+        return torch.device("cpu") if weight.is_meta else weight.device
+
     def give_notes(self, prefix: str) -> dict[str, Any]:
         """What embank's own saves keep beside the rows. Other state dicts keep to TorchRec's keys."""
         is_needed = (self.rates.counts_steps or self.reordering) and current_visit()

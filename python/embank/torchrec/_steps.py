@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import math
 from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import Future
 from contextlib import suppress
 from typing import Any
 
@@ -13,6 +14,7 @@ from torchrec.optim.fused import FusedOptimizer
 
 import embank.torch
 from embank.torch._ranks import Ranks
+from embank.torch._table_checkpoint import banks_of
 from embank.torch._tracing import backward_pass
 from embank.torchrec._optimizer_state import TableState
 from embank.torchrec._tables import Moved
@@ -33,6 +35,8 @@ class Steps:
         self._tables, self._groups = tables, dict[str, Any]()
         self._unfinished: int | None = None
         self._is_drained = True
+        self._failure: Future[None] | None = None
+        """That of the last pass's push, until it has been raised."""
 
     def begin_training(self) -> None:
         """A sharder is never told that it has seen the last collection, so the first batch calls this."""
@@ -41,6 +45,8 @@ class Steps:
             self.optimizer = embank.torch.Optimizer(
                 self._tables, average=average, group=self.ranks.group, in_backward=True
             )
+        assert self.optimizer._early
+        self.optimizer._early.on_error = self._keep_failure
         self.divisor = self.ranks.size if average else 1
         self._groups = {it["table"]: it for it in self.optimizer.param_groups}
 
@@ -57,6 +63,9 @@ class Steps:
             self._unfinished in (None, backward_pass()) or self.optimizer is None
         ):  # A pass may repeat lookups.
             return
+        if self._failure:
+            banks_of(self._tables)[0].client._background.note_told(self._failure)
+            self._failure = None
         try:
             self.optimizer.step()
         except ValueError as error:
@@ -68,6 +77,16 @@ class Steps:
                 f"tables have not. The reason: {str(error).partition('. ')[0]}."
             ) from error
         self._unfinished = None
+
+    def raise_failure(self) -> None:
+        if self._failure:
+            self.finish()
+
+    def _keep_failure(self, error: Exception) -> None:
+        """If this was the script's last pass, closing the client raises it."""
+        self._failure = Future()
+        self._failure.set_exception(error)
+        banks_of(self._tables)[0].client._background.add(self._failure, "the last backward pass")
 
     def abandon(self) -> None:
         """For rows that are about to be replaced."""

@@ -94,8 +94,11 @@ def test_after_an_import_a_reordered_output_must_be_taken_by_name(client, tmp_pa
 def test_steps_are_skipped_from_the_checkpoint_that_was_loaded(client, tmp_path):
     (job := saved(client, tmp_path / "run")).train(2, 10)
     job.rows.save(tmp_path / "run")
+    (tmp_path / "apart").mkdir()
+    for file in [it for it in (tmp_path / "run").iterdir() if it.is_file()]:
+        file.rename(tmp_path / "apart" / file.name)
     job.rows.restore(tmp_path / "run", tables="skip ahead")
-    dcp.load(job.state, checkpoint_id=tmp_path / "run")
+    dcp.load(job.state, checkpoint_id=tmp_path / "apart")
     with pytest.raises(RowsMismatch, match="after the load"):
         job.model(*batches(3, 1))
     assert job.rows.restore(tmp_path / "run", tables="skip ahead").steps_ahead == 10 + UNCOUNTED_STEPS

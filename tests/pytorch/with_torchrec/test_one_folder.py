@@ -38,6 +38,60 @@ def test_a_restart_gets_the_rows_of_the_checkpoint_in_force(own_cluster, tmp_pat
         on_ranks(ranks, restart, own_cluster, tmp_path, order)
 
 
+def save_without_embank(_client, folder):
+    (job := Job(None)).train(1)
+    dcp.save({"model": job.model}, checkpoint_id=folder / "run")
+    torch.save(job.weights(), folder / f"expected-{dist.get_rank()}")
+
+
+def move_in_and_die(client, folder):
+    (job := new_job(client)).rows.restore(folder / "run", optimizer_state=False)
+    dcp.load({"model": job.model}, checkpoint_id=folder / "run")
+    job.rows.save(folder / "elsewhere")
+    assert_close(job.weights(), torch.load(folder / f"expected-{dist.get_rank()}"))
+    job.train(2)
+    job.rows.save(folder / "run")
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_also_if_that_is_still_torchrecs_own(own_cluster, tmp_path, ranks):
+    for run in save_without_embank, move_in_and_die, move_in_and_die, move_in_and_die:
+        on_ranks(ranks, run, own_cluster, tmp_path)
+
+
+def load_other_rows_than_were_imported(client, folder):
+    (job := new_job(client)).train(2)
+    dcp.save({"model": job.model}, checkpoint_id=folder / "own")
+    job.rows.import_from(folder / "run", optimizer_state=False)
+    dcp.load({"model": job.model}, checkpoint_id=folder / "own")
+    with pytest.raises(embank.torch.RowsMismatch, match="belongs with"):
+        job.train(1)
+
+
+def test_an_import_vouches_only_for_a_checkpoint_that_holds_rows(own_cluster, tmp_path):
+    for run in save_without_embank, load_other_rows_than_were_imported:
+        on_ranks(1, run, own_cluster, tmp_path)
+
+
+def skip_ahead_and_die(client, folder, attempt):
+    job, place = new_job(client), folder / "run"
+    if attempt:
+        ahead = job.rows.restore(place, tables="skip ahead").steps_ahead
+        assert ahead == 3 * attempt + 2
+        dcp.load({"model": job.model}, checkpoint_id=place)
+    else:
+        job.train(1)
+        job.rows.save(place, tables=False)
+        dcp.save({"model": job.model}, checkpoint_id=place)
+    job.train(2, steps=3)
+    job.rows.save(place, tables=attempt == 2)
+
+
+def test_or_if_it_goes_with_a_save_without_rows(own_cluster, tmp_path):
+    for attempt in range(4):
+        on_ranks(1, skip_ahead_and_die, own_cluster, tmp_path, attempt)
+
+
 def save_the_rows_last(client, folder):
     job = new_job(client)
 

@@ -1,0 +1,51 @@
+"""What the tables on the cluster miss is reported."""
+
+import pytest
+import torch
+from pair import Job, batches, new_rows, on_ranks
+from torchrec.distributed.model_tracker.types import DeltaTrackerConfig
+
+import embank
+from embank.torch import RowsMismatch
+
+
+def track_deltas(client, _folder):
+    model = Job(new_rows(client)).model
+    moved = ["users", "ads", "history", "tags"]
+    for skipped in None, moved[:-1]:
+        with pytest.raises(ValueError, match="fqns_to_skip"):
+            model.init_torchrec_delta_tracker(DeltaTrackerConfig(fqns_to_skip=skipped))
+    model.init_torchrec_delta_tracker(DeltaTrackerConfig(fqns_to_skip=moved))
+
+
+def test_a_delta_tracker_does_not_leave_them_out_unasked(cluster, tmp_path):
+    on_ranks(1, track_deltas, cluster, tmp_path)
+
+
+def end_after_a_refused_pass(first, folder, end):
+    with embank.connect(first.address) as client:
+        job = Job(new_rows(client))
+        (job.model(next(batches(1, 1)))[0] * torch.inf).backward()
+        with pytest.raises(ValueError, match="must be finite"):
+            client.close() if end == "close" else embank.torch.save(folder / "run", {"model": job.model})
+
+
+@pytest.mark.parametrize("end", ["close", "save"])
+def test_the_last_pass_of_a_script_that_never_steps_its_fused_optimizer(cluster, tmp_path, end):
+    on_ranks(1, end_after_a_refused_pass, cluster, tmp_path, end)
+
+
+def keep_the_best_on_the_host(client, _folder):
+    (job := Job(new_rows(client))).train(1)
+    with pytest.MonkeyPatch.context() as patch:  # Like a GPU, this is not where `cpu()` puts a tensor.
+        patch.setattr("embank.torchrec._sharded.Remote.device", torch.device("meta"))
+        state = job.model.state_dict()
+    best = {key: state[key].cpu() for key in job.rows._by_key()}
+    job.train(2)
+    job.model.load_state_dict(state | best)
+    with pytest.raises(RowsMismatch, match="belongs with"):
+        job.train(3)
+
+
+def test_a_state_dict_that_was_moved_to_the_host_is_a_copy(cluster, tmp_path):
+    on_ranks(1, keep_the_best_on_the_host, cluster, tmp_path)
