@@ -36,3 +36,12 @@ def test_the_digits_of_uuids_count_nothing(client, tmp_path):
     folder = with_parts(tmp_path, [uuid.UUID(int=draw.getrandbits(128)) for _ in range(200)])
     client.import_table("ads", folder, optimizer=embank.Sgd(0.1))
     assert client.table_stats("ads")[0] == 1800
+
+
+@pytest.mark.parametrize("pattern", ["e{:07}", "ads-{:07}f", "3fa85f64-b{:09}", "part-{:08x}"])
+def test_a_count_that_looks_like_a_hash_shows_its_gap(client, tmp_path, pattern):
+    folder = with_parts(tmp_path, map(pattern.format, range(18)))
+    client.import_table("whole", folder, optimizer=embank.Sgd(0.1))
+    (folder / f"{pattern.format(11)}.safetensors").unlink()
+    with pytest.raises(ValueError, match="follows"):
+        client.import_table("ads", folder, optimizer=embank.Sgd(0.1))

@@ -1,5 +1,8 @@
 """What a caller can make a reader or a server do without the right to."""
 
+import os
+import subprocess
+import sys
 import threading
 
 import grpc
@@ -74,3 +77,30 @@ def test_the_workers_token_alone_adds_nothing_under_the_root(tmp_path, monkeypat
         assert set(root.objects) == before
         for store in root, workers_own:
             store.shutdown()
+
+
+OTHER_USER = """
+import os, sys, tritonclient.grpc as triton
+try:
+    os.setuid(12345)
+except OSError:
+    sys.exit(print("no other user"))
+caller = triton.InferenceServerClient(sys.argv[1], channel_args=[("grpc.enable_http_proxy", 0)])
+assert caller.is_server_ready()
+try:
+    caller.infer("dense", [])
+    print("admitted")
+except triton.InferenceServerException as error:
+    print(error)
+"""
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can become another user")
+@pytest.mark.parametrize("flags", [[], ["--insecure"]])
+def test_another_user_is_answered_only_if_the_reader_is_shared(model, tmp_path, flags):
+    model.publish()
+    with readers(tmp_path, model.url, 1, *flags) as [node]:
+        said = subprocess.check_output([sys.executable, "-c", OTHER_USER, node.address], text=True)
+    if "no other user" in said:
+        pytest.skip("this namespace has one user")
+    assert ("admitted" if flags else "only the user who started it") in said

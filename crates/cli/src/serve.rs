@@ -17,6 +17,7 @@ use crate::shutdown::{ShutdownArgs, print_ready};
 /// It follows what embank.torch.publish writes to URL, and needs no cluster. The model "rows" takes a tensor of ids
 /// for each table, named as the table is. The model "dense" gives the dense weights. Each answer is of one version.
 /// A caller shows any token that this process has, in the header `authorization: Bearer TOKEN`.
+/// With no token it answers only its own user and root.
 ///
 /// ServerReady and gRPC's health check need no token, and say whether this reader holds a version. ModelReady
 /// says whether all parts do. A model's metadata lists the versions on offer. A request may have up to

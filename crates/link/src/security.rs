@@ -154,6 +154,16 @@ impl Security {
         }
     }
 
+    /// With no token, only this process's user and root may call. The caller at `peer` has dialled `own`.
+    #[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+    pub fn admits_user(&self, peer: SocketAddr, own: SocketAddr) -> bool {
+        #[cfg(target_os = "linux")]
+        if self.token.is_none() && !self.insecure {
+            return crate::local_user::is_trusted(peer, own);
+        }
+        true
+    }
+
     /// What the caller may do, or why it may not have the role that it asks for.
     pub(crate) fn authenticate(
         &self,
@@ -161,8 +171,7 @@ impl Security {
         peer: SocketAddr,
         own: SocketAddr,
     ) -> Result<Access, &'static str> {
-        #[cfg(target_os = "linux")]
-        if self.token.is_none() && !self.insecure && !crate::local_user::is_trusted(peer, own) {
+        if !self.admits_user(peer, own) {
             return Err(
                 "a cluster with no token admits only the user who started it: to share it, start it with \
                  EMBANK_TOKEN set, or with EMBANK_INSECURE=true",

@@ -7,7 +7,7 @@ use embank_checkpoint::export::{ExportIndex, INDEX, delta_numbers};
 use embank_rows::TableId;
 use embank_wire::TableInfo;
 
-use super::numbering::natural_order;
+use super::numbering::Naming;
 use crate::export::is_part;
 use crate::parts::{PartIndex, parts_in};
 use crate::{Error, Result};
@@ -110,7 +110,8 @@ fn choose_foreign(
         )));
     }
     warn_of_unread(location, others.iter());
-    names.sort_by_cached_key(|name| natural_order(name));
+    let naming = Naming::of(names.iter().map(String::as_str));
+    names.sort_by_cached_key(|name| naming.key(name));
     Ok(Listing { names, may_have_gaps: true, ..Listing::default() })
 }
 

@@ -1,6 +1,6 @@
 //! Tells from the numbers in their names in what order parts come, and whether one is missing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A number after one of these words is a count.
 const COUNTED: [&str; 4] = ["part", "shard", "chunk", "rank"];
@@ -16,16 +16,90 @@ struct Part<'a> {
     rows: u64,
 }
 
+/// What a hexadecimal word of eight or more characters is. Only the other names' words in its place can tell.
+#[derive(Clone, Copy)]
+enum HexWord {
+    /// Such as `e0000001`.
+    LettersAndNumbers,
+    /// Such as `0000000a`.
+    Number,
+    /// Its digits count nothing.
+    Hash,
+}
+
+/// What the hexadecimal words of a folder's names are, by their place among the words.
+pub(super) struct Naming(BTreeMap<usize, HexWord>);
+
+impl Naming {
+    pub fn of<'a>(names: impl Iterator<Item = &'a str>) -> Self {
+        let mut by_place = BTreeMap::<usize, BTreeSet<&str>>::new();
+        for (place, word) in names.flat_map(|name| words(name).enumerate()).filter(|it| is_hex(it.1)) {
+            by_place.entry(place).or_default().insert(word);
+        }
+        Self(by_place.iter().map(|(&place, words)| (place, HexWord::of(words))).collect())
+    }
+
+    /// A key by which the parts come in their order.
+    pub fn key(&self, name: &str) -> Key {
+        let (mut key, mut text) = (Key::new(), String::new());
+        for (place, word) in words(name).enumerate() {
+            let whole = match self.0.get(&place).filter(|_| is_hex(word)) {
+                Some(HexWord::Number) => (u128::from_str_radix(word, 16).ok(), String::new()),
+                Some(HexWord::Hash) => (None, word.into()),
+                _ => {
+                    text += word;
+                    continue;
+                }
+            };
+            key.extend(natural_order(&std::mem::take(&mut text)).into_iter().chain([whole]));
+        }
+        [key, natural_order(&text)].concat()
+    }
+}
+
+impl HexWord {
+    fn of(words: &BTreeSet<&str>) -> Self {
+        // Hardly any two hashes have the same letters in the same places.
+        let letters = |word: &&str| Vec::from_iter(word.char_indices().filter(|it| !it.1.is_ascii_digit()));
+        if BTreeSet::from_iter(words.iter().map(letters)).len().pow(2) <= words.len() + 1 {
+            let ends_in_letter = |word: &&str| word.ends_with(|it: char| !it.is_ascii_digit());
+            if words.iter().all(ends_in_letter) || !words.iter().any(ends_in_letter) {
+                return Self::LettersAndNumbers;
+            }
+        }
+        let numbers =
+            words.iter().map(|it| u128::from_str_radix(it, 16).ok()).collect::<Option<BTreeSet<_>>>();
+        match numbers.and_then(|it| Some(it.last()? - it.first()?)) {
+            Some(span) if span < FAR_APART * words.len() as u128 => Self::Number,
+            _ => Self::Hash,
+        }
+    }
+}
+
+/// The runs of letters and digits, and those of other characters.
+fn words(name: &str) -> impl Iterator<Item = &str> {
+    let runs = name.as_bytes().chunk_by(|a, b| a.is_ascii_alphanumeric() == b.is_ascii_alphanumeric());
+    runs.map(|run| str::from_utf8(run).expect("it is cut beside ASCII"))
+}
+
+fn is_hex(word: &str) -> bool {
+    word.len() >= 8 && word.bytes().all(|it| it.is_ascii_hexdigit())
+}
+
 /// A key by which `part-2` comes before `part-10`.
-pub(super) fn natural_order(name: &str) -> Key {
+fn natural_order(name: &str) -> Key {
     let words = name.as_bytes().chunk_by(|a, b| a.is_ascii_digit() == b.is_ascii_digit());
     let words = words.map(|word| String::from_utf8_lossy(word).into_owned());
     words.map(|word| word.parse().map_or((None, word), |number| (Some(number), String::new()))).collect()
 }
 
-/// What shows that a part is missing among these `files`, which are in their natural order, each with its count of rows.
+/// What shows that a part is missing among these `files`, each with its count of rows.
 pub(super) fn find_gap<'a>(files: impl Iterator<Item = (&'a str, u64)>) -> Option<String> {
-    let parts = Vec::from_iter(files.map(|(name, rows)| Part { name, key: key_without_hashes(name), rows }));
+    let files = Vec::from_iter(files);
+    let naming = Naming::of(files.iter().map(|it| it.0));
+    let mut parts =
+        Vec::from_iter(files.iter().map(|&(name, rows)| Part { name, key: naming.key(name), rows }));
+    parts.sort_by(|one, other| one.key.cmp(&other.key));
     let is_one_of_others = |Part { name, key, .. }: &Part<'_>| {
         let all = key.windows(2).find(|pair| pair[0].1.trim_matches(['-', '_']) == "of")?[1].0?;
         (all != parts.len() as u128).then(|| format!("{name:?} is one of {all}"))
@@ -35,22 +109,6 @@ pub(super) fn find_gap<'a>(files: impl Iterator<Item = (&'a str, u64)>) -> Optio
         .find_map(is_one_of_others)
         .or_else(|| find_skip(&parts, 0))
         .or_else(|| find_late_start(&parts))
-}
-
-/// The digits of a hash or a UUID count nothing.
-fn key_without_hashes(name: &str) -> Key {
-    let is_hash = |word: &&str| {
-        word.len() >= 8
-            && word.bytes().all(|it| it.is_ascii_hexdigit())
-            && !word.bytes().all(|it| it.is_ascii_digit())
-    };
-    let hash = name.split(|it: char| !it.is_ascii_alphanumeric()).find(is_hash);
-    match hash.and_then(|hash| Some((hash, name.split_once(hash)?))) {
-        Some((hash, (before, after))) => {
-            [natural_order(before), vec![(None, hash.into())], key_without_hashes(after)].concat()
-        }
-        None => natural_order(name),
-    }
 }
 
 /// A count begins at 0 or 1. If several ranks each count their own parts, they all begin at the same.

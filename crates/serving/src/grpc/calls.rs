@@ -1,6 +1,7 @@
 //! Answers each call of the protocol, and chooses the version that it is about.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -37,6 +38,16 @@ pub(super) const ANSWER_ROOM_BYTES: usize = 2 * MAX_ANSWER_BYTES;
 const VERSION_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_VERSIONS_AHEAD: u64 = 8;
 const VERSION_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+pub(super) fn check_user(reader: &Reader, peer: SocketAddr, own: SocketAddr) -> Result<(), Status> {
+    match reader.config.security.admits_user(peer, own) {
+        true => Ok(()),
+        false => Err(Status::unauthenticated(
+            "a reader with no token admits only the user who started it: to share it, start it with \
+             EMBANK_TOKEN set, or with EMBANK_INSECURE=true",
+        )),
+    }
+}
 
 pub(super) fn check_token(reader: &Reader, headers: &HeaderMap) -> Result<(), Status> {
     let given = headers.get(AUTHORIZATION).and_then(|it| it.to_str().ok()?.split_once(' '));

@@ -46,13 +46,16 @@ pub(super) async fn accept_until(stop: impl Future<Output = ()>, socket: TcpList
 }
 
 async fn serve_connection(reader: Arc<Reader>, stream: TcpStream, mut stopped: watch::Receiver<()>) {
+    let (Ok(peer), Ok(own)) = (stream.peer_addr(), stream.local_addr()) else { return };
+    let admission = calls::check_user(&reader, peer, own);
     let Ok(Ok(stream)) = timeout(PROOF_TIMEOUT, reader.config.security.accept_http2(stream)).await else {
         return;
     };
-    let is_proven = AtomicBool::new(reader.config.security.may_read(""));
+    let is_proven = AtomicBool::new(admission.is_ok() && reader.config.security.may_read(""));
     let checks = HealthChecks::new();
     let service = service_fn(|request| {
-        let (reader, permission) = (reader.clone(), calls::check_token(&reader, request.headers()));
+        let permission = admission.clone().and_then(|()| calls::check_token(&reader, request.headers()));
+        let reader = reader.clone();
         is_proven.fetch_or(permission.is_ok(), Relaxed);
         // Only callers without a token take turns.
         let checks = if permission.is_ok() { HealthChecks::new() } else { checks.clone() };
