@@ -115,6 +115,8 @@ class Client:
         self._shared_jobs: list[str] = []  # The names of its latest jobs that have had other trainers.
         self._named: dict[str, dict[str, Any]] = {}  # For each table, the settings that callers have given.
         self._harms = Harms()
+        # Those of its tables' modules, if there are any: see `embank.torch._paddings`.
+        self._paddings: Callable[[Client], Sequence[tuple[str, tuple[int, bool] | None]]] = lambda _: []
         self._background = Background()
         self._before_close: set[Callable[[Client], None]] = set()  # They may still read.
         self._announced_loads: dict[str, AnnouncedLoad] = {}
@@ -692,7 +694,7 @@ class Client:
             self._last_write = object()
 
     def _transfers(self, progress: bool) -> _native.Transfers:
-        return _native.Transfers(self._connect(), progress)
+        return _native.Transfers(self._connect(), progress, self._paddings(self))
 
     def _existing(self, name: str) -> TableInfo | None:
         try:

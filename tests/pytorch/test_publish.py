@@ -182,6 +182,45 @@ def test_a_reader_pads_as_the_model_does(client, tmp_path):
         assert served.tolist() == module(ids).view(-1, 4).tolist(), name
 
 
+@pytest.mark.parametrize("how", ["export", "save", "checkpoint"])
+def test_a_reader_of_other_files_pads_as_the_model_does(client, tmp_path, how):
+    model = nn.ModuleDict({"plain": nn.Embedding(9, 4, padding_idx=1), "filled": nn.Embedding(9, 4, 2)})
+    nn.init.normal_(model["filled"].weight)
+    embank.torch.convert(model, client)
+    model["own"] = embank.torch.Embedding(client.table("own", 4), padding_idx=3)
+    model["bag"] = embank.torch.EmbeddingBag(client.table("bag", 4), mode="sum", padding_idx=0)
+    client.table("bag").overwrite([0], np.ones((1, 4), np.float32))
+    for name, module in model.eval().items():
+        url, table, ids = tmp_path / f"files-{name}", module.tables[0].name, torch.arange(9)[:, None]
+        if how == "save":
+            embank.torch.save(url, model=model)
+        else:
+            client.export(table, url) if how == "export" else client.checkpoint(url)
+        assert Reader(url).lookup(ids, table=table).ravel().tolist() == module(ids).ravel().tolist(), name
+
+
+def test_an_export_by_another_program_pads_as_the_trainers_do(client, tmp_path):
+    table, url = client.table("ads", 4), tmp_path / "export"
+    with embank.connect(client.address) as operator:
+        operator.export("ads", url)
+        operator.checkpoint(tmp_path / "before")
+        reader, model = Reader(url), embank.torch.Embedding(table, padding_idx=-1)
+        optimizer = embank.torch.Optimizer(model)
+        model(torch.tensor([-1, 5])).sum().backward()
+        optimizer.step()
+        table.flush()
+        operator.export("ads", url, since=url)
+        assert reader.refresh() and reader.lookup([-1, 6]).any(1).tolist() == [False, True]
+
+        client.restore(tmp_path / "before", tables=["ads"], overwrite=True)
+        operator.export("ads", url, since=url)
+        assert reader.refresh() and not reader.lookup([-1]).any()
+
+        operator.table("ads").overwrite([-1], np.ones((1, 4), np.float32))  # No row of others is hidden.
+        operator.export("ads", url, since=url)
+        assert reader.refresh() and reader.lookup([-1]).all()
+
+
 def test_the_step_is_not_that_of_a_frozen_tables_trainer(client, tmp_path):
     with embank.connect(client.address) as other:
         Job(other.table("ads.other", 8)).train(9)

@@ -153,6 +153,7 @@ impl Transfers {
             rows: 0,
             removed: 0,
             parts: Vec::new(),
+            padding: self.padding_of(table),
             salt: Some(table.shard_salt()).filter(|&it| it != ShardSalt::of_table(name)),
         };
         index.since = previous.map(|previous| continuation(previous, &index)).transpose()?;

@@ -52,7 +52,9 @@ impl Transfers {
             init: table.spec.init,
             salt: table.shard_salt(),
             rows: 0,
-            padding: options.paddings.get(&table.name).copied(),
+            padding: options.paddings.get(&table.name).copied().or(self.padding_of(table).map(|it| it.id)),
+            padding_yields_to_row: !options.paddings.contains_key(&table.name)
+                && self.padding_of(table).is_some_and(|it| it.yields_to_row),
         });
         // In this order, a version that another job adds meanwhile is met as a conflict.
         let number = Version::last_number(location)? + 1;

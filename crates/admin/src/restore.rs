@@ -185,6 +185,7 @@ impl Restore<'_> {
             retention: saved.retention,
             is_imported: true,
             salt: saved.salt,
+            padding: saved.padding.map(|it| it.id),
             ..TableInfo::new(saved.id, saved.name.clone(), saved.spec)
         }));
         let names = self.names();

@@ -457,6 +457,7 @@ impl Save<'_> {
                 )),
                 salt,
                 candidates: stats.candidates,
+                padding: self.transfers.padding_of(table),
             }
         });
         let tables = Vec::from_iter(tables);

@@ -158,6 +158,8 @@ impl Transfers {
                     .filter(|old| loader != Loader::Import && layout(old) == layout(table));
                 (table.loading, table.heartbeats, table.cursor_id) =
                     (false, 0, old.map(TableInfo::id_in_cursors));
+                // Its trainers go on, and do not say it again.
+                table.padding = replaced.get(&table.name).and_then(|old| old.padding).or(table.padding);
                 let first = replaced.get(&table.name).map(TableInfo::first_of_line);
                 table.imported_over = first.filter(|&it| it != table.id_in_cursors());
             }

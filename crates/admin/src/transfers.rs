@@ -1,10 +1,12 @@
 //! What checkpoints, restores, exports and imports share: the cluster's catalog, and jobs on its shards.
 
+use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use embank_checkpoint::export::version::Padding;
 use embank_checkpoint::row_file::{self, OnProgress};
 use embank_checkpoint::{Location, interrupt};
 use embank_client::ControlClient;
@@ -45,6 +47,7 @@ pub struct Transfers {
     pub(crate) pool: TaskPool,
     pub(crate) id: ClusterId,
     pub(crate) shards: u32,
+    paddings: BTreeMap<String, Option<Padding>>,
 }
 
 impl Transfers {
@@ -69,7 +72,20 @@ impl Transfers {
             pool,
             id: routes.cluster,
             shards: routes.primaries.len() as u32,
+            paddings: BTreeMap::new(),
         })
+    }
+
+    /// Has its files name the paddings of the caller's own model for these tables, and not those of their trainers.
+    pub fn with_paddings(mut self, paddings: BTreeMap<String, Option<Padding>>) -> Self {
+        self.paddings = paddings;
+        self
+    }
+
+    pub(crate) fn padding_of(&self, table: &embank_wire::TableInfo) -> Option<Padding> {
+        // Another job may train that id, and its row must not be hidden.
+        let of_trainers = table.padding.map(|id| Padding { id, yields_to_row: true });
+        self.paddings.get(&table.name).copied().unwrap_or(of_trainers)
     }
 
     /// Which cluster this is.

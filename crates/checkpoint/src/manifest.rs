@@ -23,6 +23,7 @@ use embank_wire::{
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
+use crate::export::version::Padding;
 use crate::location::Location;
 use crate::moment::{TableMoment, hash};
 use crate::{Error, Result, WriteLock, row_file};
@@ -105,6 +106,9 @@ pub struct SavedTable {
     /// How many candidates it has. Earlier releases did not say.
     #[serde(default)]
     pub candidates: u64,
+    /// The id with which its model pads.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub padding: Option<Padding>,
 }
 
 impl SavedTable {
@@ -525,6 +529,7 @@ mod tests {
 
     fn with_tables(count: u32, rates: Vec<(Step, f32)>) -> Checkpoint {
         let table = |id| SavedTable {
+            padding: None,
             salt: None,
             candidates: 0,
             id: TableId(id),

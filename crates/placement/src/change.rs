@@ -35,6 +35,8 @@ pub enum Change {
     OpenTable { name: String, spec: TableSpec, staleness: Option<Staleness>, retention: Option<Retention> },
     /// Gives a table a spec that has the same [fixed part](TableSpec::fixed_part).
     SetSpec { name: String, spec: TableSpec },
+    /// Sets the paddings of those tables that exist.
+    SetPaddings(Vec<(TableId, Option<u64>)>),
     /// Drops the table if it exists.
     DropTable { name: String },
     /// Stores the next revision of the catalog, unless another change came first.
@@ -77,6 +79,15 @@ pub(crate) fn apply(
             Ok(())
         }
         Change::SetSpec { name, spec } => change_spec(&mut map.catalog, name, spec),
+        Change::SetPaddings(paddings) => {
+            for &(id, padding) in paddings {
+                if let Ok(place) = map.catalog.tables.binary_search_by_key(&id, |table| table.id) {
+                    map.catalog.tables[place].padding = padding;
+                }
+            }
+            map.catalog.revision += u64::from(map.catalog != before.catalog);
+            Ok(())
+        }
         Change::DropTable { name } => {
             if let Some(id) =
                 map.catalog.tables.iter().find(|table| table.name == *name).map(|table| table.id)
@@ -96,8 +107,13 @@ pub(crate) fn apply(
         }
     };
     made?;
-    if matches!(change, Change::OpenTable { .. } | Change::SetSpec { .. } | Change::ReplaceCatalog(_))
-        && map.catalog != before.catalog
+    if matches!(
+        change,
+        Change::OpenTable { .. }
+            | Change::SetSpec { .. }
+            | Change::SetPaddings(_)
+            | Change::ReplaceCatalog(_)
+    ) && map.catalog != before.catalog
     {
         check_room(map, &before.catalog)?;
     }
@@ -426,6 +442,7 @@ mod tests {
             branch_history: None,
             heartbeats: 0,
             imported_over: None,
+            padding: Some(u64::MAX),
         };
         assert!(stored(&(vec![table],)).len() <= MAX_SETTINGS_BYTES * 3 / 4);
     }

@@ -37,7 +37,10 @@ impl Intent {
                 Some(Self::Drop(map.catalog.tables.iter().find(|table| table.name == *name)?.id))
             }
             Change::Drain { server, .. } | Change::Forget { server } => Some(Self::Server(*server)),
-            Change::Init { .. } | Change::ReplaceCatalog(_) | Change::AcceptLoss { .. } => None,
+            Change::Init { .. }
+            | Change::SetPaddings(_)
+            | Change::ReplaceCatalog(_)
+            | Change::AcceptLoss { .. } => None,
         }
     }
 

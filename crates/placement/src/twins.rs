@@ -23,6 +23,8 @@ pub struct Twin {
     retention: Option<Retention>,
     salt: Option<ShardSalt>,
     heartbeats: u64,
+    #[serde(default)]
+    padding: Option<u64>,
 }
 
 impl Twin {
@@ -52,6 +54,7 @@ impl Twin {
                 branch_history: None,
                 heartbeats,
                 imported_over: None,
+                padding,
             } = *table
             else {
                 return None;
@@ -71,6 +74,7 @@ impl Twin {
                 retention: unless_same(retention, of.retention),
                 salt,
                 heartbeats,
+                padding,
             })
         };
         let twins = Vec::from_iter(catalog.tables.iter().filter_map(twin));
@@ -103,6 +107,7 @@ impl Twin {
                 branch_history: None,
                 heartbeats: twin.heartbeats,
                 imported_over: None,
+                padding: twin.padding,
             })
         };
         let tables = twins.into_iter().map(table).collect::<Option<Vec<_>>>()?;

@@ -32,9 +32,18 @@ pub(crate) struct Transfers(pub Unforked<embank_admin::Transfers>);
 #[pymethods]
 impl Transfers {
     #[new]
-    fn new(py: Python<'_>, client: &Client, progress: bool) -> PyResult<Self> {
+    fn new(
+        py: Python<'_>,
+        client: &Client,
+        progress: bool,
+        paddings: Vec<(String, Option<(u64, bool)>)>,
+    ) -> PyResult<Self> {
+        let padding = |(id, yields_to_row)| embank_checkpoint::export::version::Padding { id, yields_to_row };
+        let paddings = paddings.into_iter().map(|(name, it)| (name, it.map(padding))).collect();
         let client = client.0.get()?;
-        Ok(Self(Unforked::new(detached(py, || Operator::of(client).transfers(progress))?)))
+        Ok(Self(Unforked::new(
+            detached(py, || Operator::of(client).transfers(progress))?.with_paddings(paddings),
+        )))
     }
 
     fn checkpoint(

@@ -210,6 +210,18 @@ impl Client {
         })
     }
 
+    /// Each table is given by its id.
+    fn set_paddings(&self, py: Python<'_>, paddings: Vec<(u32, Option<u64>)>) -> PyResult<()> {
+        const PER_CALL: usize = 2048;
+        let client = self.0.get()?;
+        detached(py, || {
+            paddings.chunks(PER_CALL).try_for_each(|some| {
+                let paddings = some.iter().map(|&(id, it)| (embank_rows::TableId(id), it)).collect();
+                client.control().call(embank_wire::control::Call::SetPaddings { paddings }).map(drop)
+            })
+        })
+    }
+
     fn drop_table(&self, py: Python<'_>, name: &str) -> PyResult<()> {
         let client = self.0.get()?;
         detached(py, || client.drop_table(name))

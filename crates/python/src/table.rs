@@ -41,6 +41,11 @@ impl Table {
         self.0.get().map(|table| (table.description().id.0, table.history().0))
     }
 
+    /// As it was when the table was opened.
+    fn padding(&self) -> PyResult<Option<u64>> {
+        self.0.get().map(|table| table.description().padding)
+    }
+
     fn overwrite(&self, py: Python<'_>, batch: &Batch, values: PyReadonlyArray1<'_, f32>) -> PyResult<()> {
         let (table, values) = (self.0.get()?, values.as_slice()?);
         detached(py, || table.overwrite(&batch.0, values))

@@ -61,7 +61,8 @@ impl Export {
             init: spec.init,
             salt,
             rows,
-            padding: None,
+            padding: index.padding.map(|it| it.id),
+            padding_yields_to_row: index.padding.is_some_and(|it| it.yields_to_row),
         };
         selection.choose(&[&served.name], &location)?;
         let table = Table::new(&served, dtype, index.cursor.positions.len(), selection, 1);
@@ -181,6 +182,7 @@ impl Export {
             });
             if changed?.contains(&true) {
                 cursor.advance_to(&delta.cursor);
+                *self.table.padding.write() = delta.padding;
                 *self.latest.lock() = Latest { url: path.clone(), created: delta.created };
             }
             Ok::<_, Error>(found)

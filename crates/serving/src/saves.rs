@@ -32,7 +32,8 @@ pub fn read_checkpoint(
             init: spec.init,
             salt: saved.shard_salt(),
             rows,
-            padding: None,
+            padding: saved.padding.map(|it| it.id),
+            padding_yields_to_row: saved.padding.is_some_and(|it| it.yields_to_row),
         };
         Table::new(&table, Dtype::F32, checkpoint.shards.len(), selection, chosen.len())
     };

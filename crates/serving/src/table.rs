@@ -5,12 +5,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use embank_checkpoint::export::version::ServedTable;
+use embank_checkpoint::export::version::{Padding, ServedTable};
 use embank_checkpoint::export::{Dtype, Part, StoredRow};
 use embank_planted::planted;
 use embank_rows::{RowId, ShardSalt};
 use embank_wire::{Error, Result};
 use hashbrown::HashSet;
+use parking_lot::RwLock;
 
 use crate::rows::{Layer, Rows, Shape};
 use crate::selection::{Ids, Selection, TablePart, some_of};
@@ -38,6 +39,8 @@ pub struct Table {
     shard_count: usize,
     /// Those of its part.
     shards: Arc<[Turns<Rows>]>,
+    /// For [`Self::lookup`]. Each version has its own.
+    pub(crate) padding: Arc<RwLock<Option<Padding>>>,
 }
 
 impl Table {
@@ -56,7 +59,8 @@ impl Table {
         let room = (rows / u64::from(part.count) / shards as u64).min(MAX_EXPECTED_ROWS) as usize;
         let stripes = STRIPES.div_ceil(shards * tables).max(room / ROWS_PER_STRIPE).next_power_of_two();
         let shards = (0..shards).map(|_| Turns::new(Rows::new(shape, stripes, room))).collect();
-        Self { name: table.name.clone(), shape, salt: table.salt, part, ids, shard_count, shards }
+        let padding = Arc::new(table.padding().into());
+        Self { name: table.name.clone(), shape, salt: table.salt, part, ids, shard_count, shards, padding }
     }
 
     /// The one of `tables` with this `name`, which are in the order of their names. With none, the only one.
@@ -96,7 +100,8 @@ impl Table {
 
     /// Writes a row of `values` for each id. One that has no row gets its first values, as from the cluster.
     pub fn lookup(&self, ids: &[RowId], values: &mut [f32]) -> Result<()> {
-        self.lookup_as_of(Layer::PRESENT, ids, values)
+        let padding = *self.padding.read();
+        self.lookup_as_of(Layer::PRESENT, padding, ids, values)
     }
 
     /// Whether it holds a row for each id.
@@ -104,7 +109,13 @@ impl Table {
         self.contains_as_of(Layer::PRESENT, ids)
     }
 
-    pub(crate) fn lookup_as_of(&self, layer: Layer, ids: &[RowId], values: &mut [f32]) -> Result<()> {
+    pub(crate) fn lookup_as_of(
+        &self,
+        layer: Layer,
+        padding: Option<Padding>,
+        ids: &[RowId],
+        values: &mut [f32],
+    ) -> Result<()> {
         if values.len() != ids.len() * self.dim() {
             return Err(Error::Invalid(format!(
                 "the rows of table {:?} have {} values",
@@ -112,7 +123,15 @@ impl Table {
                 self.dim()
             )));
         }
-        self.by_shard(ids, |rows, places| rows.read(ids, places, values, layer))
+        self.by_shard(ids, |rows, places| {
+            rows.read(ids, places, values, layer);
+            let Some(Padding { id, yields_to_row }) = padding else { return };
+            for &place in places.iter().filter(|&&it| ids[it].0 == id) {
+                if !(yields_to_row && rows.contains(ids[place], layer)) {
+                    values[place * self.dim()..][..self.dim()].fill(0.0);
+                }
+            }
+        })
     }
 
     pub(crate) fn contains_as_of(&self, layer: Layer, ids: &[RowId]) -> Result<Vec<bool>> {

@@ -107,6 +107,9 @@ pub struct TableInfo {
     /// If it has taken a live table's place: that one's [`Self::first_of_line`], unless `cursor_id` says the same.
     #[serde(default)]
     pub imported_over: Option<TableId>,
+    /// The id with which its trainers pad. Readers of its files give zeros for it, unless it has a row.
+    #[serde(default)]
+    pub padding: Option<u64>,
 }
 
 impl TableInfo {
@@ -130,6 +133,7 @@ impl TableInfo {
             branch_history: None,
             heartbeats: 0,
             imported_over: None,
+            padding: None,
         }
     }
 

@@ -77,6 +77,8 @@ pub enum Call {
     },
     /// A worker has long failed to connect to the server at `address`. [`Answer::Done`] if one runs there.
     CannotReach { cluster: ClusterId, address: String },
+    /// Sets [`TableInfo::padding`] for those of these tables that still exist.
+    SetPaddings { paddings: Vec<(TableId, Option<u64>)> },
 }
 
 /// From a coordinator.

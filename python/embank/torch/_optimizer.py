@@ -28,6 +28,7 @@ from embank.torch._job import Membership, end_earlier_jobs
 from embank.torch._join import EmptySteps
 from embank.torch._loading import add_load_hooks
 from embank.torch._members import Members, end_jobs_with_members
+from embank.torch._paddings import declare_paddings
 from embank.torch._push import Pusher
 from embank.torch._ranks import Ranks
 from embank.torch._retry import FailedStep, LastStep
@@ -129,6 +130,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         if dense is not None:
             refuse_closures(dense)
 
+        declare_paddings(self._table_modules)
         self.dense = dense
         self._trainer = Trainer(self, self._banks, self._ranks, average=average, in_backward=in_backward)
         self._trainer.clearing = Clearing(list(dense_parameters(model)), self._unheld)

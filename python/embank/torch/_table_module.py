@@ -12,7 +12,7 @@ import torch
 from torch import Tensor, nn
 from torch.nn.parallel import DistributedDataParallel
 
-from embank import Job, Table
+from embank import Client, Job, Table
 from embank.torch import _device, _rules  # noqa: F401 (`_rules` only installs itself)
 from embank.torch._autograd import attach
 from embank.torch._bank import Bank
@@ -22,6 +22,7 @@ from embank.torch._fsdp import Unit, UnitFinder, is_fsdp_in_use, keep_from_fsdp
 from embank.torch._kernels import Form, Wanted
 from embank.torch._loading import load_module
 from embank.torch._lookup import Asked, Call, fetch
+from embank.torch._paddings import Padding, paddings_by_table
 from embank.torch._state_dict import entry_for
 from embank.torch._tracing import is_in_backward, may_be_traced, refuse_export
 from embank.torch._weight import Weight, cannot_write, new_weight
@@ -112,6 +113,7 @@ class TableModule(nn.Module):
         MODULES[self._key] = self
         for bank in self._banks:
             bank.modules.add(self)
+            bank.client._paddings = _paddings_of_client
         keep_from_fsdp(self)
         self._follow_weights()
 
@@ -310,3 +312,8 @@ def live_modules() -> list[TableModule]:
 def identity(table: Table) -> tuple[object, str]:
     """Equal for two handles that share one cache, as those of two calls to ``client.table(name)`` do."""
     return table.client, table.name
+
+
+def _paddings_of_client(client: Client) -> list[tuple[str, Padding | None]]:
+    modules = [it for ref in MODULES.valuerefs() if (it := ref()) is not None]
+    return list(paddings_by_table(it for it in modules if it._banks[0].client is client).items())

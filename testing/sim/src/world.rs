@@ -250,6 +250,7 @@ fn first_map(plan: &Plan) -> ClusterMap {
         branch_history: None,
         heartbeats: 0,
         imported_over: None,
+        padding: None,
     });
     let tables = Vec::from_iter(tables);
     let (revision, last_table) = (tables.len() as u64, TableId(tables.len() as u32));

@@ -56,7 +56,13 @@ impl ImportOptions {
         let (staleness, retention) = exported.map(|it| (it.staleness, it.retention)).unwrap_or_default();
         let storage = self.storage.or(exported.map(|it| it.spec.storage)).unwrap_or_default();
         let table = TableInfo::new(TableId(0), name.into(), TableSpec { dim, optimizer, init, storage });
-        Ok(TableInfo { staleness, retention, is_imported: true, ..table })
+        Ok(TableInfo {
+            staleness,
+            retention,
+            is_imported: true,
+            padding: exported.and_then(|it| it.padding),
+            ..table
+        })
     }
 }
 

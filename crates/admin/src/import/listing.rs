@@ -69,7 +69,14 @@ impl Listing {
                 }
                 let table = TableInfo::new(TableId(0), exported.table, exported.spec);
                 let files = exported.parts.into_iter().map(|part| (part.name, part.checksum)).collect();
-                (TableInfo { staleness: exported.staleness, ..table }, files)
+                (
+                    TableInfo {
+                        staleness: exported.staleness,
+                        padding: exported.padding.map(|it| it.id),
+                        ..table
+                    },
+                    files,
+                )
             }
         };
         let is_ours = |name: &str| is_part(name) || parts_in(name).is_some() || name.starts_with("delta-");

@@ -147,6 +147,7 @@ impl Rig {
             branch_history: None,
             heartbeats: 0,
             imported_over: None,
+            padding: None,
         };
         let catalog =
             Catalog { revision: 1, last_table: table.id, tables: vec![table.clone()], ..Catalog::default() };

@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::Dtype;
+use super::version::Padding;
 use crate::{Location, Result};
 
 /// The index of a full export.
@@ -47,6 +48,9 @@ pub struct ExportIndex {
     /// Its [`Self::shard_salt`], unless that follows from the table's name.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub salt: Option<ShardSalt>,
+    /// The id with which its model pads.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub padding: Option<Padding>,
 }
 
 /// A moment in the life of one table. It is all that the next delta needs, so the cluster remembers no consumer.

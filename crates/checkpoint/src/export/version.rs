@@ -73,9 +73,21 @@ pub struct ServedTable {
     pub salt: ShardSalt,
     /// How many rows it has.
     pub rows: u64,
-    /// An id for which the model gives zeros, whatever its row is.
+    /// An id for which the model gives zeros.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub padding: Option<u64>,
+    /// See [`Padding::yields_to_row`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub padding_yields_to_row: bool,
+}
+
+/// An id for which readers give zeros, as the model does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Padding {
+    /// The id.
+    pub id: u64,
+    /// Whether they give its row instead, if it has one.
+    pub yields_to_row: bool,
 }
 
 /// One file of a shard's chain.
@@ -188,7 +200,18 @@ fn taken_numbers(location: &Location) -> Result<Vec<u64>> {
 impl ServedTable {
     /// Whether the two are the same table, at whatever times.
     pub fn is_same_as(&self, other: &Self) -> bool {
-        *self == Self { rows: self.rows, padding: self.padding, ..other.clone() }
+        *self
+            == Self {
+                rows: self.rows,
+                padding: self.padding,
+                padding_yields_to_row: self.padding_yields_to_row,
+                ..other.clone()
+            }
+    }
+
+    /// Both fields of its padding.
+    pub fn padding(&self) -> Option<Padding> {
+        self.padding.map(|id| Padding { id, yields_to_row: self.padding_yields_to_row })
     }
 }
 

@@ -436,6 +436,7 @@ fn planner(call: Call) -> impl Fn(&ClusterMap) -> Option<Change> {
             let table = map.catalog.table(table)?;
             Some(Change::DropTable { name: table.name.clone() })
         }
+        Call::SetPaddings { paddings } => Some(Change::SetPaddings(paddings)),
         Call::SetSpec { name, spec } => Some(Change::SetSpec { name, spec }),
         Call::Init { cluster } => Some(Change::Init { cluster }),
         Call::Drain { server, drained } => Some(Change::Drain { server, drained }),

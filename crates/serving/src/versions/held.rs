@@ -45,12 +45,9 @@ impl HeldVersion {
 
     /// As [`Table::lookup`], in one of its tables.
     pub fn lookup(&self, table: &Table, ids: &[RowId], values: &mut [f32]) -> Result<()> {
-        table.lookup_as_of(self.layer, ids, values)?;
         let place = self.version.tables.binary_search_by_key(&table.name(), |it| &it.name);
-        if let Some(padding) = place.ok().and_then(|it| self.version.tables[it].padding) {
-            let rows = ids.iter().zip(values.chunks_exact_mut(table.dim()));
-            rows.filter(|(id, _)| id.0 == padding).for_each(|(_, row)| row.fill(0.0));
-        }
+        let padding = place.ok().and_then(|it| self.version.tables[it].padding());
+        table.lookup_as_of(self.layer, padding, ids, values)?;
         self.check_still_held()
     }
 

@@ -45,6 +45,7 @@ fn entries() -> Vec<LogEntry> {
         branch_history: None,
         heartbeats: 0,
         imported_over: None,
+        padding: None,
     }];
     let catalog =
         Catalog { revision: 8, history: History(9), last_table: TableId(10), tables, last_loss: History(0) };
