@@ -103,7 +103,7 @@ def score(reader: str, last_version: Any, results: Any) -> None:
             if (newest := dense.get_response()).model_version == version:
                 continue
             # Naming the version is what makes the rows belong to these dense weights.
-            rows = client.infer("rows", inputs, newest.model_version)
+            rows = client.infer("rows", inputs, str(newest.parameters["created_ms"].int64_param))
         except triton.InferenceServerException as error:
             if error.status() in ("StatusCode.UNAVAILABLE", "StatusCode.NOT_FOUND"):
                 continue  # There is no version yet, or we were too slow for that one.

@@ -606,6 +606,8 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A reader died of SIGBUS when its export was deleted on a network file system](checkpoints/reader-dies-when-files-vanish.md)
 - [One error from S3 made the exporter delete a delta that it had published](checkpoints/s3-retry-deletes-a-published-delta.md)
 - [A reader served a random row for `padding_idx`](checkpoints/reader-serves-the-padding.md)
+- [Readers served old rows in silence after their writer died](checkpoints/readers-hide-stale-rows.md)
+- [A scorer got the rows of another version of the same number](checkpoints/numbers-begin-again.md)
 - [A reader of an export or a save served a row for `padding_idx`](checkpoints/reader-of-an-export-serves-the-padding.md)
 - [A reader with no token answered every user of its machine](checkpoints/reader-answers-other-users.md)
 - [An import took counts for hashes, and missed a gap](checkpoints/import-takes-counts-for-hashes.md)

@@ -117,6 +117,7 @@ class Client:
         self._harms = Harms()
         # Those of its tables' modules, if there are any: see `embank.torch._paddings`.
         self._paddings: Callable[[Client], Sequence[tuple[str, tuple[int, bool] | None]]] = lambda _: []
+        self._last_paddings: dict[str, int | None] = {}  # By table, that of its newest module.
         self._background = Background()
         self._before_close: set[Callable[[Client], None]] = set()  # They may still read.
         self._announced_loads: dict[str, AnnouncedLoad] = {}
@@ -374,6 +375,7 @@ class Client:
         `timeout`. The drop may be stored all the same.
         """
         self._connect().drop_table(name)
+        self._last_paddings.pop(name, None)
 
     # `full` is off by default: see `SaveOptions` in crates/admin/src/save.rs.
     def checkpoint(self, url: Url, *, full: bool = False, progress: bool = True) -> Checkpoint:

@@ -113,13 +113,21 @@ class Reader:
         return datetime.fromtimestamp(self._reader.latest()[1], timezone.utc)
 
     @property
+    def is_stale(self) -> bool:
+        """Whether it could not take the next version or delta, or that is three usual intervals overdue."""
+        return self._reader.is_stale()
+
+    @property
     def step(self) -> int | None:
         """The step of its newest version, if that has one."""
         return self._reader.latest()[2]
 
     @property
     def versions(self) -> list[int]:
-        """The one or two versions that it answers for, oldest first. An export or a save has none."""
+        """The one or two versions that it answers for, oldest first. An export or a save has none.
+
+        One whose number it has seen on another, as in an emptied URL, goes by its time in milliseconds.
+        """
         return self._reader.versions()
 
     def lookup(self, ids: ArrayLike, *, table: str | None = None, version: int | None = None) -> Values:

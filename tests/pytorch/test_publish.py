@@ -1,5 +1,6 @@
 """A version has a model's rows and dense weights of one step, though training goes on while it is written."""
 
+import gc
 import threading
 import time
 from functools import partial
@@ -193,10 +194,17 @@ def test_a_reader_of_other_files_pads_as_the_model_does(client, tmp_path, how):
     for name, module in model.eval().items():
         url, table, ids = tmp_path / f"files-{name}", module.tables[0].name, torch.arange(9)[:, None]
         if how == "save":
-            embank.torch.save(url, model=model)
+            embank.torch.save(url, {"model": model})
         else:
             client.export(table, url) if how == "export" else client.checkpoint(url)
         assert Reader(url).lookup(ids, table=table).ravel().tolist() == module(ids).ravel().tolist(), name
+
+
+def test_an_export_pads_as_a_model_that_is_gone_did(client, tmp_path):
+    embank.torch.Embedding(client.table("ads", 4), padding_idx=0)
+    gc.collect()
+    client.export("ads", tmp_path / "export")
+    assert not Reader(tmp_path / "export").lookup([0]).any()
 
 
 def test_an_export_by_another_program_pads_as_the_trainers_do(client, tmp_path):

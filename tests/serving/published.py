@@ -1,6 +1,8 @@
 """A model of two tables that remembers what each of its versions must hold, and readers to serve it."""
 
 import contextlib
+import json
+from pathlib import Path
 
 import numpy as np
 import tritonclient.grpc as triton
@@ -17,7 +19,7 @@ class Model:
     def __init__(self, client, url):
         self.client, self.url, self.rng, self.rows = client, url, np.random.default_rng(0), {}
         self.tables = [client.table(name, dim, optimizer=embank.Sgd(lr=1.0)) for name, dim in DIMS.items()]
-        self.latest = 0
+        self.latest, self.by_time = 0, {}
 
     def train(self, share=0.05):
         for table in self.tables:
@@ -33,18 +35,25 @@ class Model:
         dense = {"bias": np.full((2, 3), number, np.float32)}
         assert embank.serving.publish(self.url, self.tables, dense, **options) == number
         self.latest = number
+        if (manifest := Path(self.url) / f"version-{number:08}.json").exists():
+            self.by_time[int(json.loads(manifest.read_text())["created"] * 1e3)] = number
         return number
+
+    def number_of(self, version):
+        """Only a version whose number was used twice may go by its time."""
+        number = self.by_time.get(version)
+        return number if list(self.by_time.values()).count(number) > 1 else version
 
     def check(self, reader):
         assert reader.versions
         for version in reader.versions:
-            assert (reader.dense(version)["bias"] == version).all()
-            for name, rows in self.rows[version].items():
+            assert (reader.dense(version)["bias"] == (number := self.number_of(version))).all()
+            for name, rows in self.rows[number].items():
                 assert reader.lookup(IDS, table=name, version=version).tobytes() == rows.tobytes()
 
     def check_answer(self, answer, places=slice(None)):
         """Returns the answer's version."""
-        version = int(answer.get_response().model_version)
+        version = self.number_of(int(answer.get_response().model_version))
         for name, rows in self.rows[version].items():
             assert answer.as_numpy(name).tobytes() == rows[places].tobytes(), (
                 f"not the rows of version {version}"

@@ -95,7 +95,7 @@ def test_a_reader_goes_on_through_a_restore_another_set_of_tables_and_an_emptied
 
     def follow(versions, **options):
         model.publish(**options)
-        assert reader.refresh() and reader.versions == versions
+        assert reader.refresh() and list(map(model.number_of, reader.versions)) == versions
         model.check(reader)
 
     follow([1, 2], share=0.6)

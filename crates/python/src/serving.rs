@@ -73,6 +73,16 @@ impl Reader {
         matches!(self.source, Source::Checkpoint { .. })
     }
 
+    fn is_stale(&self, py: Python<'_>) -> PyResult<bool> {
+        self.with_tables(py, None, |_, _| {
+            Ok(match &self.source {
+                Source::Export(export) => export.is_stale(),
+                Source::Versions(versions) => versions.is_stale(),
+                Source::Checkpoint { .. } => false,
+            })
+        })
+    }
+
     fn count(&self, py: Python<'_>) -> PyResult<u64> {
         self.with_tables(py, None, |tables, _| Ok(tables.iter().map(Table::count).sum()))
     }
@@ -98,9 +108,7 @@ impl Reader {
 
     fn versions(&self, py: Python<'_>) -> Vec<u64> {
         let Source::Versions(versions) = &self.source else { return Vec::new() };
-        py.detach(|| {
-            between_forks(Work::Lookup, || versions.held().iter().map(|it| it.version.number).collect())
-        })
+        py.detach(|| between_forks(Work::Lookup, || versions.held().iter().map(|it| it.name).collect()))
     }
 
     fn dense<'py>(&self, py: Python<'py>, version: Option<u64>) -> PyResult<Vec<Dense<'py>>> {
@@ -216,15 +224,10 @@ impl Reader {
             )));
         };
         let held = versions.held();
-        held.iter().rfind(|it| version.is_none_or(|number| it.version.number == number)).cloned().ok_or_else(
-            || {
-                let numbers = Vec::from_iter(held.iter().map(|it| it.version.number));
-                Error::Invalid(format!(
-                    "version {} is not held, but {numbers:?}",
-                    version.unwrap_or_default()
-                ))
-            },
-        )
+        held.iter().rfind(|it| version.is_none_or(|number| it.is_called(number))).cloned().ok_or_else(|| {
+            let numbers = Vec::from_iter(held.iter().map(|it| it.name));
+            Error::Invalid(format!("version {} is not held, but {numbers:?}", version.unwrap_or_default()))
+        })
     }
 }
 

@@ -6,15 +6,18 @@
 //!
 //! A delta is read and checked whole before any of it is applied, and nothing can fail after that.
 
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
 use bytes::Bytes;
 use embank_checkpoint::Location;
 use embank_checkpoint::export::version::ServedTable;
 use embank_checkpoint::export::{
-    Cursor, ExportIndex, ExportPart, INDEX, Part, delta_index, delta_numbers, split_index_url,
+    Cursor, ExportIndex, ExportPart, INDEX, Part, delta_index, delta_numbers_among, split_index_url,
 };
 use embank_wire::{Cause, DeltaFault, Error, LogIndex, Result};
 use parking_lot::Mutex;
 
+use crate::freshness::{Arrivals, warn_of_silence};
 use crate::threads::{Guard, for_each_shard, guarded};
 use crate::{Selection, Table};
 
@@ -26,6 +29,9 @@ pub struct Export {
     /// Locked while a delta changes the rows, so that deltas take turns, but not while it is read.
     cursor: Mutex<Cursor>,
     latest: Mutex<Latest>,
+    arrivals: Mutex<Arrivals>,
+    /// Whether the last refresh failed.
+    has_failed: AtomicBool,
     guard: Guard,
 }
 
@@ -78,6 +84,8 @@ impl Export {
             deltas_url: Location::open(deltas_url)?.to_string(),
             cursor: Mutex::new(index.cursor),
             latest: Mutex::new(Latest { url: location.path(INDEX), created: index.created }),
+            arrivals: Mutex::default(),
+            has_failed: false.into(),
             guard: |step| step(),
         })
     }
@@ -99,11 +107,28 @@ impl Export {
 
     /// Applies the deltas that are new in its folder, and returns how many. It stops at the first that is bad.
     pub fn refresh(&self, interrupted: fn() -> bool) -> Result<usize> {
+        let outcome = self.apply_new_deltas(interrupted);
+        self.has_failed.store(outcome.is_err(), SeqCst);
+        outcome
+    }
+
+    /// Whether the next delta cannot be applied, or is long overdue.
+    pub fn is_stale(&self) -> bool {
+        self.has_failed.load(SeqCst) || self.arrivals.lock().is_overdue()
+    }
+
+    fn apply_new_deltas(&self, interrupted: fn() -> bool) -> Result<usize> {
         let location = Location::open(&self.deltas_url)?.interrupted_by(interrupted);
+        let files = location.list("")?;
+        let is_index = |name: &str| name == INDEX || name.starts_with("delta-") && name.ends_with(".json");
+        let times = || files.iter().filter(|it| is_index(&it.name)).map(|it| it.modified);
+        if guarded(self.guard, || self.arrivals.lock().note(times())) {
+            warn_of_silence(&location);
+        }
         let cursor = &self.cursor();
         // Walking back from the latest never meets the old ones, which may have been deleted.
         let mut due = Vec::new();
-        for name in delta_numbers(&location)?.into_iter().rev().map(delta_index) {
+        for name in delta_numbers_among(&files).into_iter().rev().map(delta_index) {
             location.check_interrupt()?;
             match ExportIndex::read(&location, &name).map(|delta| self.fault(cursor, &delta)) {
                 Ok(Some((DeltaFault::Repeated, _))) => break,

@@ -5,6 +5,7 @@
 
 mod copies;
 mod exports;
+mod freshness;
 pub mod grpc;
 mod rows;
 mod saves;

@@ -45,7 +45,7 @@ class _OneTable(TableModule):
         options: dict[str, Any],
     ) -> None:
         super().__init__({"weight": Bank([check_table(self, table)])}, device, dtype)
-        self.padding_idx = padding_idx
+        self.padding_idx = table.client._last_paddings[table.name] = padding_idx
         options.pop("sparse", None)  # Only the rows in use ever get a gradient.
         for name in options.keys() - _UNSUPPORTED.keys():
             raise TypeError(f"{type(self).__name__} has no option {name!r}")

@@ -114,6 +114,7 @@ class TableModule(nn.Module):
         for bank in self._banks:
             bank.modules.add(self)
             bank.client._paddings = _paddings_of_client
+            bank.client._last_paddings.update(dict.fromkeys(bank.names, self.padding_idx))
         keep_from_fsdp(self)
         self._follow_weights()
 
@@ -316,4 +317,6 @@ def identity(table: Table) -> tuple[object, str]:
 
 def _paddings_of_client(client: Client) -> list[tuple[str, Padding | None]]:
     modules = [it for ref in MODULES.valuerefs() if (it := ref()) is not None]
-    return list(paddings_by_table(it for it in modules if it._banks[0].client is client).items())
+    last = client._last_paddings.copy()  # Those modules may be gone, and their id trained since.
+    earlier = {name: Padding(int(it) % 2**64, True) for name, it in last.items() if it is not None}
+    return list((earlier | paddings_by_table(it for it in modules if it._banks[0].client is client)).items())

@@ -220,13 +220,18 @@ pub fn delta_index(number: u64) -> String {
 
 /// The numbers of the deltas in `location`, oldest first.
 pub fn delta_numbers(location: &Location) -> Result<Vec<u64>> {
+    Ok(delta_numbers_among(&location.list("")?))
+}
+
+/// The same, in a listing.
+pub fn delta_numbers_among(files: &[crate::FileInfo]) -> Vec<u64> {
     let number_of = |name: &str| {
         let number = name.strip_prefix("delta-")?.strip_suffix(".json")?.parse().ok()?;
         (name == delta_index(number)).then_some(number)
     };
-    let mut numbers: Vec<u64> = location.list("")?.iter().filter_map(|file| number_of(&file.name)).collect();
+    let mut numbers: Vec<u64> = files.iter().filter_map(|file| number_of(&file.name)).collect();
     numbers.sort_unstable();
-    Ok(numbers)
+    numbers
 }
 
 /// The folder and the name of an index's `url`. Any other URL is taken for a folder.

@@ -16,6 +16,7 @@ pub mod version;
 
 pub use embank_rows::{Dtype, StoredRow};
 pub use index::{
-    Cursor, ExportIndex, ExportPart, INDEX, Since, delta_index, delta_numbers, seal, split_index_url, unseal,
+    Cursor, ExportIndex, ExportPart, INDEX, Since, delta_index, delta_numbers, delta_numbers_among, seal,
+    split_index_url, unseal,
 };
 pub use part::{IDS, Part, PartWriter, REMOVED, SCALES, WEIGHTS, row_checksum, weights_block};

@@ -130,6 +130,11 @@ impl Version {
         location.publish(&Self::name(self.number), self.text().into())
     }
 
+    /// When it began, in milliseconds since 1970. Unlike its number, this names no other version.
+    pub fn created_ms(&self) -> u64 {
+        (self.created * 1e3) as u64
+    }
+
     /// How the paths of the files that it adds begin.
     pub fn prefix(&self) -> String {
         format!("{FILES}/{:08}-{:08x}-", self.number, self.id as u32)

@@ -147,6 +147,11 @@ struct Call<'a> {
 }
 
 impl Call<'_> {
+    /// Readers go by numbers among themselves, since they compare ids too.
+    fn name_of(&self, held: &HeldVersion) -> u64 {
+        if self.forwarded.is_some() { held.version.number } else { held.name }
+    }
+
     /// Whether every part has the version.
     fn is_ready(&self, model: &ModelName) -> bool {
         let everywhere = |held: Arc<HeldVersion>| {
@@ -159,7 +164,7 @@ impl Call<'_> {
         check_model(&name)?;
         // In this order, a version that comes in meanwhile is in at least one of the two.
         let ((loading, is_stuck), offered) = (self.reader.versions.progress(), self.offered());
-        let versions = offered.iter().map(|it| it.version.number.to_string()).collect();
+        let versions = offered.iter().map(|it| self.name_of(it).to_string()).collect();
         let metadata =
             ModelMetadata { name: name.clone(), versions, platform: "embank".into(), ..Default::default() };
         if self.forwarded.is_some() {
@@ -211,7 +216,10 @@ impl Call<'_> {
     /// Whether a caller who asked for the newest version would get no later one. A part that lacks it is then behind.
     fn is_newest(&self, version: &str) -> bool {
         let newest = self.offered().pop().map(|it| it.version.number);
-        version.is_empty() || self.choose(version).is_ok_and(|it| Some(it.version.number) >= newest)
+        version.is_empty()
+            || self
+                .choose(version)
+                .is_ok_and(|it| is_meant(&it, version) && Some(it.version.number) >= newest)
     }
 
     /// With no `inputs`, it gives dense weights.
@@ -227,17 +235,28 @@ impl Call<'_> {
                 request.version, self.reader.config.url
             )));
         }
+        if inputs.is_some() && self.forwarded.is_none() && !is_meant(&held, &request.version) {
+            return Err(Status::not_found(format!(
+                "two versions have had the number {}: fetch the dense weights again, and name the model_version of that answer",
+                request.version
+            )));
+        }
         let (outputs, raw_outputs) = match inputs {
             Some(inputs) => self.rows(&held, inputs).await?,
             None => self.dense(&held, request)?,
         };
-        let facts = [("step", held.version.step), ("created_ms", Some((held.version.created * 1e3) as u64))];
+        let is_stale = self.reader.versions.is_stale() || self.reader.peers.iter().any(|it| it.is_stuck());
+        let facts = [
+            ("step", held.version.step),
+            ("created_ms", Some(held.version.created_ms())),
+            ("is_stale", Some(is_stale.into())),
+        ];
         let parameter = |(name, value): (&str, Option<u64>)| {
             Some((name.into(), Parameter { int64: Some(value? as i64) }))
         };
         Ok(InferResponse {
             model: request.model.clone(),
-            version: held.version.number.to_string(),
+            version: self.name_of(&held).to_string(),
             id: request.id.clone(),
             parameters: BTreeMap::from_iter(facts.into_iter().filter_map(parameter)),
             outputs,
@@ -311,17 +330,24 @@ impl Call<'_> {
             .parse()
             .map_err(|_| Status::invalid_argument(format!("\"{version:.200}\" is not a version's number")))?;
         let held = self.reader.versions.held();
-        if let Some(found) = held.iter().rfind(|it| it.version.number == number) {
+        if let Some(found) = held.iter().rfind(|it| it.version.number == number || it.is_called(number)) {
             return Ok(found.clone());
         }
-        let numbers = Vec::from_iter(held.iter().map(|it| it.version.number));
-        let Some(&newest) = numbers.last() else { return Err(Status::aborted(loading())) };
+        let numbers = Vec::from_iter(held.iter().map(|it| self.name_of(it)));
+        let Some(newest) = held.last().map(|it| it.version.number) else {
+            return Err(Status::aborted(loading()));
+        };
         let may_come = (1..=MAX_VERSIONS_AHEAD).contains(&number.saturating_sub(newest));
         let why = format!(
             "version {number} is not held, but {numbers:?}: take the dense weights of the newest, and name that"
         );
         Err(Status::new(if may_come { Code::Aborted } else { Code::NotFound }, why))
     }
+}
+
+/// Whether a caller who names this `version` can mean no other than the `held` one that was chosen for it.
+fn is_meant(held: &HeldVersion, version: &str) -> bool {
+    version.parse().ok().is_none_or(|name| held.is_called(name))
 }
 
 /// For a call that does not wait for its version.

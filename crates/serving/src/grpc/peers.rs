@@ -96,6 +96,10 @@ impl Peer {
         self.standing.lock().clone()
     }
 
+    pub fn is_stuck(&self) -> bool {
+        self.standing.lock().is_stuck
+    }
+
     /// The versions that it holds, or held when it last had any.
     pub fn recently_held(&self) -> Vec<VersionKey> {
         let (held, at) = &*self.last_held.lock();

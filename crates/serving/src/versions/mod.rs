@@ -12,7 +12,7 @@ mod step;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 use std::time::{Duration, SystemTime};
 
 use embank_checkpoint::Location;
@@ -24,6 +24,7 @@ use parking_lot::{Mutex, RwLock};
 
 pub use self::held::{DenseTensor, HeldVersion};
 use self::step::Step;
+use crate::freshness::{Arrivals, warn_of_silence};
 use crate::rows::Layer;
 use crate::threads::{Guard, for_each_shard, guarded};
 use crate::{Selection, Table};
@@ -41,6 +42,10 @@ pub struct Versions {
     /// Oldest first.
     held: RwLock<VecDeque<Arc<HeldVersion>>>,
     newest_rows: Mutex<NewestRows>,
+    /// Every answer reads these two, so they are not under the lock above.
+    arrivals: RwLock<Arrivals>,
+    /// Whether the last attempt to advance failed.
+    has_failed: AtomicBool,
     /// The process in which a thread is advancing, or 0. A forked child would never see a lock released.
     advancing_in: AtomicU32,
 }
@@ -56,16 +61,39 @@ struct NewestRows {
     loading: Option<VersionKey>,
     /// The number and the time of the manifest that was last applied whole.
     manifest: Option<(u64, SystemTime)>,
-    /// Whether the last attempt to advance failed.
-    has_failed: bool,
     layers: u64,
+    numbering: Numbering,
+}
+
+/// Numbers begin again in a location that is emptied or put back from a copy.
+#[derive(Default)]
+struct Numbering {
+    /// The version that has had the highest number since they last did, and when it was created.
+    highest: (VersionKey, f64),
+    /// A caller may know a number up to this as that of another version.
+    reused_up_to: u64,
+}
+
+impl Numbering {
+    /// What callers are to call a `version` that is being added. The reader may have chosen to go back to it.
+    fn name(&mut self, version: &Version, goes_back: bool) -> u64 {
+        let (key, (highest, created)) = ((version.number, version.id), self.highest);
+        let is_earlier = goes_back && key.0 < highest.0 && version.created <= created;
+        if key != highest && !is_earlier {
+            if key.0 <= highest.0 {
+                self.reused_up_to = self.reused_up_to.max(highest.0);
+            }
+            self.highest = (key, version.created);
+        }
+        if key.0 <= self.reused_up_to { version.created_ms() } else { key.0 }
+    }
 }
 
 impl Versions {
     /// Holds no version yet. It gives up those that it holds if keeping them would take it past `memory_bytes`.
     pub fn new(selection: Selection, memory_bytes: u64, guard: Guard) -> Self {
-        let (held, newest_rows, advancing_in) = Default::default();
-        Self { selection, memory_bytes, guard, held, newest_rows, advancing_in }
+        let (held, newest_rows, arrivals, has_failed, advancing_in) = Default::default();
+        Self { selection, memory_bytes, guard, held, newest_rows, arrivals, has_failed, advancing_in }
     }
 
     /// The versions that it answers for, oldest first.
@@ -93,16 +121,20 @@ impl Versions {
     /// Adds an earlier `version`, and gives up those after it.
     pub(crate) fn go_back(&self, location: &Location, version: Version) -> Result<()> {
         let (_turn, number) = (Turn::take(&self.advancing_in, location)?, version.number);
-        self.add(location, version)?;
-        self.with_rows(|rows| {
-            (rows.manifest, rows.has_failed) = (Some((number, SystemTime::UNIX_EPOCH)), false)
-        });
+        self.add(location, version, true)?;
+        self.with_rows(|rows| rows.manifest = Some((number, SystemTime::UNIX_EPOCH)));
+        self.has_failed.store(false, SeqCst);
         Ok(())
+    }
+
+    /// Whether the next version cannot be loaded, or is long overdue.
+    pub fn is_stale(&self) -> bool {
+        self.has_failed.load(SeqCst) || self.arrivals.read().is_overdue()
     }
 
     /// The version that it is loading, and whether the last attempt failed.
     pub(crate) fn progress(&self) -> (Option<VersionKey>, bool) {
-        self.with_rows(|rows| (rows.loading, rows.has_failed))
+        (self.with_rows(|rows| rows.loading), self.has_failed.load(SeqCst))
     }
 
     /// As [`Self::advance`], but passes over all versions before the latest, and then holds at most `keep`.
@@ -126,8 +158,11 @@ impl Versions {
         choose: impl Fn(&[u64], Option<u64>) -> Option<u64>,
     ) -> Result<bool> {
         let mut listed = Version::list(location)?;
+        if guarded(self.guard, || self.arrivals.write().note(listed.iter().map(|it| it.1.modified))) {
+            warn_of_silence(location);
+        }
         loop {
-            let (last, has_failed) = self.with_rows(|rows| (rows.manifest, rows.has_failed));
+            let (last, has_failed) = (self.with_rows(|rows| rows.manifest), self.has_failed.load(SeqCst));
             let numbers = Vec::from_iter(listed.iter().map(|it| it.0));
             let (passed, ahead) =
                 numbers.split_at(numbers.partition_point(|&it| Some(it) <= last.map(|it| it.0)));
@@ -142,12 +177,10 @@ impl Versions {
             let Some((number, _)) = next.filter(|_| next != last) else { return Ok(false) };
             let outcome = Version::read(location, number).and_then(|version| match self.is_past(&version) {
                 true => Ok(false),
-                false => self.add(location, version).map(|()| true),
+                false => self.add(location, version, false).map(|()| true),
             });
-            self.with_rows(|rows| {
-                (rows.manifest, rows.has_failed) =
-                    (if outcome.is_ok() { next } else { last }, outcome.is_err())
-            });
+            self.with_rows(|rows| rows.manifest = if outcome.is_ok() { next } else { last });
+            self.has_failed.store(outcome.is_err(), SeqCst);
             let Err(Error::Refused(Cause::File { fault: FileFault::Missing, .. })) = outcome else {
                 return outcome;
             };
@@ -168,7 +201,7 @@ impl Versions {
         guarded(self.guard, || self.held.read().back().is_some_and(is_past))
     }
 
-    fn add(&self, location: &Location, version: Version) -> Result<()> {
+    fn add(&self, location: &Location, version: Version, goes_back: bool) -> Result<()> {
         for suspect in self.with_rows(|rows| rows.suspects.clone()) {
             if version.files().any(|it| *it == suspect) {
                 row_file::read_blocks(location, &suspect, |_, _| location.check_interrupt())?;
@@ -188,9 +221,9 @@ impl Versions {
             rows.layers += 1;
             Layer(rows.layers)
         });
-        // Numbers begin again in a location that has been emptied.
-        let number = version.number;
-        let newest = Arc::new(HeldVersion { version, dense, tables, layer, is_released: false.into() });
+        let (number, name) =
+            (version.number, self.with_rows(|rows| rows.numbering.name(&version, goes_back)));
+        let newest = Arc::new(HeldVersion { name, version, dense, tables, layer, is_released: false.into() });
         guarded(self.guard, || self.held.write().push_back(newest.clone()));
         self.release(|it| it.layer < layer && it.version.number >= number);
         self.with_rows(|rows| rows.loading = None);

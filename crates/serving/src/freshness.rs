@@ -1,0 +1,44 @@
+//! Whether a reader's rows are stale: it cannot take what is new, or its writer has fallen silent.
+//!
+//! A writer that has died leaves the same files as one that has finished, so readers only tell of it, and serve on.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, SystemTime};
+
+const REMEMBERED: usize = 10;
+/// A writer is silent after this many times its longest recent interval, and the grace.
+const INTERVALS: u32 = 3;
+const GRACE: Duration = Duration::from_secs(5);
+
+/// When the writer's last few manifests appeared.
+#[derive(Default)]
+pub(crate) struct Arrivals {
+    times: BTreeSet<SystemTime>,
+    has_warned: bool,
+}
+
+impl Arrivals {
+    /// Takes the `times` in a listing, and returns whether the writer has just fallen silent.
+    pub fn note(&mut self, times: impl IntoIterator<Item = SystemTime>) -> bool {
+        self.times.extend(times);
+        while self.times.len() > REMEMBERED {
+            self.times.pop_first();
+        }
+        let is_overdue = self.is_overdue();
+        !std::mem::replace(&mut self.has_warned, is_overdue) && is_overdue
+    }
+
+    pub fn is_overdue(&self) -> bool {
+        let pairs = self.times.iter().zip(self.times.iter().skip(1));
+        let longest = pairs.filter_map(|(&one, next)| next.duration_since(one).ok()).max();
+        let silence = self.times.last().and_then(|it| it.elapsed().ok());
+        silence.zip(longest).is_some_and(|(silence, longest)| silence > INTERVALS * longest + GRACE)
+    }
+}
+
+pub(crate) fn warn_of_silence(location: &embank_checkpoint::Location) {
+    tracing::warn!(
+        "nothing new has appeared in {location} for over {INTERVALS} of its usual intervals: its writer seems to have \
+         stopped, and the rows are growing old"
+    );
+}

@@ -1,0 +1,83 @@
+"""A caller never gets another version than the one that it means, and hears when the rows grow old."""
+
+import os
+import shutil
+import time
+
+import pytest
+from published import IDS, await_version, connect, look_up, readers
+from tritonclient.grpc import InferenceServerException
+
+import embank
+from embank.serving import Reader
+from harness import wait_until
+
+
+def parameter(answer, name):
+    return answer.get_response().parameters[name].int64_param
+
+
+def backdate(paths, *hours):
+    for path, ago in zip(sorted(paths), hours, strict=True):
+        os.utime(path, (then := time.time() - 3600 * ago, then))
+
+
+def test_a_scorer_does_not_get_the_rows_of_another_version_1(model, tmp_path):
+    model.publish()
+    with readers(tmp_path, model.url, 2) as nodes:
+        await_version(caller := connect(nodes[0]), 1)
+        old, reader = caller.infer("dense", []), Reader(model.url)
+        shutil.rmtree(model.url)
+        model.latest = 0
+        model.publish(share=1)
+
+        assert reader.refresh()
+        with pytest.raises(ValueError, match="not held"):
+            reader.lookup(IDS, table="ads", version=1)
+        [name] = reader.versions
+        await_version(caller, name)
+        with pytest.raises(InferenceServerException, match="NOT_FOUND"):
+            look_up(caller, version=old.get_response().model_version)
+        assert caller.infer("dense", [], "1").get_response().model_version == str(name)
+        assert (look_up(caller, version=name).as_numpy("ads") == model.rows[1]["ads"]).all()
+
+    with readers(tmp_path, model.url, 1) as [node]:  # It has never seen the other.
+        assert (look_up(connect(node), version=name).as_numpy("ads") == model.rows[1]["ads"]).all()
+        with pytest.raises(InferenceServerException, match="NOT_FOUND"):
+            look_up(connect(node), version=parameter(old, "created_ms"))
+
+
+def test_answers_say_that_the_publisher_is_silent_or_a_part_is_stuck(model, tmp_path):
+    model.publish()
+    model.publish()
+    backdate(model.url.glob("version-*"), 5, 4)
+    with readers(tmp_path, model.url, 2) as nodes:
+        await_version(caller := connect(nodes[0]), 2)
+        assert parameter(look_up(caller), "is_stale") and Reader(model.url).is_stale
+        await_version(caller, model.publish())
+        assert not parameter(look_up(caller), "is_stale") and not Reader(model.url).is_stale
+
+        nodes[1].pause()
+        model.publish(share=1)
+        max(model.url.glob("files/00000004-*.rows")).write_bytes(b"damaged")
+        nodes[1].resume()
+        wait_until(lambda: parameter(caller.infer("dense", []), "is_stale"), "the other part hears of it")
+        assert model.check_answer(look_up(caller)) == 3
+
+
+def test_a_reader_says_that_the_exporter_is_silent_or_a_delta_is_bad(model):
+    def add_delta():
+        model.train()
+        model.client.export("ads", model.url, since=model.url)
+
+    model.client.export("ads", model.url)
+    add_delta()
+    backdate(model.url.glob("*.json"), 4, 5)
+    assert (reader := Reader(model.url)).is_stale
+    add_delta()
+    assert reader.refresh() and not reader.is_stale
+    add_delta()
+    (model.url / "delta-000003.json").write_text("damaged")
+    with pytest.raises(embank.FileDamaged):
+        reader.refresh()
+    assert reader.is_stale
