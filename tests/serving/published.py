@@ -47,7 +47,8 @@ class Model:
     def check(self, reader):
         assert reader.versions
         for version in reader.versions:
-            assert (reader.dense(version)["bias"] == (number := self.number_of(version))).all()
+            number = self.number_of(version)
+            assert (reader.dense(version)["bias"] == number).all()
             for name, rows in self.rows[number].items():
                 assert reader.lookup(IDS, table=name, version=version).tobytes() == rows.tobytes()
 

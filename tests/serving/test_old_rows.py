@@ -73,7 +73,8 @@ def test_a_reader_says_that_the_exporter_is_silent_or_a_delta_is_bad(model):
     model.client.export("ads", model.url)
     add_delta()
     backdate(model.url.glob("*.json"), 4, 5)
-    assert (reader := Reader(model.url)).is_stale
+    reader = Reader(model.url)
+    assert reader.is_stale
     add_delta()
     assert reader.refresh() and not reader.is_stale
     add_delta()
