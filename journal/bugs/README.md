@@ -40,6 +40,13 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A table in two DDP wrappers let the ranks' weights part](torch/table-in-two-ddp-wrappers.md)
 - [A weight moved by hand kept a discarded gradient of the rows](torch/moved-weight-keeps-a-discarded-gradient.md)
 - [`prefetch` ignored that a file was rewound](torch/prefetch-ignores-a-rewind.md)
+- [`top` took the all-reduce for loading under `in_backward`](torch/top-took-the-all-reduce-for-loading.md)
+- [`nn.init.orthogonal_` set the rows and then raised](torch/orthogonal-init-raised-late.md)
+- [A momentum on a table's group was ignored](torch/momentum-was-ignored.md)
+- [Under `in_backward`, a skipped batch trained the rows in silence](torch/in-backward-ignored-a-skip.md)
+- [A rate that differed between a host's ranks passed for a NaN](torch/rate-mismatch-passed-for-a-nan.md)
+- [Under FSDP2, the batch after a failed step had no vote](torch/vote-outlived-its-batch.md)
+- [A signal replaced `UpdatesLost` on its way up](torch/signal-replaced-a-loss-on-its-way-up.md)
 - [`prefetch` missed a rewind past a header](torch/prefetch-guessed-at-rewinds.md)
 - [The rows lost the first of two gradients when a loop cleared its critic](torch/clearing-was-guessed.md)
 - [Two DDP wrappers that could share a table were refused](torch/two-tasks-are-refused.md)

@@ -14,6 +14,7 @@ when it is first used.
 import importlib
 from types import ModuleType
 
+from embank import _losses as _losses  # The native module calls it.
 from embank._batch import Batch
 from embank._checkpoints import Checkpoint, list_checkpoints, prune_checkpoints, verify_checkpoint
 from embank._client import Client, connect

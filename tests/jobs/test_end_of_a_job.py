@@ -137,6 +137,37 @@ def test_a_pending_signal_does_not_take_the_place_of_a_loss(connect, name):
         signal.signal(signal.SIGUSR1, before)
 
 
+def lose_an_update(connect, name):
+    table = open_table(connect(), name, staleness=embank.Staleness(adaptive=False))
+    table.lookup(IDS)
+    table.update(IDS, ONES)
+    connect().drop_table(name)
+    table.client.flush()
+
+
+@pytest.fixture
+def exits_at_a_signal():
+    before = signal.signal(signal.SIGUSR1, handler := lambda *_: sys.exit(0))
+    yield handler
+    signal.signal(signal.SIGUSR1, before)
+
+
+def test_a_signal_on_the_way_up_does_not_take_the_place_of_a_loss(connect, name, exits_at_a_signal):
+    with pytest.raises(embank.UpdatesLost), suppress(SystemExit):
+        try:
+            lose_an_update(connect, name)
+        finally:
+            signal.raise_signal(signal.SIGUSR1)
+
+
+def test_a_loss_that_was_caught_does_not_come_back_at_a_signal(connect, name, exits_at_a_signal):
+    with pytest.raises(embank.UpdatesLost) as kept:
+        lose_an_update(connect, name)
+    with pytest.raises(SystemExit):
+        signal.raise_signal(signal.SIGUSR1)
+    assert kept.value.refused + kept.value.unknown
+
+
 def test_a_drain_tells_of_anothers_drop(connect, name):
     step(table := declare_job(connect(), name))
     table.flush()

@@ -37,17 +37,22 @@ def step(model, ids, *optimizers):
 
 
 @pytest.mark.parametrize("rule", [partial(torch.optim.AdamW, weight_decay=0), torch.optim.SGD])
-def test_one_cycle_sets_the_rates_and_momenta_before_and_after_a_reload(pair, device, rule):
+def test_one_cycle_sets_the_rates_before_and_after_a_reload(pair, device, rule):
     def one_cycle(optimizer, max_lr, **options):
         return torch.optim.lr_scheduler.OneCycleLR(optimizer, max_lr, total_steps=20, **options)
 
     def start(model):
         optimizer = Optimizer(model, dense=rule(model.parameters()))
-        return optimizer, one_cycle(optimizer, [0.01, 2.0])
+        return optimizer, one_cycle(optimizer, [0.01, 2.0], cycle_momentum=False)
 
     plain, model = pair
     dense, rows = rule(plain[1:].parameters()), torch.optim.SGD(plain[0].parameters())
-    theirs = dense, rows, one_cycle(dense, 0.01), one_cycle(rows, 2.0, cycle_momentum=False)
+    theirs = (
+        dense,
+        rows,
+        one_cycle(dense, 0.01, cycle_momentum=False),
+        one_cycle(rows, 2.0, cycle_momentum=False),
+    )
     ours = start(model)
     for number, ids in enumerate(random_ids(19, 6, 3).to(device)):
         step(plain, ids, *theirs)

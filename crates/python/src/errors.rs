@@ -10,6 +10,9 @@ use pyo3::types::{PyDict, PyString};
 
 pub(crate) use crate::unforked::Unforked;
 
+/// Each try that a handler cuts short uses up a pending signal, and there are no more kinds than this.
+const TRIES_TO_PROTECT: usize = 64;
+
 thread_local! {
     /// What a signal handler raised, on its way up through the client as [`Error::Interrupted`].
     static INTERRUPTION: Cell<Option<PyErr>> = const { Cell::new(None) };
@@ -60,8 +63,9 @@ pub(crate) fn detached<T: Send>(
             );
             let raised = to_python(py, error).unwrap_or_else(|failure| failure);
             // A loss is told only once. Handlers that ran while it was on its way up could take its place.
-            while is_loss && let Err(late) = py.check_signals() {
-                interruption = Some(late);
+            if is_loss {
+                let tries = (0..TRIES_TO_PROTECT).map_while(|_| protect(py, &raised).err());
+                interruption = tries.last().or(interruption);
             }
             // Setting no cause would hide the exception that was being handled.
             if interruption.is_some() {
@@ -70,6 +74,12 @@ pub(crate) fn detached<T: Send>(
             Err(raised)
         }
     }
+}
+
+/// Runs the handlers that are pending, and keeps later ones from replacing `loss`. Fails with what one has raised.
+fn protect(py: Python<'_>, loss: &PyErr) -> PyResult<()> {
+    py.import("embank._losses")?.call_method1("protect", (loss.value(py),))?;
+    py.check_signals()
 }
 
 /// The exception of `python/embank/_errors.py` that stands for `error`, with its cause as attributes.

@@ -74,6 +74,8 @@ class Bank:
         """The verdict with which a ``GradScaler`` has unscaled this step's gradient for one optimizer."""
         self.is_cleared_by_loop = False
         """Whether the loop itself has cleared the weight's gradient since the rows' last step."""
+        self.is_cleared_too_soon = False
+        """Whether it has cleared one that the rows had stepped on, and the other weights had yet to."""
         self.steps_missed, self.last_gradient_at = 0, -1
 
         self.signal: Tensor | None = None

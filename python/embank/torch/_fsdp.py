@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from functools import wraps
 from typing import Any
 from weakref import ref
@@ -73,6 +73,20 @@ def groups_in(states: list[Any]) -> list[Any]:
     """The parameter groups of these FSDP2 modules' states."""
     found = (getattr(it, "_fsdp_param_groups", None) or [it._fsdp_param_group] for it in states)
     return [group for groups in found for group in groups if group]
+
+
+def before_next_batch(action: Callable[[], None]) -> None:
+    """Calls ``action`` once, at the next forward pass with gradients in which all ranks take part."""
+
+    def hook(*_args: object) -> None:
+        if torch.is_grad_enabled():
+            for it in hooks:
+                it.remove()
+            action()
+
+    units: list[Any] = [it for it in _module_state_mapping if hasattr(it, "_get_fsdp_state")]
+    eager = torch.compiler.disable(hook)  # type: ignore[no-untyped-call]
+    hooks = [it.register_forward_pre_hook(eager) for it in units if groups_in([it._get_fsdp_state()])]
 
 
 def keep_from_fsdp(module: nn.Module) -> None:

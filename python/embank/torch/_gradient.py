@@ -272,13 +272,12 @@ class Rows(Hollow):
         source = self.source
         source.bank.before_gradient_changes(source)
         source.reduction = None
+        if getattr(getattr(source.bank.weight(), "grad", None), "source", None) is source:
+            note_clearing(source.bank, source)
         old, source.fill = source.terms[0][1][:0], 0
         source.set(source.bank.no_ids, old.copy() if source.is_in_cache else old.clone())
         source.largest, source.found_inf, source.is_unscaled = None, None, False
         source.stage, source.is_in_doubt = Stage.FRESH, False
-        if getattr(getattr(source.bank.weight(), "grad", None), "source", None) is source:
-            source.bank.is_cleared_by_loop = True
-            source.bank.drop_signal()
         return self
 
     def _set_data(self, value: Tensor) -> None:
@@ -291,6 +290,13 @@ class Rows(Hollow):
 
     def __reduce_ex__(self, protocol: Any) -> Any:
         return self.plain().__reduce_ex__(protocol)  # type: ignore[no-untyped-call]
+
+
+def note_clearing(bank: Bank, source: Sparse | None) -> None:
+    """Hears that the weight's gradient, which is ``source``, is about to be cleared."""
+    bank.is_cleared_by_loop = True
+    bank.is_cleared_too_soon |= source is not None and source.stage is Stage.PUSHED
+    bank.drop_signal()
 
 
 def gradient_of(weight: Hollow) -> Sparse | None:

@@ -64,6 +64,9 @@ class EarlyPush:
     makes the step void for all, and ``step()`` hears the verdict.
     """
 
+    is_fused = False
+    """Whether the original tables stepped in the backward pass too, so that clearing them skipped nothing."""
+
     def __init__(self, model: nn.Module, weights: Sequence[Weight], push: Callable[[], None]) -> None:
         self._push, self._tables, self._has_pushed = WeakMethod(push), weights, False
         self._error: Exception | None = None
@@ -87,6 +90,11 @@ class EarlyPush:
     def forget(self) -> None:
         """Drops the step that has begun, whose rows are about to be replaced."""
         self._has_pushed, self._error = False, None
+
+    def was_cleared(self) -> bool:
+        """Whether the loop has tried to drop a pushed gradient. After a refusal it is told to."""
+        is_standing = self._has_pushed and not (self._has_refused or self.is_fused)
+        return is_standing and any(it.source.bank.is_cleared_too_soon for it in self._tables)
 
     def end_step(self, is_scaled: bool) -> bool:
         """Says whether the step's gradients have been pushed, or raises the reason why not."""

@@ -6,12 +6,15 @@ Their next collective would meet another of its own, and gloo aborts the process
 from __future__ import annotations
 
 import signal
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from functools import partial
 from typing import Any, TypeVar
+
+from embank._losses import raise_loss_before
 
 T = TypeVar("T")
 
@@ -47,6 +50,7 @@ def holding() -> Iterator[None]:
     finally:
         _state.is_holding, _state.held = False, []
         if held:
+            raise_loss_before(held[0], sys.exc_info()[1])
             raise held[0]
 
 

@@ -43,8 +43,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
     """Pushes the gradients of every table in ``model``, and steps ``dense`` too if it is given one.
 
     The rule (SGD, Adagrad, ...) and its state belong to the table and run on the shards. Here each
-    table has a parameter group whose ``lr`` goes out with every push, so schedulers work. Its momentum,
-    which ``OneCycleLR`` sets, has no effect, and under ``step_all_rows`` with Adam a change of it raises.
+    table has a parameter group whose ``lr`` goes out with every push, so schedulers work. For a
+    table with SGD or Adam, a change of that group's momentum raises, as under ``OneCycleLR``'s defaults.
 
     A model's first optimizer goes on from the state that its tables have. A later one starts with none, as in
     PyTorch, unless it loads a state, has the same ``dense``, or is made inside :func:`accept_current_rows`.
@@ -115,7 +115,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         host_timeout: float | None = None,
     ) -> None:
         weights = (it.weight() for module in table_modules(model) for it in module._banks)
-        in_backward = in_backward or any("_in_backward_optimizers" in vars(it) for it in weights)
+        is_fused = any("_in_backward_optimizers" in vars(it) for it in weights)
+        in_backward = in_backward or is_fused
         if members is not None and (in_backward or not synchronous):
             raise ValueError("with `members` the rows step only on a commit, so not in_backward or freely")
         if isinstance(dense, type):
@@ -154,7 +155,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 dense.register_load_state_dict_post_hook(self._adopt)
 
         all_rows = [it for it in self._banks if it.steps_all_rows]
-        self._settings = Settings(self.tables, self._groups.tables, {it.names[0] for it in all_rows})
+        self._settings = Settings(self.tables, self._groups.tables)
         self._rates_seen, self._settings_seen = Seen(), Seen()
         self._pushed_rates = self._rates()
         self._failed: FailedStep | None = None
@@ -174,6 +175,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         self._early: EarlyPush | None = None
         if in_backward:
             self._early = EarlyPush(model, self._weights, self._push_early)
+            self._early.is_fused = is_fused
         self._rows_state = RowsState(self)
         self._pusher.before_push = self._rows_state.before_push
 
@@ -241,6 +243,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             # A GradScaler removes these only after a return, and multiplies its next scale by what it finds.
             vars(self).pop("grad_scale", None)
             vars(self).pop("found_inf", None)
+            self._trainer.note_failed_step()
             raise
         if members:
             members.end_step()
@@ -278,6 +281,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
         """If the rows' own state is not the one that goes with it, :meth:`step` raises ``RowsMismatch``."""
         self._rows_state.load_state_dict(self, state_dict)
+        self._settings.note_load(self._groups.tables)
 
     def drain(self) -> None:
         """Returns once every update so far is acknowledged. Every rank must call it.
@@ -494,12 +498,18 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         if not self._early:
             return False
         is_scaled = hasattr(self, "found_inf")  # GradScaler sets it for the length of the call.
+        was_cleared = self._early.was_cleared()
         has_pushed = self._early.end_step(is_scaled)
         if self._trainer.may_object:
             if not has_pushed:  # This rank's pass has used no table.
                 self._push_early()
             self._early.hear_verdict(self._pusher.is_void)
             has_pushed = True
+        if was_cleared:
+            raise WeightError(
+                "zero_grad() came between backward() and step(), but in_backward=True had already pushed the "
+                "rows' gradient. Skip a batch before its backward(), or turn in_backward off."
+            )
         if has_pushed and (self._rates() != self._pushed_rates).any():
             raise WeightError(
                 "the rows' rate was changed between backward() and step(), but in_backward=True had already "

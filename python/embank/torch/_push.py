@@ -16,6 +16,7 @@ from embank._packed import Packed
 from embank.torch import _device, _gaps
 from embank.torch._bank import Bank
 from embank.torch._dense import tables_in
+from embank.torch._errors import WeightError
 from embank.torch._fsdp import is_fsdp_in_use
 from embank.torch._gradient import Sparse, Stage, add_up_terms, gradient_of, largest_of, total
 from embank.torch._in_backward import UNSOUND
@@ -54,7 +55,7 @@ class Pusher:
         counted = (it.tables[0] for it in banks if it.weight().requires_grad or not is_alone)
         self.client = _only_client(counted) or self._clients[0]
         """That of the tables that are trained."""
-        self.has_pushed = self._has_agreed = False
+        self.has_pushed = False
         self._claims = Claims(banks)
         self._term: int | None = None
         self._latest: list[ref[Sparse]] = []
@@ -113,9 +114,9 @@ class Pusher:
         """Where ranks may object, this one does so if told to, or if its rows' gradients are not sound."""
         for module in self._modules if is_fsdp_in_use() else ():
             module._follow_fsdp()
-        if self._trainer.needs_vote() and not self._has_agreed:
-            self._has_agreed = self._trainer.all_agree(self.is_sound(pending))
-            if not self._has_agreed:
+        if self._trainer.needs_vote() and not self._trainer.has_agreed:
+            self._trainer.has_agreed = self._trainer.all_agree(self.is_sound(pending))
+            if not self._trainer.has_agreed:
                 self._count_step([])
                 raise ValueError(UNSOUND)
         # As in PyTorch, all rows also take a step on a gradient that `zero_grad` has left as zeros.
@@ -183,12 +184,15 @@ class Pusher:
                     )
                     members.hand_over(push) if (members := self._trainer.members) else push()
             self._note_push(stages)
-        except BaseException:
+        except BaseException as error:
             # A signal handler may raise after they were taken.
             if receipts or (job and job._native.handovers() != handovers):
                 self._note_push(stages)
             else:
                 self._count_step([])
+            if type(error) is ValueError and self._trainer.exchange and "the same rate" in str(error):
+                # A loop that skips NaNs would skip on this rank alone.
+                raise WeightError(str(error)) from None
             raise
 
     def _count_step(self, sources: list[Sparse]) -> None:
@@ -230,10 +234,10 @@ class Pusher:
         return arrays, largest, float(told if on_device or not signals else told.tolist())
 
     def _note_push(self, stages: list[tuple[Sparse, Stage]]) -> None:
-        self.has_pushed, self._has_agreed = True, False
+        self.has_pushed, self._trainer.has_agreed = True, False
         for bank in self._banks:
             bank.due, bank.unscaled_with, bank.steps_missed = None, None, 0
-            bank.is_cleared_by_loop = False
+            bank.is_cleared_by_loop = bank.is_cleared_too_soon = False
             bank.era += bank.is_under_fsdp
             if bank.trainer:
                 bank.trainer.has_stepped = True

@@ -11,6 +11,8 @@ So a missing rule is an error, and never a wrong answer. A rule passes by return
 from __future__ import annotations
 
 import math
+import sys
+import traceback
 import zlib
 from collections.abc import Callable
 from functools import cache, partial
@@ -324,6 +326,10 @@ def _copy_into(_op: Any, args: Any, _kwargs: Options) -> Any:
         return NotImplemented if target.assign(given) is NotImplemented else target
     if target.shape != target.source.bank.shape:
         return NotImplemented
+    if any(
+        it.f_code is torch.nn.init.orthogonal_.__code__ for it, _ in traceback.walk_stack(sys._getframe())
+    ):
+        target.source.before_write()  # It would go on to scale the rows in place.
     load_weight(target, given)
     return target
 

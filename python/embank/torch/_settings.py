@@ -12,20 +12,20 @@ from weakref import WeakKeyDictionary, WeakSet
 import torch
 from torch.optim.lr_scheduler import ReduceLROnPlateau
 
-from embank import Adam, Table
+from embank import Adam, Sgd, Table
 from embank.torch._errors import LEAVE_IT_OUT, WeightError
 from embank.torch._groups import Group
 from embank.torch._weight import Weight
 
+_MOMENTA = "momentum", "betas"
 _under_plateaus = WeakSet[torch.optim.Optimizer]()
 
 
 class Settings:
     """Compares each table's parameter group with its rule, and with the dense group that holds its weight."""
 
-    def __init__(self, tables: Sequence[Table], groups: list[Group], all_rows: set[str]) -> None:
-        """The tables in ``all_rows`` were converted with ``step_all_rows``."""
-        self._rules, self._all_rows = {it.name: it.optimizer for it in tables}, all_rows
+    def __init__(self, tables: Sequence[Table], groups: list[Group]) -> None:
+        self._rules = {it.name: it.optimizer for it in tables}
         self._decaying = {it.name for it in tables if getattr(it.optimizer, "weight_decay", 0)}
         self._first_groups = {it["table"]: it | {"lr": float(it["lr"])} for it in groups}
         self._first_rates: WeakKeyDictionary[torch.optim.Optimizer, dict[int, float]] = WeakKeyDictionary()
@@ -55,16 +55,21 @@ class Settings:
                         f"rows take only the rate from there. All else is fixed by their {rule}. Choose that "
                         "when you make the table, and set this on the other groups alone."
                     )
-            if isinstance(rule, Adam) and name in self._all_rows:
-                key = "betas" if "betas" in first else "momentum"
-                found = tuple(group[key]) if key == "betas" else group[key]
-                own = rule.betas if key == "betas" else rule.betas[0]
-                if found != own and group[key] != first[key]:
+            # PyTorch's other rules ignore a momentum too.
+            for key in group.keys() & _MOMENTA if isinstance(rule, Adam | Sgd) else ():
+                betas = rule.betas if isinstance(rule, Adam) else (0, 0)
+                found, own = (tuple(group[key]), betas) if key == "betas" else (group[key], betas[0])
+                if found != own and group[key] != first.get(key):
                     raise WeightError(
-                        f"the {key} of the table {name!r} were changed, but its rows keep {rule.betas}, and "
-                        "would not train as under PyTorch's Adam. Give OneCycleLR or CyclicLR "
-                        "cycle_momentum=False."
+                        f"the {key} of the table {name!r} were changed, but its rows keep those of their "
+                        f"{rule}. Give OneCycleLR or CyclicLR cycle_momentum=False, or change only the "
+                        "other groups."
                     )
+
+    def note_load(self, groups: list[Group]) -> None:
+        """A saved group may hold a momentum that an earlier release let a scheduler set."""
+        for group in groups:
+            self._first_groups[group["table"]].update({key: group[key] for key in group.keys() & _MOMENTA})
 
     def check(
         self, dense: torch.optim.Optimizer, tables: dict[int, list[Group]], *, is_wrapped: bool

@@ -18,7 +18,7 @@ from embank.torch._bank import Bank
 from embank.torch._clearing import Clearing
 from embank.torch._errors import WeightError
 from embank.torch._exchange import Exchange
-from embank.torch._fsdp import Unit, divisor_of
+from embank.torch._fsdp import Unit, before_next_batch, divisor_of
 from embank.torch._gradient import Rows, Sparse, Stage
 from embank.torch._job import Membership
 from embank.torch._ranks import Ranks
@@ -38,6 +38,10 @@ class Trainer:
     """How many steps the optimizers of this process have begun, of whatever kind."""
     clearing: Clearing
     is_synchronous = True
+
+    has_agreed = False
+    """Whether the ranks have voted for a step that this one has yet to push."""
+    _is_vote_outdated = False
 
     uncounted_steps = 0
     """Those since the last push that no table's moment counts, as after an overflow: see ``_gaps``."""
@@ -139,9 +143,24 @@ class Trainer:
 
     def all_agree(self, is_sound: bool) -> bool:
         """After a timeout, a second call waits for the same vote."""
-        assert self.exchange
+        if self._is_vote_outdated and self.vote.is_open:
+            self._await_vote()
+        self._is_vote_outdated = False
         if not self.vote.is_open:
             self.vote.cast(is_sound)
+        return self._await_vote()
+
+    def note_failed_step(self) -> None:
+        """Its vote holds if the step is repeated, and not for another batch."""
+
+        def outdate() -> None:
+            self.has_agreed, self._is_vote_outdated = False, True
+
+        if self.needs_vote():
+            before_next_batch(outdate)
+
+    def _await_vote(self) -> bool:
+        assert self.exchange
         if (outcome := self.vote.outcome(self.exchange.timeout())) is None:
             raise self.vote.not_complete()
         return outcome

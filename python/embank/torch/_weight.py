@@ -13,7 +13,7 @@ from torch import Tensor, nn
 
 from embank.torch._bank import Bank
 from embank.torch._errors import LEAVE_IT_OUT, RowsMismatch, WeightError, is_accepting
-from embank.torch._gradient import Rows, as_rows, too_large
+from embank.torch._gradient import Rows, as_rows, note_clearing, too_large
 from embank.torch._hollow import Hollow
 from embank.torch._tracing import unless_unused
 from embank.torch._trainer import note_gradient
@@ -177,8 +177,7 @@ class Weight(Hollow):
             if value is not given and not given.is_inference():
                 value.source.origin = ref(given if given._base is None else given._base), given._version
         if value is None and own.weight() is self:
-            own.is_cleared_by_loop = True
-            own.drop_signal()
+            note_clearing(own, self.grad.source if type(self.grad) is Rows else None)
         _store_gradient(self, value)
 
     grad = property(Tensor.grad.__get__, _set_grad)  # type: ignore[union-attr]

@@ -47,6 +47,7 @@ class Steps:
             )
         assert self.optimizer._early
         self.optimizer._early.on_error = self._keep_failure
+        self.optimizer._early.is_fused = True
         self.divisor = self.ranks.size if average else 1
         self._groups = {it["table"]: it for it in self.optimizer.param_groups}
 

@@ -52,7 +52,7 @@ def test_every_function_on_a_weight(module, matches):
     calls = sweep(all_functions(), make)
     assert len(calls.pop("matches")) > matches and calls.pop("raises")
     # It sets the whole weight, which is a load, and then scales it, which is refused.
-    assert {it.partition("(")[0] for it in calls.pop("raises late", ())} <= {"nn.init.orthogonal_"}
+    assert not calls.pop("raises late", ())
     assert not calls
 
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use embank_cache::Rank;
+use embank_cache::{Control, Objection, Rank};
 use embank_wire::activity::StepTimes;
 use embank_wire::{Histogram, Time};
 
@@ -30,7 +30,13 @@ struct Clock {
 impl StepClocks {
     /// Whether a call belongs to a step.
     pub fn times(operation: &Operation) -> bool {
-        matches!(operation, Operation::Prefetch { .. } | Operation::Lookup | Operation::Step(_))
+        matches!(
+            operation,
+            Operation::Prefetch { .. }
+                | Operation::Lookup
+                | Operation::Step(_)
+                | Operation::Control(Control::Verdict)
+        )
     }
 
     pub fn begin_call(&mut self, rank: Rank, now: Time) {
@@ -52,8 +58,11 @@ impl StepClocks {
         clock.calls -= 1;
         match operation {
             Operation::Lookup => clock.has_looked_up = true,
-            Operation::Step(_) if has_succeeded => {
-                (clock.times.steps, clock.has_looked_up) = (clock.times.steps + 1, false);
+            Operation::Control(Control::Verdict) => clock.has_looked_up = false,
+            Operation::Step(objection) if has_succeeded => {
+                clock.times.steps += 1;
+                // One that may be objected to comes from the backward pass. The model goes on until its verdict.
+                clock.has_looked_up = *objection != Objection::None;
                 self.step_wait_us.record(std::mem::take(&mut clock.waited_us));
             }
             _ => {}
@@ -84,5 +93,28 @@ impl Clock {
         } else {
             self.times.loading_us += us;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn the_all_reduce_after_an_early_push_is_not_loading() {
+        let (mut clocks, at) = (StepClocks::default(), |us| Time::default() + Duration::from_micros(us));
+        let calls = [
+            (0, Operation::Lookup),
+            (10, Operation::Step(Objection::Possible)),
+            (110, Operation::Control(Control::Verdict)),
+        ];
+        for (us, operation) in calls {
+            clocks.begin_call(Rank(0), at(us));
+            clocks.end_call(Rank(0), at(us), &operation, true);
+        }
+        let times = clocks.take_slowest(at(111));
+        assert_eq!((times.computing_us, times.loading_us), (110, 1));
     }
 }
