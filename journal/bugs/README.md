@@ -169,6 +169,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A rank got rank 0's order of a dictionary](torch/rank-gets-the-firsts-order.md)
 - [Ranks resumed with another sub-mesh's weights](torch/ranks-get-anothers-shards.md)
 - [A step failed when a save's store did](torch/step-fails-with-the-saves-store.md)
+- [`export_to` a model with the other Adagrad failed half-way](torch/export-to-the-other-adagrad.md)
 - [A killed save left a draft for good](torch/killed-save-leaves-a-draft.md)
 - [A TorchRec state dict that was moved to the host still followed training](torch/state-dict-on-the-host-follows-training.md)
 - [A TorchRec script's last push failed in silence](torch/last-pass-fails-in-silence.md)

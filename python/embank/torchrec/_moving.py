@@ -64,7 +64,8 @@ class Model:
         own, places = self._survey(key, moved, with_state)
         return self._pieces(moved, own, places)
 
-    def write(self, key: str, moved: Moved, with_state: bool) -> None:
+    def writer(self, key: str, moved: Moved, with_state: bool) -> Callable[[], None]:
+        """It checks at once, and all ranks must then call the result."""
         own, _ = self._survey(key, moved, with_state)
 
         def fill() -> None:
@@ -74,7 +75,7 @@ class Model:
                     for name, part, place in overlaps:
                         part.copy_(found[name][place])
 
-        self._ranks.on_all(fill)
+        return lambda: self._ranks.on_all(fill)
 
     def _survey(self, key: str, moved: Moved, with_state: bool) -> tuple[dict[str, Any], list[Any]]:
         """This rank's parts of each tensor, and for every rank the first rows and shapes of its weights."""
@@ -87,7 +88,8 @@ class Model:
             name: [((at[0] % height, *at[1:]), part.detach()) for at, part in local_parts(it) if part.numel()]
             for name, it in tensors.items()
         }
-        if any(self._ranks.gather(bool(own[WEIGHTS]) and not all(own.values()))):
+        is_of_other_rule = any(it.dim() != len(_shape(moved, name, 0)) for name in own for _, it in own[name])
+        if any(self._ranks.gather(is_of_other_rule or (bool(own[WEIGHTS]) and not all(own.values())))):
             raise _lacks_state(key, moved)
         return own, self._ranks.gather([(at[0], *part.shape) for at, part in own[WEIGHTS]])
 

@@ -265,8 +265,8 @@ class Rows(nn.Module):
         """
         self._before_export()
         theirs = _moving.Model(model, self._steps.ranks, banks_of(self)[0].weight().device)
-        for key, it in self._by_key(tables).items():
-            theirs.write(key, it, optimizer_state)
+        for write in [theirs.writer(key, it, optimizer_state) for key, it in self._by_key(tables).items()]:
+            write()
 
     @contextmanager
     def exporting(self, column_shards: Mapping[str, int] | None = None) -> Iterator[None]:

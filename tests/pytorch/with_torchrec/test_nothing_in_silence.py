@@ -1,9 +1,12 @@
 """What the tables on the cluster miss is reported."""
 
+from itertools import permutations
+
 import pytest
 import torch
-from pair import Job, batches, new_rows, on_ranks
+from pair import Job, assert_close, batches, new_rows, on_ranks
 from torchrec.distributed.model_tracker.types import DeltaTrackerConfig
+from torchrec.optim import RowWiseAdagrad
 
 import embank
 from embank.torch import RowsMismatch
@@ -12,7 +15,7 @@ from embank.torch import RowsMismatch
 def track_deltas(client, _folder):
     model = Job(new_rows(client)).model
     moved = ["users", "ads", "history", "tags"]
-    for skipped in None, moved[:-1]:
+    for skipped in [], moved[:-1]:
         with pytest.raises(ValueError, match="fqns_to_skip"):
             model.init_torchrec_delta_tracker(DeltaTrackerConfig(fqns_to_skip=skipped))
     model.init_torchrec_delta_tracker(DeltaTrackerConfig(fqns_to_skip=moved))
@@ -49,3 +52,17 @@ def keep_the_best_on_the_host(client, _folder):
 
 def test_a_state_dict_that_was_moved_to_the_host_is_a_copy(cluster, tmp_path):
     on_ranks(1, keep_the_best_on_the_host, cluster, tmp_path)
+
+
+def move_to_the_other_adagrad(client, _folder):
+    for ours, theirs in permutations([torch.optim.Adagrad, RowWiseAdagrad]):
+        job, plain = Job(new_rows(client), rule=ours), Job(rule=theirs)
+        before = plain.weights()
+        for move in job.rows.export_to, job.rows.import_from:
+            with pytest.raises(RowsMismatch, match="optimizer_state=False"):
+                move(plain.model)
+        assert_close(plain.weights(), before)
+
+
+def test_the_other_kind_of_adagrad_is_refused_before_any_weight_changes(cluster, tmp_path):
+    on_ranks(1, move_to_the_other_adagrad, cluster, tmp_path)
