@@ -66,6 +66,7 @@ def make_manager(replica: int, timeout: float, hostname: str, **options: Any) ->
     dist.broadcast_object_list(ports)
     patience = timedelta(seconds=timeout)
     group = torchft.ProcessGroupGloo(patience)
+    options.setdefault("quorum_retries", 100)  # Or a restart of the lighthouse would end every host.
     manager = torchft.Manager(
         group,
         load_state_dict=None,  # embank's optimizer registers the model and itself.

@@ -12,7 +12,7 @@ from torch import nn
 
 import embank
 import embank.torch
-from harness import wait_until
+from harness import free_port, wait_until
 
 
 class Towers(nn.ModuleList):
@@ -49,6 +49,8 @@ def train(process, address, lighthouse, folder, style, ranks):
         )
         if style == "scheduler":
             manager.register_state_dict_fn("scheduler", scheduler.load_state_dict, scheduler.state_dict)
+        scaler = torch.amp.GradScaler("cpu", init_scale=4.0 ** (3 + replica), enabled=style == "scaler")
+        manager.register_state_dict_fn("scaler", scaler.load_state_dict, scaler.state_dict)
         parallel = with_torchft.distribute(model, manager)
         is_refused = style == "unhealed scheduler" and replica == 0
         steps, is_over = 0, torch.zeros(1)
@@ -56,13 +58,14 @@ def train(process, address, lighthouse, folder, style, ranks):
             while not is_over:
                 loss = loss_of(parallel, steps, process) if style == "forward first" else None
                 optimizers[0].zero_grad()
-                (loss_of(parallel, steps, process) if loss is None else loss).backward()
+                scaler.scale(loss_of(parallel, steps, process) if loss is None else loss).backward()
                 is_over.fill_((replica == 0 and steps > 3) or (folder / "refused").exists())
                 manager.allreduce(is_over).wait()
                 for optimizer in optimizers:
-                    optimizer.step()
+                    scaler.step(optimizer)
                     if style == "two optimizers":
                         optimizer.zero_grad()
+                scaler.update()
                 scheduler.step()
                 if (steps := steps + 1) == 3:
                     (folder / "under way").touch()
@@ -76,7 +79,16 @@ def train(process, address, lighthouse, folder, style, ranks):
 
 @pytest.mark.parametrize(
     "style",
-    ["forward first", "scheduler", "unhealed scheduler", "two optimizers", "spares", "no lookup", "together"],
+    [
+        "forward first",
+        "scheduler",
+        "unhealed scheduler",
+        "two optimizers",
+        "spares",
+        "no lookup",
+        "together",
+        "scaler",
+    ],
 )
 def test_a_new_replica_is_healed_or_refused_and_the_others_train_on(client, tmp_path, style):
     ranks = 2 if style in ("no lookup", "together") else 1
@@ -158,3 +170,31 @@ def test_a_replica_that_leaves_out_a_step_is_healed(client, tmp_path):
     with lighthouse(2) as address:
         spawn(skip_a_batch, (client.address, address, tmp_path), 2)
     torch.testing.assert_close(*(torch.load(tmp_path / f"result-{it}") for it in range(2)))
+
+
+def outlive_a_lighthouse(_, address, folder):
+    def start(port):
+        return torchft.coordination.LighthouseServer(f"127.0.0.1:{port}", 1)
+
+    servers = [start(port := free_port())]
+    manager = start_replica(0, folder, f"http://127.0.0.1:{port}")
+    with embank.connect(address) as client:
+        table = client.table("a", 1, optimizer=embank.Sgd(1.0), init=embank.Zeros())
+        optimizer = embank.torch.Optimizer(model := embank.torch.Embedding(table), members=manager)
+        for batch in range(10):
+            if batch == 4:
+                servers.pop().shutdown()
+                servers.append(start(port))
+            optimizer.zero_grad()
+            model(torch.tensor([0])).sum().backward()
+            if batch == 1:
+                manager.report_error(RuntimeError("on purpose"))
+            optimizer.step()
+        optimizer.drain()
+        assert -table.read([0])[0].item() == manager.current_step() >= 7
+    manager.shutdown(wait=False)
+    servers.pop().shutdown()
+
+
+def test_a_job_outlives_a_lighthouse_whose_successor_repeats_its_quorums(client, tmp_path):
+    spawn(outlive_a_lighthouse, (client.address, tmp_path), 1)

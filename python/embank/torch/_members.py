@@ -171,7 +171,10 @@ class Members:
         manager = self._manager
         seat, self.replicas = manager.participating_rank(), max(manager.num_participants(), 1)
         term, first_step = self._quorums.term(), self._quorums.latest.max_step
-        if seat is None:
+        if self._quorums.is_term_over():  # A step that fails brings a new quorum.
+            self._leave_rounds()
+            manager.report_error(RuntimeError("the lighthouse has repeated a quorum, as after its restart"))
+        elif seat is None:
             self._leave_rounds()
         elif term != self.job.term:
             host, hosts = (
@@ -180,7 +183,7 @@ class Members:
             )
             self.job.regroup(term=term, host=host, hosts=hosts, first_step=first_step)
             self._is_in_rounds = True
-        elif not self._is_in_rounds:  # A step that fails brings a new quorum.
+        elif not self._is_in_rounds:
             manager.report_error(HostMissing("this host has stopped waiting for the job's other hosts"))
         self._has_joined = True
 

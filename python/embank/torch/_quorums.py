@@ -8,7 +8,9 @@ from __future__ import annotations
 
 import hashlib
 import json
+from functools import wraps
 from typing import TYPE_CHECKING, Any
+from weakref import WeakSet
 
 import torch
 import torch.distributed as dist
@@ -20,6 +22,7 @@ if TYPE_CHECKING:
     from embank.torch._members import Members
 
 _WHO_HEALS = "heal", "recover_src_manager_address", "recover_src_replica_rank", "recover_dst_replica_ranks"
+_ALL: WeakSet[Quorums] = WeakSet()
 
 
 class Quorums:
@@ -34,6 +37,11 @@ class Quorums:
         self._steps = 0
         self._rates: tuple[Any, ...] | None = None
         """This step's exchange of rates, once it has begun."""
+        self._term: int | None = None
+        self._past_terms: set[int | None] = set()
+        self._heal, manager._apply_pending_state_dict = manager._apply_pending_state_dict, self.heal
+        _ALL.add(self)
+        _heal_before_unscaling(torch.amp.GradScaler)
         self._allreduce, manager.allreduce = manager.allreduce, self._on_allreduce
         manager._client = _Amended(manager._client, _quorum=self._ask)
         self._start_quorum, manager.start_quorum = manager.start_quorum, self._on_start_quorum
@@ -54,6 +62,20 @@ class Quorums:
         """
         quorum = self.latest
         return _digest(quorum.quorum_id, sorted(quorum.replica_ids), quorum.max_world_size) >> 1
+
+    def is_term_over(self) -> bool:
+        """Whether another term has come since this one began. A lighthouse that restarts counts anew."""
+        if (term := self.term()) != self._term:
+            self._past_terms.add(self._term)
+            self._term = term
+        return term in self._past_terms
+
+    def heal(self) -> None:
+        """Loads the state that this step's quorum has fetched, unless that is done."""
+        if self._manager._healing:
+            self._manager.wait_quorum()
+            if self._manager._pending_state_dict is not None:
+                self._heal()
 
     def _ask(self, **request: Any) -> Any:
         self.latest = quorum = self._client._quorum(**request)
@@ -149,6 +171,27 @@ class _Amended:
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._original, name)
+
+
+def _heal_before_unscaling(kind: Any) -> None:
+    """torchft heals at the commit. A new replica would first unscale the gradients by its own scale."""
+
+    def healing_first(method: Any) -> Any:
+        @wraps(method)
+        def heal_and_call(*args: Any, **options: Any) -> Any:
+            for it in list(_ALL):
+                if it.is_in_step:
+                    it.heal()
+            return method(*args, **options)
+
+        vars(heal_and_call)["_embank_heals"] = True
+        return heal_and_call
+
+    for subclass in kind.__subclasses__():
+        _heal_before_unscaling(subclass)
+    for name in vars(kind).keys() & ("unscale_", "step"):
+        if not hasattr(method := vars(kind)[name], "_embank_heals"):
+            setattr(kind, name, healing_first(method))
 
 
 def _digest(*values: object) -> int:
