@@ -92,3 +92,12 @@ def test_and_if_the_table_was_dropped_and_made_anew(cluster: Cluster, url: Path)
         open_table(client)
     cluster.run("checkpoint", url, "--keep", 1)
     assert [it.id for it in embank.list_checkpoints(url)] == [1, 2]
+
+
+def test_a_command_that_ended_half_way_can_be_repeated(tmp_path: Path) -> None:
+    with Cluster(tmp_path, 2, 2) as cluster:
+        lose_the_shard(cluster)
+        cluster.run("accept-loss", 0)
+        wait_until(lambda: cluster.status()["shards"][0]["state"] == "healthy", "the first serves")
+        assert "shard 1 starts again" in cluster.run("accept-loss", 0, 1)
+        assert "is not lost" in run_embank("accept-loss", cluster.address, 0, 1).stderr

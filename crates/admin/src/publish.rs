@@ -162,9 +162,8 @@ struct Writer<'a> {
 impl Writer<'_> {
     /// Writes the files of `version`, and enters them in it.
     fn write(&self, version: &mut Version, dense: Option<Bytes>) -> Result<()> {
-        if self.is_direct {
-            self.location.invite(&self.prefix)?;
-        }
+        let location = self.location;
+        let _invitation = self.is_direct.then(|| location.invite(&self.prefix)).transpose()?;
         let threads = self.transfers.shards_at_once(self.is_direct);
         let written = self.transfers.for_each_shard("publish", threads, |shard, on_progress| {
             self.write_shard(version, shard, on_progress)

@@ -387,9 +387,8 @@ impl Save<'_> {
     fn write_passes(&mut self, created: u64, needs_all: bool) -> Result<Checkpoint> {
         // The tables that were there at the start. One that has come since need not be in the checkpoint.
         let names = BTreeSet::from_iter(self.catalog.tables.iter().map(|table| table.name.clone()));
-        if self.is_direct {
-            self.location.invite(&self.prefix)?;
-        }
+        let location = self.location;
+        let _invitation = self.is_direct.then(|| location.invite(&self.prefix)).transpose()?;
         let mut passes = 1;
         loop {
             let (checkpoint, dropped) = self.write_rows(created)?;

@@ -2,8 +2,9 @@
 
 use anyhow::Result;
 use embank_rows::ShardId;
-use embank_wire::ServerId;
 use embank_wire::control::AcceptedLoss;
+use embank_wire::status::ShardCondition;
+use embank_wire::{Error, ServerId};
 
 use crate::flags::ClusterArgs;
 use crate::print_line;
@@ -31,7 +32,7 @@ Examples:
 pub(crate) struct Args {
     #[command(flatten)]
     cluster: ClusterArgs,
-    /// The shards' ids. One that is not lost is refused
+    /// The shards' ids. Those that are not lost are left alone, so a run that ended half-way can be repeated
     #[arg(required = true, help_heading = None)]
     shards: Vec<u32>,
     // Off by default. Gain: a loss can be accepted although some servers do not report. Not measured.
@@ -45,10 +46,33 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: Args) -> Result<()> {
     let operator = args.cluster.operator()?;
-    for shard in args.shards {
-        let loss =
-            operator.accept_loss(ShardId(shard), args.without.iter().copied().map(ServerId).collect())?;
-        print_line(format_args!("shard {shard} starts again, in a new history, {}", describe(loss)));
+    let state_of = |shard| -> Result<_> {
+        Ok(operator
+            .status()?
+            .shards
+            .iter()
+            .find(|it| it.id == shard)
+            .map_or(ShardCondition::Lost, |it| it.state))
+    };
+    let (mut has_accepted, mut passed_over) = (false, Vec::new());
+    for shard in args.shards.into_iter().map(ShardId) {
+        match operator.accept_loss(shard, args.without.iter().copied().map(ServerId).collect()) {
+            Ok(loss) => {
+                print_line(format_args!("shard {shard} starts again, in a new history, {}", describe(loss)));
+                has_accepted = true;
+            }
+            // An earlier run of this very command may have got past it.
+            Err(refusal @ Error::Refused(_)) if state_of(shard)? != ShardCondition::Lost => {
+                passed_over.push((shard, refusal));
+            }
+            Err(error) => return Err(error.into()),
+        }
+    }
+    for (shard, refusal) in passed_over {
+        if !has_accepted || matches!(state_of(shard)?, ShardCondition::Waiting | ShardCondition::Lost) {
+            return Err(refusal.into());
+        }
+        print_line(format_args!("shard {shard} is serving, and was left as it is"));
     }
     Ok(())
 }

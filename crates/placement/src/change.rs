@@ -314,7 +314,9 @@ fn check_lost(map: &ClusterMap, monitor: &Monitor, shard: ShardId) -> Result<(),
         return Err(Cause::Other(why).into());
     }
     ensure(is_lost(map, monitor, shard), || {
-        format!("shard {shard} is not lost: a server holds all of it, or has not been silent for long")
+        format!(
+            "shard {shard} is not lost: a server holds all of it or has not been silent for long, or its loss has been accepted"
+        )
     })?;
     let is_holder =
         |server| map.placement(shard).active.iter().flat_map(Pair::members).any(|it| it.server == server);

@@ -121,7 +121,7 @@ mod tests {
         let roots = CheckpointRoots::new(&[at("allowed")]).unwrap();
         let location = roots.open(&at("allowed"), ["rows/1-a-begun", "rows/1-a-new", "rows/secret"]).unwrap();
         let caller = Location::open(&at("allowed")).unwrap();
-        caller.invite("rows/1-a-").unwrap();
+        let _invitation = caller.invite("rows/1-a-").unwrap();
         let begun = location.create("rows/1-a-begun").unwrap();
 
         std::fs::rename(at("allowed/rows"), at("allowed/moved")).unwrap();
@@ -134,7 +134,7 @@ mod tests {
 
         // A link that stays under the root is still followed.
         symlink("moved", at("allowed/inner")).unwrap();
-        caller.invite("inner/1-a-").unwrap();
+        let _invitation = caller.invite("inner/1-a-").unwrap();
         location.create("inner/1-a-new").unwrap().finish().unwrap();
         assert_eq!(location.size("inner/1-a-new").unwrap(), 0);
         assert!(!location.exists("inner/absent").unwrap() && !location.exists("absent/absent").unwrap());
@@ -144,7 +144,8 @@ mod tests {
     fn only_invited_files_are_made() {
         let top = tempfile::tempdir().unwrap();
         let url = top.path().to_str().unwrap();
-        Location::open(url).unwrap().invite("rows/1-a-").unwrap();
+        let caller = Location::open(url).unwrap();
+        let invitation = caller.invite("rows/1-a-").unwrap();
         let location = CheckpointRoots::new(&[url.into()]).unwrap().open(url, []).unwrap();
         for name in
             ["rows/1-b-0.rows", "rows/1-a-0/0.rows", "checkpoint-000001.json/rows/1-a-0.rows", "0.rows"]
@@ -152,6 +153,7 @@ mod tests {
             assert!(location.create(name).is_err(), "{name}");
         }
         location.create("rows/1-a-0.rows").unwrap().finish().unwrap();
+        drop(invitation);
         assert_eq!(std::fs::read_dir(url).unwrap().count(), 1);
     }
 
