@@ -47,3 +47,13 @@ def test_a_prune_that_gets_one_empty_listing_removes_no_rows(monkeypatch):
                 break
         store.answer = lambda *_: None
         assert Reader(url).lookup([7]).tolist() == [[1, 1]]
+
+
+def test_a_checkpoint_gives_up_on_a_store_that_lists_nothing():
+    store, empty = FaultyS3(), (200, b"<ListBucketResult></ListBucketResult>", {})
+    store.answer = lambda method, key, query, body: empty if "list-type" in query else None
+    with contextlib.ExitStack() as stack, embank.local(shards=1) as client:
+        stack.callback(store.shutdown)
+        assert (
+            "cannot lock" in run_embank("checkpoint", client.address, "s3://bucket/run", env=store.env).stderr
+        )

@@ -1,6 +1,7 @@
 """No prune takes a checkpoint that somebody may be about to restore, or is restoring."""
 
 import json
+import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -9,7 +10,8 @@ from trained import IDS, contents, train
 
 import embank
 import embank.torch
-from harness import NO_CACHE
+from embank.serving import Reader
+from harness import NO_CACHE, run_embank
 from harness.faulty_s3 import FaultyS3
 from harness.process import PATIENCE_S
 
@@ -120,3 +122,37 @@ def test_imports_and_restores_in_turn_share_one_hold(client, tmp_path):
         client.restore(tmp_path / "job", tables=["ads"], overwrite=True)
         left = left_by_a_timer(client, tmp_path / "timer")
     assert left == [1, 4]
+
+
+def test_a_reader_of_a_save_outlasts_the_next_saves_prune(client, monkeypatch):
+    store, url, is_first = FaultyS3(), "s3://bucket/run", threading.Lock()
+    for name, value in store.env.items():
+        monkeypatch.setenv(name, value)
+    client.checkpoint(url)
+    rows = client.table("ads").read(IDS[:100])[0]
+
+    def prune_first(method, key, query, body):
+        if method == "GET" and key.endswith(".rows") and is_first.acquire(blocking=False):
+            train(client, 2, IDS[:100], "ads")
+            client.checkpoint(url, full=True)
+            embank.prune_checkpoints(url, keep=1)
+
+    store.answer = prune_first
+    assert (Reader(url, table="ads").lookup(IDS[:100]) == rows).all() and is_first.locked()
+    assert len(left_by_a_timer(client, url)) == 1
+    store.shutdown()
+
+
+def test_a_prune_takes_a_killed_writers_old_draft(client, tmp_path):
+    old, new, foreign = (tmp_path / f"checkpoint-000001.json.{it}.draft" for it in ["a" * 16, "b" * 16, "my"])
+    for path in old, new, foreign:
+        path.touch()
+    for path in old, foreign:
+        os.utime(path, (0, 0))
+    left_by_a_timer(client, tmp_path)
+    assert set(tmp_path.glob("*.draft")) == {new, foreign}
+
+
+def test_a_restore_from_a_saves_folder_says_where_the_rows_are(client, tmp_path):
+    embank.torch.save(tmp_path, {"model": embank.torch.Embedding(client.table("ads"))})
+    assert f"{tmp_path}/tables" in run_embank("restore", client.address, tmp_path).stderr

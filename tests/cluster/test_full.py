@@ -80,6 +80,7 @@ def test_the_memory_budget(tmp_path: Path) -> None:
         full = write_until_refused(open_table(client), "memory budget")
         assert (full.resource, full.server) == ("memory", cluster.id_of(cluster.servers[0]))
         wait_until(lambda: "is full" in cluster.run("status"), "the status says so")
+        assert "FULL server" in cluster.run("status").splitlines()[0]
         assert (cluster.describe(cluster.servers[0]) or {})["usage"]["memory_bytes"] < 48 << 20
         cluster.run("tables drop", "t")
         wait_until_writable(cluster, open_table(client, "smaller"))

@@ -276,9 +276,17 @@ fn remove_old(
     let notes = BTreeSet::from_iter(
         pruned.checkpoints.iter().flat_map(|&id| [manifest::damage_note(id), format!("{SAVE_NOTE}{id}")]),
     );
-    let mut listed = location.list("")?.into_iter().filter(|file| notes.contains(&file.name));
+    let mut listed = location.list("")?.into_iter().filter(|file| {
+        notes.contains(&file.name) || is_draft(&file.name) && file.modified.elapsed().is_ok_and(is_abandoned)
+    });
     listed.try_for_each(|file| location.remove(&file.name))?;
     Ok(pruned)
+}
+
+/// Whether a process that was killed while it added a small file would have left this `name`.
+fn is_draft(name: &str) -> bool {
+    let random = name.strip_suffix(".draft").and_then(|it| it.rsplit_once('.'));
+    random.is_some_and(|(_, it)| it.len() == 16 && it.bytes().all(|digit| digit.is_ascii_hexdigit()))
 }
 
 /// The checkpoints that finished calls of `embank.torch.save` need. Later ones may be of saves that have failed.

@@ -73,7 +73,8 @@ impl RestoreOptions {
 
     fn select(&self, location: &Location) -> Result<Selection> {
         let wanted = self.tables.as_ref().map(|pairs| Vec::from_iter(pairs.iter().map(|(from, _)| &**from)));
-        let mut checkpoints = Checkpoint::load_in_force(location, self.checkpoint, wanted.as_deref())?;
+        let mut checkpoints = Checkpoint::load_in_force(location, self.checkpoint, wanted.as_deref())
+            .inspect_err(|error| point_to_saves(location, error))?;
         let saved = checkpoints.iter().flat_map(|it| &it.tables);
         let all = || saved.map(|it| (it.name.clone(), it.name.clone())).collect();
         let pairs = BTreeSet::from_iter(self.tables.clone().unwrap_or_else(all));
@@ -109,6 +110,20 @@ impl RestoreOptions {
         let mut spec = saved.spec;
         spec.storage = self.storage_of.get(name).copied().or(self.storage).unwrap_or(spec.storage);
         Ok(SavedTable { name: name.into(), spec, salt, moment: Some(moment), ..saved })
+    }
+}
+
+/// A save's checkpoints are in a subfolder. Its latest may be that of a save which failed, so none is chosen here.
+fn point_to_saves(location: &Location, error: &Error) {
+    let is_save = |name: &str| name.starts_with("save-") && name.ends_with(".json");
+    if matches!(error, Error::Refused(Cause::CheckpointNotFound { latest: None, .. }))
+        && location.list("").is_ok_and(|files| files.iter().any(|it| is_save(&it.name)))
+    {
+        tracing::warn!(
+            "{location} holds saves, which embank.torch.resume loads. To restore only their rows, name {}, and the \
+             checkpoint that embank.saves gives",
+            location.path("tables")
+        );
     }
 }
 

@@ -3,6 +3,8 @@
 //! A hold is an empty file called `restoring-NUMBER-KEY.RANDOM`, and lasts for a day. A restore adds one every hour under
 //! a key of its own, which no other ends. After a failure or a kill a hold stays, so that the restore can be repeated.
 //!
+//! A reader's hold lasts only ten minutes, since nobody needs the checkpoint of one that was killed.
+//!
 //! A checkpoint is also held for a day if:
 //!
 //! - its restore left out a table that the cluster lacks;
@@ -27,6 +29,8 @@ use crate::{Error, Result};
 
 const PREFIX: &str = "restoring-";
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(3600);
+const READERS_KEY: u32 = 2;
+const READERS_EXPIRY: Duration = Duration::from_secs(600);
 
 impl Location {
     /// Holds checkpoint `id` for a day.
@@ -82,6 +86,26 @@ impl Location {
         restored
     }
 
+    /// Runs `read` while checkpoint `id` is held, if this process may write here.
+    pub fn with_readers_hold<T>(&self, id: u64, read: impl FnOnce() -> Result<T>) -> Result<T> {
+        let add = || {
+            let name = format!("{}{:08x}", stem(id, READERS_KEY), embank_link::random::<u32>());
+            self.publish(&name, Bytes::new()).ok().map(|_| name)
+        };
+        let Some(mut hold) = add() else { return read() };
+        let outcome = std::thread::scope(|scope| {
+            let ((_until_done, done), hold) = (channel::<()>(), &mut hold);
+            scope.spawn(move || {
+                while done.recv_timeout(READERS_EXPIRY / 10) == Err(RecvTimeoutError::Timeout) {
+                    let _ = add().map(|new| self.remove(&std::mem::replace(hold, new)));
+                }
+            });
+            self.check_not_pruned(&[id]).and_then(|()| read()).inspect_err(|error| self.note_interrupt(error))
+        });
+        let _ = self.remove(&hold);
+        outcome
+    }
+
     /// The numbers of the checkpoints that are held. It removes the holds that have expired.
     pub fn held_checkpoints(&self) -> Result<BTreeSet<u64>> {
         let mut held = BTreeSet::new();
@@ -123,5 +147,6 @@ fn key_of(file: &FileInfo) -> Option<u32> {
 }
 
 fn has_expired(file: &FileInfo) -> bool {
-    file.modified.elapsed().is_ok_and(|age| age > ABANDONED_AFTER)
+    let expiry = if key_of(file) == Some(READERS_KEY) { READERS_EXPIRY } else { ABANDONED_AFTER };
+    file.modified.elapsed().is_ok_and(|age| age > expiry)
 }

@@ -10,7 +10,7 @@ use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use embank_wire::Cause;
+use embank_wire::{Cause, FileFault};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::location::interrupt::INTERRUPT_CHECK_INTERVAL;
@@ -87,6 +87,7 @@ impl<'a> WriteLock<'a> {
     fn acquire(location: &'a Location, interrupted: fn() -> bool) -> Result<Self> {
         // For each other holder, its newest file and since when that has been its newest.
         let mut watched = BTreeMap::<String, (u64, Instant)>::new();
+        let mut last_listed = Instant::now();
         loop {
             let lock =
                 Self { location, holder: new_holder(), renewals: Mutex::new(0), is_lost: false.into() };
@@ -98,6 +99,19 @@ impl<'a> WriteLock<'a> {
                 return Ok(lock);
             }
             drop(lock);
+            if now.is_some() {
+                last_listed = Instant::now();
+            } else if last_listed.elapsed() > EXPIRY {
+                let detail = format!(
+                    "cannot lock {location}: its listings lack the files that were just written. Use a store that lists them at once"
+                );
+                return Err(Cause::File {
+                    path: location.to_string(),
+                    fault: FileFault::Inaccessible,
+                    detail,
+                }
+                .into());
+            }
             for (holder, files) in holders {
                 let (&count, newest) = files.last_key_value().expect("a holder is known by its files");
                 let (first_count, since) = *watched.entry(holder.clone()).or_insert((count, Instant::now()));

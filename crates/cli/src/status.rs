@@ -45,8 +45,9 @@ fn describe(status: &Status, address: &str) -> String {
     let Status { cluster, history, durability, servers, shards, tables, .. } = status;
     let healthy = shards.iter().filter(|shard| shard.state <= ShardCondition::Moving).count();
     let summary = format!(
-        "{healthy} of {} shards healthy; tables: {}; durability: {durability}; history: {history}; cluster: {cluster}",
+        "{healthy} of {} shards healthy{}; tables: {}; durability: {durability}; history: {history}; cluster: {cluster}",
         shards.len(),
+        describe_full(status),
         tables.len()
     );
     let is_listed =
@@ -61,6 +62,19 @@ fn describe(status: &Status, address: &str) -> String {
     parts.extend(describe_expiry(shards));
     parts.extend(Some(advice(status, address).join("\n")).filter(|advice| !advice.is_empty()));
     parts.join("\n\n")
+}
+
+/// What follows the count of healthy shards, which says only that their rows are safe.
+pub(crate) fn describe_full(status: &Status) -> String {
+    match status.servers.iter().filter(|it| is_full(it)).count() {
+        0 => String::new(),
+        1 => ", but 1 FULL server refuses writes".into(),
+        full => format!(", but {full} FULL servers refuse writes"),
+    }
+}
+
+fn is_full(server: &ServerStatus) -> bool {
+    server.state != ServerCondition::Dead && server.usage.is_some_and(|usage| usage.full)
 }
 
 fn server_row(server: &ServerStatus) -> [String; 8] {

@@ -247,7 +247,8 @@ impl Source {
             if checkpoint.is_some() || !location.exists(INDEX)? && !manifest::ids(location)?.is_empty() {
                 let found @ Checkpoint { id, created, .. } = Checkpoint::load(location, checkpoint)?;
                 return Ok(Self::Checkpoint {
-                    tables: read_checkpoint(location, &found, &selection)?,
+                    tables: location
+                        .with_readers_hold(id, || read_checkpoint(location, &found, &selection))?,
                     id,
                     created,
                 });

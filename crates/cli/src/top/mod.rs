@@ -152,11 +152,16 @@ impl Screen<'_> {
         let up = status.servers.iter().filter(|it| it.state != ServerCondition::Dead).count();
         let healthy = status.shards.iter().filter(|it| it.state <= ShardCondition::Moving).count();
         let (servers, shards) = (status.servers.len(), status.shards.len());
+        let full = crate::status::describe_full(status);
         let heading = format!(
-            "{up} of {servers} servers up, {healthy} of {shards} shards healthy, {} workers in {} caches",
+            "{up} of {servers} servers up, {healthy} of {shards} shards healthy{full}, {} workers in {} caches",
             held.workers, held.caches
         );
-        let heading = if up == servers && healthy == shards { style(heading) } else { style(heading).red() };
+        let heading = if up == servers && healthy == shards && full.is_empty() {
+            style(heading)
+        } else {
+            style(heading).red()
+        };
 
         let local = |moved: u64, all: u64| {
             format!("{:3.0}% local", 100.0 * all.saturating_sub(moved) as f64 / all.max(1) as f64)
