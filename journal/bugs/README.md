@@ -346,6 +346,9 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A peer's drop failed a drain](jobs/peers-drop-failed-a-drain.md)
 - [A client's own import failed its job's close](jobs/own-import-failed-the-close.md)
 - [A drain took an unsettled map for a drop](jobs/drain-took-an-unsettled-map-for-a-drop.md)
+- [The test of a dropped table's lost updates raced with a late answer](jobs/test-of-a-dropped-table-raced.md)
+- [A drained job's close failed after a peer had restored the cluster](jobs/close-failed-after-a-peer-restored-the-cluster.md)
+- [A drain or close missed a restore while no coordinator answered](jobs/restore-missed-without-a-coordinator.md)
 - [A loss just before a close paged nobody](jobs/loss-before-a-close-paged-nobody.md)
 - [Copies from before a job were served after it](jobs/copies-outlived-a-job.md)
 - [`reopen` changed the bits without being counted](jobs/reopen-changed-the-bits-uncounted.md)
@@ -372,6 +375,8 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A solo step went by the age of its news, and did not renew it](retention/solo-step-goes-by-old-news.md)
 - [A row expired between `backward()` and `step()`](retention/row-expires-between-backward-and-step.md)
 - [Overwrites during a pause in training expired all trained rows](retention/overwrites-age-a-paused-table.md)
+- [A row expired between two optimizers' steps](retention/row-expires-between-two-optimizers.md)
+- [Updates with no ids expired all rows](retention/empty-updates-age-rows.md)
 - [A deleted row came back through its weight decay](retention/deleted-row-comes-back-through-a-copy.md)
 - [Kept gradients landed on loaded rows](retention/kept-gradients-land-on-a-load.md)
 - [A load waited for a job that held nothing of its table](retention/load-waits-for-a-job-that-holds-nothing.md)

@@ -195,7 +195,8 @@ class Job:
             UpdatesLost: The flush failed, or gradients were given to `update` since the last `step`.
             HistoryChanged: Another's restore or import, or an accepted loss, may have undone the job's steps
                 on a table. No lookup, step or drain has raised that, nor was that table reopened.
-                Once the last step is drained, an import or a restore of named tables is no error.
+                Once the last step is drained, an import or a restore is no error.
+            Unavailable: The job was not drained, and no server has answered to rule that out. It is closed.
         """
         self._close(None)
 

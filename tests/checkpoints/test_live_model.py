@@ -24,7 +24,7 @@ import pytest
 
 import embank
 from embank.serving import Reader
-from harness import NO_CACHE, Cluster, embank_command, keep_training, wait_until
+from harness import NO_CACHE, Cluster, embank_command, expire_all_rows, wait_until
 from harness.process import PATIENCE_S
 
 SEED = int(os.environ.get("LIVE_SEED", 0))
@@ -266,8 +266,8 @@ def test_jobs_deletions_and_readers_keep_their_promises_while_nodes_fail(tmp_pat
                 assert (reader.lookup(ids) == table.read(ids)[0]).all()
                 assert reader.rows == client.table_stats(table.name)[0]
             client.table("churn", retention=embank.Retention(ttl=1))
-            with keep_training(client.address, "churn"):
-                wait_until(lambda: churn_reader.refresh() and not churn_reader.rows, "all rows have expired")
+            expire_all_rows(client, "churn")
+            wait_until(lambda: churn_reader.refresh() and not churn_reader.rows, "all rows have expired")
         finally:
             run.finish()
             (tmp_path / "record.pickle").write_bytes(pickle.dumps(run.record))

@@ -32,8 +32,9 @@ def test_a_dropped_table_is_named_and_is_the_reason_for_its_lost_updates(
 ) -> None:
     with embank.connect(client.address) as worker, embank.connect(client.address) as other:
         table, watcher = new_table(worker), new_table(other)
-        table.update([1], ONES)  # A first update asks the shard, and would not be accepted after the drop.
+        table.update([1], ONES)  # A first update asks the shards, and would not be accepted after the drop.
         table.flush()
+        table.read(np.arange(1000))  # It waits for only one, and a late answer would tell of the drop.
         client.drop_table(name)
         with pytest.raises(embank.TableDropped):
             while True:  # Until the row's shard has heard of it.

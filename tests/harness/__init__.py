@@ -5,7 +5,7 @@ from harness.etcd import Etcd
 from harness.oracle import Load
 from harness.process import Node, embank_command, free_port, frozen_threads, run_embank, wait_until
 from harness.s3 import S3
-from harness.training import keep_training
+from harness.training import age_all_rows, expire_all_rows, keep_training
 
 __all__ = [
     "NO_CACHE",
@@ -14,7 +14,9 @@ __all__ = [
     "Etcd",
     "Load",
     "Node",
+    "age_all_rows",
     "embank_command",
+    "expire_all_rows",
     "free_port",
     "frozen_threads",
     "keep_training",

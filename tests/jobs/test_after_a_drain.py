@@ -42,3 +42,15 @@ def test_a_job_closes_quietly_after_its_own_client_has_finished_an_import(connec
     importing.add(name, ONES)
     importing.finish()
     table.client.close()
+
+
+@pytest.mark.parametrize("kind", ["host", "trainer"])
+def test_a_drained_job_closes_quietly_after_a_peer_has_restored_the_cluster(tmp_path, name, kind):
+    with embank.local() as operator, ThreadPoolExecutor() as pool:
+        places = [{kind: it, f"{kind}s": 2} for it in range(2)]
+        first, second = tables = [declare_job(embank.connect(operator.address), name, **it) for it in places]
+        with first.client, second.client, first.job, second.job:
+            operator.checkpoint(tmp_path)
+            step(*tables)
+            list(pool.map(lambda it: it.job.drain(), tables))
+            first.client.restore(tmp_path, overwrite=True)

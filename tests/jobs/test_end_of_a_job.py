@@ -10,7 +10,7 @@ from functools import partial
 from urllib.request import urlopen
 
 import pytest
-from trainers import IDS, ONES, declare_job, open_table, step
+from trainers import IDS, ONES, Trainer, declare_job, open_table, step
 
 import embank
 from harness import Cluster, free_port, wait_until
@@ -188,3 +188,59 @@ def test_a_drain_does_not_take_an_unsettled_map_for_a_drop(name):
         while not changing.done():
             table.job.drain()
         changing.result()
+
+
+@pytest.mark.parametrize("is_whole", [False, True])
+@pytest.mark.parametrize("last_call", ["drain", "close"])
+def test_a_job_is_told_of_a_restore_though_no_coordinator_answers(tmp_path, name, last_call, is_whole):
+    with (
+        Cluster(tmp_path, servers=2, shards=2) as cluster,
+        embank.connect(cluster.address) as operator,
+        Trainer(cluster.address, name) as trainer,
+    ):
+        operator.checkpoint(tmp_path / "saved")
+        trainer.run("step(table), table.flush()")
+        trainer.pause()
+        operator.restore(tmp_path / "saved", tables=None if is_whole else [name], overwrite=True)
+        cluster.coordinators[0].pause()
+        trainer.signal(signal.SIGCONT)
+        with pytest.raises(embank.HistoryChanged):
+            trainer.run(f"job.{last_call}()")
+
+
+@pytest.mark.parametrize("trainers", [1, 2])
+def test_a_job_ends_well_without_a_coordinator_after_a_failover(tmp_path, name, trainers):
+    with Cluster(tmp_path, servers=3, shards=1) as cluster:
+        places = [{"trainer": it, "trainers": trainers} for it in range(trainers)]
+        tables = [declare_job(embank.connect(cluster.address), name, **it) for it in places]
+        (first := cluster.holders()[0]).kill()
+        cluster.wait_until_redundant(without=[first])
+        step(*tables)
+        tables[0].flush()
+        cluster.coordinators[0].kill()
+        for table in tables:
+            table.job.drain()
+        step(*tables)
+        for table in tables:
+            table.client.close()
+
+
+@pytest.mark.parametrize("last_call", ["drain", "close"])
+def test_a_job_that_nobody_answers_does_not_vouch_for_its_rows(tmp_path, name, last_call):
+    with Cluster(tmp_path, servers=1, shards=1) as cluster:
+        step(table := declare_job(embank.connect(cluster.address, timeout=5), name))
+        table.flush()
+        for node in (nodes := cluster.coordinators + cluster.servers):
+            node.pause()
+        with pytest.raises(embank.Unavailable):
+            getattr(table.job, last_call)()
+        for node in nodes:
+            node.resume()
+        table.client.close()
+
+
+def test_a_flushed_job_closes_quietly_after_its_cluster_was_stopped(name):
+    with embank.local() as operator:
+        step(table := declare_job(embank.connect(operator.address), name))
+        table.flush()
+    table.client.close()

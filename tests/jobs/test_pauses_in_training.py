@@ -53,6 +53,20 @@ def test_overwrites_of_other_rows_age_none(own):
         assert counts(table) == {1}
 
 
+@pytest.mark.parametrize("has_job", [False, True])
+def test_updates_with_no_ids_age_no_row(own, has_job):
+    with embank.connect(own.address, timeout=60) as client:
+        table = client.table("ads", **COUNTING, retention=embank.Retention(ttl=4))
+        job = client.job("run", [table]) if has_job else None
+        for ids in [IDS] + 28 * [IDS[:0]]:
+            add(table, ids)
+            if job:
+                job.step()
+            table.flush()
+            time.sleep(0.25)
+        assert counts(table) == {1}
+
+
 def test_an_update_in_a_jobs_open_step_finds_its_row_or_is_reported(own, recwarn):
     with embank.connect(own.address, timeout=60) as client:
         table = client.table("ads", **COUNTING, retention=embank.Retention(ttl=6))

@@ -35,3 +35,43 @@ def test_a_gradient_finds_the_row_that_its_backward_pass_had_or_is_reported(tmp_
             table.flush()
             assert count(7) == 2 or not was_alive or table.stats().updates_overtaken
             wait_until(lambda: count(8) == 0, "the other's expiry")
+
+
+def test_another_optimizers_step_does_not_end_the_wait(tmp_path, recwarn):
+    with Cluster(tmp_path, 2, 1) as cluster, embank.connect(cluster.address, timeout=60) as client:
+        table = client.table("ads", **COUNTING, retention=embank.Retention(ttl=6))
+        models = Embedding(client.table("users", **COUNTING)), Embedding(table)
+        first, second = map(Optimizer, models)
+
+        def backward():
+            sum(-model(torch.tensor([7])).sum() for model in models).backward()
+
+        with keep_training(cluster.address, "ads"):
+            backward()
+            first.step()
+            second.step()
+            table.flush()
+            time.sleep(3.5)
+            backward()
+            was_alive = table.read([7])[0][0, 0] == 1
+            first.step()
+            time.sleep(5.5)
+            second.step()
+            table.flush()
+            assert table.read([7])[0][0, 0] == 2 or not was_alive or table.stats().updates_overtaken
+
+
+def test_gradients_that_no_optimizer_takes_do_not_stop_another_tables_expiry(tmp_path):
+    with Cluster(tmp_path, 2, 1) as cluster, embank.connect(cluster.address, timeout=60) as client:
+        table = client.table("ads", **COUNTING, retention=embank.Retention(ttl=2))
+        unstepped = Embedding(client.table("users", **COUNTING, retention=embank.Retention(ttl=3600)))
+        optimizer = Optimizer(model := Embedding(table))
+
+        def train(row):
+            (unstepped(torch.tensor([row])) - model(torch.tensor([row]))).sum().backward()
+            optimizer.step()
+            unstepped.zero_grad()
+            table.flush()
+
+        train(8)
+        wait_until(lambda: train(7) or table.read([8])[0][0, 0] == 0, "expiry")

@@ -24,7 +24,7 @@ from embank.torch import (
     save,
 )
 from embank.torch._ranks import Ranks
-from harness import keep_training, wait_until
+from harness import expire_all_rows
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*too large")
 
@@ -321,8 +321,7 @@ def test_padding_that_expires_under_an_evaluator_stays_zero(client, small_table_
     convert(model, client, optimizer=embank.Sgd(1.0), small_table_bytes=small_table_bytes)
     assert outputs(model)[1] == [0] * 4
     client.table("0", retention=embank.Retention(ttl=1))
-    with keep_training(client.address, "0"):
-        wait_until(lambda: client.table_stats("0")[0] == 0, "the rows have expired")
+    expire_all_rows(client, "0")
     assert outputs(model)[1] == [0] * 4
 
 

@@ -15,7 +15,7 @@ from torch.distributed.checkpoint.state_dict import get_model_state_dict, set_mo
 
 import embank
 from embank.torch import Embedding, Optimizer, RowsMismatch, convert, restore_tables, save, save_tables
-from harness import Cluster, keep_training, wait_until
+from harness import Cluster, age_all_rows, wait_until
 from harness.process import pause
 from known_issues import STEADY
 
@@ -74,15 +74,16 @@ def client():
 
 
 def wait_for_expiry(client, name):
-    with keep_training(client.address, name):
-        wait_until(lambda: client.table_stats(name)[0] == 0, "the rows have expired")
+    client.table(name, retention=embank.Retention(ttl=1))  # Only now, so that no row goes too early.
+    wait_until(lambda: client.table_stats(name)[0] == 0, "the rows have expired")
 
 
 def test_a_state_dict_loads_after_the_restore_of_its_rows_though_they_have_expired(client, tmp_path):
-    model = Embedding(client.table("ads", **COUNTING, retention=embank.Retention(ttl=3)))
+    model = Embedding(client.table("ads", **COUNTING, retention=embank.Retention(ttl=1000)))
     add_one(model, optimizer := Optimizer(model))
     earlier = deepcopy(model.state_dict())
     add_one(model, optimizer)
+    age_all_rows(client, "ads")
     saved, state = save_tables(model, tmp_path), deepcopy(model.state_dict())
     restore_tables(model, saved)
     wait_for_expiry(client, "ads")
@@ -112,10 +113,10 @@ def test_it_does_not_load_beside_other_rows_with_as_many_updates_that_another_ha
 def test_so_does_a_small_table_with_larger_ids_under_distributed_checkpoint(client, tmp_path):
     model = convert(nn.Sequential(nn.Embedding(4, 64)), client, optimizer=embank.Sgd(1.0))
     add_one(model, Optimizer(model), ids=(1, 2**40))
+    age_all_rows(client, "0")
     saved, state = save_tables(model, tmp_path), deepcopy(get_model_state_dict(model))
     with pytest.raises(embank.torch.WeightError, match="does not hold them"):
         state["0.weight"].sum()
     restore_tables(model, saved)
-    client.table("0", retention=embank.Retention(ttl=1))  # Only now, so that no row goes too early.
     wait_for_expiry(client, "0")
     set_model_state_dict(model, state)

@@ -1,6 +1,6 @@
 //! What a host's group tells its lanes, and what they tell it. A driver only passes these on, in order.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -98,6 +98,8 @@ pub(crate) struct JointStep {
     pub is_drain: bool,
     /// From the first [call](Order::Date) that may date it, to the first one that a later step may need.
     pub calls: Range<Ticket>,
+    /// Earlier calls that date gradients which a trainer still keeps, of tables that are not in this step.
+    pub kept_calls: Vec<RangeInclusive<Ticket>>,
     /// The claims that change with it, in order of handle.
     pub claims: Vec<(Handle, Claim)>,
     /// Only a synchronous job of several hosts has any. The group settles the others' by itself.

@@ -9,19 +9,20 @@ use std::time::{Duration, Instant};
 
 use embank_cache::{CacheConfig, Control, Count, Handle, Stats};
 use embank_rows::TableId;
-use embank_wire::{Cause, Claim, Generation, History, Routes, TableInfo};
+use embank_wire::control::CatalogOutline;
+use embank_wire::{Cause, Claim, Generation, History, Outage, Routes, TableInfo};
 use hashbrown::HashMap;
 use parking_lot::Mutex;
 
 use crate::control::ControlClient;
 use crate::errands::Errands;
-use crate::error::{Error, Result, worse};
+use crate::error::{Error, Result, timed_out, worse};
 use crate::host::{RunningHost, Trainer};
 use crate::session::{Answer, Counts, Departure, Operation, Session};
 use crate::side_by_side;
 
-/// How long a drain or a close waits for a coordinator's word on a job's tables. It must be able to do without one.
-const HISTORY_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a close that can do without it waits for a server's word on its job's tables.
+const BRIEF_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A restore may keep a table's id, but never its history.
 pub(crate) type TableKey = (TableId, History);
@@ -105,10 +106,11 @@ impl Caches {
                 .iter()
                 .filter_map(|(&key, table)| Some((key, table.job.as_ref().filter(|it| it.0 == job)?.1))),
         );
-        let (history, gone) = self.find_gone(handles.keys().copied())?;
+        let servers = session.counts(None, self.timeout()).servers;
+        let Some(outline) = self.outline(servers, self.timeout(), false)? else { return Ok(()) };
         let tell = |control| session.call(&Operation::Control(control), &mut [], self.timeout());
-        tell(Control::History(history))?;
-        let mut checked = Ok(());
+        tell(Control::History(outline.history))?;
+        let (gone, mut checked) = (self.find_gone(&outline, handles.keys()), Ok(()));
         for (key, why) in gone.into_iter().filter(|it| !has_peers || it.1 == Error::HistoryChanged) {
             if session.counts(Some(handles[&key]), self.timeout()).is_counted_on {
                 tell(Control::Abandon { table: key.0, successor: None, is_intended: false })?;
@@ -118,37 +120,34 @@ impl Caches {
         checked
     }
 
-    /// The cluster's history, and the tables that were dropped or that another client has replaced, as far as a
-    /// coordinator tells in a moment.
-    fn find_gone(&self, keys: impl Iterator<Item = TableKey>) -> Result<(History, Vec<(TableKey, Error)>)> {
-        let (control, known, began) =
-            (self.control.with_timeout(HISTORY_TIMEOUT)?, self.routes(), Instant::now());
-        let listing = match control.listing() {
-            Ok(it) if it.routes.cluster == known.cluster && it.routes.revision >= known.revision => it,
-            Err(Error::Interrupted) => return Err(Error::Interrupted),
-            _ => return Ok((known.history, Vec::new())),
-        };
-        let mut gone = Vec::new();
-        for key in keys.filter(|key| !self.state.lock().tables[key].is_replaced_on_purpose) {
-            let name = self.state.lock().tables[&key].info.name.clone();
-            let now = match listing.place_of(&name) {
-                _ if listing.routes.history > key.1 => Err(Error::HistoryChanged),
-                Some(place) => Ok(listing.tables[place].id),
-                // A coordinator lists nothing while its map is changing.
-                None if began.elapsed() < HISTORY_TIMEOUT => control.table(&name).map(|it| it.id),
-                None => continue,
-            };
-            match now {
-                Ok(id) if id != key.0 => gone.push((key, Error::HistoryChanged)),
-                Err(Error::HistoryChanged) => gone.push((key, Error::HistoryChanged)),
-                Err(Error::Refused(Cause::TableNotFound { .. })) => {
-                    gone.push((key, Cause::TableDropped { table: Some(name) }.into()))
-                }
-                Err(Error::Interrupted) => return Err(Error::Interrupted),
-                _ => {}
+    /// See [`ControlClient::outline`]. The `servers` are those that a job's cache knows, if that can still be asked.
+    fn outline(
+        &self,
+        servers: Vec<String>,
+        timeout: Duration,
+        may_have_stopped: bool,
+    ) -> Result<Option<CatalogOutline>> {
+        let known = self.routes();
+        let servers = if servers.is_empty() { known.addresses } else { servers };
+        match self.control.with_timeout(timeout)?.outline(known.cluster, servers, may_have_stopped) {
+            Err(Error::Unavailable(outage)) => {
+                let detail = "the job's updates were acknowledged, but no server has said whether a restore has undone them since";
+                Err(timed_out(timeout, Outage { detail: detail.into(), ..outage }))
             }
+            answer => answer,
         }
-        Ok((listing.routes.history, gone))
+    }
+
+    /// The tables that were dropped, or that another client has replaced.
+    fn find_gone<'a>(
+        &self,
+        outline: &CatalogOutline,
+        keys: impl Iterator<Item = &'a TableKey>,
+    ) -> Vec<(TableKey, Error)> {
+        let tables = &self.state.lock().tables;
+        keys.filter(|&key| !tables[key].is_replaced_on_purpose)
+            .filter_map(|&key| Some((key, outline.check_stands(key, &tables[&key].info.name).err()?)))
+            .collect()
     }
 
     /// Notes whether a drain has answered for all of a job's steps. Its tables may then be replaced, as after its close.
@@ -335,7 +334,7 @@ impl Caches {
         if !is_open(&self.state.lock()) {
             return Ok(());
         }
-        let untold = self.errands.hurry().err();
+        let (began, untold) = (Instant::now(), self.errands.hurry().err());
         let closed = session.call(&Operation::Close(departure), &mut [], timeout).err();
         let closed = closed.into_iter().chain(untold).reduce(worse).map_or(Ok(()), Err);
         let mut state = self.state.lock();
@@ -344,7 +343,9 @@ impl Caches {
         }
         state.jobs.remove(name);
         let is_drained = state.drained.remove(name);
-        state.past.add(Counts { agent: None, ..session.counts(None, timeout) });
+        let mut common = Counts { agent: None, ..session.counts(None, timeout) };
+        let (servers, mut history) = (std::mem::take(&mut common.servers), state.routes.history);
+        state.past.add(common);
         let (mut claims, mut trained, all) = (Vec::new(), Vec::new(), session.all_counts(timeout));
         let rows_moved = session.counts(Some(Handle(0)), timeout).table.rows_moved;
         for (&key, table) in &mut state.tables {
@@ -354,6 +355,7 @@ impl Caches {
                 table.claim = table.claim.merge(counts.claim);
                 claims.extend(table.own.map(|own| (own, table.claim)));
                 trained.extend(counts.is_counted_on.then_some(key));
+                history = history.min(key.1);
                 table.past.add(counts);
             }
         }
@@ -363,15 +365,28 @@ impl Caches {
             own.call(&evict, &mut [], timeout).and(self.give_claims(&**own, claims))
         });
         drop(state);
-        closed.and(handed_back)?;
-        if trained.is_empty() {
+        // The cache cannot tell a restore from an accepted loss, and only the latter matters after a drain.
+        let may_be_excused = is_drained && closed == Err(Error::HistoryChanged);
+        if may_be_excused {
+            handed_back?
+        } else {
+            closed.clone().and(handed_back)?
+        }
+        if trained.is_empty() && !may_be_excused {
             return Ok(());
         }
-        let (history, gone) = self.find_gone(trained.into_iter())?;
-        if gone.iter().any(|(key, why)| *why == Error::HistoryChanged && (!is_drained || history > key.1)) {
-            return Err(Error::HistoryChanged);
-        }
-        Ok(())
+        let must_know = !is_drained && departure == Departure::Orderly;
+        let left = if must_know { timeout.saturating_sub(began.elapsed()) } else { Duration::ZERO };
+        let outline = match self.outline(servers, left.max(BRIEF_TIMEOUT), true) {
+            Ok(Some(outline)) => outline,
+            Err(error) if must_know || error == Error::Interrupted => return Err(error),
+            Ok(None) | Err(_) => return closed,
+        };
+        let is_undone = match is_drained {
+            true => outline.last_loss > history,
+            false => self.find_gone(&outline, trained.iter()).iter().any(|it| it.1 == Error::HistoryChanged),
+        };
+        if is_undone { Err(Error::HistoryChanged) } else { Ok(()) }
     }
 
     /// See [`crate::Client::deliver`]. The client's own cache goes first, since a job may wait for other hosts.

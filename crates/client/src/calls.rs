@@ -84,7 +84,7 @@ pub fn flush_many(tables: &[&Table]) -> Result<()> {
     Ok(())
 }
 
-/// Outside a job, what [`crate::Job::date_step`] is in one. The client's next update takes the date.
+/// Outside a job, what [`crate::Job::date_step`] is in one. The client's next update takes the date, and so does each table's.
 pub fn date_update(tables: &[&Table]) -> Result<()> {
     for (caches, places) in by_client(tables.iter().copied()) {
         let routed = caches.route_all(places.iter().map(|&it| tables[it].key), false)?;

@@ -6,12 +6,15 @@
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::fmt::Debug;
+use std::io::ErrorKind;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use embank_link::Link;
 use embank_rows::{RowId, ShardId, TableId, TableSpec};
-use embank_wire::control::{Answer, Call, DeletionId, DeletionTicket, Listing, ServerAnswer, ServerCall};
+use embank_wire::control::{
+    Answer, Call, CatalogOutline, DeletionId, DeletionTicket, Listing, ServerAnswer, ServerCall,
+};
 use embank_wire::status::Status;
 use embank_wire::timings::{COORDINATOR_TIMEOUT, DENIAL_GRACE, SERVER_TIMEOUT};
 use embank_wire::{Cause, ClusterId, History, Outage, Retention, Role, Routes, Staleness, TableInfo};
@@ -146,6 +149,52 @@ impl ControlClient {
             Answer::Listing(listing) => Ok(listing),
             other => Err(unexpected(other)),
         }
+    }
+
+    /// The tables, from the first of these `servers` that is a primary, or else of those that a coordinator names. A
+    /// primary has heard of every change that has returned, which a coordinator may not have.
+    ///
+    /// If it `may_have_stopped`, a cluster of which no node even listens gives `None`.
+    pub(crate) fn outline(
+        &self,
+        cluster: ClusterId,
+        mut servers: Vec<String>,
+        may_have_stopped: bool,
+    ) -> Result<Option<CatalogOutline>> {
+        // All of a job's trainers ask at once.
+        let first = embank_link::random::<u64>() as usize % servers.len().max(1);
+        servers.rotate_left(first);
+        let (servers, call) = (RefCell::new(servers), ServerCall::Tables { cluster });
+        self.retry(None, async |so_far| {
+            let (asked, patience) = (servers.borrow().clone(), so_far.patience(ROUTES_INTERVAL));
+            for address in &asked {
+                let ask =
+                    async { exchange(address, &mut self.connect(address, call.role()).await?, &call).await };
+                if let Ok(Ok(ServerAnswer::Tables(outline))) = timeout(patience, ask).await {
+                    return Ok(Some(outline));
+                }
+            }
+            let all = asked.iter().chain(&self.coordinators);
+            if may_have_stopped && timeout(patience, self.are_all_stopped(all)).await == Ok(true) {
+                return Ok(None);
+            }
+            match self.try_routes(&Attempts::default()).await {
+                Ok(routes) if routes.cluster == cluster => *servers.borrow_mut() = routes.addresses,
+                Ok(_) => return Err(Cause::ClusterReplaced.into()),
+                Err(_) => {}
+            }
+            Err(Error::unavailable("no shard's primary has answered"))
+        })
+    }
+
+    async fn are_all_stopped(&self, addresses: impl Iterator<Item = &String>) -> bool {
+        for address in addresses {
+            match embank_link::connect(address, &self.options.security, Role::Counter).await {
+                Err(embank_link::Error::Io(error)) if error.kind() == ErrorKind::ConnectionRefused => {}
+                _ => return false,
+            }
+        }
+        true
     }
 
     /// Deletes the table called `name`, and returns what it was.

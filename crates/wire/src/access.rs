@@ -69,7 +69,7 @@ impl ServerCall {
                 Access::Worker
             }
             Self::Cut { .. } | Self::KeepCut { .. } => Access::Worker,
-            Self::Marks { .. } => Access::Reader,
+            Self::Marks { .. } | Self::Tables { .. } => Access::Reader,
             Self::Transfer { transfer, .. } => transfer.access(),
             _ => Access::Operator,
         }

@@ -198,6 +198,8 @@ pub enum ServerCall {
     /// Adds `steps` that had no gradients to one shard's [`TableStats::steps`] of these tables: [`ServerAnswer::Fenced`].
     /// A repeat adds them again, since that count only has to be high enough.
     CountSteps { cluster: ClusterId, shard: ShardId, tables: Vec<TableId>, steps: u32 },
+    /// For [`ServerAnswer::Tables`], from any shard whose primary the server is.
+    Tables { cluster: ClusterId },
 }
 
 impl ServerCall {
@@ -252,6 +254,40 @@ pub enum ServerAnswer {
     Drawn(Generation),
     /// Of the shards whose primary the server is. A very old mark is no longer known.
     Marks(Vec<(ShardId, LogIndex, Option<crate::Mark>)>),
+    /// What the shard goes by.
+    Tables(CatalogOutline),
+}
+
+/// As much of a [`Catalog`] as tells whether a table's rows still stand.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "they are described in `Catalog`")]
+pub struct CatalogOutline {
+    pub history: History,
+    pub last_loss: History,
+    pub last_table: TableId,
+    pub tables: Vec<(TableId, String)>,
+}
+
+impl CatalogOutline {
+    /// That of a `catalog`.
+    pub fn of(catalog: &Catalog) -> Self {
+        let Catalog { history, last_loss, last_table, .. } = *catalog;
+        let tables = catalog.tables.iter().map(|table| (table.id, table.name.clone())).collect();
+        Self { history, last_loss, last_table, tables }
+    }
+
+    /// Fails if the table that had this `id` and `name` in a `history` has been replaced or dropped.
+    pub fn check_stands(&self, (id, history): (TableId, History), name: &str) -> Result<(), Error> {
+        if self.history > history {
+            Err(Error::HistoryChanged)
+        } else if id > self.last_table || self.tables.binary_search_by_key(&id, |it| it.0).is_ok() {
+            Ok(())
+        } else if self.tables.iter().any(|it| it.1 == name) {
+            Err(Error::HistoryChanged)
+        } else {
+            Err(Cause::TableDropped { table: Some(name.into()) }.into())
+        }
+    }
 }
 
 impl From<Error> for Answer {

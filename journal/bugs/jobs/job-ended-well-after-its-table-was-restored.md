@@ -8,6 +8,6 @@
 
 **Fix.** Both ask a coordinator for its tables, and raise `HistoryChanged` if a table that the job trained has a successor. A close asks after its flush. After a plain drop a drain raises `TableDropped`. A close does not, since ranks may clean up while others close, and nobody can then read wrong rows.
 
-**Cost.** One listing for each drain and each close of a job, and half a second if no coordinator answers. Then it still cannot know.
+**Cost.** One listing for each drain and each close of a job, and half a second if no coordinator answers. It has since come to [ask the servers](restore-missed-without-a-coordinator.md).
 
 **Test.** `tests/jobs/test_end_of_a_job.py`: `test_a_job_is_told_once_that_its_table_alone_was_restored`.

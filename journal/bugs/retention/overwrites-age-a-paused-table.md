@@ -8,6 +8,6 @@
 
 **Fix.** Only gradients count. The primary alone decides which tables a tick calls idle, so replicas need store nothing more.
 
-**Cost.** A table that is only ever overwritten no longer shrinks. An `update` with no ids still counts as training.
+**Cost.** A table that is only ever overwritten no longer shrinks. An `update` with no ids [still counted](empty-updates-age-rows.md) as training.
 
 **Test.** `test_overwrites_of_other_rows_age_none` in `tests/jobs/test_pauses_in_training.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** A backward pass dates the step too (`Bank.date_gradient`).
 
-**Cost.** One more call to the cache in each step. A backward pass that no step follows holds expiry back until the client's next step or its end. With two optimizers on one client and no job, the first to step ends that wait for both.
+**Cost.** One more call to the cache in each step. A backward pass that no step follows holds expiry back until the client's next step or its end. With two optimizers on one client and no job, the first to step [ended that wait for both](row-expires-between-two-optimizers.md).
 
 **Test.** `tests/pytorch/test_expiry_before_a_step.py`.

@@ -11,7 +11,7 @@ from torch.distributed.checkpoint.state_dict import get_model_state_dict, set_mo
 
 import embank
 from embank.torch import restore_tables, save_tables
-from harness import keep_training, wait_until
+from harness import age_all_rows, wait_until
 from scenarios.actions import roll_back_to_a_distributed_checkpoint, save_train_and_roll_back
 from scenarios.outcomes import (
     differs_and_warns,
@@ -161,14 +161,14 @@ def test_set_state_dict_of_a_restored_table_whose_rows_expire(run):
     optimizer, name = embank.torch.Optimizer(model), model[0].table.name
     model(torch.tensor([1, 2**40])).sum().backward()
     optimizer.step()
+    age_all_rows(run.client, name)
     saved = save_tables(model, run.folder)
     state = copy.deepcopy(get_model_state_dict(model))
     model(torch.tensor([1])).sum().backward()
     optimizer.step()
     restore_tables(model, saved)
     run.client.table(name, retention=embank.Retention(ttl=1))
-    with keep_training(run.client.address, name):
-        wait_until(lambda: run.client.table_stats(name)[0] == 0, "the rows have expired")
+    wait_until(lambda: run.client.table_stats(name)[0] == 0, "the rows have expired")
     set_model_state_dict(model, state)
 
 

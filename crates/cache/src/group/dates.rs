@@ -2,15 +2,16 @@
 //! blocked and however often it is repeated. The lanes note where their shards' logs were at that moment.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use embank_rows::ShardId;
 use embank_wire::Time;
 
 use super::Orders;
 use super::by_table::ByTable;
-use crate::command::{Order, Ticket};
-use crate::config::{Handle, Rank};
+use crate::command::{JointStep, Order, Ticket};
+use crate::config::{Handle, Rank, Table};
 
 /// A date goes by the ticket of the call for which it was noted.
 #[derive(Default)]
@@ -25,6 +26,11 @@ pub(super) struct Dates {
     waiting: BTreeMap<Ticket, Ticket>,
     /// For each trainer whose last call has failed, and may be repeated.
     failed: BTreeMap<Rank, Ticket>,
+    /// For each table with a `ttl` whose gradients a trainer keeps: the calls that date them, and their time. They
+    /// outlast steps of other tables, as when two optimizers take turns.
+    kept: BTreeMap<(Rank, Handle), (RangeInclusive<Ticket>, Time)>,
+    /// Among the trained tables. They share a watermark, so a gradient that is never stepped holds all back for so long.
+    shortest_ttl: Option<Duration>,
     /// The earliest among what is handed over of the next step.
     handed_over: Option<Ticket>,
 }
@@ -35,16 +41,25 @@ impl Dates {
     }
 
     /// Dates a `call` that has gradients for these `tables`, on the shards that it `touches`.
-    pub fn begin(
+    pub fn begin<'a>(
         &mut self,
         at: Time,
         rank: Rank,
         call: Ticket,
-        tables: impl Iterator<Item = Handle>,
+        tables: impl Iterator<Item = &'a Table>,
         touches: impl Fn(ShardId) -> bool,
         out: &mut Orders,
     ) {
-        let new = Vec::from_iter(tables.filter(|&table| !std::mem::replace(&mut self.trained[table], true)));
+        let (mut new, mut inherited) = (Vec::new(), self.failed.remove(&rank));
+        for table in tables {
+            if !std::mem::replace(&mut self.trained[table.handle], true) {
+                new.push(table.handle);
+            }
+            self.shortest_ttl =
+                self.shortest_ttl.into_iter().chain(table.info.retention.time_to_live()).min();
+            let kept = self.kept.remove(&(rank, table.handle)).map(|(calls, _)| *calls.start());
+            inherited = inherited.into_iter().chain(kept).min();
+        }
         if !new.is_empty() {
             out.send(Order::Train(new));
         }
@@ -57,14 +72,19 @@ impl Dates {
         if latest == call || self.undated.len() < count {
             out.send(Order::Date { call, at, except: self.undated.clone() });
         }
-        self.waiting.insert(call, self.failed.remove(&rank).unwrap_or(latest));
+        self.waiting.insert(call, inherited.unwrap_or(latest));
     }
 
     /// Gives a trainer's next step this date, as if a call with it had failed. Any shard may get some of its rows.
-    pub fn date_next_step(&mut self, at: Time, rank: Rank, tables: &[Handle], out: &mut Orders) {
-        let call = out.ticket();
+    pub fn date_next_step(&mut self, at: Time, rank: Rank, tables: &[&Table], out: &mut Orders) {
+        // This call takes no gradients, so those that are kept already keep their dates.
+        let (call, kept) = (out.ticket(), std::mem::take(&mut self.kept));
         self.begin(at, rank, call, tables.iter().copied(), |_| true, out);
         self.end(rank, call);
+        self.kept = kept;
+        for table in tables.iter().filter(|it| it.info.retention.ttl.is_some()) {
+            self.kept.entry((rank, table.handle)).or_insert((self.latest.unwrap_or(call)..=call, at));
+        }
     }
 
     pub fn accept(&mut self, call: Ticket) {
@@ -78,10 +98,14 @@ impl Dates {
         }
     }
 
-    /// Returns [`crate::command::JointStep::calls`] for the step that is taken now.
-    pub fn take_step(&mut self, out: &mut Orders) -> Range<Ticket> {
+    /// Gives the `step` that is taken `now` its calls.
+    pub fn take_step(&mut self, now: Time, step: &mut JointStep, out: &mut Orders) {
         self.latest = None;
         let unfinished = self.waiting.values().chain(self.failed.values()).min().copied();
-        self.handed_over.take().expect("a step has a call")..unfinished.unwrap_or_else(|| out.ticket())
+        step.calls =
+            self.handed_over.take().expect("a step has a call")..unfinished.unwrap_or_else(|| out.ticket());
+        self.kept.retain(|_, (_, at)| Some(now - *at) < self.shortest_ttl);
+        step.kept_calls = self.kept.values().map(|(calls, _)| calls.clone()).collect();
+        step.kept_calls.dedup();
     }
 }

@@ -456,8 +456,8 @@ impl Group {
                 }
             }
             Control::DateStep(tables) => {
-                tables.iter().try_for_each(|&table| self.tables.get(table).map(drop))?;
-                self.dates.date_next_step(now, rank, tables, &mut self.out);
+                let tables = tables.iter().map(|&table| Ok(&**self.tables.get(table)?));
+                self.dates.date_next_step(now, rank, &tables.collect::<Result<Vec<_>>>()?, &mut self.out);
             }
             Control::Verdict => return self.await_verdict(rank, progress).map(Ok),
             Control::History(history) => self.handle_history(*history),

@@ -44,7 +44,7 @@ impl Group {
                 began,
                 rank,
                 ticket,
-                gradients.iter().map(|it| it.table),
+                gradients.iter().filter_map(|it| Some(&**self.tables.get(it.table).ok()?)),
                 |shard| batches.iter().any(|it| !it.rows_of(shard).is_empty()),
                 &mut self.out,
             );
@@ -146,7 +146,7 @@ impl Group {
         let (number, mut step, updates) = self.steps.take(self.steps_to_drain().unwrap_or(0));
         self.judge(number, &mut step, updates);
         self.steps.give(&step);
-        step.calls = self.dates.take_step(&mut self.out);
+        self.dates.take_step(now, &mut step, &mut self.out);
         let stepped = Vec::from_iter(step.tables.iter().map(|it| it.table.handle));
         step.claims = self.generations.take_step(&stepped);
         let last = number + step.steps() - 1;

@@ -244,7 +244,11 @@ impl Lane {
             known.steps = known.steps.wrapping_add(is_solo.into());
         }
         let known = joint.tables.iter().filter(|it| !self.common.tables[it.table.handle].is_forgotten);
-        let tables = known.clone().map(|it| it.table.info.id).collect();
+        let tables = known
+            .clone()
+            .filter(|it| !it.largest.0.distinct().is_empty())
+            .map(|it| it.table.info.id)
+            .collect();
         let rates =
             if is_solo { Default::default() } else { known.map(|it| (it.table.info.id, it.lr)).collect() };
 

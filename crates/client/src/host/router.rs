@@ -46,7 +46,10 @@ pub(super) async fn run(
 }
 
 fn publish(shared: &Shared, routes: Routes) -> Arc<Routes> {
-    shared.change(|state| state.group.handle_history(routes.history));
+    shared.change(|state| {
+        state.servers.clone_from(&routes.addresses);
+        state.group.handle_history(routes.history);
+    });
     let routes = Arc::new(routes);
     shared.lanes.tell_all(|| Message::Routes(routes.clone()));
     routes

@@ -43,6 +43,8 @@ pub(super) struct State {
     /// For each shard, why it cannot be reached, if it cannot.
     pub link_trouble: Vec<Option<String>>,
     pub coordinator_trouble: Option<String>,
+    /// The addresses in the latest routes.
+    pub servers: Vec<String>,
     /// When a shard last said that a table is closed.
     pub heard_closed: Option<std::time::Instant>,
     pub is_stopped: bool,
@@ -186,6 +188,7 @@ impl State {
             group,
             link_trouble: vec![Some("not dialled yet".into()); shards as usize],
             coordinator_trouble: None,
+            servers: Vec::new(),
             heard_closed: None,
             is_stopped: false,
             is_broken: false,

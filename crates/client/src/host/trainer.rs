@@ -59,6 +59,8 @@ impl Trainer {
             counts.is_counted_on = group.counts_on(self.rank, table);
             counts.table = group.stats(table).unwrap_or_default();
             counts.table.rows_moved = group.rows_moved().to_vec();
+        } else {
+            counts.servers.clone_from(&self.host.shared.state.lock().servers);
         }
         counts
     }

@@ -57,7 +57,7 @@ pub(crate) struct Step {
     /// The cohorts whose rows are now to be read, in order of the step that will use them.
     pub announced: Vec<(u64, Arc<Cohort>)>,
     pub rates: Rates,
-    /// The tables that it has gradients for.
+    /// The tables that it has gradients for, of at least one row.
     pub tables: TableSet,
     /// Whether the job had ended before it was complete.
     pub is_after_leaving: bool,
@@ -149,7 +149,7 @@ impl Shard {
         }
         claims::begin_step(lane, self, &step.joint);
         self.watermark.note_step(&step.joint, &step.tables);
-        self.watermark.finish_calls_before(step.joint.calls.end);
+        self.watermark.finish_calls_of(&step.joint);
         for &cohort in step.replaced.iter().chain(&step.finished).chain([&step.cohort.id]) {
             self.release(lane, cohort);
         }
@@ -373,7 +373,7 @@ impl Shard {
                 writing::push_last_part(lane, self, round, plan.last, Part::Last);
             }
         }
-        self.watermark.finish_calls_before(step.joint.calls.end);
+        self.watermark.finish_calls_of(&step.joint);
         self.read_ahead(lane, &step);
         if self.mode == Mode::Synchronous && !step.joint.is_drain {
             let room = writing::room_in_round(lane, self, round);

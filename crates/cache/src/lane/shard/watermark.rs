@@ -87,7 +87,7 @@ impl Watermark {
 
     /// Notes a `step` with gradients for these `tables`, on whichever shards.
     pub fn note_step(&mut self, step: &JointStep, tables: &TableSet) {
-        self.steps_to_drain = match tables.is_empty() {
+        self.steps_to_drain = match step.tables.is_empty() {
             true => self.steps_to_drain.saturating_sub(step.steps()),
             false => step.steps_to_drain.into(),
         };
@@ -99,9 +99,11 @@ impl Watermark {
         self.calls.iter().find(|it| it.0 >= call).map(|it| it.1)
     }
 
-    /// Notes that the updates of all calls before this one are held or pushed.
-    pub fn finish_calls_before(&mut self, call: Ticket) {
-        self.calls.retain(|it| it.0 >= call);
+    /// Notes that the updates of a `step` are held or pushed.
+    pub fn finish_calls_of(&mut self, step: &JointStep) {
+        self.calls.retain(|(call, _)| {
+            *call >= step.calls.end || step.kept_calls.iter().any(|it| it.contains(call))
+        });
     }
 
     /// A number for a `date`, which is good until it is [closed](Self::close_date) and no row holds it.

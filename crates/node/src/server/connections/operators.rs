@@ -8,7 +8,7 @@ use embank_checkpoint::PrimaryReplica;
 use embank_link::{Error, Link};
 use embank_rows::{ShardId, TableId};
 use embank_shard::{Deletion, LogEntry, Shard};
-use embank_wire::control::{DeletionId, ServerAnswer, ServerCall};
+use embank_wire::control::{CatalogOutline, DeletionId, ServerAnswer, ServerCall};
 use embank_wire::frame::{MAX_BODY_BYTES, read_message};
 use embank_wire::timings::SERVER_TIMEOUT;
 use embank_wire::transfer::{JobId, TableStats, TransferReply, TransferRequest};
@@ -89,6 +89,7 @@ pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<
             ServerCall::Fence { cluster, shard, fence } => {
                 log(server, cluster, shard, LogEntry::Fence(fence)).await
             }
+            ServerCall::Tables { cluster } => tables(server, cluster).await,
             ServerCall::AwaitCatalog { cluster, shard, revision } => {
                 has_catalog(server, cluster, shard, revision).await
             }
@@ -168,6 +169,22 @@ async fn marks(
         });
     }
     ServerAnswer::Marks(found.join_all().await.into_iter().flatten().collect())
+}
+
+async fn tables(server: &Server, cluster: ClusterId) -> Result<ServerAnswer, Refusal> {
+    // A shard that is out of service must not hold the answer up.
+    let mut confirmed = JoinSet::new();
+    for hosted in server.all_replicas().into_iter().filter(|_| cluster == server.identity.cluster) {
+        confirmed.spawn(async move { hosted.confirm().await.map(|()| hosted) });
+    }
+    while let Some(joined) = confirmed.join_next().await {
+        let Ok(Ok(hosted)) = joined else { continue };
+        let outline = hosted.drive(|replica, _| Some(CatalogOutline::of(replica.shard()?.catalog())));
+        if let Some(outline) = outline.flatten() {
+            return Ok(ServerAnswer::Tables(outline));
+        }
+    }
+    Err(Refusal::NotPrimary)
 }
 
 async fn is_held(
