@@ -51,6 +51,7 @@ def age_all_rows(client: embank.Client, name: str) -> None:
         for _ in range(50):
             table.update([SPARE_ID], np.zeros((1, table.dim), np.float32))
             table.flush()
+            table.read(np.arange(1000))  # So that every shard hears of the step.
             time.sleep(0.1)
         table.delete([SPARE_ID])
     for _ in range(2):  # Ages count only as far as the client has told each shard that it holds nothing.
