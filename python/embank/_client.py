@@ -392,7 +392,7 @@ class Client:
             Refused: A file could not be written. Earlier checkpoints are as they were.
         """
         self.flush()
-        return _checkpoints.parse(self._transfers(progress).checkpoint(os.fspath(url), full, None, False))
+        return _checkpoints.parse(self._transfers(progress).checkpoint(os.fspath(url), full, None, None))
 
     def restore(
         self,

@@ -1,5 +1,7 @@
 """A folder gives up only the saves and checkpoints that are proved to be its own and no longer needed."""
 
+import errno
+import os
 import subprocess
 import sys
 import threading
@@ -200,3 +202,41 @@ def test_the_drafts_of_a_killed_save_go(client, tmp_path):
         (tmp_path / f"{name}.{'0' * 16}.draft").touch()
     save(tmp_path, job.state)
     assert sorted(it.name.partition(".")[0] for it in tmp_path.glob("*.draft")) == ["notes", "save-000009"]
+
+
+@pytest.mark.parametrize("has_manifest", [True, False])
+def test_the_next_save_first_removes_the_rows_of_one_that_was_killed(client, tmp_path, has_manifest):
+    def die(_folder, _number, checkpoint):
+        if not has_manifest:
+            (tmp_path / f"tables/checkpoint-{checkpoint:06}.json").unlink()
+        raise SystemExit
+
+    step_and_save(job := Counting(client, "ads"), tmp_path, 1)
+    (stranger := tmp_path / "tables/rows/1-00000000-shard-00000-0.rows").touch()
+    files = []
+    for _ in range(3):
+        with pytest.MonkeyPatch.context() as patch, pytest.raises(SystemExit):
+            patch.setattr(_save_folder.SaveFolder, "note_rows", die)
+            step_and_save(job, tmp_path, -1)
+        files.append(len(list(tmp_path.glob("tables/rows/*"))))
+    assert len(set(files)) == 1
+    step_and_save(job, tmp_path, 5)
+    assert len(embank.list_checkpoints(tmp_path / "tables")) == 1 and stranger.exists()
+    assert roll_back(tmp_path, job.state)["step"] == 5 and counts(client, "ads") == [5]
+
+
+@pytest.mark.parametrize("number", [errno.ENOSPC, errno.EROFS, errno.EACCES])
+def test_a_roll_back_that_cannot_give_up_later_saves_raises_unless_it_may_not_write(client, tmp_path, number):
+    def fail(*_):
+        raise embank.FileError(f"cannot write: {os.strerror(number)} (os error {number})", path="")
+
+    job = Counting(client, "ads")
+    for step in 1, 2:
+        step_and_save(job, tmp_path, step, keep=2)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(_save_folder.SaveFolder, "_give_up_saves_after", fail)
+        roll_back(tmp_path, job.state)
+        with pytest.raises(embank.FileError, match="Repeat") if number == errno.ENOSPC else nullcontext():
+            roll_back(embank.saves(tmp_path)[0], job.state)
+    roll_back(embank.saves(tmp_path)[0], job.state)
+    assert roll_back(tmp_path, job.state)["step"] == 1

@@ -223,7 +223,7 @@ impl Bench {
             .cluster
             .checkpoint(
                 &self.location()?,
-                SaveOptions { full, relay: self.args.relay, replaces_earlier: false },
+                SaveOptions { full, relay: self.args.relay, ..SaveOptions::default() },
             )?
             .bytes_written)
     }

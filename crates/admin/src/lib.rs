@@ -31,7 +31,7 @@ pub use embank_client::{Error, Options, Result};
 pub use export::ExportOptions;
 pub use generations::TableState;
 pub use import::{IdSource, Ids, Import, ImportOptions, ImportSummary, Matrix, Receipt};
-pub use maintenance::{PruneSummary, list, prune, remove_checkpoints, verify};
+pub use maintenance::{PruneSummary, list, prune, remove_checkpoints, tagged, verify};
 pub use operator::Operator;
 pub use publish::PublishOptions;
 pub use restore::RestoreOptions;

@@ -14,6 +14,7 @@ use embank_shard::RowBlock;
 use embank_wire::transfer::RowFile;
 use embank_wire::{Cause, FileFault};
 
+use crate::save::has_tag;
 use crate::task_pool::TaskPool;
 use crate::transfers::{MAX_RELAYED_SHARDS, Transfers};
 use crate::{Error, Result};
@@ -83,12 +84,22 @@ pub fn prune(location: &Location, keep: usize, interrupted: fn() -> bool) -> Res
 }
 
 /// Removes the checkpoints that are no longer needed and not being restored. The caller vouches for the others.
+///
+/// The row files with `abandoned_tags` go too, however new they are, unless a checkpoint that stays needs them.
 pub fn remove_checkpoints(
     location: &Location,
     is_needless: &dyn Fn(u64) -> bool,
+    abandoned_tags: &[u64],
     interrupted: fn() -> bool,
 ) -> Result<PruneSummary> {
-    remove_under_lock(location, Choice::These(is_needless), interrupted)
+    remove_under_lock(location, Choice::These(is_needless, abandoned_tags), interrupted)
+}
+
+/// The checkpoints that were taken with this [`crate::SaveOptions::tag`]. Each shard's last file is a checkpoint's own.
+pub fn tagged(location: &Location, tag: u64) -> Result<Vec<u64>> {
+    let readable = list(location)?.into_iter().flat_map(|it| it.1);
+    let is_tagged = |it: &Checkpoint| it.files().last().is_some_and(|file| has_tag(&file.name, tag));
+    Ok(readable.filter(is_tagged).map(|it| it.id).collect())
 }
 
 impl Transfers {
@@ -171,7 +182,7 @@ type Verify<'a> = &'a dyn Fn(&Checkpoint, IsWanted<'_>) -> Result<()>;
 #[derive(Clone, Copy)]
 enum Choice<'a> {
     AllButLatest(usize, Verify<'a>),
-    These(&'a dyn Fn(u64) -> bool),
+    These(&'a dyn Fn(u64) -> bool, &'a [u64]),
 }
 
 fn remove_under_lock(
@@ -200,7 +211,10 @@ fn remove_old(
     let files = location.list(ROWS)?;
     // As of now, since a manifest may come at any time after this.
     let is_abandoned = |age| age > manifest::ABANDONED_AFTER;
-    let abandoned = files.iter().filter(|file| file.modified.elapsed().is_ok_and(is_abandoned));
+    let tags = if let Choice::These(_, tags) = choice { tags } else { &[] };
+    let abandoned = files.iter().filter(|file| {
+        file.modified.elapsed().is_ok_and(is_abandoned) || tags.iter().any(|&it| has_tag(&file.name, it))
+    });
     let abandoned = BTreeSet::from_iter(abandoned.map(|file| &file.name));
     let (taken, notes) = (manifest::ids(location)?, manifest::unconfirmed(location)?);
     let mut old = list(location)?;
@@ -211,7 +225,7 @@ fn remove_old(
     let refuse = |error: Error| error.reword_file_error(|why| format!("nothing was pruned, because {why}"));
     let mut kept: Vec<Checkpoint>;
     match choice {
-        Choice::These(is_needless) => {
+        Choice::These(is_needless, _) => {
             let needed = old.extract_if(.., |&mut (id, _)| !is_needless(id));
             kept = needed.map(|(_, kept)| kept).collect::<Result<_>>().map_err(refuse)?;
         }

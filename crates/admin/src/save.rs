@@ -60,6 +60,13 @@ pub struct SaveOptions {
     pub relay: bool,
     /// The caller is about to discard the checkpoint before, so that is not held for what this one lacks.
     pub replaces_earlier: bool,
+    /// Goes into the names of its row files, so that a caller who is killed can find them later.
+    pub tag: Option<u64>,
+}
+
+/// Whether a checkpoint with this [`SaveOptions::tag`] has made the file.
+pub(crate) fn has_tag(name: &str, tag: u64) -> bool {
+    name.split('-').nth(1).is_some_and(|random| random.starts_with(&format!("{tag:016x}")))
 }
 
 /// The tables that a job has open, each with its id and the history in which it was opened.
@@ -140,7 +147,7 @@ impl Transfers {
         lock: &WriteLock<'_>,
         latest: Option<u64>,
         at_first: &Catalog,
-        SaveOptions { full, relay, replaces_earlier }: SaveOptions,
+        SaveOptions { full, relay, replaces_earlier, tag }: SaveOptions,
         needed: Option<&Needed>,
     ) -> Result<Option<Checkpoint>> {
         let created = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
@@ -181,7 +188,8 @@ impl Transfers {
         // A table that is left out may be saved here again, and its old rows must not then be found in inherited files.
         let is_left_out = |table: &SavedTable| needed.is_some() && catalog.named(&table.name).is_none();
         let base = base.filter(|base| can_add_to(base, &catalog) && !base.tables.iter().any(is_left_out));
-        let prefix = format!("{ROWS}/{created}-{:08x}-", embank_link::random::<u32>());
+        let tag = tag.map(|it| format!("{it:016x}")).unwrap_or_default();
+        let prefix = format!("{ROWS}/{created}-{tag}{:08x}-", embank_link::random::<u32>());
         let id = latest.unwrap_or_default() + 1;
         let earlier = earlier.iter().filter(|it| !is_apart(it) && !replaces_earlier);
         let earlier = earlier.map(|checkpoint| Earlier { checkpoint, is_ahead: false.into() }).collect();

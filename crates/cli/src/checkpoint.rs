@@ -102,7 +102,7 @@ impl TransferArgs {
 
 pub(crate) fn run(args: Args) -> Result<()> {
     args.transfer.run_at(&args.url, |transfers, location| {
-        let options = SaveOptions { full: args.full, relay: args.relay, replaces_earlier: false };
+        let options = SaveOptions { full: args.full, relay: args.relay, ..SaveOptions::default() };
         let saved = transfers.checkpoint(location, options);
         match (args.keep, &saved) {
             (Some(keep), Ok(_)) => drop(transfers.prune(location, keep as usize, args.relay)?),

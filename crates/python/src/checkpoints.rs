@@ -46,15 +46,17 @@ impl Transfers {
         )))
     }
 
+    /// A caller that gives a `tag` removes its own earlier checkpoints.
     fn checkpoint(
         &self,
         py: Python<'_>,
         url: &str,
         full: bool,
         needed: Option<Vec<(String, u32, u64)>>,
-        replaces_earlier: bool,
+        tag: Option<u64>,
     ) -> PyResult<String> {
-        let (transfers, options) = (self.0.get()?, SaveOptions { full, relay: false, replaces_earlier });
+        let (transfers, options) =
+            (self.0.get()?, SaveOptions { full, relay: false, replaces_earlier: tag.is_some(), tag });
         let needed = needed.map(typed_needed);
         with_warnings(py, || {
             Ok(json!(transfers.checkpoint_for(&open(url)?, options, needed.as_ref())?.summary()).to_string())

@@ -67,7 +67,7 @@ mod _native {
         named::{fetch, prefetch},
         packed::{OpenTables, Packed, add_up, announce, fetch_packed, merge, pack, packed_updates},
         run_command,
-        saves::{Files, absolute_url, agent_may_hold_steps, remove_checkpoints},
+        saves::{Files, absolute_url, agent_may_hold_steps, remove_checkpoints, tagged_checkpoints},
         serving::Reader,
         table::{Table, counters, date_update, flush, harmed},
         updates::{Updates, check_step, count_updates, update},

@@ -55,6 +55,11 @@ pub(crate) fn agent_may_hold_steps(family: &str) -> bool {
     embank_client::agent::may_hold_steps(family)
 }
 
+#[pyfunction]
+pub(crate) fn tagged_checkpoints(py: Python<'_>, url: &str, tag: u64) -> PyResult<Vec<u64>> {
+    detached(py, || embank_admin::tagged(&Location::open(url)?.interrupted_by(interrupted), tag))
+}
+
 /// Checks a URL, and makes a folder's path absolute.
 #[pyfunction]
 pub(crate) fn absolute_url(py: Python<'_>, url: &str) -> PyResult<String> {
@@ -62,10 +67,21 @@ pub(crate) fn absolute_url(py: Python<'_>, url: &str) -> PyResult<String> {
 }
 
 #[pyfunction]
-pub(crate) fn remove_checkpoints(py: Python<'_>, url: &str, before: u64, kept: Vec<u64>) -> PyResult<()> {
+pub(crate) fn remove_checkpoints(
+    py: Python<'_>,
+    url: &str,
+    before: u64,
+    kept: Vec<u64>,
+    abandoned_tags: Vec<u64>,
+) -> PyResult<()> {
     with_warnings(py, || {
         let location = Location::open(url)?.interrupted_by(interrupted);
-        embank_admin::remove_checkpoints(&location, &|id| id < before && !kept.contains(&id), interrupted)
-            .map(drop)
+        embank_admin::remove_checkpoints(
+            &location,
+            &|id| id < before && !kept.contains(&id),
+            &abandoned_tags,
+            interrupted,
+        )
+        .map(drop)
     })
 }

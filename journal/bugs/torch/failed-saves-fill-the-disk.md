@@ -6,7 +6,7 @@
 
 **Cause.** Only a save that succeeded removed anything.
 
-**Fix.** Under the folder's lock, a save calls off unfinished ones and removes their files, before it writes and after a file error. Row files that no checkpoint names still stay for a day.
+**Fix.** Under the folder's lock, a save calls off unfinished ones and removes their files, before it writes and after a file error. Row files that no checkpoint names stayed for a day, until [a later fix](killed-save-leaves-its-rows.md).
 
 **Cost.** A save reads the folder's manifests once more.
 

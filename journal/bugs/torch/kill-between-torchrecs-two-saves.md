@@ -30,7 +30,7 @@ A folder that is used again also holds the rows that changed between its last tw
 
 A model that tested this fix found that the kill still left no pair at the first save after moving in, and with `tables=False`. A count of saves was the wrong rule, and `restore` took any save in the folder to mean that TorchRec's own checkpoint had been replaced.
 
-- `rows.save` now spares the save that its program last made or restored, of either kind.
+- `rows.save` now spares the save that its program last made or restored, of either kind. That also mends another tester's find: two such kills in a row under `"skip ahead"` removed the rows of the only checkpoint.
 - If the script loads the plain TorchRec checkpoint that lies beside the restored save, the rows are imported from it before their next use. Importing at once would be wrong for a script that has since kept its checkpoints elsewhere. This also mends an export into a folder that has older saves.
 - Without a roll-back, `restore` reads which save the folder's checkpoint belongs with, so that it counts the steps from there.
 - An import no longer vouches for a checkpoint that only names other rows.

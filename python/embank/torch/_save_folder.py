@@ -12,15 +12,18 @@ sure that its tables are still there once it has its number, so none is missed. 
 that it goes behind, it removes those without rows, and marks the others as abandoned.
 
 Others may keep checkpoints under ``tables/`` too. So one goes only if a file ``save-N.rows-ID`` says that a
-save of this folder has made it, and that save has gone.
+save of this folder has made it, and that save has gone. Until its checkpoint has a number, a save has a file
+``save-N.tag-TAG`` instead, and that tag is in the names of its row files.
 """
 
 from __future__ import annotations
 
+import errno
 import io
 import json
 import logging
 import re
+import secrets
 import zipfile
 from collections.abc import Callable, Collection
 from contextlib import suppress
@@ -48,7 +51,10 @@ from embank.torch._runs import run_of_note
 _OLD_FILE_WITHOUT_ROWS = "dense-alone.pt"
 _FOLDER_FLAG = 0x10
 _DRAFT = re.compile(r"save-(\d{6,})\.[\w-]+\.[0-9a-f]{16}\.draft")  # What a kill leaves of a small file.
-_ROWS_NOTE = re.compile(r"save-(\d{6,})\.rows-(\d+)")
+_ROWS_NOTE = re.compile(r"save-(\d{6,})\.(rows|tag)-(\d+)")
+_MAY_NOT_WRITE = re.compile(
+    rf"os error ({errno.EACCES}|{errno.EPERM}|{errno.EROFS})\)|S3 refused the credentials"
+)
 
 
 class SaveFolder:
@@ -83,6 +89,13 @@ class SaveFolder:
             self.remove(number)
             raise
 
+    def new_tag(self, number: int) -> int:
+        self._files.publish(file_name(number, f"tag-{(tag := secrets.randbits(64))}"), b"")
+        return tag
+
+    def forget_tag(self, number: int, tag: int) -> None:
+        self._files.remove(file_name(number, f"tag-{tag}"))
+
     def note_rows(self, number: int, checkpoint: int) -> None:
         """Records that the save of this ``number`` has made a checkpoint under ``tables/``."""
         self._files.publish(file_name(number, f"rows-{checkpoint}"), b"")
@@ -101,7 +114,17 @@ class SaveFolder:
         """Gives up the saves after the one of this ``number``, to which these tables have gone back."""
         try:
             self._give_up_saves_after(number, cluster, set(tables))
-        except embank.FileError as error:  # A roll-back needs no right to write.
+        except embank.FileError as error:
+            # A roll-back needs no right to write, nor any room if it is to the latest save.
+            if (
+                not _MAY_NOT_WRITE.search(str(error))
+                and (self.read(None, False, cluster) or [0])[0] != number
+            ):
+                raise embank.FileError(
+                    f"the tables are rolled back, but a restart would take a later save in {self.url}: "
+                    f"{error}. Repeat this call once that can be written.",
+                    path=error.path,
+                ) from None
             logging.getLogger("embank").warning("the later saves in %s stay in force: %s", self.url, error)
 
     def depends_on_cluster(self) -> bool:
@@ -303,13 +326,22 @@ class SaveFolder:
 
     def _remove_rows(self, has_gone: Callable[[int], bool]) -> None:
         """Of the saves with such numbers. A failed one's checkpoint may have passed its number on."""
-        notes = list(filter(None, map(_ROWS_NOTE.fullmatch, self._files.names())))
-        needless = {it[0]: int(it[2]) for it in notes if has_gone(int(it[1]))}
-        ids = set(needless.values()) - {int(it[2]) for it in notes if it[0] not in needless}
-        url, end = own_tables(self.url), max(ids, default=0) + 1
-        _native.remove_checkpoints(url, end, list(set(range(end)) - ids))
-        left = {it.id for it in embank.list_checkpoints(url)} if needless else ()  # A restore may hold one.
-        for name in (name for name, it in needless.items() if it not in left):
+        url, needless, needed, tags = own_tables(self.url), dict[str, list[int]](), set[int](), []
+        for note in filter(None, map(_ROWS_NOTE.fullmatch, self._files.names())):
+            is_tag, value = note[2] == "tag", int(note[3])
+            its = _native.tagged_checkpoints(url, value) if is_tag else [value]
+            if has_gone(int(note[1])):
+                needless[note[0]] = its
+                tags += [value] * is_tag
+            else:
+                needed.update(its)
+        ids = set[int]().union(*needless.values()) - needed
+        end = max(ids, default=0) + 1
+        _native.remove_checkpoints(url, end, list(set(range(end)) - ids), tags)
+        left = (
+            {it.id for it in embank.list_checkpoints(url)} if needless else set()
+        )  # A restore may hold one.
+        for name in (name for name, its in needless.items() if left.isdisjoint(its)):
             self._files.remove(name)
 
     def _read_checked(self, name: str) -> bytes:

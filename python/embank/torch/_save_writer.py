@@ -68,9 +68,11 @@ class SaveWriter:
             self._folder.refuse_if_succeeded(self._number, self._saver)
             self._has_number.set()
             if self._has_rows:
-                self._checkpoint = write_rows(self._cut, self._client, self._rows_url, not self._tables_url)
-                if not self._tables_url:
+                tag = None if self._tables_url else self._folder.new_tag(self._number)
+                self._checkpoint = write_rows(self._cut, self._client, self._rows_url, tag)
+                if tag is not None:
                     self._folder.note_rows(self._number, self._checkpoint.id)
+                    self._folder.forget_tag(self._number, tag)
             else:
                 self._cut.transfers.check_tables(self._cut.needed)
             self._marks = self._cut.transfers.marks([])

@@ -80,21 +80,19 @@ def save_tables(
     with ranks.in_step():
         cut = Cut(banks, ranks, drain=True, holds=False)
         cut.start_job_afresh(banks, ranks)
-        checkpoint = ranks.on_first(lambda: write_rows(cut, banks[0].client, location, False))
+        checkpoint = ranks.on_first(lambda: write_rows(cut, banks[0].client, location, None))
         assert checkpoint is not None
         return reference_to(
             checkpoint, location, Notes.take(banks, checkpoint.moments, cut.cluster, location, ranks), cut
         )
 
 
-def write_rows(cut: Cut, client: Client, url: str, replaces_earlier: bool) -> Checkpoint:
+def write_rows(cut: Cut, client: Client, url: str, tag: int | None) -> Checkpoint:
     """For the first rank. It waits up to the client's timeout for another writer at ``url``."""
     deadline = time.monotonic() + client._options["timeout"]
     while True:
         try:
-            checkpoint = _checkpoints.parse(
-                cut.transfers.checkpoint(url, False, cut.needed, replaces_earlier)
-            )
+            checkpoint = _checkpoints.parse(cut.transfers.checkpoint(url, False, cut.needed, tag))
             break
         except CheckpointLocked:
             if time.monotonic() > deadline:

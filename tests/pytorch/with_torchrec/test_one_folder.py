@@ -73,7 +73,7 @@ def test_an_import_vouches_only_for_a_checkpoint_that_holds_rows(own_cluster, tm
         on_ranks(1, run, own_cluster, tmp_path)
 
 
-def skip_ahead_and_die(client, folder, attempt):
+def skip_ahead_and_die(client, folder, attempt, tables):
     job, place = new_job(client), folder / "run"
     if attempt:
         ahead = job.rows.restore(place, tables="skip ahead").steps_ahead
@@ -81,15 +81,16 @@ def skip_ahead_and_die(client, folder, attempt):
         dcp.load({"model": job.model}, checkpoint_id=place)
     else:
         job.train(1)
-        job.rows.save(place, tables=False)
+        job.rows.save(place, tables=tables)
         dcp.save({"model": job.model}, checkpoint_id=place)
     job.train(2, steps=3)
-    job.rows.save(place, tables=attempt == 2)
+    job.rows.save(place, tables=tables or attempt == 2)
 
 
-def test_or_if_it_goes_with_a_save_without_rows(own_cluster, tmp_path):
+@pytest.mark.parametrize("tables", [True, False])
+def test_or_if_the_restarts_skip_ahead(own_cluster, tmp_path, tables):
     for attempt in range(4):
-        on_ranks(1, skip_ahead_and_die, own_cluster, tmp_path, attempt)
+        on_ranks(1, skip_ahead_and_die, own_cluster, tmp_path, attempt, tables)
 
 
 def save_the_rows_last(client, folder):
