@@ -11,6 +11,8 @@ Both were only analysed. None of these options was built.
 | The early host keeps its uses until the row is due | A host that evicts or flushes cannot |
 | No leases under a decay | Exact, but such tables lose the cache |
 
+It has since been [fixed](../bugs/jobs/early-push-decays-twice.md) much as in the last option: hosts hold no gradients of such a table.
+
 **A failover forgets a dead host,** so that survivors wait out their timeout. A new primary cannot tell a dead host from a paused one, since neither
 connects. Requests could name their host's seat, and a seat that stays empty could count as gone. But then a short pause during a failover would end a job that survives it today.
 It has since been [fixed another way](../bugs/jobs/failover-forgets-a-dead-host.md).

@@ -162,7 +162,7 @@ def test_a_row_under_a_lease_decays_once_for_each_step_in_which_any_host_used_it
 
     on_hosts(connect, table.name, hosts, train, wire="f32")
     last, versions = table.read(ALL)
-    assert versions.max() < steps / 8, "the rows were under leases"
+    np.testing.assert_array_equal(versions, is_used.any(axis=1).sum(axis=0))
     decays = (np.log(last / first) / np.log1p(-decay)).mean(axis=1)
     np.testing.assert_allclose(decays, is_used.any(axis=1).sum(axis=0), atol=0.3)
 

@@ -64,10 +64,8 @@ def test_it_does_so_if_one_host_does_not_prefetch(connect, name):
     assert not excess.any(), excess[excess != 0]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="weight decay can count a step twice in a job of several hosts"
-)
-def test_a_step_decays_a_row_once_though_one_host_sends_it_early(connect, name):
+@pytest.mark.parametrize("why", ["no room", "flush"])
+def test_a_step_decays_a_row_once_though_one_host_sends_it_early(connect, name, why):
     rule, ids = embank.Sgd(LR, DECAY), np.arange(ROWS)
     saved = connect().table(
         name, 1, optimizer=rule, init=embank.Uniform(1, 1.001), staleness=embank.Staleness(adaptive=False)
@@ -79,8 +77,10 @@ def test_a_step_decays_a_row_once_though_one_host_sends_it_early(connect, name):
         with client.job(name, [table], host=host, hosts=2) as job:
             for _ in range(20):
                 job.step([(table, ids, 0 * table.lookup(ids))])
+                if why == "flush" and host == 1:
+                    table.flush()
             job.drain()
 
     with ThreadPoolExecutor(2) as pool:
-        list(pool.map(train, range(2), [connect(wire="f32"), connect(wire="f32", bytes=0)]))
+        list(pool.map(train, range(2), [connect(), connect(bytes=0) if why == "no room" else connect()]))
     np.testing.assert_allclose((1 - saved.read(ids)[0] / first) / (LR * DECAY), 20, atol=0.5)

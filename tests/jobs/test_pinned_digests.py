@@ -1,8 +1,9 @@
 """Synchronous jobs give the bits that they gave before, on every wire.
 
 The `f32` and `int8` digests in pinned_digests.json must not change. Those of several hosts are the ones of
-the release ab2880d4, in which a job of one host did not yet repeat. Those of `compact` depend on which rows
-share a block, so a new layout of blocks may change them. To write them again, run pinned.py.
+the release ab2880d4, in which a job of one host did not yet repeat, apart from `adagrad`, which decays.
+Those of `compact` depend on which rows share a block, so a new layout of blocks may change them. To write
+them again, run pinned.py.
 """
 
 import json

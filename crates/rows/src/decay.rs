@@ -7,7 +7,7 @@
 //! |---|---|---|
 //! | One step's gradient | The shard | That step |
 //! | A solo host's local steps | The host, in each step, from its copy | None |
-//! | Gradients that were added up under a lease | The shard, once for each step in which any host used the row | Those steps |
+//! | Gradients that a free-running host added up under a lease | The shard, once for each step in which any host used the row | Those steps |
 
 use std::ops::BitOrAssign;
 

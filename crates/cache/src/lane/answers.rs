@@ -30,8 +30,6 @@ pub(crate) struct Destination {
 pub(crate) enum Purpose {
     /// To fill these entries for a `step`: as soon as they come, or else once that step has.
     Copies { step: u64, is_for_later: bool, rows: Vec<Answer> },
-    /// Only to renew their leases.
-    Leases { step: u64, rows: Vec<Answer> },
     /// For a trainer's exact read: these `places` among the shard's rows of it, which take so many reads that are `unanswered`.
     Trainer { fetch: Arc<Fetch>, places: Vec<u32>, unanswered: Arc<AtomicUsize> },
     /// It has no rows. The call with this ticket waits for the tables' generations.
@@ -87,14 +85,14 @@ impl Answer {
 impl Purpose {
     pub fn rows(&self) -> &[Answer] {
         match self {
-            Self::Copies { rows, .. } | Self::Leases { rows, .. } => rows,
+            Self::Copies { rows, .. } => rows,
             Self::Trainer { .. } | Self::Generations(_) => &[],
         }
     }
 
     /// Has none of its copies taken.
     pub fn void(&mut self) {
-        if let Self::Copies { rows, .. } | Self::Leases { rows, .. } = self {
+        if let Self::Copies { rows, .. } = self {
             rows.iter_mut().for_each(|row| row.outcome = Outcome::Void);
         }
     }
@@ -127,12 +125,6 @@ pub(crate) fn take(
                 _ => arrived.install(lane, shard),
             }
         }
-        Purpose::Leases { step, rows } => {
-            if let Some((found, _)) = found {
-                renew_leases(lane, shard, step, &rows, &wanted, found);
-            }
-            lane.unpin_all(&mut shard.share, &rows, |row| row.slot);
-        }
         Purpose::Trainer { fetch, places, unanswered } => {
             // A malformed answer is as good as none, and the call times out.
             let Some((found, as_of)) = found else { return };
@@ -153,7 +145,7 @@ pub(crate) fn take(
 /// Has none of the answers that are awaited or parked taken for the tables that `is_meant`.
 pub(crate) fn void(lane: &mut Common, shard: &mut Shard, is_meant: impl Fn(Handle) -> bool) {
     let awaited = shard.stream.reads.destinations().filter_map(|it| match &mut it.purpose {
-        Purpose::Copies { rows, .. } | Purpose::Leases { rows, .. } => Some(rows),
+        Purpose::Copies { rows, .. } => Some(rows),
         Purpose::Trainer { .. } | Purpose::Generations(_) => None,
     });
     for row in awaited
@@ -249,8 +241,6 @@ impl Arrived {
             let (clock, dim, longest_lease) =
                 (self.clocks.of(table), known.shape.dim, known.table.longest_lease);
             let admits_all = is_solo && shard.news.admits_all(table, lane.now);
-            let decays =
-                shard.mode == Mode::Synchronous && longest_lease > 1 && known.table.spec().optimizer.decays();
             for (i, row) in (start..).zip(of_table) {
                 lane.directory.prefetch_ahead(&self.rows, i, |row| row.slot);
                 let entry = &mut lane.directory[row.slot];
@@ -283,8 +273,6 @@ impl Arrived {
                     entry.clock = clock;
                     entry.flags.set(Flags::PREVIEWED, lease.is_previewed);
                     entry.flags.set(Flags::URGENT, lease.is_urgent || (is_rowless && !admits_all));
-                    let may_change = self.was_peek || !lease.is_lasting || lease.is_urgent;
-                    entry.flags.set(Flags::LEASE_IN_DOUBT, decays && may_change);
                     entry.flags.set(Flags::ROWLESS, is_rowless && admits_all);
                     shard.news.has_rowless |= is_rowless && admits_all;
                     if is_solo {
@@ -303,41 +291,6 @@ impl Arrived {
                 lane.unpin(&mut shard.share, row.slot);
             }
             start += of_table.len();
-        }
-    }
-}
-
-/// Copies stay as they are, so that no lookup depends on when the answer came.
-fn renew_leases(
-    lane: &mut Common,
-    shard: &mut Shard,
-    step: u64,
-    rows: &[Answer],
-    wanted: &WantedRows,
-    found: &FoundRows,
-) {
-    shard.changes += 1;
-    for (wanted, found) in found.blocks(wanted) {
-        for (row, answer) in rows[wanted.place..][..wanted.count()].iter().zip(found.iter()) {
-            let (Found::Unchanged { lease } | Found::Unwritten { lease, .. } | Found::Row { lease, .. }) =
-                answer
-            else {
-                continue;
-            };
-            let (known, is_unchanged) = (&lane.tables[row.table], matches!(answer, Found::Unchanged { .. }));
-            if row.outcome == Outcome::Void || !known.is_readable() {
-                continue;
-            }
-            lane.reports.counts(row.table).rows_checked.add(is_unchanged.into());
-            lane.reports.counts(row.table).rows_pulled.add((!is_unchanged).into());
-            lane.reports.count_moved(shard.id, (!is_unchanged).into());
-            let entry = &mut lane.directory[row.slot];
-            if entry.expires > step {
-                let ends = step + 1 + u64::from(lease.due_in).min(u64::from(known.table.longest_lease) - 1);
-                entry.expires = entry.expires.min(ends);
-                (entry.lease_beyond_copy, entry.max_occurrences) =
-                    ((ends - entry.expires) as u16, lease.max_occurrences);
-            }
         }
     }
 }

@@ -195,30 +195,6 @@ pub(crate) fn ask_for_generations(lane: &mut Common, shard: &mut Shard, ticket: 
     );
 }
 
-/// Asks again for the doubtful leases of the rows that are announced for the step that the shard has come to.
-///
-/// A shard decays a row once for a step only if all hosts push that step's gradients in one round, so they must agree on
-/// when the row is due. The answer comes when the last round has closed, which the next step waits for anyway.
-pub(crate) fn ask_for_leases(lane: &mut Common, shard: &mut Shard) {
-    if shard.mode != Mode::Synchronous || !lane.tables.summary().has_decay {
-        return;
-    }
-    let (step, mut doubted) = (shard.step, Vec::new());
-    for row in shard.joints.of_step(step).flat_map(|joint| &joint.rows) {
-        let entry = &mut lane.directory[row.slot];
-        if entry.is(Flags::LEASE_IN_DOUBT) && entry.expires > step {
-            (entry.flags, entry.pins) = (entry.flags - Flags::LEASE_IN_DOUBT, entry.pins + 1);
-            doubted.push(Answer::awaited(row.slot, row.table));
-        }
-    }
-    if !doubted.is_empty() {
-        sort_by_table(&mut doubted, |it| it.table);
-        let terms =
-            Terms { kind: ReadKind::Current { step: Step(step) }, needs_pushes: true, confirm: false };
-        ask_for_copies(lane, shard, doubted, terms, false, |rows| Purpose::Leases { step, rows });
-    }
-}
-
 /// Sends at least one read. The `rows` are in order of table.
 fn ask_for_copies(
     lane: &mut Common,

@@ -56,7 +56,6 @@ pub(crate) struct Summary {
     pub open: OpenTables,
     pub trained: TableSet,
     pub has_compact: bool,
-    pub has_decay: bool,
     pub has_exact: bool,
 }
 
@@ -157,7 +156,6 @@ impl Tables {
             open: OpenTables::new(open().map(|it| (it.id, it.table.info.revision, it.fingerprint))),
             trained: open().filter(|it| it.is_trained).map(|it| it.id).collect(),
             has_compact: open().any(|it| it.shape.format == embank_rows::Format::Compact),
-            has_decay: open().any(|it| it.table.spec().optimizer.decays()),
             has_exact: open().any(|it| it.is_exact),
         })
     }

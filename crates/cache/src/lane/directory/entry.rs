@@ -50,10 +50,8 @@ bitflags::bitflags! {
         const HAS_SHRUNK = 16;
         /// A solo host steps its copy, although the id may have no row yet.
         const ROWLESS = 32;
-        /// Its row decays, and its lease may be from before a round that changes the row's period.
-        const LEASE_IN_DOUBT = 64;
         /// See [`embank_wire::RowLease::is_previewed`].
-        const PREVIEWED = 128;
+        const PREVIEWED = 64;
     }
 }
 

@@ -1,5 +1,8 @@
 //! In a job of several hosts a row waits for the end of its lease, unless it has turned hot or there is no room.
 //!
+//! Under a weight decay a synchronous host holds no gradient. A shard decays a row once for a step only if all hosts
+//! push that step's gradients in one round, and any host may have to push at once.
+//!
 //! Planning changes nothing. So a synchronous host plans before it has any gradients, and can drop a plan if they turn out
 //! to be for other rows, or if somebody objects to them.
 
@@ -78,7 +81,8 @@ pub(crate) fn plan(lane: &mut Common, shard: &Shard, rows: &[Row], step: u64) ->
         let listed = if entry.held.exists() { held.due } else { u64::MAX };
         let due = entry.due().min(listed);
         let has_turned_hot = row.occurrences.saturating_add(held.occurrences) > entry.max_occurrences;
-        if due > step && !has_turned_hot && (entry.held.exists() || budget.has_room_for(cost)) {
+        let may_wait = shard.mode != Mode::Synchronous || !tables[row.table].table.spec().optimizer.decays();
+        if due > step && may_wait && !has_turned_hot && (entry.held.exists() || budget.has_room_for(cost)) {
             plan.held.push(HeldRow { row, due });
             if due < listed {
                 plan.listed.push((row.slot, due));
@@ -86,7 +90,7 @@ pub(crate) fn plan(lane: &mut Common, shard: &Shard, rows: &[Row], step: u64) ->
             }
             continue;
         }
-        if due > step {
+        if due > step && (may_wait || has_turned_hot) {
             plan.early.push((row.slot, row.table, has_turned_hot));
         }
         add_push(&mut plan, row, entry);

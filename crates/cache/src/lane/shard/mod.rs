@@ -298,7 +298,7 @@ impl Shard {
         self.stream.reads.cancel(|question| match &question.destination.purpose {
             Purpose::Trainer { fetch, .. } => fetch.ticket == ticket,
             Purpose::Generations(own) => *own == Some(ticket),
-            Purpose::Copies { .. } | Purpose::Leases { .. } => false,
+            Purpose::Copies { .. } => false,
         });
     }
 

@@ -21,7 +21,7 @@ use crate::batch::BatchId;
 use crate::command::{JointStep, Report, StepVerdict};
 use crate::config::Mode;
 use crate::date::Date;
-use crate::lane::asking::{self, Occasion, Wanted};
+use crate::lane::asking::{Occasion, Wanted};
 use crate::lane::blocks::sort_by_table;
 use crate::lane::cohorts::{Cohort, CohortId};
 use crate::lane::common::Common;
@@ -379,7 +379,6 @@ impl Shard {
             let room = writing::room_in_round(lane, self, round);
             self.expected = ExpectedPushes::announce(lane, self, room);
         }
-        asking::ask_for_leases(lane, self);
         if !is_skipped {
             self.count_rows(lane, &joint);
         }
