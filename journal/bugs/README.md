@@ -624,6 +624,8 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A reader died of SIGBUS when its export was deleted on a network file system](checkpoints/reader-dies-when-files-vanish.md)
 - [One error from S3 made the exporter delete a delta that it had published](checkpoints/s3-retry-deletes-a-published-delta.md)
 - [A reader served a random row for `padding_idx`](checkpoints/reader-serves-the-padding.md)
+- [A restore that just fitted filled the disk, and ended another table's job](checkpoints/restore-fills-the-disk.md)
+- [Roll-backs of different tables failed each other](checkpoints/roll-backs-fail-each-other.md)
 - [Two reports misled, and killed writers' drafts stayed](checkpoints/misleading-reports-and-drafts.md)
 - [A checkpoint hung on a store whose listings lack new files](checkpoints/lock-has-no-deadline.md)
 - [The next save's prune took the files that an evaluator was reading](checkpoints/prune-overtakes-a-reader.md)

@@ -315,3 +315,18 @@ def test_a_restore_whose_last_step_gets_no_answer_says_that_it_may_have_happened
         client.checkpoint(URL)
         status, said = restore_with(disk.slow_down, cluster, s3)
         assert status == 1 and "may be in place" in said
+
+
+def test_many_jobs_roll_their_own_tables_back_at_once(tmp_path: Path) -> None:
+    names, barrier = [f"t{it}" for it in range(64)], threading.Barrier(64)
+
+    def roll_back(name: str) -> None:
+        with embank.connect(cluster.address, cache=NO_CACHE) as own:
+            barrier.wait()
+            own.restore(tmp_path / "saved", tables=[name], overwrite=True, progress=False)
+
+    with Cluster(tmp_path / "cluster", 2, 2) as cluster, embank.connect(cluster.address) as client:
+        client.table_many({it: {"dim": 4} for it in names})
+        client.checkpoint(tmp_path / "saved")
+        with ThreadPoolExecutor(len(names)) as pool:
+            list(pool.map(roll_back, names))

@@ -1,6 +1,7 @@
 """A coordinator that shares a disk with its servers starts, and stores a drop, when no byte is free."""
 
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -139,3 +140,22 @@ def test_a_cluster_restarts_while_a_program_keeps_filling_the_coordinators_disk(
             coordinator.wait_until_ready()
             wait_until(lambda: is_refused() or serves(), "the map is stored or refused")
             expect(not is_refused(), "the map does not fit")
+
+
+@in_own_process("unshare", "--map-root-user", "--mount")
+def test_a_restore_that_just_fits_gets_the_room_of_its_own_log(tmp_path: Path) -> None:
+    rows, reserve = 200_000, 64 << 20
+    cluster = Cluster(tmp_path / "cluster", 2, 2, server_flags=["--disk-reserve", reserve])
+    disk = cluster.servers[0].data
+    disk.mkdir(exist_ok=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1g", "small", disk], check=True)
+    with embank.local() as source:
+        source.import_table("ads", np.ones((rows, 64), np.float32), optimizer=embank.Sgd(lr=1.0))
+        source.checkpoint(tmp_path / "saved")
+    with cluster, embank.connect(cluster.address) as client:
+        client.restore(tmp_path / "saved")
+        size = shutil.disk_usage(disk).used + reserve + int(1.5 * rows * 280)
+        subprocess.run(["mount", "-o", f"remount,size={size}", disk], check=True)
+        for _ in range(2):
+            client.restore(tmp_path / "saved", tables=["ads"], overwrite=True)
+        assert "refusing writes" not in cluster.servers[0].log.read_text()

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use embank_client::ControlClient;
 use embank_wire::control::Call;
@@ -12,8 +12,9 @@ use crate::staging::name_to_be;
 use crate::transfers::read_catalog;
 use crate::{Error, Result, Transfers};
 
-/// How often a change is tried, while others keep getting in first.
-const ATTEMPTS: usize = 20;
+/// While others keep getting in first, a change is tried until the timeout, and at least this often.
+const MIN_ATTEMPTS: u32 = 20;
+const LONGEST_BACKOFF: Duration = Duration::from_millis(250);
 /// How long each call may take that removes tables after a failure, which may be that of the coordinators.
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -77,8 +78,9 @@ pub(crate) fn change_catalog(
     control: &ControlClient,
     mut edit: impl FnMut(&mut Catalog) -> Result<()>,
 ) -> Result<Catalog> {
-    let mut attempts = 1;
+    let (mut attempts, began) = (1, Instant::now());
     loop {
+        let tried_at = Instant::now();
         let found = read_catalog(control)?;
         let mut next = found.clone();
         edit(&mut next)?;
@@ -87,7 +89,20 @@ pub(crate) fn change_catalog(
         }
         next.revision += 1;
         match control.call(Call::ReplaceCatalog(next.clone())) {
-            Err(Error::Refused(Cause::Conflict(_))) if attempts < ATTEMPTS => attempts += 1,
+            Err(Error::Refused(Cause::Conflict(_))) => {
+                if attempts >= MIN_ATTEMPTS && began.elapsed() > control.options().timeout {
+                    return Err(Error::unavailable(
+                        "other calls kept changing the list of tables: try again",
+                    ));
+                }
+                if attempts >= MIN_ATTEMPTS && (control.options().interrupted)() {
+                    return Err(Error::Interrupted);
+                }
+                // Of all who try at once, only one can win.
+                let longest = (tried_at.elapsed() * attempts).min(LONGEST_BACKOFF);
+                std::thread::sleep(longest.mul_f64(embank_link::random_range(0.0..1.0)));
+                attempts += 1;
+            }
             outcome => return outcome.map(|_| next),
         }
     }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use embank_checkpoint::{Checkpoint, Location, row_file};
 use embank_rows::{RowId, TableId, TableSpec};
 use embank_shard::RowBlock;
-use embank_wire::status::{ServerStatus, ShardCondition, ShardStatus, Status};
+use embank_wire::status::{ServerStatus, ShardCondition, ShardStatus, Status, Usage};
 use embank_wire::{Cause, Full, TableInfo, size};
 
 use crate::{Error, Result, Transfers};
@@ -168,7 +168,8 @@ fn shortage(status: &Status, loads: &[Load], replaced: &[Load], leaving: &[Load]
         let scale = if estimated > least { least / estimated } else { 1.0 };
         let memory = growth(&|it| it.memory_bytes(share));
         let free_bytes = usage.memory_budget_bytes.saturating_sub(usage.least_memory_bytes);
-        let disk_bytes = usage.disk_free_bytes.saturating_sub(usage.disk_reserve_bytes);
+        let disk_bytes =
+            usage.disk_free_bytes.saturating_sub(Usage::reserve_against_loads(usage.disk_reserve_bytes));
         let needs = [
             Shortage {
                 full: Full::Memory(id),

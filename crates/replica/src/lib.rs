@@ -319,6 +319,11 @@ impl Replica {
         self.core.headroom = headroom;
     }
 
+    /// Says whether restores and imports must wait, lest they fill the disk. It then gives up its log for them.
+    pub fn pause_loads(&mut self, pauses: bool) {
+        self.core.state.pause_loads(pauses);
+    }
+
     /// Says how much more of the server's disk is this replica's to take. With little, it keeps its log shorter.
     pub fn set_spare_disk(&mut self, bytes: u64) {
         self.core.state.set_spare_disk(bytes);

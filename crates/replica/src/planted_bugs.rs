@@ -24,6 +24,7 @@ pub(crate) fn skip_fence(replica: &mut Replica, from: ServerId, epoch: Epoch, me
             copy: 0,
             chunks: None,
             is_flush_overdue: false,
+            pauses_loads: false,
             has_unreadable_rows: false,
             is_awaited: true,
         };

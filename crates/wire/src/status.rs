@@ -95,6 +95,13 @@ pub struct Usage {
     pub disk_reserve_bytes: u64,
 }
 
+impl Usage {
+    /// What restores and imports leave free on a disk with this reserve, so that other writes go on.
+    pub fn reserve_against_loads(disk_reserve_bytes: u64) -> u64 {
+        disk_reserve_bytes.saturating_add(disk_reserve_bytes / 4)
+    }
+}
+
 /// Whether a server can be counted on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]

@@ -123,6 +123,14 @@ impl Capacity {
         self.disk_free_bytes.load(Relaxed) / 2 <= self.disk_reserve_bytes
     }
 
+    /// Whether a restore or an import may go on. It stops before it could make the server refuse other writes.
+    pub fn has_disk_for_loads(&self) -> bool {
+        // The disk's figure allows for unsaved rows, but may be from before the latest of them.
+        let recent_bytes = self.unsaved_bytes.load(Relaxed).min(self.disk_reserve_bytes);
+        let free_bytes = self.disk_free_bytes.load(Relaxed).saturating_sub(recent_bytes);
+        free_bytes > Usage::reserve_against_loads(self.disk_reserve_bytes)
+    }
+
     /// Each replica's part of the disk that is free beyond the reserve.
     pub fn spare_disk_for_each(&self) -> u64 {
         self.disk_free_bytes.load(Relaxed).saturating_sub(self.disk_reserve_bytes)

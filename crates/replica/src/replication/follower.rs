@@ -93,6 +93,7 @@ impl Follower {
             chunks: core.state.copy_backlog(&core.config).map(|backlog| self.chunks.saturating_sub(backlog)),
             is_flush_overdue: core.state.is_flush_overdue(),
             is_awaited: self.is_awaited,
+            pauses_loads: core.state.pauses_loads(),
         };
         // News of entries received is of no use until they are saved, and would double the messages.
         let is_news = |last: &Ack| {

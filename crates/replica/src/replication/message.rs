@@ -135,6 +135,9 @@ pub(crate) struct Ack {
     pub is_flush_overdue: bool,
     /// It knows that commits wait for it, so no older map can yet make it delete its copy.
     pub is_awaited: bool,
+    /// See [`crate::Replica::pause_loads`].
+    #[serde(default)]
+    pub pauses_loads: bool,
 }
 
 /// Whether the server can take more. A shard refuses writes while either holder is short of memory or disk.

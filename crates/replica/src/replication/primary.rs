@@ -269,6 +269,19 @@ impl Primary {
         Ok(())
     }
 
+    /// Refuses the rows of a restore or an import while either holder keeps its disk for other writes.
+    pub fn check_room_for_loads(&self, core: &Core) -> Result<(), Refusal> {
+        if let Some(backup) = self.backup.as_ref().filter(|it| it.pauses_loads) {
+            backup.kept_log.give_up();
+            return Err(Refusal::Full(Full::Disk(backup.member.server)));
+        }
+        if core.state.pauses_loads() {
+            self.own_log.give_up();
+            return Err(Refusal::Full(Full::Disk(core.me.server)));
+        }
+        Ok(())
+    }
+
     /// The holder whose rows may grow the least, and by how much.
     pub fn least_spare_memory(&self, core: &Core) -> (u64, ServerId) {
         let backup = self.backup.iter().filter(|_| !self.is_backup_log_only);

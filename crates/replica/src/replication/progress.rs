@@ -43,6 +43,7 @@ pub(crate) struct Progress {
     pub rows: RowsHeld,
     pub headroom: Headroom,
     pub is_flush_overdue: bool,
+    pub pauses_loads: bool,
     pub has_unreadable_rows: bool,
     pub knows_it_is_awaited: bool,
     pub spare_bytes: u64,
@@ -88,6 +89,7 @@ impl Progress {
             rows: RowsHeld::Missing,
             headroom: Headroom::AMPLE,
             is_flush_overdue: false,
+            pauses_loads: false,
             has_unreadable_rows: false,
             knows_it_is_awaited: false,
             spare_bytes: u64::MAX,
@@ -144,6 +146,7 @@ impl Progress {
         (self.rows, self.headroom, self.silent_since) = (ack.rows, ack.headroom, None);
         (self.spare_bytes, self.reached) = (ack.spare_bytes, ack.reached);
         (self.is_flush_overdue, self.knows_it_is_awaited) = (ack.is_flush_overdue, ack.is_awaited);
+        self.pauses_loads = ack.pauses_loads;
         self.has_unreadable_rows = ack.has_unreadable_rows;
         self.lag.handle_ack(ack, core);
         self.copier.handle_ack(ack, core);

@@ -35,6 +35,8 @@ const OVERDUE_SHARE: f64 = 0.5;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The log goes a file at a time, and one holds about this part of [`ReplicaConfig::min_log_bytes`].
 const LOG_FILE_PART: u64 = 4;
+/// A paused load gets no flush for less than this part of [`ReplicaConfig::min_log_bytes`].
+const LOAD_FLUSH_PART: u64 = 128;
 
 /// Paces one shard's [`Saver`] by the growth of its log.
 pub(crate) struct Pacer {
@@ -65,6 +67,10 @@ pub(crate) struct Pacer {
     is_idle: bool,
     /// From a drop or a new retention, until no table has more rows than it may keep.
     pub is_removing: bool,
+    /// See [`crate::Replica::pause_loads`].
+    pub pauses_loads: bool,
+    /// A flush begins once this entry is applied, so that a paused load gets the log's room.
+    flush_for_load: Option<LogIndex>,
 }
 
 /// The flush before a planned stop, which spares the next start a long replay.
@@ -95,6 +101,8 @@ impl Pacer {
             is_overdue: false,
             is_idle: false,
             is_removing: false,
+            pauses_loads: false,
+            flush_for_load: None,
         }
     }
 
@@ -132,6 +140,27 @@ impl Pacer {
             // A flush that is under way has to end first.
             (self.flush_for_drop, self.freed_by_flush) = (Some(log.tip()), u64::MAX);
         }
+    }
+
+    /// Has all of the log go, if a load waits for room. Its rows are in the log as well as in the extents.
+    pub fn free_log_for_load(
+        &mut self,
+        shard: &Shard,
+        config: &ReplicaConfig,
+        log: &mut Log,
+        out: &mut Outbox,
+    ) {
+        let is_worth_it = self.logged_at_turn > self.logged_at_flush + config.min_log_bytes / LOAD_FLUSH_PART;
+        let is_under_way = self.flush_for_load.is_some() || self.saver.flush_progress().is_some();
+        if is_worth_it && !is_under_way && self.holds_up_a_load(shard) {
+            log.write(out);
+            out.disk(Command::EndLogFile);
+            self.flush_for_load = Some(log.tip());
+        }
+    }
+
+    fn holds_up_a_load(&self, shard: &Shard) -> bool {
+        self.pauses_loads && !self.is_disk_low && shard.catalog().tables.iter().any(TableInfo::is_hidden)
     }
 
     /// See [`Saver::growth_bytes`].
@@ -177,6 +206,7 @@ impl Pacer {
             logged - self.logged_at_flush >= self.schedule.shortened_if_idle(interval, now, logged, config);
         self.advance_last_flush(logged, config, queue);
         let is_for_drop = self.flush_for_drop.is_some_and(|after| shard.applied() >= after);
+        self.is_flush_wanted |= self.flush_for_load.take_if(|after| shard.applied() >= *after).is_some();
         let is_flush_due = is_log_long || self.is_flush_wanted || is_for_drop;
         if self.saver.flush_progress().is_none() && is_flush_due {
             self.saver.begin_flush(shard);
@@ -194,7 +224,7 @@ impl Pacer {
         let flushes_for_drop = self.freed_by_flush == u64::MAX && self.saver.flush_progress().is_some();
         self.saver.set_log_in_the_way(is_disk_low && (flushes_for_drop || self.flush_for_drop.is_some()));
         let grown = (logged - self.logged_at_flush) as f64;
-        let due = if self.last_flush == LastFlush::NotNeeded {
+        let due = if self.last_flush == LastFlush::NotNeeded && !self.holds_up_a_load(shard) {
             2.0 * grown / interval as f64
         } else {
             f64::INFINITY

@@ -375,6 +375,7 @@ impl AppliedState {
                 pacer.want_flush();
             }
             pacer.free_log_of_dropped_tables(shard, headroom, log, out);
+            pacer.free_log_for_load(shard, config, log, out);
             wake = pacer.advance(now, shard, logged, headroom, config, &mut self.queue);
             if headroom.disk && scrub.poll(now, shard.rows_bytes(), config) {
                 self.command(Command::Scrub, out);
@@ -411,6 +412,16 @@ impl AppliedState {
         };
         let has_forgotten = is_full && self.shard_mut().is_some_and(Shard::forget_removed_ids);
         is_shrinking || is_spilling || has_made_room || has_forgotten
+    }
+
+    pub fn pause_loads(&mut self, pauses: bool) {
+        if let Rows::Present { pacer, .. } = &mut self.rows {
+            pacer.pauses_loads = pauses;
+        }
+    }
+
+    pub fn pauses_loads(&self) -> bool {
+        matches!(&self.rows, Rows::Present { pacer, .. } if pacer.pauses_loads)
     }
 
     pub fn set_spare_disk(&mut self, bytes: u64) {

@@ -391,9 +391,12 @@ impl Writes {
                 Some((_, writer)) if writer.is_closing => return Ok(Decision::Wait),
                 Some(_) => {}
             },
-            LogEntry::Load { .. } | LogEntry::Open => {
-                shard.check(&write.entry).and_then(|()| primary.check_headroom(core))?
+            LogEntry::Load { .. } => {
+                shard.check(&write.entry)?;
+                primary.check_headroom(core)?;
+                primary.check_room_for_loads(core)?;
             }
+            LogEntry::Open => shard.check(&write.entry).and_then(|()| primary.check_headroom(core))?,
             LogEntry::Delete(deletion) if shard.has_settled(deletion) => return Ok(Decision::Reply),
             LogEntry::Fence(fence) if shard.is_repeated_fence(fence) => return Ok(Decision::Reply),
             other => shard.check(other)?,

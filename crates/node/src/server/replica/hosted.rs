@@ -190,6 +190,7 @@ impl HostedReplica {
         }
         running.follow_map();
         running.replica.set_headroom(self.server.capacity.headroom());
+        running.replica.pause_loads(!self.server.capacity.has_disk_for_loads());
         running.replica.set_spare_disk(self.server.capacity.spare_disk_for_each());
         running.replica.set_memory_share(self.memory_share());
         let began = host::now();
