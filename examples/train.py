@@ -167,8 +167,10 @@ def distribute(options: argparse.Namespace, model: nn.Module) -> nn.Module:
     # The models' buffers never change, so DDP need not send them. PyTorch has renamed that option.
     is_renamed = "forward_sync_buffers" in inspect.signature(ddp).parameters
     no_buffers: dict[str, Any] = {"forward_sync_buffers" if is_renamed else "broadcast_buffers": False}
+    # Otherwise DDP rearranges its buckets after a restart's first step, which changes the order of its sums.
+    keeps_buckets = bool(options.checkpoints) and dist.get_world_size() > 2
     # Without device_ids DDP leaves the inputs where they are, and ids belong on the CPU.
-    parallel = ddp(model, gradient_as_bucket_view=True, **no_buffers)
+    parallel = ddp(model, gradient_as_bucket_view=True, find_unused_parameters=keeps_buckets, **no_buffers)
     if options.all_reduce == "f16" and dist.get_world_size() > 1:
         parallel.register_comm_hook(None, fp16_compress_hook)
     return parallel

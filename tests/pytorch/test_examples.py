@@ -206,17 +206,18 @@ process_group.run(train.main)
 """
 
 
+@pytest.mark.parametrize("ranks", [2, 3])
 def test_hosts_that_are_killed_in_saves_and_in_a_resume_end_with_a_calm_runs_bits(
-    tmp_path, monkeypatch, capfd
+    tmp_path, monkeypatch, capfd, ranks
 ):
     def result(folder):
         with Cluster(folder / "cluster", servers=2, shards=4) as cluster:
             arguments = [cluster.address, "--steps", "60", "--batch", "64", "--heldout-samples", "0"]
             arguments += ["--device", "cpu", "--checkpoints", str(folder / "run"), "--save-every", "20"]
             options = train.parse(arguments := [*arguments, "--on-restart", "roll back", "--no-sharing"])
-            with launch.Job(2, arguments) as job:
-                assert len(job.report()["hosts"]) == 2
-            ids = np.unique([it.ids for rank in range(2) for it in train.training_data(options, rank, 2)])
+            with launch.Job(ranks, arguments) as job:
+                assert len(job.report()["hosts"]) == ranks
+            ids = np.unique([it.ids for at in range(ranks) for it in train.training_data(options, at, ranks)])
             with embank.connect(cluster.address) as client:
                 rows, versions = client.table(options.table).read(ids)
         [dense] = (torch.load(it)["stateful"]["model"] for it in (folder / "run").glob("*.pt"))
