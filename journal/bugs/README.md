@@ -349,6 +349,9 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A peer's drop failed a drain](jobs/peers-drop-failed-a-drain.md)
 - [A client's own import failed its job's close](jobs/own-import-failed-the-close.md)
 - [A drain took an unsettled map for a drop](jobs/drain-took-an-unsettled-map-for-a-drop.md)
+- [`HostMissing` named only 64 hosts](jobs/host-missing-named-64-hosts.md)
+- [With two coordinators, a failover still hid a dead host](jobs/dead-host-had-one-witness.md)
+- [After a failover, a dead host held up loads of tables that it never trained](jobs/dead-host-holds-up-another-tables-load.md)
 - [Weight decay counted a step twice if one host sent a row early](jobs/early-push-decays-twice.md)
 - [The test of a dropped table's lost updates raced with a late answer](jobs/test-of-a-dropped-table-raced.md)
 - [A drained job's close failed after a peer had restored the cluster](jobs/close-failed-after-a-peer-restored-the-cluster.md)

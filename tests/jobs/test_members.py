@@ -4,12 +4,13 @@ import random
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import pytest
 from trainers import IDS, ONES, Trainer, agent_of, declare_job, step
 
 import embank
-from harness import Cluster
+from harness import Cluster, Etcd
 
 pytestmark = pytest.mark.filterwarnings("error::embank.StalenessWarning")
 
@@ -107,6 +108,33 @@ def test_a_failover_hides_no_dead_host_and_gives_up_no_paused_one(tmp_path, name
             other.signal(signal.SIGKILL)
         assert waiting.result()[1].hosts == [1]
         table.job.close()
+
+
+@pytest.mark.parametrize("dead_coordinators", [0, 1])
+def test_any_coordinator_bears_witness_to_a_hosts_end(tmp_path, name, dead_coordinators):
+    with (
+        Etcd(tmp_path / "etcd") as etcd,
+        Cluster(tmp_path, servers=3, shards=1, etcd=etcd, coordinators=2) as cluster,
+        ExitStack() as stack,
+        ThreadPoolExecutor(4) as pool,
+    ):
+        others, tables = [], []
+        for job in [f"{name}{number}" for number in range(4)]:  # Each host follows a coordinator at random.
+            others.append(stack.enter_context(Trainer(cluster.address, job, host=1, hosts=2)))
+            client = stack.enter_context(embank.connect(cluster.address, timeout=60))
+            tables.append(declare_job(client, job, host=0, hosts=2))
+            others[-1].begin("[step(table) for _ in range(3)] and None")
+            for _ in range(3):
+                step(tables[-1])
+            others[-1].result()
+        time.sleep(2)
+        for victim in cluster.holders()[0], *cluster.coordinators[:dead_coordinators], *others:
+            victim.kill()
+        assert [error.hosts for _, error in pool.map(step_until_missing, tables)] == [[1]] * 4
+
+
+def test_all_missing_hosts_are_named(join):
+    assert step_until_missing(join(host=0, hosts=200, host_timeout=0.2))[1].hosts == list(range(1, 200))
 
 
 def test_a_close_after_an_error_waits_for_no_other_host_or_trainer(join):

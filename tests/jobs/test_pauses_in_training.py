@@ -6,6 +6,7 @@ from contextlib import ExitStack
 
 import numpy as np
 import pytest
+from trainers import Trainer
 
 import embank
 from harness import Cluster, keep_training, wait_until
@@ -108,6 +109,24 @@ def test_a_load_waits_for_an_idle_job_after_a_failover_until_it_has_drained(tmp_
             assert not loader._connect().is_held("ads", "run")
             list(pool.map(embank.Job.drain, jobs))
             assert not loader._connect().is_held("ads", None)
+
+
+def test_after_a_failover_a_dead_host_holds_only_the_tables_that_it_has_stepped(tmp_path):
+    with Cluster(tmp_path, servers=3, shards=1) as cluster, embank.connect(cluster.address) as client:
+        for name in "idle", "busy":
+            place = {"hosts": 2, "settings": {"staleness": LEASED}}
+            with ExitStack() as stack:
+                hosts = [
+                    stack.enter_context(Trainer(cluster.address, name, host=it, **place)) for it in (0, 1)
+                ]
+                last = "job.drain(), client.close()" if name == "idle" else "job._native.settle()"
+                for host in hosts:
+                    host.begin(f"[step(table) for _ in range(5)], {last}")
+                for host in hosts:
+                    host.result()
+        cluster.holders(0)[0].kill()
+        assert not client._connect().is_held("idle", None)
+        assert client._connect().is_held("busy", None)
 
 
 def test_a_slow_step_changes_no_bit_of_a_solo_jobs_int16_rows(own):

@@ -134,6 +134,11 @@ impl Shard {
         self.writers.held.get(&id).copied().unwrap_or(0)
     }
 
+    /// Whether an open writer may have trained a `table` in a synchronous job.
+    pub fn may_have_stepped(&self, id: WriterId, table: TableId) -> bool {
+        self.writers.may_have_stepped(id, table)
+    }
+
     /// The open writers.
     pub fn writers(&self) -> impl Iterator<Item = WriterId> {
         self.writers_from(WriterId(0))

@@ -8,6 +8,6 @@
 
 **Fix.** A synchronous host holds no gradient of a table that decays, so each step's meet in its own round. It keeps a copy only while an announced batch needs that. The second reads with which hosts [agreed on a lease](read-ahead-decays-twice.md) are deleted. [The other options](../../design/two-bugs-of-jobs-left-open.md) need a larger row header, or miss cases.
 
-**Cost.** Such a table pushes every distinct row in every step, which costs the more the more mature it is. On a young one (four hosts, 500 steps of Zipf ids, with `prefetch`, two seeds) hosts pushed 9% more rows and pulled 33% fewer, and log loss rose by under 0.01%. Those jobs give other bits, as do their other tables on the `compact` wire, so those digests were pinned anew. Shards apply logs as before.
+**Cost.** Such a table pushes every distinct row in every step, which costs the more the more mature it is. On a young one (four hosts, 500 steps of Zipf ids, with `prefetch`, two seeds) hosts pushed 9% more rows and pulled 33% fewer, and log loss rose by under 0.01%. In 3,000 steps without `prefetch` they pushed and pulled 37% more than under 0.3 (one run). Those jobs give other bits, as do their other tables on the `compact` wire, so those digests were pinned anew. Shards apply logs as before.
 
 **Test.** `test_a_step_decays_a_row_once_though_one_host_sends_it_early` in `tests/jobs/test_decay_under_leases.py`.

@@ -10,7 +10,7 @@
 A host that turns to another coordinator gives its seat up first. That word counts only in the first round after a new connection, and only until the job steps on.
 Taking an empty seat for gone was rejected, since a short pause during a failover would then end a job.
 
-**What is left.** If the coordinator dies too, or the two hosts follow different ones, nobody has seen the end. The host counts as silent, and `host_timeout` ends the wait.
+**What is left.** If [all coordinators](dead-host-had-one-witness.md) die too, nobody has seen the end. The host counts as silent, and `host_timeout` ends the wait.
 The same goes for a death within a second of a regroup, before the new seat is reported.
 
 **Cost.** A field in the workers' report, and one more message in the watch.

@@ -38,8 +38,8 @@ pub(super) struct Absences {
     next_question: Time,
     /// This host's next step at `relinked_at`. A shard that is past it has heard from every host.
     relinked_before: u64,
-    /// The hosts that the coordinator has lost: when it said so, and this host's next step then.
-    departed: BTreeMap<u32, (Time, u64)>,
+    /// For each coordinator, the hosts that it has lost: when it said so, and this host's next step then.
+    departed: BTreeMap<usize, BTreeMap<u32, (Time, u64)>>,
 }
 
 impl Absences {
@@ -68,7 +68,9 @@ impl Absences {
         // A dead host can have left parts for one step. One that took more has only lost its coordinator.
         let is_dead = |&(at, step): &(Time, u64)| at + TIME_TO_REDIAL <= *came_at && wait.step <= step + 1;
         let has_gone = |host: &u32| {
-            wait.gone.contains(host) || (may_be_unknown && self.departed.get(host).is_some_and(is_dead))
+            wait.gone.contains(host)
+                || (may_be_unknown
+                    && self.departed.values().any(|hosts| hosts.get(host).is_some_and(is_dead)))
         };
         wait.hosts.iter().copied().filter(has_gone).collect()
     }
@@ -124,17 +126,18 @@ impl Absences {
 }
 
 impl Group {
-    /// Takes a coordinator's word that it has lost just these `hosts` of a `job`.
-    pub fn handle_departed_hosts(&mut self, now: Time, job: JobId, hosts: &[u32]) {
+    /// Takes the word of the coordinator with this number that it has lost just these `hosts` of a `job`.
+    pub fn handle_departed_hosts(&mut self, now: Time, coordinator: usize, job: JobId, hosts: &[u32]) {
         if self.job().is_some_and(|own| own.id() == job) {
-            let heard = |host| self.absences.departed.get(host).copied().unwrap_or((now, self.steps.next));
-            self.absences.departed = hosts.iter().map(|host| (*host, heard(host))).collect();
+            let known = self.absences.departed.entry(coordinator).or_default();
+            let heard = |host| known.get(host).copied().unwrap_or((now, self.steps.next));
+            *known = hosts.iter().map(|host| (*host, heard(host))).collect();
         }
     }
 
     /// For when that coordinator can no longer say that they are back.
-    pub fn forget_departed_hosts(&mut self) {
-        self.absences.departed.clear();
+    pub fn forget_departed_hosts(&mut self, coordinator: usize) {
+        self.absences.departed.remove(&coordinator);
     }
 
     /// Looks whether a `pending` call waits for a missing host. Call it every few hundredths of a second, and if it

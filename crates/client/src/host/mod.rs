@@ -12,6 +12,7 @@ mod queues;
 mod report;
 mod route_watch;
 mod router;
+mod seats;
 mod servers;
 mod shared;
 mod step_clocks;

@@ -57,9 +57,8 @@ impl Reporter {
         };
         let done = total.since(&self.reported);
         self.reported = total;
-        let seat = job.as_ref().map(|job| (job.id(), job.host));
         let hosts = Vec::from_iter(job.map(|job| HostSteps::new(&job.name, job.host, times)));
-        WorkerReport { done, held, hosts, tables: self.unreported(tables), seat }
+        WorkerReport { done, held, hosts, tables: self.unreported(tables), seat: None }
     }
 
     fn unreported(&mut self, totals: BTreeMap<TableId, TableTraffic>) -> BTreeMap<TableId, TableTraffic> {

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use embank_link::Link;
 use embank_wire::Role;
-use embank_wire::activity::WorkerReport;
 use embank_wire::control::{Answer, Call};
 use embank_wire::timings::ROUTES_HEARTBEAT;
 use tokio::sync::mpsc;
@@ -23,8 +22,6 @@ use crate::options::backoff;
 const SILENCE_TIMEOUT: Duration = ROUTES_HEARTBEAT.saturating_mul(3);
 /// How long a cache that has stopped tries to report its losses.
 const LAST_REPORT_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long a host tries to tell a coordinator that it is moving on. Only a full socket makes it wait.
-const FAREWELL_TIMEOUT: Duration = Duration::from_millis(10);
 
 /// Sends the coordinators' news of the cluster to the router, for as long as the runtime lives.
 pub(super) async fn watch(shared: Arc<Shared>, coordinators: Vec<String>, events: mpsc::Sender<Event>) {
@@ -76,11 +73,7 @@ impl Watch {
             .wait(embank_link::connect(with.address, &self.shared.options.security, Role::Worker))
             .await?;
         with.wait(link.sender.send(&Call::Watch)).await?;
-        let ended = self.listen(&mut link, with).await;
-        self.shared.change(|state| state.group.forget_departed_hosts());
-        // It gives its seat up, so that this coordinator does not take it for dead.
-        let _ = timeout(FAREWELL_TIMEOUT, link.sender.send(&WorkerReport::default())).await;
-        ended
+        self.listen(&mut link, with).await
     }
 
     async fn listen(&mut self, link: &mut Link, with: Deadline<'_>) -> Result<Infallible> {
@@ -92,9 +85,6 @@ impl Watch {
                 }
                 Answer::Routes(_) => return Err(with.trouble("it now belongs to another cluster")),
                 Answer::Alive => self.failures = 0,
-                Answer::Departed { job, hosts } => self
-                    .shared
-                    .change(|state| state.group.handle_departed_hosts(self.shared.now(), job, &hosts)),
                 other => return Err(with.trouble(&format!("it answered {other:?}"))),
             }
             let report = self.shared.reporter.lock().poll(&self.shared);

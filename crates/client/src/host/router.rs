@@ -9,6 +9,7 @@ use super::bad_paths::watch_paths;
 use super::event::Event;
 use super::queues::Message;
 use super::route_watch::{report_last_losses, watch};
+use super::seats::keep_seat;
 use super::shared::Shared;
 
 /// Runs until the cache is stopped.
@@ -19,6 +20,9 @@ pub(super) async fn run(
     mut inbox: mpsc::Receiver<Event>,
 ) {
     tokio::spawn(watch(shared.clone(), coordinators.clone(), shared.router.clone()));
+    for (number, address) in coordinators.iter().enumerate().filter(|_| shared.config.job.is_some()) {
+        tokio::spawn(keep_seat(shared.clone(), number, address.clone()));
+    }
     let mut routes = publish(&shared, routes);
     let latest = tokio::sync::watch::Sender::new(routes.clone());
     tokio::spawn(watch_paths(shared.clone(), coordinators.clone(), latest.subscribe()));

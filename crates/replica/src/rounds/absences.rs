@@ -68,9 +68,10 @@ impl Absences {
         self.forget_oldest();
     }
 
-    /// Those of a job's `missing` hosts that have gone. A host that has had several writers is judged by its newest.
+    /// Those of a job's sorted `missing` hosts that have gone. A host that has had several writers is judged by its newest.
     pub fn gone(&self, job: JobId, missing: &[u32], now: Time) -> Vec<u32> {
-        let of_job = self.seats.iter().filter(|(key, seat)| key.1 == job && missing.contains(&seat.host));
+        let of_job =
+            self.seats.iter().filter(|(key, seat)| key.1 == job && missing.binary_search(&seat.host).is_ok());
         let newest = BTreeMap::from_iter(of_job.map(|(_, seat)| (seat.host, seat.ended_at)));
         let has_gone = |ended_at: Option<Time>| ended_at.is_some_and(|at| at + TIME_TO_REDIAL <= now);
         newest.into_iter().filter(|&(_, ended_at)| has_gone(ended_at)).map(|(host, _)| host).collect()

@@ -4,7 +4,8 @@
 //!
 //! A host says in each request whether it may hold any. The parts of rounds that it has sent on the same connection are
 //! more recent than that, and so count instead. A host whose connection has closed is gone. A new primary cannot know
-//! that of the writers that it inherits, so it takes each for a holder until it is heard, or has had the time to be.
+//! that of the writers that it inherits, so it takes each for a holder of the tables that it has stepped, until it is
+//! heard or has had the time to be.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -129,7 +130,9 @@ impl Holders {
     pub fn may_be_unheard(&self, table: TableId, shard: &Shard, now: Time) -> bool {
         let is_awaited = |&writer: &WriterId| {
             let time = if shard.held_by(writer) > 0 { TIME_TO_RETURN } else { TIME_TO_REDIAL };
-            now < self.inherited_at + time && matches!(shard.writer(writer), WriterState::Open { .. })
+            now < self.inherited_at + time
+                && matches!(shard.writer(writer), WriterState::Open { .. })
+                && shard.may_have_stepped(writer, table)
         };
         shard.round_history(table).is_some_and(|it| it.rounds > 0) && self.unheard.iter().any(is_awaited)
     }

@@ -22,7 +22,7 @@ use crate::service::caller::Caller;
 /// A free-running host's part has a row even if that is larger than its share, but is then smaller than this.
 const WIDEST_ROW_PART_BYTES: usize = 2 << 20;
 /// A notice names at most so many of the hosts that a round waits for.
-const MAX_HOSTS_NAMED: usize = 64;
+const MAX_HOSTS_NAMED: usize = 4096;
 
 /// A free-running round waits for at most so many of its hosts' usual steps.
 const TIMER_STEPS: f64 = 2.5;

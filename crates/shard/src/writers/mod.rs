@@ -16,7 +16,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use embank_planted::planted;
-use embank_wire::{Full, LogIndex, Push, Refusal, Retired, Sequence, WriterId};
+use embank_rows::TableId;
+use embank_wire::{Full, LogIndex, Push, Rates, Refusal, Retired, Sequence, TableSet, WriterId};
 use serde::{Deserialize, Serialize};
 
 use crate::retention::deletion::SettledDeletions;
@@ -68,6 +69,10 @@ pub(crate) struct Writers {
     pub held: BTreeMap<WriterId, u64>,
     /// What writers held when they were closed.
     pub updates_abandoned: u64,
+    /// The tables that each open writer's synchronous rounds have had rates for.
+    stepped: BTreeMap<WriterId, TableSet>,
+    /// That is known from this writer on. The files of an earlier release do not say.
+    stepped_known_from: Option<WriterId>,
 }
 
 impl Writers {
@@ -95,6 +100,19 @@ impl Writers {
             };
         }
         is_next
+    }
+
+    /// Notes that a writer was in a synchronous round with these `rates`.
+    pub fn note_step(&mut self, id: WriterId, rates: &Rates) {
+        let stepped = self.stepped.entry(id).or_default();
+        if !stepped.covers(rates, |(), _| true) {
+            *stepped = stepped.zip(rates, |known, rate| known.or(rate.map(drop)));
+        }
+    }
+
+    pub fn may_have_stepped(&self, id: WriterId, table: TableId) -> bool {
+        self.stepped_known_from.is_none_or(|first| id < first)
+            || self.stepped.get(&id).is_some_and(|tables| tables.contains(table))
     }
 
     /// Why a writer that is neither open nor has a tombstone is refused.
@@ -125,6 +143,7 @@ impl Writers {
     pub fn open(&mut self, index: LogIndex) {
         if self.check_capacity().is_ok() {
             self.open.insert(WriterId(index.0), Sequence(0));
+            self.stepped_known_from.get_or_insert(WriterId(index.0));
         }
     }
 
@@ -155,6 +174,7 @@ impl Writers {
     pub fn close(&mut self, id: WriterId, index: LogIndex, max_tombstones: usize) {
         let Some(applied) = self.open.remove(&id) else { return };
         self.silences.remove(&id);
+        self.stepped.remove(&id);
         self.updates_abandoned = self.updates_abandoned.saturating_add(self.held.remove(&id).unwrap_or(0));
         self.tombstones.insert(id, applied);
         self.closing_order.push_back(id);

@@ -277,10 +277,12 @@ fn a_shards_header_keeps_its_bytes() {
         logged.apply(LogEntry::Push(Push { tag: None, author, ..push }));
     }
     let header = |logged: &crate::Logged| {
-        let line = |bytes: &[u8]| String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}"))) + "\n";
-        String::from_iter(logged.shard.next_block(&mut logged.shard.scan(), 0).unwrap().chunks(32).map(line))
+        let bytes = logged.shard.next_block(&mut logged.shard.scan(), 0).unwrap();
+        String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")))
     };
-    assert_eq!(header(&logged), include_str!("header.hex"));
+    // Format 9 adds the tables that writers have stepped, at the end of theirs.
+    let pinned = include_str!("header.hex").replace('\n', "");
+    assert_eq!(header(&logged), pinned.replace("4c1c23", "4c68031c23"));
     // Format 7 adds each author's own rises and rounds.
     for (author, step) in [(22, 23), (24, 25)] {
         let part = logged.part(writer, Some(0.25), vec![crate::block(crate::TABLE, 1, &[(1, 1.0)])]);
@@ -290,7 +292,11 @@ fn a_shards_header_keeps_its_bytes() {
             vec![Push { author: Author(author), held: 27, ..part }],
         )));
     }
-    assert_eq!(header(&logged), include_str!("header-7.hex"));
+    let pinned = include_str!("header-7.hex").replace('\n', "");
+    assert_eq!(header(&logged), pinned.replace("541c23", "5463080b1308011001146468031c23"));
+    let earlier = Loader::new(crate::config(), Default::default(), unhex(&pinned)).unwrap();
+    assert!(earlier.finish(logged.shard.applied()).unwrap().0.may_have_stepped(writer, TableId(99)));
+    assert!(!logged.shard.may_have_stepped(writer, TableId(99)));
 }
 
 fn earlier_fence(generation: u64, stage: FenceStage) -> LogEntry {
