@@ -628,6 +628,13 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A reader died of SIGBUS when its export was deleted on a network file system](checkpoints/reader-dies-when-files-vanish.md)
 - [One error from S3 made the exporter delete a delta that it had published](checkpoints/s3-retry-deletes-a-published-delta.md)
 - [A reader served a random row for `padding_idx`](checkpoints/reader-serves-the-padding.md)
+- [A table that was frozen at first never told its padding](checkpoints/thawed-table-has-no-padding.md)
+- [A padded model could not start without etcd](checkpoints/padded-model-needs-etcd.md)
+- [An exporter's own padding hid a row that another job trains](checkpoints/exporters-padding-hides-a-row.md)
+- [A reader that had gone back for a peer refused sound numbers](checkpoints/reader-that-went-back-refuses-numbers.md)
+- [A reader that was behind said that the newest version was gone](checkpoints/late-reader-says-a-time-is-gone.md)
+- [An import took parts named by hexadecimal offsets in the wrong order](checkpoints/import-misorders-hexadecimal-offsets.md)
+- [An import refused parts named by UUIDs of version 7](checkpoints/import-refuses-uuids-by-time.md)
 - [A restore that just fitted filled the disk, and ended another table's job](checkpoints/restore-fills-the-disk.md)
 - [Roll-backs of different tables failed each other](checkpoints/roll-backs-fail-each-other.md)
 - [Two reports misled, and killed writers' drafts stayed](checkpoints/misleading-reports-and-drafts.md)

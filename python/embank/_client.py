@@ -695,8 +695,8 @@ class Client:
         finally:
             self._last_write = object()
 
-    def _transfers(self, progress: bool) -> _native.Transfers:
-        return _native.Transfers(self._connect(), progress, self._paddings(self))
+    def _transfers(self, progress: bool, *, saves_model: bool = False) -> _native.Transfers:
+        return _native.Transfers(self._connect(), progress, self._paddings(self), saves_model)
 
     def _existing(self, name: str) -> TableInfo | None:
         try:

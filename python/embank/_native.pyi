@@ -122,7 +122,11 @@ class Advances:
 @final
 class Transfers:
     def __init__(
-        self, client: Client, progress: bool, paddings: Sequence[tuple[str, tuple[int, bool] | None]]
+        self,
+        client: Client,
+        progress: bool,
+        paddings: Sequence[tuple[str, tuple[int, bool] | None]],
+        saves_model: bool,
     ) -> None: ...
     def marks(self, positions: Sequence[int]) -> list[tuple[int, int | None]]: ...
     def cut(

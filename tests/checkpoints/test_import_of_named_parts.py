@@ -45,3 +45,17 @@ def test_a_count_that_looks_like_a_hash_shows_its_gap(client, tmp_path, pattern)
     (folder / f"{pattern.format(11)}.safetensors").unlink()
     with pytest.raises(ValueError, match="follows"):
         client.import_table("ads", folder, optimizer=embank.Sgd(0.1))
+
+
+def test_nor_do_those_of_uuids_that_begin_with_the_time(client, tmp_path):
+    names = [f"01a2000{it}-7b3c-7d21-9f00-5c1e2d3f4a5b" for it in (1, 2, 4)]
+    client.import_table("ads", with_parts(tmp_path, names), optimizer=embank.Sgd(0.1))
+
+
+@pytest.mark.parametrize("pattern", ["rows-{:08x}", "rows-{:03x}"])
+def test_hexadecimal_offsets_give_the_order(client, tmp_path, pattern):
+    values = np.arange(176, dtype="f")[:, None]
+    for first in range(0, 176, 16):
+        save_file({"weights": values[first : first + 16]}, tmp_path / f"{pattern.format(first)}.safetensors")
+    client.import_table("ads", tmp_path, ids=False, optimizer=embank.Sgd(0.1))
+    assert (client.table("ads").read(np.arange(176))[0] == values).all()

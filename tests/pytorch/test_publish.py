@@ -191,6 +191,10 @@ def test_a_reader_of_other_files_pads_as_the_model_does(client, tmp_path, how):
     model["own"] = embank.torch.Embedding(client.table("own", 4), padding_idx=3)
     model["bag"] = embank.torch.EmbeddingBag(client.table("bag", 4), mode="sum", padding_idx=0)
     client.table("bag").overwrite([0], np.ones((1, 4), np.float32))
+    if how != "save":
+        client.export("bag", tmp_path / "untrained")  # Its trainers may use that row.
+        assert Reader(tmp_path / "untrained").lookup([0]).all()
+        embank.torch.Optimizer(model["bag"])
     for name, module in model.eval().items():
         url, table, ids = tmp_path / f"files-{name}", module.tables[0].name, torch.arange(9)[:, None]
         if how == "save":
@@ -207,14 +211,29 @@ def test_an_export_pads_as_a_model_that_is_gone_did(client, tmp_path):
     assert not Reader(tmp_path / "export").lookup([0]).any()
 
 
-def test_an_export_by_another_program_pads_as_the_trainers_do(client, tmp_path):
+def test_a_padded_model_starts_while_no_coordinator_answers(tmp_path):
+    with Cluster(tmp_path / "cluster") as cluster, embank.connect(cluster.address, timeout=10) as client:
+        model = embank.torch.Embedding(client.table("ads", 4), padding_idx=0)
+        cluster.coordinators[0].pause()
+        embank.torch.Optimizer(model)
+        cluster.coordinators[0].resume()
+
+        def is_padded():
+            cluster.run("export", "ads", url := tmp_path / str(time.time_ns()))
+            return not Reader(url).lookup([0]).any()
+
+        wait_until(is_padded, "the cluster knows the padding")
+
+
+@pytest.mark.parametrize("starts_frozen", [False, True])
+def test_an_export_by_another_program_pads_as_the_trainers_do(client, tmp_path, starts_frozen):
     table, url = client.table("ads", 4), tmp_path / "export"
     with embank.connect(client.address) as operator:
         operator.export("ads", url)
         operator.checkpoint(tmp_path / "before")
         reader, model = Reader(url), embank.torch.Embedding(table, padding_idx=-1)
-        optimizer = embank.torch.Optimizer(model)
-        model(torch.tensor([-1, 5])).sum().backward()
+        optimizer = embank.torch.Optimizer(model.requires_grad_(not starts_frozen))
+        model.requires_grad_()(torch.tensor([-1, 5])).sum().backward()
         optimizer.step()
         table.flush()
         operator.export("ads", url, since=url)

@@ -82,3 +82,28 @@ def test_a_reader_says_that_the_exporter_is_silent_or_a_delta_is_bad(model):
     with pytest.raises(embank.FileDamaged):
         reader.refresh()
     assert reader.is_stale
+
+
+def test_a_time_after_the_newest_versions_is_waited_for(model, tmp_path):
+    model.publish()
+    with (
+        readers(tmp_path, model.url, 1) as [node],
+        pytest.raises(InferenceServerException, match="UNAVAILABLE"),
+    ):
+        look_up(connect(node), version=max(model.by_time) + 1)
+
+
+def test_a_reader_that_went_back_for_a_peer_keeps_the_numbers(model, tmp_path):
+    model.publish(share=1)
+    with readers(tmp_path, model.url, 2) as nodes:
+        nodes[0].kill()
+        nodes[1].pause()
+        for _ in range(3):
+            model.publish()
+        file = max(model.url.glob("files/00000002-*.rows"))
+        file.write_bytes(bytes(len(sound := file.read_bytes())))
+        nodes[1].resume()
+        await_version(caller := connect(nodes[0].start()), 1)
+        file.write_bytes(sound)
+        await_version(caller, 4)
+        assert model.check_answer(look_up(caller, version=4)) == 4

@@ -48,6 +48,7 @@ pub struct Transfers {
     pub(crate) id: ClusterId,
     pub(crate) shards: u32,
     paddings: BTreeMap<String, Option<Padding>>,
+    saves_model: bool,
 }
 
 impl Transfers {
@@ -73,19 +74,23 @@ impl Transfers {
             id: routes.cluster,
             shards: routes.primaries.len() as u32,
             paddings: BTreeMap::new(),
+            saves_model: false,
         })
     }
 
     /// Has its files name the paddings of the caller's own model for these tables, and not those of their trainers.
-    pub fn with_paddings(mut self, paddings: BTreeMap<String, Option<Padding>>) -> Self {
-        self.paddings = paddings;
+    /// Unless it `saves_model`, they hide no row that those trainers may use.
+    pub fn with_paddings(mut self, paddings: BTreeMap<String, Option<Padding>>, saves_model: bool) -> Self {
+        (self.paddings, self.saves_model) = (paddings, saves_model);
         self
     }
 
     pub(crate) fn padding_of(&self, table: &embank_wire::TableInfo) -> Option<Padding> {
         // Another job may train that id, and its row must not be hidden.
         let of_trainers = table.padding.map(|id| Padding { id, yields_to_row: true });
-        self.paddings.get(&table.name).copied().unwrap_or(of_trainers)
+        let padding = self.paddings.get(&table.name).copied().unwrap_or(of_trainers)?;
+        let may_hide = self.saves_model || table.padding == Some(padding.id);
+        Some(Padding { yields_to_row: padding.yields_to_row || !may_hide, ..padding })
     }
 
     /// Which cluster this is.

@@ -210,15 +210,25 @@ impl Client {
         })
     }
 
-    /// Each table is given by its id.
+    /// Each table is given by its id. Training needs no coordinator, so in an outage this goes on in the background.
     fn set_paddings(&self, py: Python<'_>, paddings: Vec<(u32, Option<u64>)>) -> PyResult<()> {
         const PER_CALL: usize = 2048;
-        let client = self.0.get()?;
-        detached(py, || {
-            paddings.chunks(PER_CALL).try_for_each(|some| {
+        const PATIENCE: std::time::Duration = std::time::Duration::from_secs(3);
+        let control = self.0.get()?.control();
+        let (owner, (done, outcome)) = (std::sync::Arc::downgrade(control), std::sync::mpsc::channel());
+        detached(py, move || {
+            let control = control.with_timeout(PATIENCE)?.interrupted_by(|| false)?;
+            let set = move |some: &[(u32, Option<u64>)]| loop {
                 let paddings = some.iter().map(|&(id, it)| (embank_rows::TableId(id), it)).collect();
-                client.control().call(embank_wire::control::Call::SetPaddings { paddings }).map(drop)
-            })
+                match control.call(embank_wire::control::Call::SetPaddings { paddings }) {
+                    Err(embank_wire::Error::Unavailable(_)) if owner.strong_count() > 0 => {
+                        std::thread::sleep(PATIENCE)
+                    }
+                    outcome => return outcome.map(drop),
+                }
+            };
+            std::thread::spawn(move || drop(done.send(paddings.chunks(PER_CALL).try_for_each(set))));
+            outcome.recv_timeout(PATIENCE).unwrap_or(Ok(()))
         })
     }
 

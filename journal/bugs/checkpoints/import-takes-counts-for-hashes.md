@@ -14,7 +14,7 @@ Each name was judged alone, and any hexadecimal word of eight characters passed 
 
 ## The fix
 
-The words in one place of all names are judged together. They are counts if they share their letters, or lie close together as hexadecimal numbers. The same key now orders the parts.
+The words in one place of all names are judged together. They are counts if they share their letters, or count in hexadecimal from near 0. The same key now orders the parts.
 
 ## What it cost
 

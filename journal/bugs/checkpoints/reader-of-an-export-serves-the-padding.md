@@ -22,7 +22,7 @@ Keeping the padding in the client alone would have passed the test case, and mis
 
 ## What it cost
 
-An optional field in the catalog and in each manifest, and one call. The first optimizer of a padded table needs the map's store.
+An optional field in the catalog and in each manifest, and one call. The first optimizer of a padded table waits up to 3 s for the map's store.
 An export by another program still gives the row of a padding that has one, as after an import. So does PyTorch's own `Embedding`.
 
 ## The test

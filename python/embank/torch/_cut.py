@@ -52,7 +52,7 @@ class Cut:
                 own.add(((name, *opened.identity()), () if generation is None else (generation,), step))
 
         def ask_shards() -> tuple[int, dict[str, Moment]]:
-            self.transfers = tables[0].client._transfers(not holds)
+            self.transfers = tables[0].client._transfers(not holds, saves_model=True)
             return self.transfers.cluster(), self.ask_shards(holds)
 
         self.holds = holds

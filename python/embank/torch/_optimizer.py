@@ -131,7 +131,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         if dense is not None:
             refuse_closures(dense)
 
-        declare_paddings(self._table_modules)
+        self._declare_paddings()
         self.dense = dense
         self._trainer = Trainer(self, self._banks, self._ranks, average=average, in_backward=in_backward)
         self._trainer.clearing = Clearing(list(dense_parameters(model)), self._unheld)
@@ -369,6 +369,10 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         if synchronous:
             trainer.exchange = Exchange(self.tables, self._ranks, in_backward=trainer.in_backward)
 
+    def _declare_paddings(self) -> None:
+        declare_paddings(self._table_modules)
+        self._frozen = {it for it in self._banks if not it.weight().requires_grad}
+
     def _take_over_tables(self) -> None:
         for earlier in {it.trainer for it in self._banks if it.trainer}:
             earlier.drop_used_gradients()
@@ -455,6 +459,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             return self._pusher.skip(present)
         banks = [it.bank for it in pending if it is not it.bank.due and it.has_rows]
         self._check_settings(banks, {self.dense, *(it.holder() for it in banks)})
+        if self._frozen and not self._frozen.isdisjoint(it.bank for it in pending):
+            self._declare_paddings()
         objects = bool(self._early and self._trainer.may_object and self._early.finds_nan())
         self._pusher.push(pending, present, self._rates(), objects)
 

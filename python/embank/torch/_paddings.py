@@ -49,6 +49,8 @@ def declare_paddings(modules: Sequence[TableModule]) -> None:
         opened = [(it._open(), ids[it.name]) for it in tables]
         known = {it.identity()[0]: it.padding() for it, _ in opened} | _DECLARED.setdefault(client, {})
         changes = [(key, wanted) for it, wanted in opened if known[key := it.identity()[0]] != wanted]
+        if not changes:
+            continue
         with suppress(Denied):  # The readers' token trains nothing.
             client._connect().set_paddings(changes)
             _DECLARED[client].update(changes)

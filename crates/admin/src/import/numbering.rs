@@ -16,7 +16,7 @@ struct Part<'a> {
     rows: u64,
 }
 
-/// What a hexadecimal word of eight or more characters is. Only the other names' words in its place can tell.
+/// What a hexadecimal word is. Only the other names' words in its place can tell.
 #[derive(Clone, Copy)]
 enum HexWord {
     /// Such as `e0000001`.
@@ -32,11 +32,18 @@ pub(super) struct Naming(BTreeMap<usize, HexWord>);
 
 impl Naming {
     pub fn of<'a>(names: impl Iterator<Item = &'a str>) -> Self {
-        let mut by_place = BTreeMap::<usize, BTreeSet<&str>>::new();
-        for (place, word) in names.flat_map(|name| words(name).enumerate()).filter(|it| is_hex(it.1)) {
-            by_place.entry(place).or_default().insert(word);
+        let (mut by_place, mut in_uuids) = (BTreeMap::<usize, BTreeSet<&str>>::new(), BTreeSet::new());
+        for words in names.map(|name| Vec::from_iter(words(name))) {
+            for (place, word) in words.iter().enumerate().filter(|it| is_hex(it.1)) {
+                by_place.entry(place).or_default().insert(word);
+                let groups = words[place..].iter().step_by(2).take(5).filter(|it| is_hex(it));
+                if groups.map(|it| it.len()).eq([8, 4, 4, 4, 12]) {
+                    in_uuids.extend(place..place + 9);
+                }
+            }
         }
-        Self(by_place.iter().map(|(&place, words)| (place, HexWord::of(words))).collect())
+        let kind = |place, words| if in_uuids.contains(&place) { HexWord::Hash } else { HexWord::of(words) };
+        Self(by_place.iter().map(|(&place, words)| (place, kind(place, words))).collect())
     }
 
     /// A key by which the parts come in their order.
@@ -59,19 +66,18 @@ impl Naming {
 
 impl HexWord {
     fn of(words: &BTreeSet<&str>) -> Self {
-        // Hardly any two hashes have the same letters in the same places.
-        let letters = |word: &&str| Vec::from_iter(word.char_indices().filter(|it| !it.1.is_ascii_digit()));
-        if BTreeSet::from_iter(words.iter().map(letters)).len().pow(2) <= words.len() + 1 {
-            let ends_in_letter = |word: &&str| word.ends_with(|it: char| !it.is_ascii_digit());
-            if words.iter().all(ends_in_letter) || !words.iter().any(ends_in_letter) {
-                return Self::LettersAndNumbers;
-            }
-        }
-        let numbers =
-            words.iter().map(|it| u128::from_str_radix(it, 16).ok()).collect::<Option<BTreeSet<_>>>();
-        match numbers.and_then(|it| Some(it.last()? - it.first()?)) {
-            Some(span) if span < FAR_APART * words.len() as u128 => Self::Number,
-            _ => Self::Hash,
+        let places_of_letters =
+            |word: &&str| Vec::from_iter(word.match_indices(char::is_alphabetic).map(|it| it.0));
+        let widths = BTreeSet::from_iter(words.iter().map(|it| it.len()));
+        let is_ragged = widths.len() > 1 && widths.first() < Some(&8);
+        if is_ragged || BTreeSet::from_iter(words.iter().map(places_of_letters)).len() == 1 {
+            Self::LettersAndNumbers
+        } else if words.iter().all(|it| it.starts_with("00"))
+            || words.iter().any(|it| matches!(it.trim_start_matches('0'), "" | "1"))
+        {
+            Self::Number
+        } else {
+            Self::Hash
         }
     }
 }
@@ -83,7 +89,7 @@ fn words(name: &str) -> impl Iterator<Item = &str> {
 }
 
 fn is_hex(word: &str) -> bool {
-    word.len() >= 8 && word.bytes().all(|it| it.is_ascii_hexdigit())
+    word.bytes().all(|it| it.is_ascii_hexdigit())
 }
 
 /// A key by which `part-2` comes before `part-10`.

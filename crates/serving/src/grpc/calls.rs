@@ -334,10 +334,11 @@ impl Call<'_> {
             return Ok(found.clone());
         }
         let numbers = Vec::from_iter(held.iter().map(|it| self.name_of(it)));
-        let Some(newest) = held.last().map(|it| it.version.number) else {
+        let Some(newest) = held.last().map(|it| &it.version) else {
             return Err(Status::aborted(loading()));
         };
-        let may_come = (1..=MAX_VERSIONS_AHEAD).contains(&number.saturating_sub(newest));
+        let may_come = (1..=MAX_VERSIONS_AHEAD).contains(&number.saturating_sub(newest.number))
+            || number > newest.created_ms();
         let why = format!(
             "version {number} is not held, but {numbers:?}: take the dense weights of the newest, and name that"
         );

@@ -72,14 +72,16 @@ struct Numbering {
     highest: (VersionKey, f64),
     /// A caller may know a number up to this as that of another version.
     reused_up_to: u64,
+    /// Whether the reader has chosen to go back, and has yet to reach the highest again.
+    is_behind: bool,
 }
 
 impl Numbering {
     /// What callers are to call a `version` that is being added. The reader may have chosen to go back to it.
     fn name(&mut self, version: &Version, goes_back: bool) -> u64 {
         let (key, (highest, created)) = ((version.number, version.id), self.highest);
-        let is_earlier = goes_back && key.0 < highest.0 && version.created <= created;
-        if key != highest && !is_earlier {
+        self.is_behind = (goes_back || self.is_behind) && key.0 < highest.0 && version.created <= created;
+        if key != highest && !self.is_behind {
             if key.0 <= highest.0 {
                 self.reused_up_to = self.reused_up_to.max(highest.0);
             }
