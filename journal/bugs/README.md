@@ -40,6 +40,8 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A table in two DDP wrappers let the ranks' weights part](torch/table-in-two-ddp-wrappers.md)
 - [A weight moved by hand kept a discarded gradient of the rows](torch/moved-weight-keeps-a-discarded-gradient.md)
 - [`prefetch` ignored that a file was rewound](torch/prefetch-ignores-a-rewind.md)
+- [`prefetch` lost batches of a stream behind a loader](torch/prefetch-missed-a-stream-behind-a-loader.md)
+- [Two new refusals ended sound loops](torch/new-refusals-were-too-wide.md)
 - [Under a `GradScaler`, a new torchft replica kept other dense weights](torch/scaler-parts-a-new-replica.md)
 - [A restart of torchft's lighthouse ended the job](torch/restarted-lighthouse-repeats-a-term.md)
 - [`top` took the all-reduce for loading under `in_backward`](torch/top-took-the-all-reduce-for-loading.md)

@@ -23,4 +23,7 @@ A loop that has cleared a table's gradient in any way since its last step gets e
 dense gradients of its pass were cleared before any optimizer stepped. The mark follows sums and scaled copies, and goes when the gradient is cleared or
 replaced. A step on it raises before a weight moves. If the watch misses a clearing, as when only some weights are cleared, the gradient stays, as in PyTorch.
 
+The first version refused too much, as a model that tested it showed. A step that a `GradScaler` skips now counts as a step. And a loop that goes straight on to step
+the rows alone, as after a dense step by hand or in a warm-up, has asked for their gradient and gets it, as in PyTorch.
+
 One gradient is still dropped unasked: that in which a `GradScaler` has found an overflow. The scaler has said that this step is skipped, so nothing is guessed.

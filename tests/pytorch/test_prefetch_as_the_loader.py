@@ -149,3 +149,19 @@ def test_a_pass_can_be_closed(model):
     assert not list(first)
     with pytest.raises(RuntimeError, match="taken more batches"):
         iter(batches)
+
+
+def test_a_loader_that_hands_out_one_stream_again_is_refused_too(model, stream):
+    class Loader:
+        def __iter__(self):
+            return iter(stream[1])
+
+    batches = embank.torch.prefetch(Loader(), model)
+    next(iter(batches))
+    with pytest.raises(RuntimeError, match="taken more batches"):
+        iter(batches)
+
+
+def test_persistent_workers_may_be_left_early(model):
+    batches = embank.torch.prefetch(DataLoader(range(9), num_workers=1, persistent_workers=True), model)
+    assert [next(iter(batches)).item() for _ in range(2)] == [0, 0]

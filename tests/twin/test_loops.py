@@ -71,6 +71,8 @@ def test_a_loop_trains_alike_or_is_refused_before_any_weight_moves(client, name,
         arguments = torch.randint(ROWS, (16, 5)), pick(rng, False, True)
         print(call, arguments[1])
         if call == "momentum":
+            if (gradient := plain.model.users.weight.grad) is None or not gradient.any():
+                continue  # Only a table that steps is refused.
             with pytest.MonkeyPatch.context() as patch, pytest.raises(embank.torch.WeightError):
                 patch.setitem(ours.rows.param_groups[0], "momentum", 0.9)
                 ours.rows.step()

@@ -6,6 +6,6 @@
 
 **The fix.** The layer [no longer infers that](../../design/cleared-gradients.md). A loop that clears the rows itself gets PyTorch's behaviour, and any other is refused before a weight moves.
 
-**What it cost.** A loop that skips batches with the dense optimizer's `zero_grad()` alone now raises, where 0.3.0 trained the rows on them. So does a first step that clears a critic, or steps by hand, before the rows were ever cleared. One `zero_grad()` at the top of the loop mends each.
+**What it cost.** A loop that skips batches with the dense optimizer's `zero_grad()` alone now raises, where 0.3.0 trained the rows on them. So does a first step that clears a critic before the rows were ever cleared. One `zero_grad()` at the top of the loop mends each.
 
 **The test.** `tests/pytorch/test_clearing_by_a_critic.py` runs 144 loops beside PyTorch.

@@ -8,4 +8,4 @@
 
 **What it cost.** A program that leaves such a loop early must keep one `iter()` to go on, or call `prefetch` again after a rewind. In 0.3.0 the first lost batches and the second worked.
 
-**The test.** The last five in `tests/pytorch/test_prefetch_as_the_loader.py`.
+**The test.** `test_a_second_loop_is_refused_while_batches_are_held` and its neighbours in `tests/pytorch/test_prefetch_as_the_loader.py`.

@@ -8,6 +8,7 @@ against a critic. Nothing tells the two apart, so neither is assumed. See journa
 from __future__ import annotations
 
 from collections.abc import Callable, Sequence
+from functools import wraps
 from itertools import islice
 from typing import Any
 from weakref import WeakMethod, WeakSet
@@ -69,13 +70,17 @@ class Clearing:
             for weight in self._left_to_us():
                 weight.grad.source.is_in_doubt = True
 
-    def before_step(self) -> None:
+    def before_step(self, has_dense: bool) -> None:
+        """A loop that steps the rows alone asks for the last pass's gradient, whatever became of the rest."""
+        if has_dense:
+            self.look()
         if doubted := self._in_doubt():
             raise _unknown(doubted[0])
         self.forget()
 
     def before_dense_step(self, optimizer: torch.optim.Optimizer) -> None:
         """Raises before the other weights move, if the rows' step would."""
+        self.look()
         if doubted := self._in_doubt():
             held = {it for group in optimizer.param_groups for it in group["params"]}
             if (left := [it for it in doubted if it not in held]) and not held.isdisjoint(self._others):
@@ -88,7 +93,6 @@ class Clearing:
         WATCHING.discard(self)
 
     def _in_doubt(self) -> list[Any]:
-        self.look()
         weights = self._left_to_us() if self._has_left_gradients else []
         return [it for it in weights if it.grad.source.is_in_doubt]
 
@@ -121,3 +125,18 @@ def _has_values(gradient: Tensor) -> Tensor:
     """On this rank. A GPU is not waited for until the answer is needed."""
     local: Tensor = getattr(gradient, "_local_tensor", gradient).detach()
     return (local._values() if local.is_sparse else local).any()
+
+
+def _follow_scalers() -> None:
+    """A step that a ``GradScaler`` skips has dealt with its gradients too, but runs no optimizer's hooks."""
+
+    @wraps(step := torch.amp.GradScaler.step)
+    def step_and_tell(*args: Any, **options: Any) -> Any:
+        result = step(*args, **options)
+        WATCHING.clear()
+        return result
+
+    torch.amp.GradScaler.step = step_and_tell  # type: ignore[method-assign]
+
+
+_follow_scalers()

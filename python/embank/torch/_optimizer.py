@@ -214,7 +214,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         With ``dense``, the rows step when its rule reads the gradients: after its hooks, and before any
         weight moves. A gradient that a dense optimizer holds stays until it is cleared, as in PyTorch. Any
         other needs no :meth:`zero_grad`: this uses it up. But if the loop leaves that out, and clears all
-        the other weights' gradients before any optimizer has used them, this raises ``WeightError``.
+        the other weights' gradients before any optimizer has used them, this may raise ``WeightError``.
 
         If this raises, no table has accepted its gradient, and all are kept: call it again, after
         :meth:`zero_grad` if you want to drop them. A signal handler may raise, as on Ctrl-C, after they were
@@ -435,7 +435,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         if failed:
             failed.put_gradients_back()
         try:
-            self._trainer.clearing.before_step()
+            self._trainer.clearing.before_step(self.dense is not None)
             self._pusher.has_pushed = self._begin_rows_step()
             if not self._pusher.has_pushed:
                 self._push()
@@ -551,7 +551,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         groups = [*self._groups.tables, *(group for it in holders for group in it.param_groups)]
         if self._settings_seen.has_changed(groups, banks, [id(it) for it in holders]):
             try:
-                self._settings.check_tables(self._groups.tables)
+                self._settings.check_tables(self._groups.tables, {name for it in banks for name in it.names})
                 for dense in holders:
                     groups = self._rate_groups()
                     tables = {

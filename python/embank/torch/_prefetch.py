@@ -9,9 +9,11 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from itertools import repeat
 from typing import Any, Generic, TypeVar
+from weakref import ref
 
 from torch import nn
 from torch.utils.data import DataLoader
+from torch.utils.data.dataloader import _BaseDataLoaderIter
 
 from embank import Job
 from embank.torch._calls import MAX_BATCHES_AHEAD, Group, Watch, announce, new_calls
@@ -135,15 +137,45 @@ class _Loops(Generic[T]):
     def __init__(self, prefetcher: _Prefetcher[T]) -> None:
         self._prefetcher = prefetcher
         self._stream: tuple[Iterator[T], _Epoch[T]] | None = None
+        self._last: tuple[Callable[[], object], _Lead] | None = None
+        """For any other loader, the iterator that it may hand out again. Its pass is not kept alive."""
 
     def begin(self, batches: Iterator[T], loader: object, kind: type) -> Iterator[T]:
         if self._stream and self._stream[0] is batches and (last := self._stream[1]).resume():
             return last
+        if self._last and self._last[0]() is batches:
+            self._last[1].refuse_new_loop()
         # A loader may be its own iterator, and `iter` of that could rewind it, or lead back here.
         epoch = self._prefetcher.iterate(map(next, repeat(batches)), loader)
         if isinstance(epoch, _Epoch) and _is_stream(kind, batches is loader):
             self._stream = batches, epoch
+        elif isinstance(epoch, _Epoch) and _is_stream(type(batches), True):
+            is_reset = isinstance(batches, _BaseDataLoaderIter)  # As that of persistent workers is.
+            self._last = None if is_reset else (_weak_if_possible(batches), epoch.lead)
         return epoch
+
+
+@dataclass
+class _Lead:
+    """Whether a pass has taken more from its loader than it has yielded."""
+
+    is_ahead: bool = False
+
+    def refuse_new_loop(self) -> None:
+        if self.is_ahead:
+            raise RuntimeError(
+                "an earlier loop over this iterator stopped after prefetch had taken more batches from it, "
+                "and prefetch cannot know whether they still come next. To go on where a loop stopped, make "
+                "`batches = iter(prefetch(...))` once, and loop over that. To start again, rewind the "
+                "iterator and call prefetch() again."
+            )
+
+
+def _weak_if_possible(value: object) -> Callable[[], object]:
+    try:
+        return ref(value)
+    except TypeError:
+        return lambda: value
 
 
 def _is_stream(kind: type, is_own_iterator: bool) -> bool:
@@ -232,10 +264,11 @@ class _Prefetcher(Generic[T]):
 class _Epoch(Generic[T]):
     """One pass over a loader. An exception would end a generator, and lose the batches that it has taken."""
 
-    _is_closed = _has_dropped_batches = False
+    _is_closed = False
 
     def __init__(self, prefetcher: _Prefetcher[T], batches: Iterator[T], loader: object) -> None:
         self._prefetcher, self._batches = prefetcher, batches
+        self.lead = _Lead()
         self._ahead: deque[_Ahead[T]] = deque()
         self._place = _Place({it._key: it for it in prefetcher._modules})
         self._in_use: Iterator[T] = iter(())
@@ -251,6 +284,13 @@ class _Epoch(Generic[T]):
         return self
 
     def __next__(self) -> T:
+        try:
+            return self._next()
+        finally:
+            has_error = any(not isinstance(it, StopIteration) for it in self._raised)
+            self.lead.is_ahead = bool(self._ahead) or has_error or (self._is_closed and self.lead.is_ahead)
+
+    def _next(self) -> T:
         prefetcher, ahead, place = self._prefetcher, self._ahead, self._place
         next(self._in_use, None)
         while len(ahead) <= prefetcher._batches_ahead and not self._raised and self._ending is None:
@@ -266,23 +306,13 @@ class _Epoch(Generic[T]):
 
     def resume(self) -> bool:
         """For another loop over a stream, which may have been rewound. Says whether this can serve it."""
-        if self._is_ahead():
-            raise RuntimeError(
-                "an earlier loop over this iterator stopped after prefetch had taken more batches from it, "
-                "and prefetch cannot know whether they still come next. To go on where a loop stopped, make "
-                "`batches = iter(prefetch(...))` once, and loop over that. To start again, rewind the "
-                "iterator and call prefetch() again."
-            )
+        self.lead.refuse_new_loop()
         self._raised.clear()
         return not self._is_closed
 
-    def _is_ahead(self) -> bool:
-        has_error = any(not isinstance(it, StopIteration) for it in self._raised)
-        return bool(self._ahead) or has_error or self._has_dropped_batches
-
     def close(self) -> None:
         """Ends the pass early, as for a generator."""
-        self._is_closed, self._has_dropped_batches = True, self._is_ahead()
+        self._is_closed = True
         self._in_use, self._batches, self._raised, self._ending = iter(()), iter(()), [], None
         self._ahead.clear()
 

@@ -38,7 +38,7 @@ class Settings:
         """The tables whose rate has changed between two steps."""
         _watch_plateaus()
 
-    def check_tables(self, groups: list[Group]) -> None:
+    def check_tables(self, groups: list[Group], stepping: set[str]) -> None:
         """The rows take only the rate from their group. Raises for anything else that was set there."""
         for group in groups:
             name = group["table"]
@@ -56,7 +56,7 @@ class Settings:
                         "when you make the table, and set this on the other groups alone."
                     )
             # PyTorch's other rules ignore a momentum too.
-            for key in group.keys() & _MOMENTA if isinstance(rule, Adam | Sgd) else ():
+            for key in group.keys() & _MOMENTA if name in stepping and isinstance(rule, Adam | Sgd) else ():
                 betas = rule.betas if isinstance(rule, Adam) else (0, 0)
                 found, own = (tuple(group[key]), betas) if key == "betas" else (group[key], betas[0])
                 if found != own and group[key] != first.get(key):

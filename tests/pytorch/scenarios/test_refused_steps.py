@@ -90,3 +90,32 @@ def test_so_is_a_cycle_of_it(run):
 @refused
 def test_an_orthogonal_init_sets_no_row(run):
     nn.init.orthogonal_(run.start().model.items.weight)
+
+
+def test_a_frozen_tables_momentum_does_not_matter(run):
+    run.start().model.items.requires_grad_(False)
+    if run.is_converted:
+        run.sparse.param_groups[-1]["momentum"] = 0.9
+    run.train()
+
+
+@each_of("why", ["overflow", "dense overflow", "warm-up", "by hand"])
+def test_the_rows_own_step_needs_no_dense_step_before_it(run, why):
+    model = run.start(order=None).model
+    tables = [model.users.weight, model.items.weight]
+    rows = embank.torch.Optimizer(model) if run.is_converted else torch.optim.SGD(tables, LR)
+    dense = torch.optim.SGD(model.top.parameters(), LR)
+    scaler = torch.amp.GradScaler("cpu", enabled="overflow" in why)
+    for is_usual in False, True, False, True:
+        scaler.scale(run.loss() * (1e38 if why == "overflow" and not is_usual else 1)).backward()
+        if why == "dense overflow" and not is_usual:
+            model.top.bias.grad.fill_(torch.inf)
+        if is_usual or "overflow" in why:
+            scaler.step(dense)
+        elif why == "by hand":
+            model.top.bias.data -= LR * model.top.bias.grad
+        dense.zero_grad()
+        scaler.step(rows)
+        scaler.update()
+        if not run.is_converted:
+            rows.zero_grad()
