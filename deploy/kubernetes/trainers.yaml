@@ -47,6 +47,8 @@ spec:
           env:
             - {name: EMBANK_TLS_CA, value: /etc/embank/ca.pem}
             - {name: EMBANK_TOKEN_FILE, value: /etc/embank/worker-token}
+            # Without this, a replaced host cannot join.
+            - {name: TORCH_DISABLE_SHARE_RDZV_TCP_STORE, value: "1"}
           securityContext:
             allowPrivilegeEscalation: false
             capabilities: {drop: [ALL]}

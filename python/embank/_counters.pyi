@@ -56,7 +56,8 @@ class Counters:
     have taken an optimizer step of its own."""
     unrepeatable_events: int
     """Events after which a synchronous job no longer gives the same bits on every run: someone else's write,
-    a flush, a round that was too large, rows that were removed, or leaving without a drain."""
+    a flush, a round that was too large, rows that were removed, leaving or regrouping without a drain, and a
+    few rare ones that the page on rounds lists."""
     lookup_wait_us: Histogram
     """Microseconds that each lookup waited for its rows."""
     requests: int

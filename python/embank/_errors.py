@@ -240,10 +240,10 @@ class HistoryChanged(Error):
 
 
 class UpdatesLost(Error):
-    """Updates that `update` or `step` had accepted will never be acknowledged. Each is reported once.
+    """Updates that `update` or `step` had accepted will never be acknowledged, or may have lost their rows.
 
-    The report goes to one call, in whichever thread. A `flush`, `drain` or `close` that is waiting at that
-    time raises too, with counts of 0. One that begins later does not.
+    Each is reported once, to one call, in whichever thread. A `flush`, `drain` or `close` that is waiting at
+    that time raises too, with counts of 0. One that begins later does not.
 
     A push does not record which trainer made each update, so all trainers of a host are told of all its
     refused updates. If `close` raises this because the agent is paused, the agent still delivers the updates

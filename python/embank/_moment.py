@@ -12,6 +12,7 @@ class Moment:
 
     Two are equal if the rows and their optimizer's state are the same, apart from expiry and eviction. Each
     update, overwrite, deletion and `reset_state` makes a new one, and only a restore brings an old one back.
+    A restore brings it back even if it rounds the rows to `int16`, so that their model still loads.
     `str` gives a short text, which `Moment.parse` reads.
 
     Attributes:

@@ -138,7 +138,8 @@ counters! {
         /// taken an optimizer step of its own.
         oversized_rounds: u64,
         /// Events after which a synchronous job no longer gives the same bits on every run: someone else's write,
-        /// a flush, a round that was too large, rows that were removed, or leaving without a drain.
+        /// a flush, a round that was too large, rows that were removed, leaving or regrouping without a drain, and
+        /// a few rare ones that the page on rounds lists.
         unrepeatable_events: u64,
         /// Microseconds that each lookup waited for its rows.
         lookup_wait_us: Histogram => wait_us,
