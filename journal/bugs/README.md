@@ -173,6 +173,9 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A rank got rank 0's order of a dictionary](torch/rank-gets-the-firsts-order.md)
 - [Ranks resumed with another sub-mesh's weights](torch/ranks-get-anothers-shards.md)
 - [A step failed when a save's store did](torch/step-fails-with-the-saves-store.md)
+- [A TorchRec restore that was to keep the rows replaced them](torch/keep-going-imports-over-live-rows.md)
+- [An experiment on a frozen table made production skip its batches](torch/reader-adds-steps-to-anothers-save.md)
+- [A save that never finished made a live job's saves raise](torch/unfinished-save-shuts-out-a-live-job.md)
 - [`examples/train.py` resumed with other bits on four ranks](torch/example-resumes-with-other-bits.md)
 - [A killed save's rows stayed for a day, or for good](torch/killed-save-leaves-its-rows.md)
 - [A roll-back on a full disk was undone by the next restart](torch/roll-back-on-a-full-disk-is-undone.md)

@@ -216,3 +216,17 @@ def resume_beside_another_programs_idle_job(folder, table, _rank):
 def test_an_agent_that_has_delivered_all_its_steps_adds_none(client, tmp_path):
     work = partial(resume_beside_another_programs_idle_job, tmp_path / "run")
     on_ranks(2, work, client.table("a", 4), tmp_path)
+
+
+@pytest.mark.parametrize("frozen", ["a", ""])
+def test_a_program_that_only_reads_the_saves_tables_adds_no_steps(client, tmp_path, frozen):
+    (production := Counting(client, "a")).train("a")
+    save(tmp_path, production.state)
+    with program(client, "a", frozen=frozen) as trial:
+        resume(tmp_path, trial.state, tables="keep going")
+        trial.model.requires_grad_(False)
+        drop_batches(trial, 100)
+        assert ahead(client, tmp_path, "a") == 0
+        trial.model.requires_grad_(True)
+        trial.train("a")
+    assert 101 <= ahead(client, tmp_path, "a") <= 101 + 32

@@ -1,6 +1,8 @@
 """A job that was given up for dead does not replace its successor's saves."""
 
+import sys
 from contextlib import ExitStack
+from threading import Event
 
 import pytest
 from counters import IDS, counters, program
@@ -108,3 +110,42 @@ def test_the_trainers_of_a_declared_job_each_resume_and_save(client, tmp_path):
             for host in hosts:
                 host.save(step)
     assert steps(tmp_path) == [2]
+
+
+@pytest.mark.parametrize("tables", [True, False])
+@pytest.mark.parametrize("is_later", [True, False])
+def test_a_save_that_never_finished_takes_nobodys_place(start, tmp_path, is_later, tables):
+    live, dead = start(), start()
+    live.resume()
+    if is_later:
+        live.save(1)
+    dead.resume()
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(SystemExit):
+        patch.setattr(_save_writer.SaveFolder, "finish", lambda *_: sys.exit())
+        dead.save(2, tables=tables)
+    live.train()
+    live.save(3, tables=tables)
+    assert steps(tmp_path)[-1] == 3
+
+
+def test_one_that_finishes_during_the_old_jobs_save_does(start, tmp_path, monkeypatch):
+    def finish(folder, number, dense, manifest):
+        if manifest["values"]["step"] == 100:
+            has_begun.set()
+            assert may_end.wait(60)
+        else:
+            may_end.set()
+            saving.result()
+        return real(folder, number, dense, manifest)
+
+    old, new, real, has_begun, may_end = start(), start(), _save_writer.SaveFolder.finish, Event(), Event()
+    old.save(1)
+    new.resume()
+    new.train()
+    monkeypatch.setattr(_save_writer.SaveFolder, "finish", finish)
+    monkeypatch.setattr(_attempts, "_ATTEMPTS", new.attempts)
+    saving = new.save(100, wait=False)
+    assert has_begun.wait(60)
+    with pytest.raises(embank.Conflict, match="taken this job's place"):
+        old.save(2, tables=False)
+    assert steps(tmp_path) == [100]

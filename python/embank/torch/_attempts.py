@@ -9,7 +9,7 @@ from __future__ import annotations
 
 import os
 import uuid
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any
 
@@ -28,8 +28,8 @@ _ATTEMPTS: dict[str, tuple[int, str]] = {}
 """This process's number and name in each folder."""
 
 
-def next_attempt(notes: Iterable[Note]) -> tuple[int, str]:
-    return _latest(notes)[0] + 1, uuid.uuid4().hex
+def next_attempt(latest: Note) -> tuple[int, str]:
+    return _attempt_of(latest)[0] + 1, uuid.uuid4().hex
 
 
 def begin_attempt(url: str, attempt: tuple[int, str]) -> None:
@@ -51,24 +51,20 @@ class Saver:
         jobs = [it for it in banks[0].client._shared_jobs if not it.startswith(OPTIMIZERS_PREFIX)]
         return Saver(url, has_trained, jobs)
 
-    def note(self, others: Callable[[], Iterable[Note]]) -> Note:
+    def note(self, latest: Callable[[], Note]) -> Note:
         """One that has never resumed here takes nobody's place, and joins the latest attempt."""
         place = _place(self.url)
-        attempt = _ATTEMPTS.get(place) or _ATTEMPTS.setdefault(place, _latest(others()))
+        attempt = _ATTEMPTS.get(place) or _ATTEMPTS.setdefault(place, _attempt_of(latest()))
         return {"attempt": attempt, "has_trained": self.has_trained, "jobs": self.jobs[-1:]}
 
-    def refuse_if_succeeded(self, number: int, others: Mapping[int, Note]) -> None:
-        """For the save of this ``number``."""
-        own = _ATTEMPTS[_place(self.url)]
-        for its_number, note in others.items():
-            theirs = _latest([note])
-            is_later = theirs[0] > own[0] or (theirs[0] == own[0] and theirs != own and its_number < number)
-            if is_later and not self._may_be_colleague(note):
-                raise embank.Conflict(
-                    f"another program has resumed from {self.url} and saved there, so it has taken this "
-                    "job's place, and this save would replace its work. End this job, resume it from that "
-                    "folder, or save to another."
-                )
+    def refuse_if_succeeded(self, latest: Note) -> None:
+        own, theirs = _ATTEMPTS[_place(self.url)], _attempt_of(latest)
+        if theirs[0] >= own[0] and theirs != own and not self._may_be_colleague(latest):
+            raise embank.Conflict(
+                f"another program has resumed from {self.url} and saved there, so it has taken this job's "
+                "place, and this save would replace its work. End this job, resume it from that folder, or "
+                "save to another."
+            )
 
     def _may_be_colleague(self, note: Note) -> bool:
         if note["has_trained"]:
@@ -76,8 +72,9 @@ class Saver:
         return bool(self.jobs) or not self.has_trained  # They may save before they declare their job.
 
 
-def _latest(notes: Iterable[Note]) -> tuple[int, str]:
-    return max(((it["attempt"][0], it["attempt"][1]) for it in notes if "attempt" in it), default=_FIRST)
+def _attempt_of(note: Note) -> tuple[int, str]:
+    number, name = note.get("attempt", _FIRST)
+    return number, name
 
 
 def _place(url: str) -> str:

@@ -16,7 +16,7 @@ from weakref import WeakKeyDictionary
 import numpy as np
 
 from embank import Client, Error, FileError, Table
-from embank.torch._moments import record_by_name
+from embank.torch._moments import TableRecord, record_by_name
 from embank.torch._runs import current_run, run_at
 from embank.torch._save_folder import SaveFolder
 
@@ -48,6 +48,7 @@ def forget_earlier_saves(client: Client, url: str, token: str) -> None:
 def take_over_gaps(client: Client, names: Collection[str], url: str, token: str) -> int:
     """Returns at least as many steps as the most often trained table has missed since a save."""
     watch_gaps(client, names, url, token, gaps := SaveFolder(url).read_gaps(token))
+    _WATCHED[client][url, token].unclaimed = [record_by_name(client, it) for it in names]
     forget_earlier_saves(client, url, token)
     return gaps
 
@@ -84,6 +85,8 @@ class _Gaps:
         # The last place is for the tables that the save lacks.
         self._missed, self._is_in_step = np.full(len(names) + 1, earlier), np.ones(len(names), bool)
         self._bound, self._retry_at, self.has_failed = earlier, 0.0, False
+        self.unclaimed: list[TableRecord] = []
+        """Of a resumed save's tables. Until this program trains one, it may only be reading another job's."""
 
     def note_step(self, optimizer: object, tables: Sequence[Table], stepped: list[Any]) -> bool:
         """Returns whether the save has any of these tables."""
@@ -104,6 +107,9 @@ class _Gaps:
 
     def raise_bound(self, client: Client) -> int:
         """Returns the steps that it still leaves out, since the store fails or is read-only."""
+        if self.unclaimed and not any(it.is_own for it in self.unclaimed):
+            return 0
+        self.unclaimed.clear()
         run, missed = current_run(client, self.url), self._missed[:-1]
         if run and run.unnoted and (known := (run.trained - run.unnoted) & self.numbers.keys()):
             missed = missed[[self.numbers[it] for it in known]]  # A resume would count only their steps.

@@ -116,7 +116,7 @@ def resume(
     with ranks.in_step():
         if isinstance(folder, Save):
             ranks.on_first(lambda: SaveFolder(url).check_is_not_replaced(folder))
-        attempt = ranks.on_first(lambda: next_attempt(SaveFolder(url).latest_notes().values()))
+        attempt = ranks.on_first(lambda: next_attempt(SaveFolder(url).latest_note()))
         assert attempt is not None
         cluster = _cluster_if_it_matters(url, targets, ranks)
         if (found := ranks.on_first(lambda: _read_save(url, number, tables == "roll back", cluster))) is None:

@@ -22,6 +22,7 @@ import errno
 import io
 import json
 import logging
+import math
 import re
 import secrets
 import zipfile
@@ -65,26 +66,25 @@ class SaveFolder:
         """Returns the number of a new save."""
         number = max(numbers(self._files.names(), "begun|pt|json"), default=0) + 1
         about = {"token": token, "has_rows": has_rows, "cluster": cluster, "tables": list(tables)}
-        note = json.dumps({**about, **saver.note(lambda: self.latest_notes().values())})
+        note = json.dumps({**about, **saver.note(self.latest_note)})
         while not self._files.publish(file_name(number, "begun"), note.encode()):
             number += 1
         return number
 
-    def latest_notes(self) -> dict[int, dict[str, Any]]:
-        """The first files of the last save that has finished, and of those that have begun since."""
-        names, notes = self._files.names(), {}
-        for number in sorted(numbers(names, "begun"), reverse=True):
-            notes[number] = self._first_file(number)
-            if not notes[number] and file_name(number, "begun") not in self._files.names():
-                return self.latest_notes()  # A save that the listing lacks has replaced it.
-            if file_name(number, "json") in names and "checkpoint" in self._about(number):
-                break
-        return notes
+    def latest_note(self, below: float = math.inf) -> dict[str, Any]:
+        """The first file of the last save that has finished. Any other takes nobody's place."""
+        for number in (it for it in reversed(complete(self._files.names())) if it < below):
+            about, note = self._about(number), self._first_file(number)
+            if "checkpoint" in about and note:
+                return note
+            if file_name(number, "json") not in self._files.names():
+                return self.latest_note(below)  # A save that the listing lacks has replaced it.
+        return {}
 
-    def refuse_if_succeeded(self, number: int, saver: Saver) -> None:
+    def refuse_if_succeeded(self, number: int, saver: Saver, *, is_finished: bool = False) -> None:
         """Whoever begins a save after this gets a higher ``number``, which this one cannot replace."""
         try:
-            saver.refuse_if_succeeded(number, self.latest_notes())
+            saver.refuse_if_succeeded(self.latest_note(number if is_finished else math.inf))
         except embank.Conflict:
             self.remove(number)
             raise

@@ -9,7 +9,7 @@ import threading
 import time
 import uuid
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from contextvars import ContextVar
 from typing import Any
 
@@ -104,6 +104,8 @@ class SaveWriter:
         else:
             if not is_in_force:
                 raise embank.Conflict(f"a roll-back has undone the step that was being saved to {self._url}")
+            with suppress(embank.FileError):  # It is in force, as if its prune had failed.
+                self._folder.refuse_if_succeeded(self._number, self._saver, is_finished=True)
             run = run_at(self._client, self._url)
             self._folder.prune(
                 self._number, manifest, self._keep, run.last_save if self._spares_last else None

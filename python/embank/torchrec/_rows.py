@@ -15,7 +15,7 @@ import embank.torch
 from embank import Client, Job, Save, Staleness, Table
 from embank._config import Init, Storage
 from embank.torch._cut import between_jobs
-from embank.torch._errors import RowsMismatch, WeightError
+from embank.torch._errors import RowsMismatch, WeightError, is_accepting
 from embank.torch._moments import UNKNOWN, record_of
 from embank.torch._ranks import Ranks
 from embank.torch._save_writer import sparing_the_last_save
@@ -183,7 +183,7 @@ class Rows(nn.Module):
                         table.reopen()
             return saved
 
-        url, wanted = _inside(folder), set(self._entries.awaited.values())
+        url, wanted = _inside(folder), set(self._entries.awaited.values()) - {UNKNOWN}
         beside, named = _saves.look_into(folder, self._by_key()) or (None, ())
         if (
             not wanted and options["tables"] != "roll back"
@@ -193,6 +193,9 @@ class Rows(nn.Module):
         self._import = partial(self.import_from, folder, optimizer_state=optimizer_state is not False)
         if saved := resume(loaded or url):
             self._entries.importable = beside if named == {None} else None
+            may_spare = is_accepting() or any(record_of(it).is_spared for it in self.tables)
+            if may_spare or options["tables"] != "roll back":
+                self._import = _saves.refuse_import
             self._restored = url, _saves.refuse_recount if options["tables"] == "skip ahead" else resume
         else:
             self._import()

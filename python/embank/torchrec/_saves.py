@@ -50,6 +50,14 @@ def being_loaded() -> tuple[Checkpoint, set[str | None]] | None:
     return look_into(found["storage_reader"], [found["fqn"]]) if len(found) == 2 else None
 
 
+def refuse_import() -> None:
+    raise RowsMismatch(
+        "the loaded checkpoint is plain TorchRec's and has rows of its own, but rows.restore was told "
+        "to leave live rows as they are. Have it roll back all tables to take the checkpoint's. To keep the "
+        "live ones, load inside `with embank.torch.accept_current_rows():`."
+    )
+
+
 def refuse_recount(save: Save) -> None:
     raise RowsMismatch(
         f"the checkpoint that was loaded belongs with another save in {save.url} than the one from which "

@@ -4,7 +4,7 @@ import pytest
 import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
-from pair import Job, assert_close, is_large, on_ranks
+from pair import Job, assert_close, batches, is_large, on_ranks
 
 import embank
 from embank.torchrec import Rows
@@ -57,6 +57,26 @@ def move_in_and_die(client, folder):
 def test_also_if_that_is_still_torchrecs_own(own_cluster, tmp_path, ranks):
     for run in save_without_embank, move_in_and_die, move_in_and_die, move_in_and_die:
         on_ranks(ranks, run, own_cluster, tmp_path)
+
+
+def load_an_export_beside_live_rows(client, folder):
+    (job := new_job(client)).train(1)
+    job.rows.save(place := folder / "run")
+    with job.rows.exporting():
+        dcp.save({"model": job.model}, checkpoint_id=place)
+    job.train(2)
+    job.rows.drain()
+    before = client.moments(names := [it.name for it in job.rows.tables])
+    for options in {"tables": "keep going"}, {"tables": "skip ahead"}, {"trains": []}:
+        job.rows.restore(place, **options)
+        dcp.load({"model": job.model}, checkpoint_id=place)
+        with pytest.raises(embank.torch.RowsMismatch, match="roll back all"):
+            job.model(*batches(3, 1))
+        assert client.moments(names) == before
+
+
+def test_only_a_roll_back_of_all_tables_takes_such_a_checkpoints_rows(own_cluster, tmp_path):
+    on_ranks(1, load_an_export_beside_live_rows, own_cluster, tmp_path)
 
 
 def load_other_rows_than_were_imported(client, folder):
