@@ -260,10 +260,21 @@ impl Restore<'_> {
             let part = Self { checkpoint, ..*self };
             let hidden = rest.split_off(..checkpoint.tables.len()).expect("all were staged");
             self.transfers.for_each_shard("restore", self.threads(), |shard, on_progress| {
-                for tables in part.resumed(hidden, shard).chunks(TABLES_PER_RESUME) {
-                    self.transfers.request(shard, TransferRequest::Resume(tables.into()))?;
-                }
-                part.load(hidden, shard, on_progress)
+                let resume = |tables: &[ResumedTable]| {
+                    let request =
+                        |it: &[_]| self.transfers.request(shard, TransferRequest::Resume(it.into()));
+                    tables.chunks(TABLES_PER_RESUME).try_for_each(|it| request(it).map(drop))
+                };
+                // Rows need their table's clock. The origin comes last, and proves to a copy that it has them all.
+                let resumed = part.resumed(hidden, shard);
+                let begun = resumed.iter().map(|it| ResumedTable {
+                    table: it.table,
+                    time_ms: it.time_ms,
+                    ..Default::default()
+                });
+                resume(&Vec::from_iter(begun))?;
+                part.load(hidden, shard, on_progress)?;
+                resume(&resumed)
             })?;
         }
         self.check_counts(tables)

@@ -59,8 +59,10 @@ impl Shard {
         if !change.dropped.is_empty() {
             let damaged = self.damaged_extents();
             let heirs = BTreeMap::from_iter(change.changed.iter().filter_map(|it| self.hand_down_rows(it)));
+            let half_loaded = BTreeSet::from_iter(heirs.values().copied());
             self.tables.renumber(|id| match heirs.get(&id.owner()) {
                 Some(&heir) => Some(if id.is_candidates() { heir.candidates() } else { heir }),
+                None if half_loaded.contains(&id.owner()) => None,
                 None => change.dropped.binary_search(&id.owner()).is_err().then_some(id),
             });
             change.dropped.iter().for_each(|&id| _ = self.histories.remove(id));

@@ -1,15 +1,41 @@
-//! Replays what release 0.3 logged when it restored a table in place. Nothing logs such entries any more.
+//! An *heir* is a table with a new id and an earlier table's rows. Extents name the line's first id.
 //!
-//! That restore replaced a table by a closed *heir*, which had a new id and the same rows. It then removed the rows that
-//! had changed since the checkpoint, and loaded those that the heir lacked. Extents name the line's first id.
+//! A shard makes one if it has missed the load that replaced a table, as after an accepted loss. Release 0.3 restored
+//! every table by a closed heir, from which it removed the rows that had changed. Its logs are still replayed.
+
+use std::collections::BTreeMap;
 
 use embank_rows::{RowId, TableId};
-use embank_wire::TableInfo;
+use embank_wire::transfer::Origin;
+use embank_wire::{Catalog, CatalogChange, TableInfo};
 
 use crate::shard::Shard;
-use crate::table::ApplyContext;
+use crate::table::{ApplyContext, PushStats};
 
 impl Shard {
+    /// What a primary logs to follow the `cluster`'s catalog. It gives up a replaced table's rows only if it has the new ones.
+    pub fn change_to(&self, cluster: &Catalog) -> CatalogChange {
+        let mut change = CatalogChange::between(&self.catalog, cluster);
+        let dropped = change.dropped.iter().filter_map(|&id| self.catalog.table(id));
+        let replaced =
+            BTreeMap::from_iter(dropped.filter(|it| !it.loading).map(|it| (it.first_of_line(), it)));
+        let shape = |table: &TableInfo| (table.spec.fixed_part(), table.shard_salt());
+        change.changed.retain_mut(|listed| {
+            let ours = self.catalog.table(listed.id);
+            let kept = replaced.get(&listed.first_of_line()).filter(|old| shape(old) == shape(listed));
+            let kept = kept.filter(|_| !listed.loading && ours.is_none_or(|it| self.is_half_restored(it)));
+            listed.inherits =
+                ours.and_then(|it| it.inherits).or(kept.map(|it| it.rows_id())).or(listed.inherits);
+            ours != Some(listed)
+        });
+        change
+    }
+
+    /// A restore names its checkpoint to a shard only after the last row.
+    fn is_half_restored(&self, table: &TableInfo) -> bool {
+        table.heartbeats > 0 && self.tables[&table.id].push_stats.origin == Origin::default()
+    }
+
     /// Applies a removal of changed rows. It counts as part of the closing, so that one which comes late spares
     /// the rows that have been loaded since.
     pub(crate) fn undo(&mut self, at: ApplyContext, id: TableId, ids: &[RowId]) {
@@ -28,7 +54,14 @@ impl Shard {
     pub(crate) fn hand_down_rows(&mut self, heir: &TableInfo) -> Option<(TableId, TableId)> {
         let table = self.tables.of_rows_mut(heir.inherits?);
         let table = table.filter(|it| it.id != heir.id && it.spec.fixed_part() == heir.spec.fixed_part())?;
-        table.push_stats = std::mem::take(&mut table.push_stats).for_heir(table.is_loading, self.applied);
+        let PushStats { updates, retention, moment_offset, first_version, .. } = table.push_stats;
+        let stats = &mut table.push_stats;
+        *stats = std::mem::take(stats).for_heir(table.is_loading, self.applied);
+        // Release 0.3's heirs have neither id, and took their counts from the checkpoint.
+        if heir.cursor_id.or(heir.imported_over).is_some() {
+            (stats.updates, stats.retention) = (updates, retention);
+            (stats.moment_offset, stats.first_version) = (moment_offset, first_version);
+        }
         self.snapshots.hand_down(table.id);
         Some((table.id, heir.id))
     }

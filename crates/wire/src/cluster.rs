@@ -86,7 +86,7 @@ pub struct TableInfo {
     /// Whether it was created with fixed leases and a `max_rows`, and so [has short leases](crate::transfer::RoundHistory::has_short_leases) from the start.
     #[serde(default)]
     pub starts_with_short_leases: bool,
-    /// If release 0.3's restore has given it the rows of the table that it replaced: that one's [`Self::rows_id`].
+    /// If it has the rows of the table that it replaced, from release 0.3 or on a shard that missed the load: that one's [`Self::rows_id`].
     #[serde(default)]
     pub inherits: Option<TableId>,
     /// Its [`Self::shard_salt`], unless that follows from its name. A restore under another name keeps the source's.

@@ -17,8 +17,7 @@ use embank_rows::{TableId, mix};
 use embank_shard::{Listener, LogEntry};
 use embank_wire::status::ExpiryLag;
 use embank_wire::{
-    Attempt, Author, Catalog, CatalogChange, ClusterId, JobId, LogIndex, Read, Refusal, Request, RequestBody,
-    Time,
+    Attempt, Author, Catalog, ClusterId, JobId, LogIndex, Read, Refusal, Request, RequestBody, Time,
 };
 
 use crate::Core;
@@ -236,7 +235,7 @@ impl WorkerService {
                 }
             } else if shard.applied() >= self.catalog_logged.min(core.log.tip()) {
                 // Nothing is logged behind it until it is applied, so all is checked against the right tables.
-                let change = CatalogChange::between(shard.catalog(), &self.catalog);
+                let change = shard.change_to(&self.catalog);
                 // A table that has been loaded starts to age here, and not at the last tick.
                 self.writes.time.tick(primary, core);
                 self.catalog_logged = primary.log(&LogEntry::CatalogChange(change), core);

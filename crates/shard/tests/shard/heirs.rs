@@ -1,8 +1,9 @@
-//! What a restore in place means for those who still read the table that it has replaced.
+//! Tables that inherit the rows of those that they replace.
 
 use embank_rows::Version;
 use embank_shard::{RowBlockBuilder, RowHeader, SnapshotError};
 use embank_wire::RemovalCause;
+use embank_wire::transfer::{Origin, ResumedTable};
 
 use super::*;
 
@@ -29,4 +30,43 @@ fn a_snapshot_does_not_pass_for_whole_once_an_heir_has_removed_its_rows() {
     });
     assert_eq!(logged.shard.next_rows(&snapshot), Err(SnapshotError::Dropped));
     assert_eq!(snapshot.leave_out_dropped(&logged.shard), [TABLE]);
+}
+
+#[test]
+fn a_shard_gives_up_a_replaced_table_only_if_it_has_the_whole_restore() {
+    let load = |table, ids: std::ops::Range<u64>| {
+        let mut rows = RowBlockBuilder::default();
+        for id in ids.map(RowId) {
+            rows.add(&RowHeader { id, version: Version(1), ..RowHeader::default() }, &[0; 8]);
+        }
+        LogEntry::Load { table, rows: rows.finish() }
+    };
+    for entries_seen in 0..=3 {
+        let (mut logged, twin) = (Logged::new(config(), SGD, Staleness::default()), TableId(2));
+        logged.change_catalog(|catalog| catalog.tables[0].loading = true);
+        logged.apply(load(TABLE, 0..5));
+        logged.change_catalog(|catalog| catalog.tables[0].loading = false);
+        let mut cluster = logged.shard.catalog().clone();
+        let live = cluster.tables[0].clone();
+
+        let name = format!("{} 1", live.name);
+        cluster.tables.push(TableInfo { id: twin, name, loading: true, heartbeats: 1, ..live.clone() });
+        (cluster.revision, cluster.last_table) = (cluster.revision + 1, twin);
+        let origin = Origin { checkpoint: 1, ..Origin::default() };
+        let end = LogEntry::Resume(vec![ResumedTable { table: twin, origin, ..ResumedTable::default() }]);
+        for entry in
+            [LogEntry::Catalog(cluster.clone()), load(twin, 0..2), end].into_iter().take(entries_seen)
+        {
+            logged.apply(entry);
+        }
+
+        cluster.tables = vec![TableInfo { id: twin, cursor_id: Some(TABLE), ..live }];
+        for changed in [1, 0] {
+            cluster.revision += 1;
+            let change = logged.shard.change_to(&cluster);
+            assert_eq!(change.changed.len(), changed);
+            logged.apply(LogEntry::CatalogChange(change));
+            assert_eq!(logged.counts(twin).unwrap().rows, if entries_seen == 3 { 2 } else { 5 });
+        }
+    }
 }

@@ -1,0 +1,58 @@
+"""A copy from before a restore or an import keeps the rows that it has, if it is the last one left."""
+
+import shutil
+
+import numpy as np
+import pytest
+
+import embank
+from harness import Cluster, run_embank, wait_until
+
+IDS = np.arange(100)
+ONES = np.ones((len(IDS), 2), np.float32)
+SETTINGS = {"optimizer": embank.Sgd(1.0), "init": embank.Zeros()}
+
+
+@pytest.mark.parametrize("load", ["restore", "import"])
+def test_old_disks_serve_the_rows_from_before_a_load_that_they_missed(tmp_path, load):
+    def step():
+        with embank.connect(cluster.address, timeout=60) as client:
+            table = client.table("ads", dim=2, **SETTINGS)
+            table.update(IDS, -ONES)
+            table.flush()
+            return set(table.read(IDS)[0].flat)
+
+    def serves_after_any_loss_is_accepted():
+        state = cluster.status()["shards"][0]["state"]
+        if state == "lost":
+            run_embank("accept-loss", cluster.address, 0)
+        return state == "healthy"
+
+    with Cluster(tmp_path / "cluster", servers=2, shards=1) as cluster:
+        step()
+        cluster.run("checkpoint", tmp_path / "saved")
+        step()
+        cluster.kill_all()
+        for server in cluster.servers:
+            shutil.copytree(server.data, f"{server.data}-old", ignore=shutil.ignore_patterns("room"))
+        cluster.start_all()
+        with embank.connect(cluster.address, timeout=60) as client:
+            if load == "restore":
+                client.restore(tmp_path / "saved", tables=["ads"], overwrite=True)
+            else:
+                client.import_table("ads", 50 * ONES, overwrite=True, **SETTINGS)
+        cluster.kill_all()
+        for server in cluster.servers:
+            shutil.rmtree(server.data)
+            shutil.move(f"{server.data}-old", server.data)
+        for node in cluster.coordinators + cluster.servers:
+            node.start()
+        wait_until(serves_after_any_loss_is_accepted, "the old copies serve")
+        assert step() == {3}
+
+        cluster.kill_all()
+        cluster.start_all()
+        cluster.run("checkpoint", tmp_path / "saved")
+        assert step() == {4}
+        cluster.run("restore", tmp_path / "saved", "--table", "ads", "--overwrite")
+        assert step() == {4}
