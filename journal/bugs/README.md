@@ -581,6 +581,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 - [A full catalog could not be restored whole over tables with other settings](checkpoints/full-catalog-cannot-be-restored-whole.md)
 - [An accepted loss left a restored table's moment as it was](checkpoints/accepted-loss-keeps-a-restored-moment.md)
+- [An accepted loss left the moment of a table that 0.3 had loaded](checkpoints/upgraded-table-keeps-its-moment.md)
 - [A copy from before a restore dropped all of the table's rows](checkpoints/old-copy-is-emptied-by-a-missed-restore.md)
 - [Adam's exported `step` was one too high](checkpoints/adams-step-is-one-too-high.md)
 - [A moment followed a later one, and rounded rows kept theirs](checkpoints/earlier-moment-follows-a-later-one.md)

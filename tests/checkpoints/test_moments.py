@@ -210,7 +210,9 @@ def test_the_loss_of_any_shard_changes_the_moment_of_a_loaded_table(tmp_path):
             client.checkpoint(tmp_path / "saved")
             client.restore(tmp_path / "saved", overwrite=True)
             client.import_table("imported", ONES, optimizer=embank.Sgd(1.0), init=embank.Zeros())
-            before = client.moments(["ads", "imported"])
+            # Its shares of the moment are 0, like most of those that release 0.3 gave a loaded table.
+            client.table("untrained", dim=2, optimizer=embank.Sgd(1.0))
+            before = client.moments(names := ["ads", "imported", "untrained"])
         pair = next(it for it in map(cluster.holders, range(3)) if set(it) != set(cluster.holders(0)))
         without = ",".join(str(cluster.id_of(server)) for server in pair)
         for action in "pause", "kill", "destroy", "start":
@@ -225,7 +227,7 @@ def test_the_loss_of_any_shard_changes_the_moment_of_a_loaded_table(tmp_path):
             "accept-loss", *wait_until(lambda: those("shards", "lost"), "a loss"), "--without", without
         )
         with embank.connect(cluster.address, timeout=60) as client:
-            assert not set(before) & set(client.moments(["ads", "imported"]))
+            assert not set(before) & set(client.moments(names))
 
 
 @pytest.mark.parametrize(

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use embank_rows::TableId;
+use embank_rows::{TableId, mix};
 use embank_store::ExtentId;
 use embank_wire::transfer::RoundHistory;
 use embank_wire::{Catalog, CatalogChange, Generation, LogIndex, TableInfo, TableMap, TableSet};
@@ -69,6 +69,13 @@ impl Shard {
             self.tier.repairable.extend(&damaged - &self.damaged_extents());
         }
         change.changed.iter().for_each(|listed| self.change_settings(listed));
+        if change.last_loss != self.catalog.last_loss {
+            // A lost share of a table's moment may have been 0, as release 0.3 gave all of a loaded table's to shard 0.
+            for listed in change.changed.iter().filter(|it| self.catalog.table(it.id).is_none()) {
+                let table = self.tables.get_mut(&listed.id).expect("a listed table exists");
+                table.push_stats.move_moment(mix(change.last_loss.0));
+            }
+        }
         self.histories.join_equal();
         assert!(change.apply_to(&mut self.catalog), "it is for this revision");
         self.renew_overview();

@@ -8,6 +8,6 @@
 
 **Fix.** Every shard gets a share (`Moment::share`).
 
-**Cost.** An import makes one more request to each shard. A table that 0.3 restored keeps its old shares until it is restored again.
+**Cost.** An import makes one more request to each shard. Tables that 0.3 loaded needed [another fix](upgraded-table-keeps-its-moment.md).
 
 **Test.** `test_the_loss_of_any_shard_changes_the_moment_of_a_loaded_table` in `tests/checkpoints/test_moments.py`.
