@@ -3,7 +3,6 @@
 //! All sizes are those of a real server, divided by 512.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::time::Duration;
 
 use embank_placement::{ClusterMap, ClusterSettings, Contact, Incarnation, Member, ServerEntry, ServerState};
@@ -364,12 +363,16 @@ impl Server {
 }
 
 /// `SEEDS=0-5000` tries others.
-fn for_seeds(usual: Range<u64>, test: impl Fn(u64)) {
+fn for_seeds(usual: impl Iterator<Item = u64>, test: impl Fn(u64)) {
     let parse = |seeds: String| {
         let (first, end) = seeds.split_once('-').unwrap();
-        first.parse().unwrap()..end.parse().unwrap()
+        Vec::from_iter(first.parse().unwrap()..end.parse().unwrap())
     };
-    for seed in std::env::var("SEEDS").map_or(usual, parse).flat_map(|seed| [seed, LONG_LOG_SEEDS + seed]) {
+    for seed in std::env::var("SEEDS")
+        .map_or(usual.collect(), parse)
+        .into_iter()
+        .flat_map(|seed| [seed, LONG_LOG_SEEDS + seed])
+    {
         println!("seed {seed}");
         test(seed);
     }
@@ -377,7 +380,8 @@ fn for_seeds(usual: Range<u64>, test: impl Fn(u64)) {
 
 #[test]
 fn a_removal_leads_back_to_writes_however_the_disk_filled_and_however_often() {
-    for_seeds(0..24, |seed| {
+    // The last four leave the server a disk of under half its reserve.
+    for_seeds((0..24).chain([361, 1896, 2056, 2296]), |seed| {
         let mut server = Server::new(seed, 1 + seed % 8);
         for _ in 0..3 {
             let tables = [(); 2].map(|()| (server.add_table(), ROWS_A_PUSH << server.rng.random_range(2..9)));

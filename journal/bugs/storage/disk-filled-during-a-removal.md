@@ -25,8 +25,9 @@ so only writing extents into the held file itself would close this. The runbook 
 **The tests.** `a_drop_makes_room_after_the_disk_filled_during_an_earlier_one` and the two after it in `crates/replica/tests/shared_disk.rs`, whose model of a server now lends too. The last is expected to fail.
 On a real disk, `test_and_though_it_fills_again_after_a_drop_that_freed_too_little` in `tests/cluster/test_full.py`.
 
-## Four seeds that wait in vain
+## Four seeds that waited in vain
 
-Seeds 2056, 1000361, 1001896 and 1002296 of `a_removal_leads_back_to_writes_however_the_disk_filled_and_however_often` fail, outside its usual range.
+Seeds 2056, 1000361, 1001896 and 1002296 of `a_removal_leads_back_to_writes_however_the_disk_filled_and_however_often` failed, outside its usual range.
 In each, the other program has left the server 143 to 228 kB in all, under a reserve of 524 kB, so no removal could lead back to writes. A flush that would free no log
-is rightly kept from the last of the room, and so the shard never counts as idle. The test should take such a flush for idle. It has not been changed.
+is rightly kept from the last of the room, but its shard went on telling the server that a compaction was at work, for which the server keeps room from writes.
+A shard whose disk refuses such a flush, and that has nothing to compact, now claims no room. The four seeds are pinned, and the test is otherwise unchanged.

@@ -12,7 +12,7 @@ use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::cluster::{Cluster, exchange, flood, hello_and};
+use crate::cluster::{Cluster, connect, exchange, flood, hello_and, receive, send};
 use crate::{A_WHILE, BUDGET_MIB, MOST_WIDE_ROWS, wide_table};
 
 /// More than the pool has room for, with frames of the largest size.
@@ -60,6 +60,26 @@ async fn frames_that_arrive_slowly_hold_up_no_other_and_arrive_in_the_end() {
         let applied = async { while !matches!(exchange(&mut link, &read).await[0], ReplyBody::Rows(_)) {} };
         timeout(4 * PATIENCE, applied).await.expect("a slow frame gets its turn");
     }
+}
+
+#[tokio::test]
+async fn frames_that_stall_together_do_not_each_get_a_turn() {
+    let cluster = Cluster::start([BUDGET_MIB; 2]);
+    let (table, mut link, writer) = wide_table(&cluster).await;
+    let largest = [table.push(writer, 2, Format::F32, 0..MOST_WIDE_ROWS as u64)];
+    let (begun, mut callers) =
+        (bytes::Bytes::from(hello_and(&[(&largest[0], 1)])).slice(..8 << 20), JoinSet::new());
+    // Four at a time would take a minute.
+    for _ in 0..240 {
+        let (mut socket, begun) = (TcpStream::connect(table.primary()).await.unwrap(), begun.clone());
+        callers.spawn(async move { (socket.write_all(&begun).await, std::future::pending::<()>().await) });
+    }
+    let pushed = async {
+        while send(&mut link, &largest).await.is_err() || receive(&mut link).await.is_err() {
+            link = connect(table.primary()).await;
+        }
+    };
+    timeout(PATIENCE, pushed).await.expect("a caller that is running gets through");
 }
 
 #[tokio::test]

@@ -22,6 +22,8 @@ use crate::writes::Writes;
 
 /// How soon a read that found no room for its reply asks again.
 const REPLY_ROOM_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// After so long it is refused. Only a caller that is running asks again, so paused ones do not each get a turn at the room.
+const LONGEST_WAIT_FOR_ROOM: Duration = Duration::from_secs(1);
 
 /// In a table's first rounds every row changes a lot, so free-running hosts wait for each of them to close.
 const ROUNDS_IN_STEP: u64 = 10;
@@ -66,6 +68,7 @@ struct HeldRead {
     /// The latest free-running round that was logged before it came.
     last_free_round: LogIndex,
     rows_wait: FetchWait,
+    lacks_room_since: Option<Time>,
 }
 
 /// What a read has to wait for. Each kind has a bound of its own, since one host's read of an earlier kind
@@ -147,6 +150,7 @@ impl Reads {
             until,
             last_free_round,
             rows_wait,
+            lacks_room_since: None,
         });
         self.next_deadline = self.next_deadline.min(until);
     }
@@ -183,7 +187,16 @@ impl Reads {
         let limit = core.queue_limit(core.config.held_bytes);
         reads.retain_mut(
             |HeldRead {
-                 number, caller, read, listener, bytes, awaited, last_free_round, rows_wait, ..
+                 number,
+                 caller,
+                 read,
+                 listener,
+                 bytes,
+                 awaited,
+                 last_free_round,
+                 rows_wait,
+                 lacks_room_since,
+                 ..
              }| {
                 if (read.confirm || !has_lease) && !primary.has_confirmed(*number) {
                     self.unconfirmed = self.unconfirmed.max(*number);
@@ -217,7 +230,9 @@ impl Reads {
                 if !reserve_reply(connection, shard.max_reply_bytes(read)) {
                     core.wake = core.wake.min(core.now + REPLY_ROOM_POLL_INTERVAL);
                     lacks_room = true;
-                    let is_kept = awaited.change_to(Awaited::ReplyRoom, *bytes, &mut self.held_bytes, limit);
+                    let is_kept = core.now
+                        < *lacks_room_since.get_or_insert(core.now) + LONGEST_WAIT_FOR_ROOM
+                        && awaited.change_to(Awaited::ReplyRoom, *bytes, &mut self.held_bytes, limit);
                     if !is_kept {
                         caller.refuse(Refusal::Busy, &mut core.out);
                     }

@@ -65,6 +65,8 @@ pub(crate) struct Pacer {
     pub is_overdue: bool,
     /// The latest turn found nothing to save, nothing on its way to the disk, and no flush to wait for.
     is_idle: bool,
+    /// The disk has refused a flush that would give no room back, and there is nothing to compact.
+    is_blocked: bool,
     /// From a drop or a new retention, until no table has more rows than it may keep.
     pub is_removing: bool,
     /// See [`crate::Replica::pause_loads`].
@@ -100,6 +102,7 @@ impl Pacer {
             was_disk_low: false,
             is_overdue: false,
             is_idle: false,
+            is_blocked: false,
             is_removing: false,
             pauses_loads: false,
             flush_for_load: None,
@@ -170,7 +173,11 @@ impl Pacer {
 
     /// See [`crate::Replica::compaction_bytes`].
     pub fn compaction_bytes(&self, shard: &Shard) -> u64 {
-        if self.is_idle && !self.is_removing { 0 } else { self.saver.batch_bytes(shard, false) }
+        if (self.is_idle || self.is_blocked) && !self.is_removing {
+            0
+        } else {
+            self.saver.batch_bytes(shard, false)
+        }
     }
 
     /// Lets the next step come at once. Each spill does that, so that compaction keeps up with their garbage.
@@ -183,8 +190,9 @@ impl Pacer {
         if !self.is_disk_low {
             return queue.handle_no_room(now, None);
         }
-        queue
-            .handle_no_room(now, queue.bytes_ahead_of_room(self.saver.make_room(shard, self.freed_by_flush)));
+        let more_bytes = queue.bytes_ahead_of_room(self.saver.make_room(shard, self.freed_by_flush));
+        self.is_blocked = more_bytes.is_none();
+        queue.handle_no_room(now, more_bytes);
     }
 
     /// Takes the steps that are due now that so many bytes are `logged`. Returns when the next may be.
@@ -199,6 +207,7 @@ impl Pacer {
     ) -> Option<Time> {
         let is_disk_low = !headroom.disk;
         (self.is_disk_low, self.is_idle) = (is_disk_low, false);
+        self.is_blocked &= queue.lacks_room && !self.is_removing;
         self.is_removing = self.is_removing && shard.swept_tables().any(|table| shard.is_over_limit(table));
         // Rows on disk were written when they left memory, so a longer log would save nothing on them.
         let interval = self.schedule.interval(shard.resident_rows_bytes(), is_disk_low, config);

@@ -5,6 +5,9 @@
 //! and the number of connections is bounded too. A caller that stalls while a pool is full is disconnected,
 //! which costs it only a retry.
 //!
+//! Callers often stall together, and those in line show it only once they have room. So if the line has not moved since
+//! a stall began, all who were in it by then are disconnected too. Those that are running come back.
+//!
 //! Callers on slow links may hold room for minutes, so they get only half of each pool: its *slow lane*. A slow request
 //! that does not fit there steps aside, with the bytes that have come so far, until it does.
 
@@ -17,7 +20,8 @@ use ::bytes::Bytes;
 use embank_link::{Error, Receiver, Sender};
 use embank_wire::frame::MAX_BODY_BYTES;
 use embank_wire::{MAX_ROWS_BYTES, RingSize};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::{sleep, timeout};
 
 /// Each pool has this fraction of the memory budget, and at least enough for the largest frame.
@@ -49,6 +53,10 @@ pub(in crate::server) struct Buffers {
     /// For the beginnings of frames that have stepped aside. They hold nothing of `requests`, and are rare, so
     /// they count against the memory budget only while the kernel shows them.
     requests_aside: Semaphore,
+    /// When a large frame last arrived whole.
+    last_arrival: Mutex<Instant>,
+    /// When the latest stall began that stopped the line.
+    jam: watch::Sender<Instant>,
     reply_bytes: AtomicUsize,
     slow_replies: Semaphore,
     /// A reply has found no room since a caller was last disconnected to make some.
@@ -95,6 +103,8 @@ impl Buffers {
             requests: Semaphore::new(pool_bytes),
             slow_requests: Semaphore::new(pool_bytes / 2),
             requests_aside: Semaphore::new(pool_bytes / 2),
+            last_arrival: Instant::now().into(),
+            jam: watch::Sender::new(Instant::now()),
             reply_bytes: 0.into(),
             slow_replies: Semaphore::new(pool_bytes / 2),
             is_reply_waiting: false.into(),
@@ -123,7 +133,7 @@ impl Buffers {
             note_progress();
             return Ok(Frame { body, room: None, lane: None });
         }
-        let mut room = take(&self.requests, bytes).await;
+        let mut room = self.wait_in_line(bytes).await?;
         let (mut lane, mut retry_after) = (None, SPEED_CHECK_INTERVAL);
         // It keeps its place in the line between tries.
         let mut turn_in_lane = pin!(take(&self.slow_requests, bytes.min(self.pool_bytes / 2)));
@@ -133,9 +143,17 @@ impl Buffers {
             if let Ok(body) = timeout(SPEED_CHECK_INTERVAL, receiver.receive_body(limit)).await {
                 note_progress();
                 receiver.release_buffer();
+                *self.last_arrival.lock() = Instant::now();
                 return Ok(Frame { body: body?, room: Some(room), lane });
             }
             let (moved, arrived) = (receiver.bytes_received() - before, receiver.bytes_in_hand().min(bytes));
+            let is_overdue = began.elapsed() >= STALL_TIMEOUT;
+            // What paused callers had left in the kernel's buffers still arrives at first.
+            let is_still =
+                moved == 0 && last_moved.max(*self.last_arrival.lock()).elapsed() >= STALL_TIMEOUT / 2;
+            if is_still && is_overdue {
+                self.jam.send_modify(|since| *since = last_moved.max(*since));
+            }
             if moved > 0 {
                 last_moved = Instant::now();
                 note_progress();
@@ -152,7 +170,7 @@ impl Buffers {
                 continue;
             }
             let Ok(_aside) = self.requests_aside.try_acquire_many(arrived as u32) else {
-                check_stall(began.elapsed() >= STALL_TIMEOUT && self.are_requests_waiting())?;
+                check_stall(is_overdue && self.are_requests_waiting())?;
                 continue;
             };
             drop(room);
@@ -168,6 +186,16 @@ impl Buffers {
             };
             room = take(&self.requests, bytes).await;
             (began, last_moved) = (Instant::now(), Instant::now());
+        }
+    }
+
+    /// Takes room for a request, unless the line jams.
+    async fn wait_in_line(&self, bytes: usize) -> Result<SemaphorePermit<'_>, Error> {
+        let (joined, mut jam) = (Instant::now(), self.jam.subscribe());
+        tokio::select! {
+            biased;
+            _ = jam.wait_for(|&began| began > joined) => Err(Error::Closed),
+            room = take(&self.requests, bytes) => Ok(room),
         }
     }
 
