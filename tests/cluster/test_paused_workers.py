@@ -1,4 +1,4 @@
-"""Workers that are paused in the middle of large calls keep a server's buffers from others only for moments."""
+"""Workers that are paused amid large calls keep a server's buffers from others only for moments."""
 
 import signal
 import subprocess
