@@ -80,6 +80,7 @@ fn sound(files: u64) -> Vec<u8> {
             salt: ShardSalt(0),
             rows: 1,
             padding: None,
+            padding_yields_to_row: false,
         }],
         dense: None,
         shards: vec![(1..=files).map(link).collect()],
