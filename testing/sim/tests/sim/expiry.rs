@@ -10,9 +10,11 @@ use crate::staging::{SEEDS, is_led_by, seconds, trains, wait};
 
 #[test]
 fn a_host_that_is_waited_for_loses_no_row_and_gets_no_alarm_and_any_other_is_told() {
-    let counters = all_seeds(Mode::Watermarks, 100);
-    assert!(counters["rows expired"] > 10_000 && counters["slow updates that were waited for"] > 1000);
-    assert!(counters["updates that lost their rows"] >= 15 && counters["updates reported as overtaken"] > 50);
+    let counters = all_seeds(Mode::Watermarks, 200);
+    assert!(counters["rows expired"] > 20_000 && counters["slow updates that were waited for"] > 2000);
+    assert!(
+        counters["updates that lost their rows"] >= 30 && counters["updates reported as overtaken"] > 100
+    );
     // Rows age only while somebody trains, and random faults rarely silence one host for long enough while others do.
     let mut runs = map_seeds(3 * SEEDS, |seed| {
         let mut world = expiring(seed, Training::FreeRunning, 3.0, 3.0, false);
