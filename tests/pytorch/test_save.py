@@ -281,7 +281,7 @@ def test_the_state_of_a_sharded_optimizer_is_saved_whole(client, tmp_path):
 
 def save_while_the_last_ranks_table_goes(folder, table, rank):
     client, transfers = table.client, table.client._transfers
-    client._transfers = lambda *arguments: (client.drop_table("of-1"), transfers(*arguments))[1]
+    client._transfers = lambda *args, **named: (client.drop_table("of-1"), transfers(*args, **named))[1]
     with pytest.raises(embank.TableDropped, match="of-1"):
         embank.torch.save_tables(embank.torch.Embedding(client.table(f"of-{rank}", 4)), folder)
 

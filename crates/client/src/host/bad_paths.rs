@@ -34,6 +34,9 @@ pub(super) async fn watch_paths(
         let troubled = Vec::from_iter(
             (0..).zip(&shared.state.lock().link_trouble).filter(|it| it.1.is_some()).map(|it| ShardId(it.0)),
         );
+        if troubled.is_empty() {
+            shared.link_failed.notified().await;
+        }
         let routes = routes.borrow().clone();
         for address in troubled.into_iter().filter_map(|shard| routes.address(shard)) {
             checks.entry(address.to_owned()).or_insert_with_key(|address| {

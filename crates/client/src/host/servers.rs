@@ -197,6 +197,9 @@ impl Servers {
             troubles.push((shard, link.err()));
         }
         let known = &mut self.shared.state.lock().link_trouble;
+        if troubles.iter().any(|(_, why)| why.is_some()) {
+            self.shared.link_failed.notify_one();
+        }
         troubles.into_iter().for_each(|(shard, why)| known[shard.0 as usize] = why);
     }
 }

@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 
 use embank_cache::{Call, Control, Group, HostConfig, Outcome, PendingCall, Rank};
 use embank_rows::ShardId;
-use embank_wire::{Cause, ClusterId, Outage, Time};
+use embank_wire::{Cause, ClusterId, JobId, Outage, Time};
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, mpsc, watch};
 
 use super::event::Event;
 use super::queues::{Lanes, Message};
@@ -35,6 +35,10 @@ pub(super) struct Shared {
     pub step_clocks: Mutex<StepClocks>,
     pub reporter: Mutex<Reporter>,
     pub stop_router: Notify,
+    /// Told when a shard cannot be reached.
+    pub link_failed: Notify,
+    /// The host's place in a job whose other hosts wait for it.
+    pub seat: watch::Sender<Option<(JobId, u32)>>,
     origin: Instant,
 }
 
@@ -74,6 +78,8 @@ impl Shared {
             step_clocks: Mutex::default(),
             reporter: Mutex::default(),
             stop_router: Notify::new(),
+            link_failed: Notify::new(),
+            seat: watch::Sender::new(None),
             origin: Instant::now(),
         }
     }
@@ -169,6 +175,9 @@ impl Shared {
 
     /// Commands go out under the lock, so that every lane gets them in the same order.
     fn pass_on(&self, state: &mut State) -> bool {
+        let job = state.group.job().filter(|job| job.is_synchronous && job.hosts > 1);
+        let seat = job.map(|job| (job.id(), job.host));
+        self.seat.send_if_modified(|told| std::mem::replace(told, seat) != seat);
         let commands = state.group.take_commands();
         if !commands.is_empty() {
             let commands = Arc::<[_]>::from(commands);

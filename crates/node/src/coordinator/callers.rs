@@ -205,7 +205,10 @@ async fn stream_routes(coordinator: &Coordinator, mut link: Link) -> Result<()> 
                 Answer::Routes(routes)
             }
         };
-        link.sender.queue(&answer)?;
+        // A host follows the routes on another connection than its seat's, so a heartbeat there would only wake it.
+        if !(reporting.has_seat() && matches!(answer, Answer::Alive)) {
+            link.sender.queue(&answer)?;
+        }
         drop(answer);
         let departed = reporting.departed();
         if departed != told_departed {

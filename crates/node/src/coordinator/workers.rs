@@ -124,6 +124,10 @@ impl Reporting<'_> {
         }
     }
 
+    pub fn has_seat(&self) -> bool {
+        self.seat.is_some()
+    }
+
     /// This worker's job and those of its hosts whose watches have all broken off, if there are any.
     pub fn departed(&self) -> Option<(JobId, Vec<u32>)> {
         let (job, _) = self.seat?;
