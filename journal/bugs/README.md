@@ -515,6 +515,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A trial never ended, and shards never healed](cluster/trial-never-ends.md)
 - [A sound server was taken for a slow one, and whole copies were given up](cluster/sound-server-taken-for-slow.md)
 - [A connection stayed silent for three seconds after a cut had healed](cluster/silence-outlasts-a-cut.md)
+- [A shard stayed closed while it waited for a backup that had been found slow](cluster/lossy-backup-keeps-a-shard-closed.md)
 - [`embank.local(path)` could not reopen a folder with another number of shards](cluster/local-cannot-reopen-other-shards.md)
 - [`embank.local(path)` hung on a damaged folder](cluster/local-hangs-on-a-damaged-folder.md)
 - [An operator's call waited 10 s for a paused primary](cluster/operators-call-waits-for-paused-primary.md)

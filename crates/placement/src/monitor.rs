@@ -582,6 +582,8 @@ impl Monitor {
         matches!(self.standing(member.server), Some(Standing::Relieved(Culprit::Other, _)))
             && map.placement(shard).active.is_some_and(|pair| pair.members().any(|it| it == member))
             && !self.last_lacked_rows(member, shard)
+            && (map.placement(shard).forming.is_none()
+                || self.slow_servers.has_time_to_join(self.now, member.server))
     }
 
     /// Whether its last report, however old, said that it has no rows of `shard`.

@@ -37,6 +37,8 @@ const UNTRIED: u32 = 60;
 const MISSED: u32 = 3;
 /// For so long after that its disk is not blamed, since a freeze during a sync looks like a slow sync.
 const FROZEN: u32 = 40;
+/// For so long after a verdict, a shard stays closed to give its slow backup time to join a new epoch.
+const JOINING: u32 = 4;
 /// A server that cannot be relieved is named for so long after it was last found slow.
 const NAMED: u32 = 10;
 
@@ -151,6 +153,12 @@ impl SlowServers {
             Some(Stage::OnTrial { .. }) => Some(Standing::OnTrial),
             Some(Stage::Trusted { .. }) | None => self.kept.get(&server).map(|it| Standing::Kept(it.0)),
         }
+    }
+
+    pub fn has_time_to_join(&self, now: Time, server: ServerId) -> bool {
+        self.records.get(&server).is_some_and(|it| {
+            matches!(it.stage, Stage::Relieved { until, .. } if now + it.back_off < until + self.timeout * JOINING)
+        })
     }
 
     pub fn evidence(&self, server: ServerId) -> Option<Evidence> {
