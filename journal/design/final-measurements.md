@@ -89,6 +89,9 @@ A second hour kept its logs, with a build of the final code that has assertions.
 Nothing moved for 50 minutes. Then the coordinator found one server "much slower than its peers" three times, and another once, each with `culprit=Other`. **Pairs changed 72 times** by the end. Counts were exact.
 We first guessed at starved servers. But all four came after the load average had fallen under 170, with 15% to 49% of the CPU idle. **The cause is unknown,** and no quiet machine was tried.
 
+A third hour followed [a fix of the likeliest cause](../bugs/cluster/sound-server-taken-for-slow.md), with a `dev` build of `5ecb447d` on five cores. Other tests shared those for about 20 minutes.
+The links were 95% full, and **no pair changed.** The machine was less crowded than before, and this is one run.
+
 ## Not run
 
 `ailing`'s faults, `regroup`, `tier`, saves of 40 million rows, and the parts `800`, `mixed`, `fan-in`, `threads`, `keys`, `thread` and `ordinary` of `marks.py` have no figure on the final code. [Earlier figures](earlier-figures.md) has what else left the page.
