@@ -23,7 +23,7 @@ from testing.audit.saves import rules as save_rules
 from testing.audit.verdict import PROMISES, Verdict, headline
 
 PLANTED = {
-    "no-wait-for-backup": ("1", ["strand_primary_with_all_workers", "wipe_disk"]),
+    "no-wait-for-backup": ("1", ["strand_primary_amid_flushes", "wipe_disk"]),
     "no-fencing": (
         "1",
         ["strand_primary", "depose_primary_in_secret", "wake_deposed_primary", "depose_primary_amid_flushes"],

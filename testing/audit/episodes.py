@@ -117,11 +117,19 @@ class Episode:
         That may be too soon for a trainer's occasional flush, so here they flush after every step.
         """
         trainers = [self._cluster.workers[role] for role in workers.TRAINERS]
-        for trainer in trainers:
-            trainer.send(signal.SIGUSR2)
+        self._toggle_flushes()
         self._hold_long(self._faults.partition([self._server, *trainers], self._control))
-        for trainer in trainers:
-            trainer.send(signal.SIGUSR2)
+        self._toggle_flushes()
+
+    def strand_primary_amid_flushes(self) -> None:
+        """It leads for about a second more, and a flush must cover whatever it acknowledges meanwhile."""
+        self._toggle_flushes()
+        self.strand_primary_with_all_workers()
+        self._toggle_flushes()
+
+    def _toggle_flushes(self) -> None:
+        for role in workers.TRAINERS:
+            self._cluster.workers[role].send(signal.SIGUSR2)
 
     def wake_deposed_primary(self) -> None:
         """It wakes, still uninformed, to the requests that waited in its sockets."""

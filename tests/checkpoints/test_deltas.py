@@ -1,6 +1,7 @@
 """Deltas and their reader: it ends with the cluster's rows, and bad input changes nothing."""
 
 import json
+import os
 import shutil
 import signal
 import subprocess
@@ -22,6 +23,7 @@ from embank.serving import Reader
 from harness import NO_CACHE, Cluster, embank_command, run_embank, wait_until
 from harness.process import pause
 
+PLANTED = Path(__file__).parents[2] / "target" / "planted"
 SGD = {"optimizer": embank.Sgd(lr=1.0), "init": embank.Zeros()}
 
 
@@ -94,6 +96,30 @@ def test_a_delta_has_just_what_changed_and_the_reader_has_the_clusters_very_rows
     for it in reader, Reader(tmp_path):
         assert rows_of(it) == rows_of(client) and it.rows == client.table_stats("ads")[0]
         assert (it.contains(gone) == np.isin(gone, back)).all()
+
+
+@pytest.mark.parametrize(
+    ("bug", "check"),
+    [
+        ("delta-misses-rows", "== len(changed)"),
+        ("reader-keeps-removed-rows", "rows_of(it) == rows_of(client)"),
+    ],
+)
+def test_that_test_catches_a_planted_bug(bug: str, check: str) -> None:
+    assert PLANTED.exists(), "run `make planted` first"
+    command = [
+        sys.executable,
+        "-m",
+        "pytest",
+        "--tb=short",
+        "--assert=plain",
+        __file__,
+        "-k",
+        "just_what_changed",
+    ]
+    environment = {**os.environ, "PYTHONPATH": str(PLANTED), "EMBANK_PLANTED": bug}
+    done = subprocess.run(command, env=environment, capture_output=True, text=True)
+    assert "AssertionError" in done.stdout and check in done.stdout, done.stdout + done.stderr
 
 
 @pytest.mark.parametrize("dtype", ["f16", "int8"])

@@ -213,8 +213,8 @@ class Session:
             return self.do(Session.save)
         tables = pick(self.rng, "roll back", "keep going" if self.can_keep_going else "roll back")
         print(f"    {tables}")
-        # A save cannot tell whose a table is that had yet to get its first gradient.
-        is_known = all(it.updates.any() for it in self.saved.tables.values())
+        # A save cannot tell whose a table is that had yet to get its first gradient, once others had.
+        is_known = len({bool(it.updates.any()) for it in self.saved.tables.values()}) == 1
         trains = None if is_known else [it.name for it in self.plans]
         embank.torch.resume(self.folder / "save", self.remote.state, tables=tables, trains=trains)
         live, self.plain = self.plain, copy.deepcopy(self.saved)

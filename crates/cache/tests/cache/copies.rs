@@ -272,3 +272,20 @@ fn an_answer_that_is_no_longer_wanted_still_tells_of_an_outside_write() {
     }
     assert!(rig.workers[0].stats().foreign_writes > 0);
 }
+
+#[test]
+fn a_new_primary_is_not_asked_again_for_rows_that_have_not_changed() {
+    let rows_pulled = || {
+        let mut rig = Rig::new(SGD, fixed(1000, 64), &[CacheConfig::default(), uncached()]);
+        rig.update(1, &batch(0..100));
+        rig.lookup(0, &batch(0..100));
+        for is_connected in [false, true] {
+            (0..SHARDS).for_each(|shard| rig.workers[0].lane.handle_link(ShardId(shard), is_connected));
+        }
+        rig.wait(Duration::from_secs(2));
+        rig.lookup(0, &batch(0..100));
+        rig.workers[0].stats().rows_pulled
+    };
+    assert_eq!(rows_pulled(), 100);
+    assert_eq!(embank_planted::with(embank_planted::Bug::FailoverForgetsCopies, rows_pulled), 200);
+}

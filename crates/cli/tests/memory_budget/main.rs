@@ -176,6 +176,7 @@ async fn pushes_whose_rows_would_not_fit_on_either_holder_are_refused_before_the
             send(&mut link, frame).await.unwrap();
         }
         let (mut taken, mut refused) = (0, 0);
+        let began = tokio::time::Instant::now();
         while taken + refused < pushes.len() as u64 {
             for reply in receive(&mut link).await.unwrap() {
                 match reply.body {
@@ -183,6 +184,7 @@ async fn pushes_whose_rows_would_not_fit_on_either_holder_are_refused_before_the
                     ReplyBody::Refused { refusal: Refusal::Full(Full::Memory(_)), .. } => refused += 1,
                     // On a busy machine a push may wait too long for its turn. A host then sends it again.
                     ReplyBody::Refused { refusal: Refusal::Busy, subject } => {
+                        assert!(began.elapsed() < Duration::from_secs(120), "the server stays busy");
                         let push = pushes.iter().find(|it| it.body.subject() == subject).unwrap();
                         send(&mut link, std::slice::from_ref(push)).await.unwrap();
                     }

@@ -162,7 +162,16 @@ fn without_adapting_every_row_has_the_longest_lease_and_due_steps_are_spread_eve
         );
         due[usize::from(lease.due_in)] += 1;
     }
-    assert!(due.iter().all(|rows| (880..1120).contains(rows)), "{due:?}");
+    assert!(due.iter().all(|rows| (880..1120).contains(rows)), "in phase: {due:?}");
+}
+
+#[test]
+#[should_panic(expected = "in phase")]
+fn leases_that_all_end_at_once_are_caught() {
+    embank_planted::with(
+        embank_planted::Bug::LeasesInPhase,
+        without_adapting_every_row_has_the_longest_lease_and_due_steps_are_spread_evenly,
+    );
 }
 
 #[test]
