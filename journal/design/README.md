@@ -121,6 +121,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [last-second-reading](last-second-reading.md): two losses in prunes beside partial checkpoints, and three checks that came back.
 - [tests-changed-with-the-flat-step](tests-changed-with-the-flat-step.md): the same for the new wire, lanes and PyTorch path.
 - [tests-changed-in-the-bug-round](tests-changed-in-the-bug-round.md): the same for the first fixes after 0.3, and what was made strict again.
+- [second-reading-of-0.4](second-reading-of-0.4.md): the same for the later fixes, and for older loosenings.
 - [scenarios-and-the-sweep](scenarios-and-the-sweep.md): checking the PyTorch layer against PyTorch itself.
 - [old-data-fixtures](old-data-fixtures.md): pinning what earlier releases stored.
 - [quick-test-run](quick-test-run.md): from 50 minutes to 11, with every check kept.

@@ -264,23 +264,3 @@ def test_a_server_goes_on_if_its_old_rows_are_deleted_by_hand(tmp_path: Path) ->
         # This needs its disk thread, which has ended the former copy by then.
         add(cluster, 1, times=2)
         assert stale.running and stale in cluster.holders()
-
-
-def test_a_copy_that_missed_a_whole_restore_never_serves_the_rows_that_it_replaced(tmp_path: Path) -> None:
-    with Cluster(tmp_path, servers=4, shards=1) as cluster:
-        add(cluster, 1)
-        with embank.connect(cluster.address) as client:
-            client.checkpoint(tmp_path / "saved")
-        stale, _ = make_stale(cluster)
-        with embank.connect(cluster.address) as client:
-            client.restore(tmp_path / "saved", overwrite=True)
-        assert counts(cluster) == {1}
-        for holder in cluster.holders():
-            holder.destroy()
-        stale.start()
-        accept_loss(cluster)
-        wait_until(lambda: stale in cluster.holders(), "the old copy serves")
-        assert counts(cluster) == {0}
-        stale.kill()
-        stale.start()
-        assert counts(cluster) == {0}

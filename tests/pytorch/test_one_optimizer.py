@@ -37,20 +37,23 @@ def step(model, ids, *optimizers):
 
 
 @pytest.mark.parametrize("rule", [partial(torch.optim.AdamW, weight_decay=0), torch.optim.SGD])
-def test_one_cycle_sets_the_rates_before_and_after_a_reload(pair, device, rule):
+def test_one_cycle_sets_the_rates_and_momenta_before_and_after_a_reload(pair, device, rule):
     def one_cycle(optimizer, max_lr, **options):
         return torch.optim.lr_scheduler.OneCycleLR(optimizer, max_lr, total_steps=20, **options)
 
     def start(model):
         optimizer = Optimizer(model, dense=rule(model.parameters()))
-        return optimizer, one_cycle(optimizer, [0.01, 2.0], cycle_momentum=False)
+        kept = 0 if rule is torch.optim.SGD else 0.9
+        return optimizer, one_cycle(
+            optimizer, [0.01, 2.0], base_momentum=[0.85, kept], max_momentum=[0.95, kept]
+        )
 
     plain, model = pair
     dense, rows = rule(plain[1:].parameters()), torch.optim.SGD(plain[0].parameters())
     theirs = (
         dense,
         rows,
-        one_cycle(dense, 0.01, cycle_momentum=False),
+        one_cycle(dense, 0.01),
         one_cycle(rows, 2.0, cycle_momentum=False),
     )
     ours = start(model)
