@@ -2,39 +2,57 @@
 
 ## Bugs
 
-Of the 181 bugs that were known at `0b440a62`, 179 are fixed. [Each has an entry](bugs/README.md), as have the testers' later finds.
-[The README](../README.md#known-issues) lists the 10 open ones that have a case, and [the known issues](../docs/reference/known-issues.md) 8 older ones.
+Of the 181 listed bugs of `0b440a62`, 180 are fixed. [Each has an entry](bugs/README.md), as have the testers' later finds.
+[The README](../README.md#known-issues) lists the open ones below, each with a case, and [the known issues](../docs/reference/known-issues.md) 8 older ones, which were not tried.
 
 | Kind | Open | Tried |
 |---|---|---|
-| Wrong answer | Weight decay counts a step twice on several hosts | [Analysed](design/two-bugs-of-jobs-left-open.md) |
-| Wrong answer | An evaluation on several hosts lacks held gradients | No |
-| Wrong answer | Readers of exports and saves ignore `padding_idx` | No |
-| Wrong answer, new since 0.3 | A critic's `zero_grad` between two passes drops the rows' first gradient, unless the loop has cleared the rows in that step | Three other triggers are fixed. The inference should give way to an error |
-| Wrong answer, new since 0.3 | `prefetch` misses a rewind of a text file past its header | One other trigger is fixed. Keeping batches between loops should be undone for files |
-| Outage | Paused workers hold up other jobs' large calls | No |
+| Wrong answer | An evaluation on several hosts lacks held gradients | [Two fixes failed](design/evaluation-on-several-hosts.md) |
+| Wrong answer | A new program trains on an earlier run's rows, with only a warning | No. It should raise at the first step, unless it has resumed |
+| Wrong answer | `prefetch` loses its read-ahead if `__iter__` is a generator over one stream | Streams that it can see are refused |
+| Wrong answer | A reader that restarts after its URL was emptied takes an old version's number | A running reader refuses it, and `created_ms` is safe |
+| Wrong answer | A restore to `int16` keeps the moment | Analysed |
 | Outage | A restore after a shard's loss is refused on full servers | No |
-| Outage | A cut-off torchft host holds up its only peer | Analysed |
-| Outage | A kill between TorchRec's two saves, after moving in or with `tables=False` | Analysed |
-| Other | All hosts fetch their hot rows at once after a drain | No |
+| Outage | A cut-off torchft host holds up its only peer | [Analysed](design/a-cut-off-host-under-torchft.md) |
+| Other | All hosts fetch their hot rows at once after a drain | Analysed |
+
+The outcomes of the leads are listed for [jobs](leads/jobs.md), [PyTorch](leads/torch.md), [saves](leads/saves.md), [serving](leads/serving.md) and [the cluster](leads/cluster.md). Most of the cluster's were not tried.
 
 ### Fixes that leave a gap
 
-The known issues list those that were read in the code and have no test. Three of them could lose data. Each bug's entry has its other remaining triggers.
+None of these has a case. Each bug's entry has its other remaining triggers.
 
+- A round that is too large for one entry can still decay a row twice, with a warning.
+- If a copy from the middle of an import is the last one left, it drops the replaced table and serves the part that it has.
+- A woken job that shares its successor's name can still replace that one's saves.
+- Under `in_backward`, a `zero_grad()` that was meant to skip a batch raises only after the push.
+- A dead publisher only sets `is_stale`, and not if it died after its first version.
 - A restart peaks at 472 MiB under `--memory 435MiB`. A bad path stalls training for 10 to 17 s, and a trainer's path that drops only large packets is not found.
-- False verdicts of slowness have their likeliest cause fixed, but the hour on full links has not been run again.
-- A job's restart from a plain state dict of small tables needs `replace_current_rows()`, which is less easy than it was.
-- A dead publisher leaves readers serving old rows with no error.
+- Before Linux 6.15, a connection can stay silent for 3 s after a cut, and the audit's `counting` run can then fail.
+- Trainers that `convert` or roll back still need the operator's token.
+
+### Programs of 0.3 that now raise
+
+The changelog has them all. These are the likeliest to be met:
+
+- a restart from a plain state dict of small tables, without `replace_current_rows()`;
+- skipping a batch by the dense optimizer's `zero_grad()` alone;
+- `OneCycleLR` with its default `cycle_momentum`, on a table with SGD or Adam;
+- closing a flushed job while no server answers.
+
+### Only read
+
+- With one bad page in each copy of a shard, the first holder to notice discards its rows, and its new copy may never end. **That could lose data.**
+- A primary may take one push too many for a lagging backup's memory. That may explain one failure of `pushes_whose_rows_would_not_fit_on_either_holder_are_refused_before_the_log`, which 146 more runs did not repeat.
 
 ### Checks that are owed
 
-- The repairs of the last testers' finds have had no tester of their own. Nor have regroups, a degraded shard's log, bad paths and the pace of sweeps.
-- A second reader judged the changed tests up to `e5bc7a8e`. Not every objection is known to be met: the time limit of the degraded log's test, and the earlier workload of `test_one_host_with_a_term_sees_each_of_its_steps`.
-- The tests of the degraded log and of most restore fixes were not seen to fail without their fixes, though their scripts were.
-- **Not traced: the audit's `counting` run refuted promise 7 once,** on an overloaded machine. A leased job's lookup beside a stranded primary held more than a later version. The guess is that the next fault killed a trainer before that round was applied. Fourteen more runs passed, and the test is unchanged.
-- Also not traced: one failure each, on a busy machine, of the tests of a dropped table's lost updates, of `quarter-cpu`, and of `pushes_whose_rows_would_not_fit_on_either_holder_are_refused_before_the_log`.
-- Not done: four failing seeds of `a_removal_leads_back_to_writes`, most of the review of tests that 0.3 loosened, the long campaigns, verdicts on the present code, and any run on a GPU.
+- Testers of the last repairs: restores on tight disks and on old copies, seats at coordinators, paused workers, and the second fixes of saves, paddings and refusals. Also of regroups, a degraded shard's log and the pace of sweeps.
+- The latest record of calls had 1.46 million calls and 2,088 faults or changes of members, at `8d9b02ae`. It held 98 promises, refuted 8 by bugs that are now fixed, and left 172 unchecked.
+- Some tests were not seen to fail without their fixes: those of the degraded log, of most restore fixes, of the second fixes of paddings and parts' names, of a second coordinator as witness, and of `top`.
+- [The second reading](design/second-reading-of-0.4.md) leaves the simulator's excuses loose, and a sync before a rename untested. One limit of `test_no_room.py` is 7 s, where 0.3 had 2.
+- One failure of `quarter-cpu` on a busy machine is not traced.
+- Not done: the long campaigns, verdicts on the present code, and any run on a GPU.
 
 ## Marks
 
