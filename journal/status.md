@@ -12,6 +12,7 @@ Of the 181 listed bugs of `0b440a62`, 180 are fixed. [Each has an entry](bugs/RE
 | Wrong answer | `prefetch` loses its read-ahead if `__iter__` is a generator over one stream | Streams that it can see are refused |
 | Wrong answer | A reader that restarts after its URL was emptied takes an old version's number | A running reader refuses it, and `created_ms` is safe |
 | Wrong answer | A restore to `int16` keeps the moment | Analysed |
+| Wrong answer | Parts without ids, named like `rows-0x000a0000`, are imported in the wrong order | Whole words of fixed width are fixed. The guess should give way to an error |
 | Outage | A restore after a shard's loss is refused on full servers | No |
 | Outage | A cut-off torchft host holds up its only peer | [Analysed](design/a-cut-off-host-under-torchft.md) |
 | Other | All hosts fetch their hot rows at once after a drain | Analysed |
@@ -138,7 +139,7 @@ The latest figure for each mark. Bold figures miss it. The final product code is
 
 | Mark | Figure |
 |---|---|
-| No known issue gives wrong rows | **[Five do](../README.md#known-issues)** |
+| No known issue gives wrong rows | **[Six do](../README.md#known-issues)** |
 | 1,500 faults; five runs of each scene; 200 power cuts | 1,821, and every rule held; 19 of 20, and the last once it repeats a failed restore; 216 |
 | [The promises](../testing/audit/verdicts.md) | 96 held, 40 narrowed, **8 refuted** by known issues, 3 unchecked |
 | Every planted bug is caught | **One of the audit's 55 was noticed only under other promises than its own** |

@@ -149,3 +149,24 @@ def test_one_that_finishes_during_the_old_jobs_save_does(start, tmp_path, monkey
     with pytest.raises(embank.Conflict, match="taken this job's place"):
         old.save(2, tables=False)
     assert steps(tmp_path) == [100]
+
+
+def test_an_old_job_does_not_take_the_folder_back_by_saving_amid_its_successors_save(
+    start, tmp_path, monkeypatch
+):
+    def interrupt(*arguments):
+        monkeypatch.undo()
+        old.save(2, tables=False)
+        return _save_writer.write_rows(*arguments)
+
+    old, new = start(), start()
+    old.save(1)
+    new.resume()
+    new.train()
+    monkeypatch.setattr(_save_writer, "write_rows", interrupt)
+    new.save(100)
+    with pytest.raises(embank.Conflict, match="taken this job's place"):
+        old.save(3)
+    assert 100 in steps(tmp_path)
+    new.save(101)
+    assert steps(tmp_path) == [101]

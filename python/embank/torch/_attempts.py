@@ -29,7 +29,7 @@ _ATTEMPTS: dict[str, tuple[int, str]] = {}
 
 
 def next_attempt(latest: Note) -> tuple[int, str]:
-    return _attempt_of(latest)[0] + 1, uuid.uuid4().hex
+    return attempt_of(latest)[0] + 1, uuid.uuid4().hex
 
 
 def begin_attempt(url: str, attempt: tuple[int, str]) -> None:
@@ -54,11 +54,11 @@ class Saver:
     def note(self, latest: Callable[[], Note]) -> Note:
         """One that has never resumed here takes nobody's place, and joins the latest attempt."""
         place = _place(self.url)
-        attempt = _ATTEMPTS.get(place) or _ATTEMPTS.setdefault(place, _attempt_of(latest()))
+        attempt = _ATTEMPTS.get(place) or _ATTEMPTS.setdefault(place, attempt_of(latest()))
         return {"attempt": attempt, "has_trained": self.has_trained, "jobs": self.jobs[-1:]}
 
     def refuse_if_succeeded(self, latest: Note) -> None:
-        own, theirs = _ATTEMPTS[_place(self.url)], _attempt_of(latest)
+        own, theirs = _ATTEMPTS[_place(self.url)], attempt_of(latest)
         if theirs[0] >= own[0] and theirs != own and not self._may_be_colleague(latest):
             raise embank.Conflict(
                 f"another program has resumed from {self.url} and saved there, so it has taken this job's "
@@ -72,7 +72,7 @@ class Saver:
         return bool(self.jobs) or not self.has_trained  # They may save before they declare their job.
 
 
-def _attempt_of(note: Note) -> tuple[int, str]:
+def attempt_of(note: Note) -> tuple[int, str]:
     number, name = note.get("attempt", _FIRST)
     return number, name
 

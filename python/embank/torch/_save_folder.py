@@ -46,7 +46,7 @@ from embank._saves import (
     own_tables,
     read_manifest,
 )
-from embank.torch._attempts import Saver
+from embank.torch._attempts import Saver, attempt_of
 from embank.torch._runs import run_of_note
 
 _OLD_FILE_WITHOUT_ROWS = "dense-alone.pt"
@@ -72,14 +72,17 @@ class SaveFolder:
         return number
 
     def latest_note(self, below: float = math.inf) -> dict[str, Any]:
-        """The first file of the last save that has finished. Any other takes nobody's place."""
+        """The first file of the latest attempt's last finished save. Any other takes nobody's place."""
+        notes = []
         for number in (it for it in reversed(complete(self._files.names())) if it < below):
             about, note = self._about(number), self._first_file(number)
             if "checkpoint" in about and note:
-                return note
-            if file_name(number, "json") not in self._files.names():
+                notes.append(note)
+                if note.get("has_rows", True):  # It has replaced all before it.
+                    break
+            elif file_name(number, "json") not in self._files.names():
                 return self.latest_note(below)  # A save that the listing lacks has replaced it.
-        return {}
+        return max(notes, key=lambda note: attempt_of(note)[0], default={})
 
     def refuse_if_succeeded(self, number: int, saver: Saver, *, is_finished: bool = False) -> None:
         """Whoever begins a save after this gets a higher ``number``, which this one cannot replace."""
