@@ -59,3 +59,44 @@ def test_hexadecimal_offsets_give_the_order(client, tmp_path, pattern):
         save_file({"weights": values[first : first + 16]}, tmp_path / f"{pattern.format(first)}.safetensors")
     client.import_table("ads", tmp_path, ids=False, optimizer=embank.Sgd(0.1))
     assert (client.table("ads").read(np.arange(176))[0] == values).all()
+
+
+def import_by_place(client, folder, names):
+    values = np.arange(16 * len(names), dtype="f")[:, None]
+    for name, part in zip(names, np.split(values, len(names)), strict=True):
+        save_file({"weights": part}, folder / f"{name}.safetensors")
+    client.import_table("ads", folder, ids=False, optimizer=embank.Sgd(0.1), overwrite=True)
+    assert (client.table("ads").read(np.arange(len(values)))[0] == values).all(), names
+
+
+def test_common_names_give_the_order(client, tmp_path_factory):
+    draw = random.Random(0)
+    for name in (
+        lambda i: f"part-{i + 1:05}-of-00012",
+        lambda i: f"part-{i}",
+        lambda i: f"größe{i}of12",
+        lambda i: f"part-{i:05}-{uuid.UUID(int=draw.getrandbits(128))}-c000",
+        lambda i: f"part-{i // 2:05}-{uuid.UUID(int=2**127 // 7)}-c{i % 2:03}",
+        lambda i: f"rank{i // 4}-part{i % 4}",
+        lambda i: f"rows_{16 * i}_{16 * i + 16}",
+        lambda i: f"up-to-{16 * i + 15}",
+        lambda i: f"xa{chr(97 + i)}",
+    ):
+        import_by_place(client, tmp_path_factory.mktemp("parts"), list(map(name, range(12))))
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        "first second third fourth",
+        "part-I part-II part-III part-IV part-V part-VI part-VII part-VIII part-IX",
+        "2b77c0de-part-0 1f3a9e41-part-1",
+        "pid-48213 pid-1723",
+        "part0-rank0 part1-rank0 part0-rank1 part1-rank1",
+        "rows rows-more",
+        " ".join(f"rows-0x{it << 16:08x}" for it in range(11)),
+    ],
+)
+def test_parts_without_ids_are_refused_if_their_names_prove_no_order(client, tmp_path, names):
+    with pytest.raises(ValueError, match="rename them part-0"):
+        import_by_place(client, tmp_path, names.split())

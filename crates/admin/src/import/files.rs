@@ -1,11 +1,14 @@
 //! Imports one safetensors file, or a folder of them: an export, the parts that [`crate::parts`] wrote, or anybody's.
 
+use std::collections::BTreeMap;
+
 use embank_checkpoint::Location;
 use embank_rows::{Init, Optimizer, Storage, TableId, TableSpec};
 use embank_wire::TableInfo;
 
 use super::listing::{Listing, is_safetensors};
 use super::numbering::find_gap;
+use super::order::proved_order;
 use super::weights_file::{IdSource, WeightsFile};
 use super::{Ids, Import, Matrix, chunks};
 use crate::parts::checksum_of;
@@ -114,7 +117,7 @@ impl Source {
             (location, listing)
         };
         let open = |i: usize| WeightsFile::open(&location, names[i].clone(), options);
-        let files = transfers.pool.run("opening", names.len(), super::THREADS, |i, _| open(i))?;
+        let mut files = transfers.pool.run("opening", names.len(), super::THREADS, |i, _| open(i))?;
         if let Some(other) = files.iter().find(|file| file.tensor != files[0].tensor) {
             return Err(Error::Invalid(format!(
                 "{} has the matrix {:?} and {} has {:?}, so they are not parts of one table: import one file by its \
@@ -139,6 +142,18 @@ impl Source {
                 names[0],
                 names[names.len() - 1]
             )));
+        }
+        if may_have_gaps && matches!(options.ids, IdSource::Positions) {
+            let parts = Vec::from_iter(names.iter().zip(&files).map(|(name, file)| (&**name, file.rows())));
+            let order = proved_order(&parts).ok_or_else(|| {
+                Error::Invalid(format!(
+                    "the rows in {location} get their ids from the order of its parts, which names such as {:?} and \
+                     {:?} do not settle: rename them part-0, part-1 and so on, or give each a tensor of ids",
+                    names[0], names[1]
+                ))
+            })?;
+            let places = BTreeMap::from_iter(order.into_iter().zip(0usize..));
+            files.sort_by_key(|file| places[&*file.name]);
         }
         Ok(Self { location, exported, files, checksums })
     }

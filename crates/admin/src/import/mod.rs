@@ -6,6 +6,7 @@
 mod files;
 mod listing;
 mod numbering;
+mod order;
 mod outbox;
 mod weights_file;
 

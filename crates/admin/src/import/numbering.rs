@@ -1,4 +1,4 @@
-//! Tells from the numbers in their names in what order parts come, and whether one is missing.
+//! Tells from the numbers in their names whether a part is missing. No row's id depends on this: see [`super::order`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
