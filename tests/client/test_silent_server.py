@@ -129,6 +129,18 @@ SLOW_LINK_TO_MANY_SHARDS = """
     print((table.stats().bytes_sent - before) / ones[:1600].nbytes)
 """
 
+# The push leaves at once and is lost. TCP is still repeating it when the push's own timer ends.
+LOST_ON_THE_WAY = """
+    nft(f"table ip cut {{ chain in {{ type filter hook input priority 0; tcp dport {port} drop; }}; }}")
+    before = table.stats().bytes_sent
+    table.update(ids[:20], -ones[:20])
+    time.sleep(3.5)
+    print((table.stats().bytes_sent - before) / ones[:20].nbytes)
+    nft("flush ruleset")
+    table.flush()
+    assert (table.read(ids[:20])[0] == 2).all()
+"""
+
 HEALING = """
     assert not reading.done()
     nft("flush ruleset")
@@ -167,6 +179,10 @@ def test_a_push_that_is_crossing_a_slow_link_is_not_started_again(tmp_path):
 
 def test_pushes_that_wait_behind_other_shards_on_a_slow_link_are_not_sent_again(tmp_path):
     assert float(run_alone(SLOW_LINK_TO_MANY_SHARDS, tmp_path, shards=16)) < 1.4
+
+
+def test_no_copy_is_queued_behind_a_push_that_has_left_and_not_arrived(tmp_path):
+    assert float(run_alone(LOST_ON_THE_WAY, tmp_path)) < 1.4
 
 
 def test_a_worker_that_only_listens_finds_that_the_servers_end_is_gone(tmp_path):

@@ -1,39 +1,52 @@
 //! Telling a slow link from a dead one. A write that returns shows nothing, since the kernel's buffer takes megabytes.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use socket2::Socket;
 
 /// Watches how the peer's kernel takes what a caller has written.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct SendProgress {
-    socket: Option<Socket>,
+    socket: Option<Arc<Socket>>,
     acknowledged_bytes: u64,
 }
 
 impl SendProgress {
     pub(crate) fn of(socket: Socket) -> Self {
-        Self { socket: Some(socket), acknowledged_bytes: 0 }
+        Self { socket: Some(Arc::new(socket)), acknowledged_bytes: 0 }
     }
 
     /// Whether bytes have arrived since this was last asked, and more are on their way behind them.
     pub fn is_under_way(&mut self) -> bool {
-        let Some(sent) = self.socket.as_ref().and_then(sent) else { return false };
+        let Some(sent) = self.socket.as_deref().and_then(sent) else { return false };
         std::mem::replace(&mut self.acknowledged_bytes, sent.acknowledged_bytes) < sent.acknowledged_bytes
             && (sent.has_unacknowledged || sent.has_backlog)
     }
 
     /// Whether bytes have left, and the peer's kernel has not said that they arrived.
     pub fn has_unacknowledged(&self) -> bool {
-        self.socket.as_ref().and_then(sent).is_some_and(|sent| sent.has_unacknowledged)
+        self.socket.as_deref().and_then(sent).is_some_and(|sent| sent.has_unacknowledged)
     }
 
     /// Whether bytes are waiting for their turn on the link, so that whatever is written now would wait too.
     pub fn has_backlog(&self) -> bool {
-        self.socket.as_ref().and_then(sent).is_some_and(|sent| sent.has_backlog)
+        self.socket.as_deref().and_then(sent).is_some_and(|sent| sent.has_backlog)
+    }
+
+    /// Whether some of what has been written by now has still not arrived after `wait`.
+    pub async fn lags_by(&self, wait: Duration) -> bool {
+        let look = || self.socket.as_deref().and_then(sent);
+        let written_bytes = look().map_or(0, |sent| sent.acknowledged_bytes + sent.queued_bytes);
+        tokio::time::sleep(wait).await;
+        look().is_some_and(|sent| sent.acknowledged_bytes < written_bytes)
     }
 }
 
 struct Sent {
     acknowledged_bytes: u64,
+    /// Written and not acknowledged, whether or not they have left.
+    queued_bytes: u64,
     has_unacknowledged: bool,
     has_backlog: bool,
 }
@@ -50,8 +63,12 @@ fn sent(socket: &Socket) -> Option<Sent> {
     let status = unsafe {
         libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut bytes)
     };
+    let mut queued_bytes: libc::c_uint = 0;
+    // SAFETY: the kernel writes one integer to `queued_bytes`, which outlives the call.
+    unsafe { libc::ioctl(fd, libc::TIOCOUTQ, &raw mut queued_bytes) };
     (status == 0).then_some(Sent {
         acknowledged_bytes: info.tcpi_bytes_acked,
+        queued_bytes: queued_bytes.into(),
         has_unacknowledged: info.tcpi_unacked > 0,
         has_backlog: info.tcpi_notsent_bytes > 0,
     })
