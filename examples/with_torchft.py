@@ -53,7 +53,6 @@ def parse(arguments: Sequence[str] | None = None) -> argparse.Namespace:
 def make_manager(replica: int, timeout: float, hostname: str, **options: Any) -> torchft.Manager:
     """This process group becomes one replica group. Gloo carries the gradients and heals new replicas."""
     if hostname.startswith("127."):
-        os.environ["GLOO_SOCKET_IFNAME"] = "lo"
         # torchft has no setting for the address that its manager listens on.
         torchft.manager.ManagerServer = lambda **it: ManagerServer(**it | {"bind": f"{hostname}:0"})
     store, ports = None, [0]

@@ -16,6 +16,8 @@ os.environ.update(
     AWS_ACCESS_KEY_ID="tester",
     AWS_SECRET_ACCESS_KEY="not-a-secret",
 )
+# Set before any thread starts: adding a variable can crash a thread that is reading another.
+os.environ["GLOO_SOCKET_IFNAME"] = "lo"
 
 
 @pytest.fixture(autouse=True)

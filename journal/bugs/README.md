@@ -323,6 +323,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [500 hosts with 400 tables ended in step 0](jobs/many-tables-end-a-large-job.md)
 - [An oversized step of a free-running host brought no warning](jobs/oversized-free-running-step-is-silent.md)
 - [A push on a slow link started again for ever](jobs/push-never-ends-on-a-slow-link.md)
+- [Pushes were sent again on a slow link that loses packets](jobs/pushes-sent-again-on-a-lossy-link.md)
 - [Pushes resent after a failover made a frame that no server took](jobs/resent-pushes-overflow-a-frame.md)
 - [A large round stopped its shard for every table](jobs/round-too-large-to-send.md)
 - [Many threads' small updates starved a wide one](jobs/wide-update-starves.md)
@@ -726,6 +727,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [The audit missed three planted bugs](testing/audit-missed-planted-bugs.md)
 - [`make fuzz-row_file` stopped at its first input](testing/row-file-fuzzer-never-ran.md)
 - [A test's rank could abort as it exited](testing/test-ranks-aborted-at-exit.md)
+- [A test crashed its own lighthouse](testing/test-crashed-its-lighthouse.md)
 
 ## TorchRec's checkpoints
 

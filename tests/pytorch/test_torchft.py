@@ -57,7 +57,6 @@ def loss_of(model, step, rank):
 
 def start_replica(replica, folder, address, rank=0, ranks=1, **options):
     torch.set_num_threads(1)
-    os.environ["GLOO_SOCKET_IFNAME"] = "lo"
     dist.init_process_group("gloo", f"file://{folder}/store-{replica}", rank=rank, world_size=ranks)
     return with_torchft.make_manager(replica, 30, "127.0.0.1", lighthouse_addr=address, **options)
 
