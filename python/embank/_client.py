@@ -37,7 +37,7 @@ from embank._errors import Denied, Error, HostMissing, TableNotFound
 from embank._generations import AnnouncedLoad
 from embank._harms import Harms
 from embank._imports import Import
-from embank._job import Job, Updates
+from embank._job import Job, Seat, Updates
 from embank._moment import Moment
 from embank._restores import Restores
 from embank._saves import Save
@@ -112,7 +112,7 @@ class Client:
         self._connecting = threading.Lock()
         self._closed = False
         self._jobs: dict[str, Job] = {}  # By the names of their tables.
-        self._shared_jobs: list[str] = []  # The names of its latest jobs that have had other trainers.
+        self._seats: list[Seat] = []  # Its latest ones in jobs that have had other trainers.
         self._named: dict[str, dict[str, Any]] = {}  # For each table, the settings that callers have given.
         self._harms = Harms()
         # Those of its tables' modules, if there are any: see `embank.torch._paddings`.
@@ -341,8 +341,7 @@ class Client:
             job._declare(first_step)
             job._connection.open_steps += [job._step]
             self._jobs |= by_table
-            if hosts * trainers > 1 or term is not None:
-                self._shared_jobs = [*self._shared_jobs[-999:], name]
+            job._note_seat()
             job._native.is_confirmed = True  # No signal handler runs between this and the return.
         except BaseException as error:
             job._withdraw(error)

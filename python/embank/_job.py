@@ -3,7 +3,7 @@
 import operator
 from collections.abc import Callable, Iterable, Sequence
 from types import TracebackType
-from typing import TYPE_CHECKING, NoReturn
+from typing import TYPE_CHECKING, NamedTuple, NoReturn
 
 from numpy.typing import ArrayLike
 
@@ -21,6 +21,15 @@ Updates = Iterable[tuple[Table, Ids, ArrayLike]]
 # Beyond this, so many hosts' steps come between a lookup and its update that quality suffers.
 _MOST_FREE_RUNNING_HOSTS = 64
 _LONGEST_HOST_TIMEOUT = 10**9
+
+
+class Seat(NamedTuple):
+    """A trainer's place in a job."""
+
+    job: str
+    term: int | None
+    host: int
+    trainer: int
 
 
 class Job:
@@ -179,6 +188,12 @@ class Job:
             self._step_alone((), None)
         self._native.regroup(term, host, hosts, first_step)
         self.term, self.host, self.hosts = term, host, hosts
+        self._note_seat()
+
+    def _note_seat(self) -> None:
+        if self.hosts * self.trainers > 1 or self.term is not None:
+            client, term = self.tables[0].client, None if self.term is None else int(self.term)
+            client._seats = [*client._seats[-999:], Seat(self.name, term, int(self.host), int(self.trainer))]
 
     def close(self) -> None:
         """Leave the job and flush. Its tables go back to the client's own cache. Closing again does nothing.

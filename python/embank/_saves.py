@@ -56,7 +56,8 @@ def saves(url: Url) -> list[Save]:
     for number in [OLD_NUMBER] * (OLD_FILE in names) + complete(names):
         with suppress(FileMissing):  # A later save has just removed it.
             manifest = old_manifest(files, url) if number == OLD_NUMBER else read_manifest(files, url, number)
-            if not manifest.get("is_called_off"):
+            is_useless = f"abandoned-{manifest.get('token')}" in names and not manifest["has_rows"]
+            if not (manifest.get("is_called_off") or is_useless):
                 found.append(describe(url, number, manifest))
     return found
 

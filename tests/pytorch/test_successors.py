@@ -1,7 +1,7 @@
 """A job that was given up for dead does not replace its successor's saves."""
 
 import sys
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from threading import Event
 
 import pytest
@@ -169,4 +169,97 @@ def test_an_old_job_does_not_take_the_folder_back_by_saving_amid_its_successors_
         old.save(3)
     assert 100 in steps(tmp_path)
     new.save(101)
+    assert steps(tmp_path) == [101]
+
+
+@pytest.mark.parametrize("tables", [True, False])
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_nor_does_that_save_stay_the_latest(start, tmp_path, monkeypatch, tables, is_killed):
+    def finish(folder, number, dense, manifest):
+        if is_successors := manifest["values"]["step"] == 100:
+            with suppress(SystemExit):
+                old.save(2, tables=False)
+        is_in_force = real(folder, number, dense, manifest)
+        return sys.exit() if is_killed and not is_successors else is_in_force
+
+    old, new, real = start(), start(), _save_writer.SaveFolder.finish
+    old.save(1)
+    new.resume()
+    new.train()
+    monkeypatch.setattr(_save_writer.SaveFolder, "finish", finish)
+    new.save(100, tables=tables)
+    assert steps(tmp_path)[-1] == start().resume()["step"] == 100
+
+
+@pytest.mark.parametrize("tables", [True, False])
+def test_a_job_that_was_paused_before_its_prune_spares_its_successors_save(
+    start, tmp_path, monkeypatch, tables
+):
+    def finish(folder, number, dense, manifest):
+        if manifest["values"]["step"] == 100:
+            has_begun.set()
+            assert may_end.wait(60)
+        return real_finish(folder, number, dense, manifest)
+
+    def prune(folder, number, manifest, *others):
+        if manifest["values"]["step"] == 2:
+            may_end.set()
+            saving.result()
+        real_prune(folder, number, manifest, *others)
+
+    old, new, has_begun, may_end = start(), start(), Event(), Event()
+    real_finish, real_prune = _save_writer.SaveFolder.finish, _save_writer.SaveFolder.prune
+    old.save(1)
+    new.resume()
+    new.train()
+    monkeypatch.setattr(_save_writer.SaveFolder, "finish", finish)
+    monkeypatch.setattr(_save_writer.SaveFolder, "prune", prune)
+    monkeypatch.setattr(_attempts, "_ATTEMPTS", new.attempts)
+    saving = new.save(100, tables=False, wait=False)
+    assert has_begun.wait(60)
+    _save_writer._IN_BACKGROUND.clear()  # Or the other would wait for it, as for one of its own.
+    old.save(2, tables=tables)
+    assert start().resume()["step"] == 100
+
+
+@pytest.fixture
+def join(client, tmp_path):
+    """Starts a host of the job "j", which resumes and takes a step."""
+
+    def join(host, term=None):
+        process = Process(counters(own := stack.enter_context(embank.connect(client.address)), "a"), tmp_path)
+        process.resume()
+        table = process.model["a"].table
+        process.job = own.job(
+            "j", [table], host=host, hosts=1 if term else 2, term=term, synchronous=bool(term)
+        )
+        process.job.step([(table, IDS.numpy(), [[1.0]] * len(IDS))])
+        table.flush()
+        return process
+
+    with ExitStack() as stack:
+        yield join
+
+
+@pytest.mark.parametrize("has_saved", [False, True])
+def test_a_successor_may_have_the_jobs_name(join, tmp_path, has_saved):
+    old = [join(0), join(1)]
+    for host in old if has_saved else ():
+        host.save(1, tables=False)
+    for host in 2 * [join(0), join(1)]:
+        host.save(100, tables=False)
+    for host in old:
+        with pytest.raises(embank.Conflict, match="taken this job's place"):
+            host.save(2, tables=False)
+    assert steps(tmp_path) == [100]
+    assert len(list(tmp_path.glob("seat-*"))) == 2
+
+
+def test_a_host_that_has_missed_a_term_saves_only_once_it_is_in_a_later_one(join, tmp_path):
+    (old := join(0, term=1)).save(1, tables=False)
+    join(0, term=2).save(100, tables=False)
+    with pytest.raises(embank.Conflict, match="taken this job's place"):
+        old.save(2, tables=False)
+    old.job.regroup(term=3, host=0, hosts=1, first_step=100)
+    old.save(101, tables=False)
     assert steps(tmp_path) == [101]

@@ -8,6 +8,6 @@
 
 **Fix.** The latest attempt counts, among the finished saves back to the last with rows.
 
-**Cost.** Up to two more small reads. The old job's dense save stays the newest until the successor saves again.
+**Cost.** Up to two more small reads. The old job's dense save stayed the newest, [until a later fix](woken-job-of-the-same-name.md).
 
 **Test.** `test_an_old_job_does_not_take_the_folder_back_by_saving_amid_its_successors_save`, in `tests/pytorch/test_successors.py`.

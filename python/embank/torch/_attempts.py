@@ -3,18 +3,24 @@
 A resume that leaves the rows alone shuts nobody out, since it may be an evaluator's. So the folder decides.
 Each resume begins an attempt, numbered after all that have saved there, and each save names its attempt.
 Once a later attempt has saved, an earlier one cannot. Of two with the same number, the first to save wins.
+
+The trainers of one job each resume and save by themselves, and are no rivals. But a successor may have the
+job's name. So a trainer also stops once another has saved from its seat, or in a term that it has missed.
 """
 
 from __future__ import annotations
 
+import hashlib
 import os
+import re
 import uuid
-from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Collection, Mapping, Sequence
+from dataclasses import dataclass, replace
 from typing import TYPE_CHECKING, Any
 
-import embank
+from embank._job import Seat
 from embank.torch._job import OPTIMIZERS_PREFIX
+from embank.torch._members import TORCHFT_PREFIX, terms_trained
 from embank.torch._runs import has_been_updated
 
 if TYPE_CHECKING:
@@ -23,57 +29,115 @@ if TYPE_CHECKING:
 Note = Mapping[str, Any]
 """The contents of a save's first file."""
 
-_FIRST = 0, ""
-_ATTEMPTS: dict[str, tuple[int, str]] = {}
-"""This process's number and name in each folder."""
-
-
-def next_attempt(latest: Note) -> tuple[int, str]:
-    return attempt_of(latest)[0] + 1, uuid.uuid4().hex
-
-
-def begin_attempt(url: str, attempt: tuple[int, str]) -> None:
-    _ATTEMPTS[_place(url)] = attempt
+_SEAT_FILE = re.compile(r"seat-[0-9a-f]{16}-\d+\.\d+-[0-9a-f]{32}")
 
 
 @dataclass(frozen=True)
-class Saver:
-    """The trainers of a declared job each resume and save by themselves, and are no rivals."""
+class Attempt:
+    id: tuple[int, str]
+    process: str
+    seats: frozenset[str]
+    """The files of seats that the folder had when it began."""
+    terms: frozenset[int | None]
+    """Those of the saves that it had then."""
 
+    @staticmethod
+    def latest(notes: Sequence[Note], names: Collection[str]) -> Attempt:
+        found = max(map(_id_of, notes), key=lambda it: it[0], default=_id_of({}))
+        seats, terms = filter(_SEAT_FILE.fullmatch, names), (it.get("term") for it in notes)
+        return Attempt(found, uuid.uuid4().hex, frozenset(seats), frozenset(terms))
+
+    def successor(self) -> Attempt:
+        return replace(self, id=(self.id[0] + 1, uuid.uuid4().hex))
+
+
+_ATTEMPTS: dict[str, Attempt] = {}
+"""This process's in each folder."""
+
+
+def begin_attempt(url: str, attempt: Attempt) -> None:
+    _ATTEMPTS[_place(url)] = replace(attempt, process=_ATTEMPTS.setdefault(_place(url), attempt).process)
+
+
+@dataclass
+class Saver:
     url: str
     has_trained: bool
-    jobs: Sequence[str]
-    """Those of several trainers that this one has been in, oldest first."""
+    seats: Sequence[Seat]
+    """Those that it has had in jobs of several trainers, oldest first."""
 
     @staticmethod
     def of(banks: Sequence[Bank], url: str) -> Saver:
         has_trained = any(it.saved.has_had_gradient or any(map(has_been_updated, it.tables)) for it in banks)
-        jobs = [it for it in banks[0].client._shared_jobs if not it.startswith(OPTIMIZERS_PREFIX)]
-        return Saver(url, has_trained, jobs)
+        seats = [it for it in banks[0].client._seats if not it.job.startswith(OPTIMIZERS_PREFIX)]
+        if seats and seats[-1].job.startswith(TORCHFT_PREFIX):
+            terms = terms_trained(banks[0].client)
+            seats, has_trained = [seats[-1]._replace(term=it) for it in terms] or seats, bool(terms)
+        return Saver(url, has_trained, seats)
 
-    def note(self, latest: Callable[[], Note]) -> Note:
+    def note(self, latest: Callable[[], Attempt]) -> Note:
         """One that has never resumed here takes nobody's place, and joins the latest attempt."""
         place = _place(self.url)
-        attempt = _ATTEMPTS.get(place) or _ATTEMPTS.setdefault(place, attempt_of(latest()))
-        return {"attempt": attempt, "has_trained": self.has_trained, "jobs": self.jobs[-1:]}
+        self._attempt = _ATTEMPTS.get(place) or _ATTEMPTS.setdefault(place, latest())
+        seat = self.seats[-1]._asdict() if self.seats else {}
+        return {"attempt": self._attempt.id, "has_trained": self.has_trained, **seat}
 
-    def refuse_if_succeeded(self, latest: Note) -> None:
-        own, theirs = _ATTEMPTS[_place(self.url)], attempt_of(latest)
-        if theirs[0] >= own[0] and theirs != own and not self._may_be_colleague(latest):
-            raise embank.Conflict(
-                f"another program has resumed from {self.url} and saved there, so it has taken this job's "
-                "place, and this save would replace its work. End this job, resume it from that folder, or "
-                "save to another."
-            )
+    def yields_to(self, note: Note) -> bool:
+        """Whether that save's program has taken this one's place."""
+        if self._may_be_colleague(note):
+            return False
+        if self._is_of_another_term(note) and note["term"] not in self._attempt.terms:
+            return True
+        return _id_of(note)[0] >= self._attempt.id[0] and _id_of(note) != self._attempt.id
+
+    def succeeds(self, note: Note) -> bool:
+        """Whether this program has taken the place of that save's, which began after this one's."""
+        if self._may_be_colleague(note):
+            return self._is_of_another_term(note)
+        return "attempt" in note and _id_of(note)[0] < self._attempt.id[0]
+
+    def seat_file(self) -> str | None:
+        """Says who has saved from a seat, also once a colleague's save has replaced that one."""
+        if not (self.seats and self.has_trained) or self.seats[-1].job.startswith(TORCHFT_PREFIX):
+            return None
+        job, term, host, trainer = self.seats[-1]
+        digest = hashlib.sha256(f"{job} {term}".encode()).hexdigest()[:16]
+        return f"seat-{digest}-{host}.{trainer}-{self._attempt.process}"
+
+    def has_lost_seat(self, names: Collection[str]) -> bool:
+        if not (own := self.seat_file()):
+            return False
+        return any(_share(3, it, own) for it in set(names) - {own, *self._attempt.seats})
+
+    def outdated_seats(self, names: Collection[str]) -> list[str]:
+        """Those of other jobs, and of this seat's earlier holders."""
+        own, earlier = self.seat_file() or "", self._attempt.seats
+        others = (it for it in names if _SEAT_FILE.fullmatch(it) and it != own)
+        return [it for it in others if not _share(2, it, own) or (_share(3, it, own) and it in earlier)]
+
+    def _is_of_another_term(self, note: Note) -> bool:
+        if not (self.seats and note.get("has_trained") and note.get("job") == self.seats[-1].job):
+            return False
+        return note["term"] not in (None, self.seats[-1].term)
 
     def _may_be_colleague(self, note: Note) -> bool:
-        if note["has_trained"]:
-            return any(it in self.jobs for it in note["jobs"])
-        return bool(self.jobs) or not self.has_trained  # They may save before they declare their job.
+        if not note.get("has_trained", True):
+            return bool(self.seats) or not self.has_trained  # They may save before they declare their job.
+        for own in (it for it in self.seats if it.job == note.get("job")):
+            is_torchfts = own.job.startswith(TORCHFT_PREFIX)  # Its terms have no order, and heal too.
+            if own.term == note["term"]:
+                return is_torchfts or (own.host, own.trainer) != (note["host"], note["trainer"])
+            if not is_torchfts and None not in (own.term, note["term"]) and own.term > note["term"]:
+                return True
+        return False
 
 
-def attempt_of(note: Note) -> tuple[int, str]:
-    number, name = note.get("attempt", _FIRST)
+def _share(parts: int, one: str, other: str) -> bool:
+    return one.split("-")[:parts] == other.split("-")[:parts]
+
+
+def _id_of(note: Note) -> tuple[int, str]:
+    number, name = note.get("attempt", (0, ""))
     return number, name
 
 

@@ -21,7 +21,7 @@ import embank
 from embank import Save, _native
 from embank._saves import own_tables
 from embank.torch import _migration, _per_rank, _sharded
-from embank.torch._attempts import begin_attempt, next_attempt
+from embank.torch._attempts import begin_attempt
 from embank.torch._bank import Bank
 from embank.torch._checkpoint import banks_in, check_is_mapping, find_banks, models_in, without_guests
 from embank.torch._cut import between_jobs, tables_of
@@ -116,7 +116,7 @@ def resume(
     with ranks.in_step():
         if isinstance(folder, Save):
             ranks.on_first(lambda: SaveFolder(url).check_is_not_replaced(folder))
-        attempt = ranks.on_first(lambda: next_attempt(SaveFolder(url).latest_note()))
+        attempt = ranks.on_first(lambda: SaveFolder(url).latest_attempt().successor())
         assert attempt is not None
         cluster = _cluster_if_it_matters(url, targets, ranks)
         if (found := ranks.on_first(lambda: _read_save(url, number, tables == "roll back", cluster))) is None:

@@ -46,7 +46,7 @@ from embank._saves import (
     own_tables,
     read_manifest,
 )
-from embank.torch._attempts import Saver, attempt_of
+from embank.torch._attempts import Attempt, Saver
 from embank.torch._runs import run_of_note
 
 _OLD_FILE_WITHOUT_ROWS = "dense-alone.pt"
@@ -66,31 +66,50 @@ class SaveFolder:
         """Returns the number of a new save."""
         number = max(numbers(self._files.names(), "begun|pt|json"), default=0) + 1
         about = {"token": token, "has_rows": has_rows, "cluster": cluster, "tables": list(tables)}
-        note = json.dumps({**about, **saver.note(self.latest_note)})
+        note = json.dumps({**about, **saver.note(self.latest_attempt)})
         while not self._files.publish(file_name(number, "begun"), note.encode()):
             number += 1
         return number
 
-    def latest_note(self, below: float = math.inf) -> dict[str, Any]:
-        """The first file of the latest attempt's last finished save. Any other takes nobody's place."""
-        notes = []
-        for number in (it for it in reversed(complete(self._files.names())) if it < below):
-            about, note = self._about(number), self._first_file(number)
-            if "checkpoint" in about and note:
-                notes.append(note)
-                if note.get("has_rows", True):  # It has replaced all before it.
-                    break
-            elif file_name(number, "json") not in self._files.names():
-                return self.latest_note(below)  # A save that the listing lacks has replaced it.
-        return max(notes, key=lambda note: attempt_of(note)[0], default={})
+    def latest_attempt(self) -> Attempt:
+        return Attempt.latest(self._notes(), self._files.names())
 
     def refuse_if_succeeded(self, number: int, saver: Saver, *, is_finished: bool = False) -> None:
         """Whoever begins a save after this gets a higher ``number``, which this one cannot replace."""
-        try:
-            saver.refuse_if_succeeded(self.latest_note(number if is_finished else math.inf))
-        except embank.Conflict:
+        notes, names = self._notes(number if is_finished else math.inf), self._files.names()
+        is_newest = not is_finished or complete(names)[-1:] == [number]
+        if any(map(saver.yields_to, notes)) or (is_newest and saver.has_lost_seat(names)):
             self.remove(number)
-            raise
+            raise embank.Conflict(
+                f"another program has taken this job's place and saved to {self.url}, and this save would "
+                "replace its work. End this job, resume it from that folder, or save to another."
+            )
+
+    def take_over(self, number: int, saver: Saver) -> None:
+        """Once this save has finished, none that a predecessor has begun meanwhile may be the latest."""
+        if (seat := saver.seat_file()) and seat not in self._files.names():
+            self._files.publish(seat, b"")
+        for it in (it for it in numbers(self._files.names(), "begun") if it > number):
+            if saver.succeeds(note := self._first_file(it)):
+                self._files.publish(_abandoned(note["token"], None), b"")
+
+    def is_predecessors(self, number: int, saver: Saver) -> bool:
+        return saver.succeeds(self._first_file(number))
+
+    def _notes(self, below: float = math.inf) -> list[dict[str, Any]]:
+        """The first files of the finished saves, latest first. Any other takes nobody's place."""
+        notes, names = [], self._files.names()
+        for number in (it for it in reversed(complete(names)) if it < below):
+            about, note = self._about(number), self._first_file(number)
+            if "checkpoint" in about and note:
+                has_rows, stands = note.get("has_rows", True), _abandoned(note["token"], None) not in names
+                if has_rows or stands:
+                    notes.append(note)
+                if has_rows and stands:  # It has replaced all before it.
+                    break
+            elif file_name(number, "json") not in self._files.names():
+                return self._notes(below)  # A save that the listing lacks has replaced it.
+        return notes
 
     def new_tag(self, number: int) -> int:
         self._files.publish(file_name(number, f"tag-{(tag := secrets.randbits(64))}"), b"")
@@ -146,15 +165,19 @@ class SaveFolder:
     def is_overtaken(self, number: int) -> bool:
         return file_name(number, "begun") not in self._files.names()
 
-    def prune(self, number: int, manifest: dict[str, Any], keep: int, spared: int | None) -> None:
+    def prune(
+        self, number: int, manifest: dict[str, Any], keep: int, spared: int | None, saver: Saver
+    ) -> None:
         """Removes what the save of this ``number`` replaces. It is in force even if that fails."""
         try:
             if manifest["tables_url"]:  # A prune there cannot see this folder's manifests.
                 _native.Files(manifest["tables_url"]).publish(f"saved-{manifest['checkpoint']}", b"")
             if manifest["has_rows"]:
-                self._prune_all(number, manifest, keep, spared)
+                self._prune_all(number, manifest, keep, spared, saver)
             else:
-                self._remove_saves_without_rows(number, spared)
+                self._remove_saves_without_rows(number, spared, saver)
+            for name in saver.outdated_seats(self._files.names()) if saver.seat_file() else ():
+                self._files.remove(name)
         except embank.Error as error:
             logging.getLogger("embank").warning("old saves stay in %s for now: %s", self.url, error)
 
@@ -207,7 +230,7 @@ class SaveFolder:
             )
         return bool(self._about(number).get("is_called_off"))
 
-    def _remove_saves_without_rows(self, before: int, spared: int | None) -> None:
+    def _remove_saves_without_rows(self, before: int, spared: int | None, saver: Saver) -> None:
         """Those that have followed the last save with rows, which has removed any before it."""
         names = self._files.names()
         for number in sorted((it for it in numbers(names, "begun|json") if it < before), reverse=True):
@@ -215,7 +238,7 @@ class SaveFolder:
             if about.get("has_rows", True):
                 if is_complete:
                     break
-            elif number == spared:
+            elif number == spared or saver.yields_to(self._first_file(number)):
                 continue
             # A number that a writer may still use must stay taken, unless a higher one is.
             elif (is_complete or before in numbers(names, "json")) and not about.get("is_called_off"):
@@ -286,10 +309,19 @@ class SaveFolder:
             return dict(json.loads(self._files.read(file_name(number, "begun"))))
         return {}
 
-    def _prune_all(self, number: int, manifest: dict[str, Any], keep: int, spared: int | None) -> None:
+    def _prune_all(
+        self, number: int, manifest: dict[str, Any], keep: int, spared: int | None, saver: Saver
+    ) -> None:
         names = self._files.names()
-        for it in numbers(names, "begun").difference(complete(names)):
-            if it < number:
+        notes = {it: self._first_file(it) for it in numbers(names, "begun") if it < number}
+        successors = set[int]()  # They may have finished since this save last looked, or be about to.
+        for it in sorted(notes, reverse=True):
+            if saver.yields_to(notes[it]):
+                successors.add(it)
+            elif self._about(it).get("checkpoint"):
+                break
+        for it in notes.keys() - complete(names):
+            if it not in successors or notes[it]["has_rows"]:
                 self._files.remove(file_name(it, "begun"))
         for draft in filter(None, map(_DRAFT.fullmatch, names)):
             if int(draft[1]) < number:
@@ -297,6 +329,9 @@ class SaveFolder:
         names = self._files.names()
         others = {it: self._about(it) for it in sorted(numbers(names, "begun|pt|json") - {number})}
         kept, wanted = {it: about for it, about in others.items() if it > number}, keep - 1
+        for it in successors & numbers(names, "begun|json"):
+            if not others[it].get("is_called_off"):
+                kept[it] = others[it]
         standing = {
             it for it, about in others.items() if _abandoned(about.get("token", ""), None) not in names
         }

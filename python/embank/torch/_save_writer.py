@@ -106,9 +106,10 @@ class SaveWriter:
                 raise embank.Conflict(f"a roll-back has undone the step that was being saved to {self._url}")
             with suppress(embank.FileError):  # It is in force, as if its prune had failed.
                 self._folder.refuse_if_succeeded(self._number, self._saver, is_finished=True)
+                self._folder.take_over(self._number, self._saver)
             run = run_at(self._client, self._url)
             self._folder.prune(
-                self._number, manifest, self._keep, run.last_save if self._spares_last else None
+                self._number, manifest, self._keep, run.last_save if self._spares_last else None, self._saver
             )
             run.last_save = self._number
         if _IN_BACKGROUND.get((self._url, self._has_rows)) is not self:
@@ -143,6 +144,7 @@ class SaveWriter:
 
     def _has_successor(self) -> bool:
         later = (it for it in embank.saves(self._url) if it.id > self._number)
+        later = (it for it in later if not self._folder.is_predecessors(it.id, self._saver))
         return any(it.checkpoint or not self._has_rows for it in later)
 
 

@@ -1,0 +1,59 @@
+"""Under torchft all jobs of the same tables have one name. Only healing makes their saves a colleague's."""
+
+from contextlib import nullcontext
+
+import pytest
+import torch
+from ranks import spawn
+from test_torchft import converted, lighthouse, loss_of, start_replica, with_torchft
+
+import embank
+import embank.torch
+from harness import wait_until
+
+
+def train(replica, address, lighthouses, folder, resumes):
+    """Replica 0 saves, then replica 1, and then replica 0 again."""
+    if replica:
+        wait_until(lambda: embank.saves(folder / "run"), "the first replica has saved")
+    manager, is_one_job = start_replica(replica, folder, lighthouses[replica]), len(set(lighthouses)) == 1
+    with embank.connect(address) as client:
+        state = {"model": (model := converted(client))}
+        if resumes:
+            embank.torch.resume(folder / "run", state, tables="skip ahead")
+        dense = torch.optim.SGD(model.parameters(), 0.1)
+        optimizer = embank.torch.Optimizer(model, dense=dense, members=manager, average=True)
+        parallel = with_torchft.distribute(model, manager)
+
+        def step(replicas=1):
+            while True:
+                before = manager.current_step()
+                optimizer.zero_grad()
+                loss_of(parallel, 0, replica).backward()
+                optimizer.step()
+                if manager.current_step() > before and manager.num_participants() == replicas:
+                    return
+
+        def save(number):
+            embank.torch.save(folder / "run", state | {"number": number}, tables=False)
+
+        if replica == 0:
+            step()
+            save(1)
+        step(1 + is_one_job)
+        optimizer.drain()
+        if replica == 1:
+            save(2)
+            (folder / "saved").touch()
+        else:
+            wait_until((folder / "saved").exists, "the second replica has saved")
+            with nullcontext() if is_one_job else pytest.raises(embank.Conflict, match="this job's place"):
+                save(3)
+    manager.shutdown(wait=False)
+
+
+@pytest.mark.parametrize(("is_one_job", "resumes"), [(True, False), (False, False), (False, True)])
+def test_a_replica_replaces_only_the_saves_of_its_own_job(client, tmp_path, is_one_job, resumes):
+    with lighthouse(1) as first, lighthouse(1) as second:
+        spawn(train, (client.address, [first, first if is_one_job else second], tmp_path, resumes), 2)
+    assert [it.values["number"] for it in embank.saves(tmp_path / "run")] == [3 if is_one_job else 2]
