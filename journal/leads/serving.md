@@ -12,7 +12,7 @@
 | A reader stays on a save | [Fixed earlier](../bugs/checkpoints/reader-stays-on-an-export.md) |
 | A prune after a false empty listing | [Fixed earlier](../bugs/checkpoints/empty-listing-prunes-all-rows.md) |
 | A lower `keep` frees no full volume | [Fixed earlier](../bugs/checkpoints/full-volume-stops-versions.md) |
-| `restore --storage int16` keeps the moment | Reproduced, and now stated under `Moment`. With another moment, the saved model would not load |
+| `restore --storage int16` keeps the moment | Reproduced and [fixed](../bugs/checkpoints/rounded-restore-keeps-the-moment.md) |
 | A killed restore holds its checkpoint for a day | Stated limit. That is what lets it be repeated |
 | A killed server leaves multipart uploads | Stated limit, not tried. The S3 library has no call that lists them, and the guide asks for a lifecycle rule |
 | `--tensor` takes the `ids` of another matrix | Stated limit, not tried. Two matrices may well share their ids |

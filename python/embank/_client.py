@@ -365,7 +365,10 @@ class Client:
     def moments(self, names: Sequence[str]) -> list[Moment]:
         """Return the moment that each of these tables is at. Buffered updates do not count."""
         found = self._connect().moments(names)
-        return [replace(Moment.parse(text), _restored_from=past) for text, past in found]
+        return [
+            replace(Moment.parse(text), _restored_from=past, _unrounded=Moment.parse(unrounded))
+            for text, unrounded, past in found
+        ]
 
     def drop_table(self, name: str) -> None:
         """Delete a table and all its rows. This needs the operator's token.

@@ -12,7 +12,7 @@ class Moment:
 
     Two are equal if the rows and their optimizer's state are the same, apart from expiry and eviction. Each
     update, overwrite, deletion and `reset_state` makes a new one, and only a restore brings an old one back.
-    A restore brings it back even if it rounds the rows to `int16`, so that their model still loads.
+    A restore that rounds the rows to `int16` gives a new one, which follows the saved one. Their model loads.
     `str` gives a short text, which `Moment.parse` reads.
 
     Attributes:
@@ -29,6 +29,8 @@ class Moment:
     _edits: int = field(default=0, compare=False)  # Rises with each deletion and reset.
     # If the branch began with a restore: the one that was saved, and its updates and edits then.
     _restored_from: tuple[int, int, int] | None = field(default=None, compare=False)
+    # That of the rows which a restore has rounded to these. If there were none, it equals no other.
+    _unrounded: "Moment | None" = field(default=None, compare=False)
 
     @staticmethod
     def parse(text: str) -> "Moment":

@@ -251,3 +251,14 @@ def test_rows_that_are_rounded_on_their_way_in_have_another_moment(client):
         )
     exact, rounded = client.moments(["f32", "int16"])
     assert exact != rounded
+
+
+def test_a_restore_gives_another_moment_only_if_it_rounds(client, tmp_path):
+    exact = step(table := create(client))
+    client.checkpoint(tmp_path)
+    client.restore(tmp_path, overwrite=True, storage="int16")
+    assert (rounded := moment(table)) != exact and rounded.follows(exact)
+    client.checkpoint(tmp_path)
+    for storage in "int16", "f32":
+        client.restore(tmp_path, overwrite=True, storage=storage)
+        assert moment(table) == rounded

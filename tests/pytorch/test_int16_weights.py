@@ -75,3 +75,25 @@ def test_a_roll_back_keeps_the_storage_that_the_script_names_or_else_the_saves(
     assert client.table("0").storage == (named or saved)
     assert_close(model(IDS), expected, atol=2e-4, rtol=0)
     train(model, embank.torch.Optimizer(model))
+
+
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_a_saved_model_loads_onto_its_rounded_rows_and_no_others(client, tmp_path, is_frozen):
+    def opened(client):
+        return embank.torch.Embedding(client.table("ads")).requires_grad_(not is_frozen)
+
+    client.import_table("ads", torch.randn(30, 8).numpy(), optimizer=embank.Adagrad(0.1))
+    model = opened(client)
+    if not is_frozen:
+        train(model, embank.torch.Optimizer(model))
+    embank.torch.save(tmp_path / "save", {"model": model})
+    state = deepcopy(model.state_dict())
+    client.checkpoint(tmp_path / "rows")
+    client.restore(tmp_path / "rows", overwrite=True, storage="int16")
+    with embank.connect(client.address) as later:
+        (model := opened(later)).load_state_dict(state)
+        for tables in "keep going", "roll back":
+            embank.torch.resume(tmp_path / "save", {"model": model}, tables=tables)
+        later.table("ads").delete([3])
+        with pytest.raises(embank.torch.RowsMismatch):
+            model.load_state_dict(state)

@@ -109,6 +109,9 @@ impl RestoreOptions {
         }
         let mut spec = saved.spec;
         spec.storage = self.storage_of.get(name).copied().or(self.storage).unwrap_or(spec.storage);
+        if spec.storage != saved.spec.storage {
+            moment.moment = moment.moment.stored_as(spec.storage);
+        }
         Ok(SavedTable { name: name.into(), spec, salt, moment: Some(moment), ..saved })
     }
 }

@@ -19,7 +19,7 @@ use crate::table::Table;
 
 const MAX_CACHE_THREADS: usize = 1024;
 
-type MomentAndPast = (String, Option<(u64, u64, u64)>);
+type MomentAndPast = (String, String, Option<(u64, u64, u64)>);
 
 #[pyclass(frozen, module = "embank._native")]
 pub(crate) struct Client(pub Unforked<embank_client::Client>, AgentCommand);
@@ -156,7 +156,7 @@ impl Client {
         self.operate(py, |operator| operator.is_trained(name))
     }
 
-    /// For each table its moment, and the branch and count of updates of the save from which only training has moved it.
+    /// For each table its moment, the one before any rounding, and the branch and count of updates of the save from which only training has moved it.
     fn moments(&self, py: Python<'_>, names: Vec<String>) -> PyResult<Vec<MomentAndPast>> {
         let states = self.operate(py, |operator| operator.table_states(&names))?;
         let describe = |TableState { info, stats, moment }| {
@@ -165,7 +165,8 @@ impl Client {
                 stats.origin.updates,
                 stats.origin.edits,
             ));
-            (moment.text(&info.spec), past)
+            let unrounded = embank_checkpoint::TableMoment { moment: moment.moment.unrounded(), ..moment };
+            (moment.text(&info.spec), unrounded.text(&info.spec), past)
         };
         Ok(states.into_iter().map(describe).collect())
     }

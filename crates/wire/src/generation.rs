@@ -97,10 +97,19 @@ number! {
 }
 
 impl Moment {
+    /// Stored moments depend on it.
+    const ROUNDING: u64 = 0x6c1f_93d7_48ab_e205;
+
     /// That of these rows once they are put in this `storage`, which may round them. A table that has none stays as it is.
     #[must_use]
     pub fn stored_as(self, storage: Storage) -> Self {
-        if storage == Storage::F32 || self.0 == 0 { self } else { Self(mix(self.0)) }
+        if storage == Storage::F32 || self.0 == 0 { self } else { Self(self.0.wrapping_add(Self::ROUNDING)) }
+    }
+
+    /// That of the rows which were rounded to these, if any were. Otherwise it names none.
+    #[must_use]
+    pub fn unrounded(self) -> Self {
+        Self(self.0.wrapping_sub(Self::ROUNDING))
     }
 
     /// One `shard`'s part of a moment that is given to a whole table. Each has some, so that the loss of any changes the sum.

@@ -83,14 +83,16 @@ def moments_of(tables: Sequence[Table]) -> list[str]:
 
 
 def is_at(table: Table, saved: str, now: str) -> bool:
-    """Whether the table, whose moment is ``now``, has the rows and the optimizer's state of ``saved``."""
+    """Whether the table, which is at ``now``, has the rows and state of ``saved``, apart from rounding."""
     if UNKNOWN in (saved, now):
         return False
-    if (record := record_of(table)).restored_at == Moment.parse(now) and record.has_resumed(saved):
+    record, is_old = record_of(table), _migration.is_old(saved)
+    fitting = set() if is_old else {Moment.parse(saved)}
+    if record.restored_at and record.has_resumed(saved):
+        fitting.add(record.restored_at)
+    if Moment.parse(now) in fitting or table.client.moments([table.name])[0]._unrounded in fitting:
         return True
-    if _migration.is_old(saved):
-        return _migration.has_same_rows(table.client, table.name, saved)
-    return Moment.parse(saved) == Moment.parse(now)
+    return is_old and _migration.has_same_rows(table.client, table.name, saved)
 
 
 def is_trained_on(table: Table, saved: str) -> bool:
