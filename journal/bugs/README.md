@@ -644,6 +644,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A reader that had gone back for a peer refused sound numbers](checkpoints/reader-that-went-back-refuses-numbers.md)
 - [A reader that was behind said that the newest version was gone](checkpoints/late-reader-says-a-time-is-gone.md)
 - [An import took parts named by hexadecimal offsets in the wrong order](checkpoints/import-misorders-hexadecimal-offsets.md)
+- [A restarted reader took an old number for a new version](checkpoints/restarted-reader-takes-an-old-number.md)
 - [A restore that rounded the rows kept their moment](checkpoints/rounded-restore-keeps-the-moment.md)
 - [An import guessed the order of parts without ids](checkpoints/import-guesses-the-order.md)
 - [An import refused parts named by UUIDs of version 7](checkpoints/import-refuses-uuids-by-time.md)

@@ -107,3 +107,22 @@ def test_a_reader_that_went_back_for_a_peer_keeps_the_numbers(model, tmp_path):
         file.write_bytes(sound)
         await_version(caller, 4)
         assert model.check_answer(look_up(caller, version=4)) == 4
+
+
+def test_a_restarted_reader_is_told_that_a_number_is_used_again(model, tmp_path):
+    for _ in range(3):
+        model.publish()
+    shutil.rmtree(model.url)
+    model.latest = 0
+    model.publish()
+    # What the publisher knew must outlive it. It knows nothing of this name.
+    model.url = model.url.rename(model.url.with_name("moved"))
+    model.publish()
+    with readers(tmp_path, model.url, 1) as [node]:
+        caller = connect(node)
+        assert model.check_answer(look_up(caller)) == 2
+        with pytest.raises(InferenceServerException, match="NOT_FOUND"):
+            look_up(caller, version=2)
+        model.publish()
+        await_version(caller, model.publish())
+        assert model.check_answer(look_up(caller, version=4)) == 4

@@ -10,7 +10,8 @@ use embank_checkpoint::export::{Dtype, INDEX};
 use embank_checkpoint::row_file::{self, OnProgress};
 use embank_rows::{ShardId, TableId};
 use embank_wire::transfer::{Pace, RowFile, SnapshotInfo};
-use embank_wire::{Cause, FileFault, frame};
+use embank_wire::{Cause, ClusterId, FileFault, frame};
+use parking_lot::Mutex;
 
 use crate::export::discard;
 use crate::transfers::Transfers;
@@ -18,6 +19,10 @@ use crate::{Error, Needed, Result, TableState};
 
 /// What a shard's file may take beyond its even share of the rows: headers, and a few more rows.
 const SLACK_BYTES: u64 = 16 << 10;
+
+/// The highest number that this process has published to each URL. An S3 URL names other buckets at other
+/// endpoints, so it is remembered for one cluster.
+static PUBLISHED: Mutex<BTreeMap<(String, Option<ClusterId>), u64>> = Mutex::new(BTreeMap::new());
 
 /// What goes into a version besides the rows, and how it is kept.
 #[derive(Clone, Debug)]
@@ -64,8 +69,13 @@ impl Transfers {
                 "{location} has an export, whose readers would never see a version: publish to another URL"
             )));
         }
+        let before = latest.map(|it| read_if_sound(location, it)).transpose()?.flatten();
+        let place = (location.to_string(), location.to_string().starts_with("s3://").then_some(self.id));
+        let forgotten = PUBLISHED.lock().get(&place).copied().filter(|&highest| highest >= number);
+        let inherited = before.as_ref().and_then(|it| it.reused_up_to);
         let mut version = Version {
             number,
+            reused_up_to: forgotten.max(inherited),
             id: embank_link::random(),
             series: embank_link::random(),
             created: SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64(),
@@ -77,8 +87,8 @@ impl Transfers {
             dense: None,
             shards: vec![Vec::new(); self.shards as usize],
         };
-        let base = match latest {
-            Some(latest) if !options.full => read_base(location, latest, &version)?,
+        let base = match before {
+            Some(before) if !options.full => as_base(location, before, &version)?,
             _ => None,
         };
         let ids = tables.values().map(|table| table.id).collect();
@@ -104,6 +114,7 @@ impl Transfers {
             discard(location, &writer.prefix);
             return Err(Cause::Conflict(format!("another job is publishing to {location}")).into());
         }
+        PUBLISHED.lock().entry(place).and_modify(|highest| *highest = number.max(*highest)).or_insert(number);
         if let Err(why) = Version::prune(location, options.keep, 0..0) {
             tracing::warn!("old versions stay in {location} for now: {why}");
         }
@@ -111,14 +122,15 @@ impl Transfers {
     }
 }
 
+fn read_if_sound(location: &Location, number: u64) -> Result<Option<Version>> {
+    match Version::read(location, number) {
+        Err(Error::Refused(Cause::File { fault: FileFault::Missing | FileFault::Damaged, .. })) => Ok(None),
+        read => read.map(Some),
+    }
+}
+
 /// The version before `next`, if that can build on it. Each of its chains ends before the first file that is lost.
-fn read_base(location: &Location, latest: u64, next: &Version) -> Result<Option<Version>> {
-    let mut base = match Version::read(location, latest) {
-        Err(Error::Refused(Cause::File { fault: FileFault::Missing | FileFault::Damaged, .. })) => {
-            return Ok(None);
-        }
-        read => read?,
-    };
+fn as_base(location: &Location, mut base: Version, next: &Version) -> Result<Option<Version>> {
     let shape = |it: &Version| (it.cluster, it.history, it.dtype, it.shards.len(), it.tables.len());
     if shape(&base) != shape(next)
         || !base.tables.iter().zip(&next.tables).all(|(old, new)| old.is_same_as(new))
@@ -126,7 +138,7 @@ fn read_base(location: &Location, latest: u64, next: &Version) -> Result<Option<
         return Ok(None);
     }
     // Readers may stand at a version whose manifest is lost, and nothing shows which logs that was of.
-    if latest + 1 != next.number {
+    if base.number + 1 != next.number {
         base.series = next.series;
     }
     let sizes = sizes(location)?;
