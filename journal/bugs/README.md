@@ -389,6 +389,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A row expired between `backward()` and `step()`](retention/row-expires-between-backward-and-step.md)
 - [Overwrites during a pause in training expired all trained rows](retention/overwrites-age-a-paused-table.md)
 - [A row expired between two optimizers' steps](retention/row-expires-between-two-optimizers.md)
+- [A discarded gradient kept its date](retention/discarded-gradient-kept-its-date.md)
 - [Updates with no ids expired all rows](retention/empty-updates-age-rows.md)
 - [A deleted row came back through its weight decay](retention/deleted-row-comes-back-through-a-copy.md)
 - [Kept gradients landed on loaded rows](retention/kept-gradients-land-on-a-load.md)

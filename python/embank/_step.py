@@ -50,6 +50,11 @@ class OpenStep:
             finally:
                 self._is_adding = False
 
+    def undate(self, tables: list[_native.Table]) -> None:
+        """Hear that gradients kept elsewhere are discarded. Buffered ones still need their date."""
+        if not self.entries():
+            self.job.undate_step_of(tables)
+
     def hand_over(self, more: _native.Updates, objects: bool | None = None) -> None:
         """Take the job's step with what is buffered and `more`. The buffer stays if that is refused."""
         self.job.handovers()  # This raises in a forked child, where the lock may be held for ever.

@@ -75,3 +75,24 @@ def test_gradients_that_no_optimizer_takes_do_not_stop_another_tables_expiry(tmp
 
         train(8)
         wait_until(lambda: train(7) or table.read([8])[0][0, 0] == 0, "expiry")
+
+
+@pytest.mark.parametrize(("has_job", "set_to_none"), [(False, True), (False, False), (True, True)])
+def test_a_discarded_gradient_does_not_date_the_next_step(tmp_path, recwarn, has_job, set_to_none):
+    with Cluster(tmp_path, 2, 1) as cluster, embank.connect(cluster.address, timeout=60) as client:
+        table = client.table("ads", **COUNTING, retention=embank.Retention(ttl=3))
+        if has_job:
+            client.job("run", [table])
+        optimizer = Optimizer(model := Embedding(table))
+        with keep_training(cluster.address, "ads"):
+            (-model(torch.tensor([8])).sum()).backward()
+            optimizer.step()
+            table.flush()
+            before = table.stats().updates_overtaken
+            (-model(torch.tensor([9])).sum()).backward()
+            optimizer.zero_grad(set_to_none)
+            wait_until(lambda: table.read([8])[0][0, 0] == 0, "expiry")
+        (-model(torch.tensor([7])).sum()).backward()
+        optimizer.step()
+        table.flush()
+        assert table.stats().updates_overtaken == before

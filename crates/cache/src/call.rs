@@ -76,6 +76,8 @@ pub enum Control {
     /// Says that the trainer has been given gradients for these tables, which its next step will hand over. Expiry waits
     /// for them from now on.
     DateStep(Vec<Handle>),
+    /// Says that the trainer has discarded its gradients for these tables, so that their date counts no more.
+    UndateStep(Vec<Handle>),
 }
 
 impl From<Control> for Call {

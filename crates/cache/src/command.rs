@@ -59,6 +59,8 @@ pub(crate) enum Order {
     /// A trainer has called with updates `at` this time. They are dated by what each shard has said so far, `except` for
     /// those that get none, which are in order.
     Date { call: Ticket, at: Time, except: Vec<ShardId> },
+    /// Forgets the dates of these `calls`, whose gradients were discarded, except those of the `kept_calls`.
+    Undate { calls: Range<Ticket>, kept_calls: Vec<RangeInclusive<Ticket>> },
     /// Asks for the generations of these tables: [`Report::Answered`].
     AskGenerations { ticket: Ticket, tables: Vec<Handle> },
     /// One shard has told of the generation on which the job's hosts agree. Another may be down until the job has ended.

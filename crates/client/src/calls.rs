@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use embank_cache::{Control, Objection, Stats, Values};
+use embank_cache::{Control, Handle, Objection, Stats, Values};
 use embank_rows::Batch;
 use embank_wire::Cause;
 
@@ -86,11 +86,20 @@ pub fn flush_many(tables: &[&Table]) -> Result<()> {
 
 /// Outside a job, what [`crate::Job::date_step`] is in one. The client's next update takes the date, and so does each table's.
 pub fn date_update(tables: &[&Table]) -> Result<()> {
+    tell_caches(tables, Control::DateStep)
+}
+
+/// Takes that back, once their gradients are discarded.
+pub fn undate_update(tables: &[&Table]) -> Result<()> {
+    tell_caches(tables, Control::UndateStep)
+}
+
+fn tell_caches(tables: &[&Table], news: fn(Vec<Handle>) -> Control) -> Result<()> {
     for (caches, places) in by_client(tables.iter().copied()) {
         let routed = caches.route_all(places.iter().map(|&it| tables[it].key), false)?;
         for (number, (session, _)) in routed.sessions.iter().enumerate() {
             let handles = routed.tables.iter().filter(|it| it.0 == number).map(|it| it.1).collect();
-            session.call(&Operation::Control(Control::DateStep(handles)), &mut [], caches.timeout())?;
+            session.call(&Operation::Control(news(handles)), &mut [], caches.timeout())?;
         }
     }
     Ok(())

@@ -1,6 +1,6 @@
 //! One trainer's part in a declared job.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use embank_cache::{Control, Handle, HostConfig, JobSpec, Objection, Term, check_dense_step};
@@ -32,6 +32,8 @@ struct Progress {
     /// The handover that was last dated, and all tables that any has been dated for.
     dated: Option<u64>,
     dated_tables: BTreeSet<Handle>,
+    /// The tables that share that handover's date, and whether each still has its gradients.
+    sharing_date: BTreeMap<Handle, bool>,
     earlier_terms: BTreeSet<u64>,
 }
 
@@ -47,6 +49,7 @@ impl Job {
                 handovers: 0,
                 dated: None,
                 dated_tables: BTreeSet::new(),
+                sharing_date: BTreeMap::new(),
                 earlier_terms: BTreeSet::new(),
                 spec,
             }),
@@ -99,9 +102,10 @@ impl Job {
     pub fn date_step(&self, tables: &[&Table]) -> Result<()> {
         let handles =
             tables.iter().map(|table| Ok(self.caches.route(table.key)?.1)).collect::<Result<Vec<_>>>()?;
-        let progress = self.progress.lock();
+        let mut progress = self.progress.lock();
         let handover = Some(progress.handovers);
         if progress.dated == handover && handles.iter().all(|it| progress.dated_tables.contains(it)) {
+            progress.sharing_date.extend(handles.iter().map(|&it| (it, true)));
             return Ok(());
         }
         drop(progress);
@@ -111,9 +115,30 @@ impl Job {
             self.caches.timeout(),
         )?;
         let mut progress = self.progress.lock();
-        progress.dated = handover;
+        if std::mem::replace(&mut progress.dated, handover) != handover {
+            progress.sharing_date.clear();
+        }
+        progress.sharing_date.extend(handles.iter().map(|&it| (it, true)));
         progress.dated_tables.extend(handles);
         Ok(())
+    }
+
+    /// Says that this trainer has discarded its gradients for these `tables`. A date stands while any table shares it.
+    pub fn undate_step(&self, tables: &[&Table]) -> Result<()> {
+        let mut handles =
+            tables.iter().map(|table| Ok(self.caches.route(table.key)?.1)).collect::<Result<Vec<_>>>()?;
+        let mut progress = self.progress.lock();
+        for handle in handles.extract_if(.., |it| progress.sharing_date.contains_key(it)).collect::<Vec<_>>()
+        {
+            progress.sharing_date.insert(handle, false);
+        }
+        if !progress.sharing_date.values().any(|&has_gradients| has_gradients) {
+            handles.extend(std::mem::take(&mut progress.sharing_date).into_keys());
+            progress.dated = None;
+        }
+        drop(progress);
+        let operation = Operation::Control(Control::UndateStep(handles));
+        self.session.call(&operation, &mut [], self.caches.timeout()).map(drop)
     }
 
     /// Hands over this trainer's gradients for its current step, if it has any: all of them or, if this fails, none.

@@ -35,7 +35,8 @@ mod side_by_side;
 mod table;
 
 pub use calls::{
-    Fetch, Update, date_update, fetch_many, flush_many, harmed, prefetch_later, prefetch_many, update_many,
+    Fetch, Update, date_update, fetch_many, flush_many, harmed, prefetch_later, prefetch_many, undate_update,
+    update_many,
 };
 pub use client::Client;
 pub use control::ControlClient;

@@ -69,7 +69,7 @@ mod _native {
         run_command,
         saves::{Files, absolute_url, agent_may_hold_steps, remove_checkpoints, tagged_checkpoints},
         serving::Reader,
-        table::{Table, counters, date_update, flush, harmed},
+        table::{Table, counters, date_update, flush, harmed, undate_update},
         updates::{Updates, check_step, count_updates, update},
     };
 }

@@ -110,3 +110,9 @@ pub(crate) fn date_update(py: Python<'_>, tables: Vec<Py<Table>>) -> PyResult<()
     let tables = tables.iter().map(|table| table.get().0.get()).collect::<PyResult<Vec<_>>>()?;
     detached(py, || embank_client::date_update(&tables))
 }
+
+#[pyfunction]
+pub(crate) fn undate_update(py: Python<'_>, tables: Vec<Py<Table>>) -> PyResult<()> {
+    let tables = tables.iter().map(|table| table.get().0.get()).collect::<PyResult<Vec<_>>>()?;
+    detached(py, || embank_client::undate_update(&tables))
+}

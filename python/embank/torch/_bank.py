@@ -72,6 +72,8 @@ class Bank:
         """A weak reference to the gradient that the rows have stepped on ahead of that optimizer."""
         self.unscaled_with: Tensor | None = None
         """The verdict with which a ``GradScaler`` has unscaled this step's gradient for one optimizer."""
+        self.is_dated = False
+        """Whether expiry waits for a gradient that has been neither pushed nor discarded."""
         self.is_cleared_by_loop = False
         """Whether the loop itself has cleared the weight's gradient since the rows' last step."""
         self.is_cleared_too_soon = False
@@ -107,11 +109,23 @@ class Bank:
 
     def date_gradient(self) -> None:
         """Has expiry wait for a gradient that a backward pass has made, until the next step."""
+        self.is_dated = True
         with suppress(Error):  # That step raises it, where the loop can ride it out.
             if job := self.tables[0].job:
                 job._native.date_step_of([it._open() for it in self.tables if it.job is job])
             else:
                 _native.date_update([it._open() for it in self.tables])
+
+    def undate_gradient(self) -> None:
+        """Hears that ``.grad`` is discarded, so that the next gradient does not inherit its date."""
+        if not self.is_dated or self.due:
+            return
+        self.is_dated = False
+        with suppress(Error):
+            if job := self.tables[0].job:
+                job._step.undate([it._open() for it in self.tables if it.job is job])
+            else:
+                _native.undate_update([it._open() for it in self.tables])
 
     def before_use(self) -> None:
         if self.is_superseded:

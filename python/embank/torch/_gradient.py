@@ -297,6 +297,7 @@ def note_clearing(bank: Bank, source: Sparse | None) -> None:
     bank.is_cleared_by_loop = True
     bank.is_cleared_too_soon |= source is not None and source.stage is Stage.PUSHED
     bank.drop_signal()
+    bank.undate_gradient()
 
 
 def gradient_of(weight: Hollow) -> Sparse | None:

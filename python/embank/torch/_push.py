@@ -237,7 +237,7 @@ class Pusher:
         self.has_pushed, self._trainer.has_agreed = True, False
         for bank in self._banks:
             bank.due, bank.unscaled_with, bank.steps_missed = None, None, 0
-            bank.is_cleared_by_loop = bank.is_cleared_too_soon = False
+            bank.is_cleared_by_loop = bank.is_cleared_too_soon = bank.is_dated = False
             bank.era += bank.is_under_fsdp
             if bank.trainer:
                 bank.trainer.has_stepped = True

@@ -18,7 +18,10 @@ use crate::config::{Handle, Rank, Table};
 pub(super) struct Dates {
     shards: u32,
     trained: ByTable<bool>,
-    /// The first date that was noted since the last step, if any. Later calls share it, since too early a date is safe.
+    /// No step that has been taken needs the date of this call, or of a later one.
+    first_since_step: Option<Ticket>,
+    /// The first date that was noted since gradients were last stepped or discarded. Later calls share it, since too
+    /// early a date is safe.
     latest: Option<Ticket>,
     /// The shards for which no call has had updates since. The first that has some dates them.
     undated: Vec<ShardId>,
@@ -26,6 +29,8 @@ pub(super) struct Dates {
     waiting: BTreeMap<Ticket, Ticket>,
     /// For each trainer whose last call has failed, and may be repeated.
     failed: BTreeMap<Rank, Ticket>,
+    /// The tables that each trainer has got gradients for since its last call, and the calls that date them.
+    announced: BTreeMap<Rank, BTreeMap<Handle, RangeInclusive<Ticket>>>,
     /// For each table with a `ttl` whose gradients a trainer keeps: the calls that date them, and their time. They
     /// outlast steps of other tables, as when two optimizers take turns.
     kept: BTreeMap<(Rank, Handle), (RangeInclusive<Ticket>, Time)>,
@@ -46,19 +51,34 @@ impl Dates {
         at: Time,
         rank: Rank,
         call: Ticket,
-        tables: impl Iterator<Item = &'a Table>,
+        tables: impl Iterator<Item = &'a Table> + Clone,
         touches: impl Fn(ShardId) -> bool,
         out: &mut Orders,
     ) {
-        let (mut new, mut inherited) = (Vec::new(), self.failed.remove(&rank));
+        let announced = self.announced.remove(&rank).unwrap_or_default().into_values();
+        let kept = tables.clone().filter_map(|table| Some(self.kept.remove(&(rank, table.handle))?.0));
+        let inherited = announced.chain(kept).map(|it| *it.start()).chain(self.failed.remove(&rank)).min();
+        let latest = self.note(at, call, tables, touches, out);
+        self.waiting.insert(call, inherited.unwrap_or(latest));
+    }
+
+    /// Has the lanes note a date for a `call` where it cannot share the latest, and returns that.
+    fn note<'a>(
+        &mut self,
+        at: Time,
+        call: Ticket,
+        tables: impl Iterator<Item = &'a Table>,
+        touches: impl Fn(ShardId) -> bool,
+        out: &mut Orders,
+    ) -> Ticket {
+        self.first_since_step.get_or_insert(call);
+        let mut new = Vec::new();
         for table in tables {
             if !std::mem::replace(&mut self.trained[table.handle], true) {
                 new.push(table.handle);
             }
             self.shortest_ttl =
                 self.shortest_ttl.into_iter().chain(table.info.retention.time_to_live()).min();
-            let kept = self.kept.remove(&(rank, table.handle)).map(|(calls, _)| *calls.start());
-            inherited = inherited.into_iter().chain(kept).min();
         }
         if !new.is_empty() {
             out.send(Order::Train(new));
@@ -72,18 +92,33 @@ impl Dates {
         if latest == call || self.undated.len() < count {
             out.send(Order::Date { call, at, except: self.undated.clone() });
         }
-        self.waiting.insert(call, inherited.unwrap_or(latest));
+        latest
     }
 
-    /// Gives a trainer's next step this date, as if a call with it had failed. Any shard may get some of its rows.
+    /// Gives a trainer's next step this date. Any shard may get some of its rows.
     pub fn date_next_step(&mut self, at: Time, rank: Rank, tables: &[&Table], out: &mut Orders) {
-        // This call takes no gradients, so those that are kept already keep their dates.
-        let (call, kept) = (out.ticket(), std::mem::take(&mut self.kept));
-        self.begin(at, rank, call, tables.iter().copied(), |_| true, out);
-        self.end(rank, call);
-        self.kept = kept;
-        for table in tables.iter().filter(|it| it.info.retention.ttl.is_some()) {
-            self.kept.entry((rank, table.handle)).or_insert((self.latest.unwrap_or(call)..=call, at));
+        let call = out.ticket();
+        let calls = self.note(at, call, tables.iter().copied(), |_| true, out)..=call;
+        let announced = self.announced.entry(rank).or_default();
+        for table in tables {
+            announced.entry(table.handle).or_insert(calls.clone());
+            if table.info.retention.ttl.is_some() {
+                self.kept.entry((rank, table.handle)).or_insert((calls.clone(), at));
+            }
+        }
+    }
+
+    /// Takes that back for the `tables` whose gradients the trainer has discarded.
+    pub fn discard(&mut self, rank: Rank, tables: &[Handle], out: &mut Orders) {
+        let announced = self.announced.entry(rank).or_default();
+        for &table in tables {
+            announced.remove(&table);
+            self.kept.remove(&(rank, table));
+        }
+        self.latest = None;
+        if let Some(first) = self.first_since_step {
+            let calls = first..self.first_unfinished(out);
+            out.send(Order::Undate { calls, kept_calls: self.kept_calls() });
         }
     }
 
@@ -100,12 +135,21 @@ impl Dates {
 
     /// Gives the `step` that is taken `now` its calls.
     pub fn take_step(&mut self, now: Time, step: &mut JointStep, out: &mut Orders) {
-        self.latest = None;
-        let unfinished = self.waiting.values().chain(self.failed.values()).min().copied();
-        step.calls =
-            self.handed_over.take().expect("a step has a call")..unfinished.unwrap_or_else(|| out.ticket());
+        (self.latest, self.first_since_step) = (None, None);
+        step.calls = self.handed_over.take().expect("a step has a call")..self.first_unfinished(out);
         self.kept.retain(|_, (_, at)| Some(now - *at) < self.shortest_ttl);
-        step.kept_calls = self.kept.values().map(|(calls, _)| calls.clone()).collect();
-        step.kept_calls.dedup();
+        step.kept_calls = self.kept_calls();
+    }
+
+    fn first_unfinished(&self, out: &mut Orders) -> Ticket {
+        let unfinished = self.waiting.values().chain(self.failed.values()).chain(&self.handed_over);
+        unfinished.min().copied().unwrap_or_else(|| out.ticket())
+    }
+
+    fn kept_calls(&self) -> Vec<RangeInclusive<Ticket>> {
+        let announced = self.announced.values().flat_map(BTreeMap::values);
+        let mut calls = Vec::from_iter(self.kept.values().map(|(calls, _)| calls).chain(announced).cloned());
+        calls.dedup();
+        calls
     }
 }

@@ -459,6 +459,7 @@ impl Group {
                 let tables = tables.iter().map(|&table| Ok(&**self.tables.get(table)?));
                 self.dates.date_next_step(now, rank, &tables.collect::<Result<Vec<_>>>()?, &mut self.out);
             }
+            Control::UndateStep(tables) => self.dates.discard(rank, tables, &mut self.out),
             Control::Verdict => return self.await_verdict(rank, progress).map(Ok),
             Control::History(history) => self.handle_history(*history),
             Control::LeaveRounds => {

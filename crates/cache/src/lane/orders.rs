@@ -43,6 +43,12 @@ impl Lane {
                 }
                 return;
             }
+            Order::Undate { ref calls, ref kept_calls } => {
+                return self
+                    .shards
+                    .iter_mut()
+                    .for_each(|it| it.watermark.forget_calls(calls.clone(), kept_calls));
+            }
             // Nor must these, once their tables are open.
             Order::Train(ref tables) | Order::AskGenerations { ref tables, .. }
                 if self.common.tables.sorted(tables).len() == tables.len() =>
@@ -175,7 +181,7 @@ impl Lane {
             }
             Order::Leave => self.has_left = true,
             Order::Regroup { config, tables } => self.regroup(config, tables),
-            Order::AskWhoIsMissing | Order::LeaveNow | Order::Date { .. } => {}
+            Order::AskWhoIsMissing | Order::LeaveNow | Order::Date { .. } | Order::Undate { .. } => {}
             Order::Stop { ticket, reason } => {
                 self.give_up(reason);
                 self.for_each_shard(|_, shard| shard.flushes.add(*ticket, None));

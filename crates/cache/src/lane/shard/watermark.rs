@@ -5,6 +5,7 @@
 //! it, and while its push is on the way. A host that was silent for too long learns that it was [overtaken](Cut).
 
 use std::collections::BTreeMap;
+use std::ops::{RangeBounds, RangeInclusive};
 use std::time::Duration;
 
 use embank_planted::planted;
@@ -101,9 +102,11 @@ impl Watermark {
 
     /// Notes that the updates of a `step` are held or pushed.
     pub fn finish_calls_of(&mut self, step: &JointStep) {
-        self.calls.retain(|(call, _)| {
-            *call >= step.calls.end || step.kept_calls.iter().any(|it| it.contains(call))
-        });
+        self.forget_calls(..step.calls.end, &step.kept_calls);
+    }
+
+    pub fn forget_calls(&mut self, calls: impl RangeBounds<Ticket>, except: &[RangeInclusive<Ticket>]) {
+        self.calls.retain(|(call, _)| !calls.contains(call) || except.iter().any(|it| it.contains(call)));
     }
 
     /// A number for a `date`, which is good until it is [closed](Self::close_date) and no row holds it.
