@@ -269,8 +269,8 @@ class StalenessWarning(RuntimeWarning):
       its last exchange with that shard. The job's own flushes never count.
     - In one step, a host has more gradients for one shard than 32 MiB divided by the number of hosts. The
       limit is 60 MiB when 12 bytes are added for each row, and up to 26 for each table. All gradients are
-      applied, but in several optimizer steps, or in a free-running job in rounds of fewer hosts. Use more
-      shards.
+      applied, but in several optimizer steps, or in a free-running job in rounds of fewer hosts. A
+      synchronous step still decays each row once. Use more shards.
     - Updates arrived so late that their rows may have expired. See `Retention`.
     """
 

@@ -31,6 +31,7 @@ struct Encoder<'a> {
     /// In the order of their blocks.
     rows: &'a [Row],
     room: Room,
+    is_excess: bool,
     push: Outgoing,
     taken: Taken,
     sum: Vec<f32>,
@@ -50,13 +51,14 @@ struct Rounded {
 }
 
 /// Takes as many of the `rows` as fit in one push with this `room`. They are in order of table, and so are those that are
-/// left.
+/// left. A push `is_excess` if it has what did not fit in a synchronous round.
 pub(crate) fn encode(
     lane: &mut Common,
     shard: &mut Shard,
     summands: Summands<'_>,
     rows: &mut Vec<Row>,
     room: Room,
+    is_excess: bool,
 ) -> (Outgoing, Taken) {
     let push = Outgoing { last_step: u64::MAX, claims: shard.claims.published(), ..Outgoing::default() };
     if rows.is_empty() {
@@ -71,7 +73,7 @@ pub(crate) fn encode(
     };
     let blocks = sort_into_blocks(rows, &lane.tables, |row| row.table, goes_whole);
     let (taken, sum, rounded) = Default::default();
-    let mut encoder = Encoder { summands, rows, room, push, taken, sum, rounded, growth_bytes: 0 };
+    let mut encoder = Encoder { summands, rows, room, is_excess, push, taken, sum, rounded, growth_bytes: 0 };
     for (number, block) in blocks.iter().enumerate() {
         let has_all = match is_solo {
             true => encoder.add_block::<true>(lane, shard, number, block),
@@ -132,6 +134,7 @@ impl Encoder<'_> {
         let contents = match IS_SOLO {
             true if known.table.spec().optimizer.sends_moves(shape.format) => Contents::Moves,
             true => Contents::Updates,
+            false if self.is_excess => Contents::Excess,
             false => Contents::OwnRates,
         };
         let basis = if block.is_own { &self.summands.typical(known).basis } else { &no_basis };
@@ -160,7 +163,7 @@ impl Encoder<'_> {
         goes_whole: bool,
     ) -> usize {
         let Common { tables, directory, copies, held: buffers, pushed: builder, .. } = lane;
-        let Self { summands, rows, room, push, taken, sum, rounded, growth_bytes } = self;
+        let Self { summands, rows, room, push, taken, sum, rounded, growth_bytes, .. } = self;
         let has_room = |builder: &PushedRowsBuilder, growth: usize| {
             room.holds(builder.rows() + 1, builder.bytes() + growth + most_for_a_row)
         };

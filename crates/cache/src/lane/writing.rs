@@ -41,7 +41,7 @@ pub(crate) fn first_part(
     plan: &mut Plan,
 ) -> (Outgoing, Taken) {
     let room = share_of_round(lane, shard, round).half();
-    let (mut part, taken) = encode(lane, shard, round.summands, &mut plan.first, room);
+    let (mut part, taken) = encode(lane, shard, round.summands, &mut plan.first, room, false);
     let breaks_forecast =
         plan.breaks_forecast || plan.first.iter().any(|row| lane.tables[row.table].is_exact);
     part.tag = Some(RoundTag { breaks_forecast, ..tag(lane, shard, round, Part::First) });
@@ -67,7 +67,7 @@ pub(crate) fn push_last_part(
     if let Some(left_over) = rows.first() {
         report_excess(lane, shard, left_over.table);
     }
-    push_plainly(lane, shard, round.summands, rows);
+    push_outside_round(lane, shard, round.summands, rows, true);
 }
 
 /// Sends all that a free-running host pushes in a step.
@@ -95,9 +95,19 @@ pub(crate) fn push_free_parts(lane: &mut Common, shard: &mut Shard, round: Round
     }
 }
 
-pub(crate) fn push_plainly(lane: &mut Common, shard: &mut Shard, summands: Summands<'_>, mut rows: Vec<Row>) {
+pub(crate) fn push_plainly(lane: &mut Common, shard: &mut Shard, summands: Summands<'_>, rows: Vec<Row>) {
+    push_outside_round(lane, shard, summands, rows, false);
+}
+
+fn push_outside_round(
+    lane: &mut Common,
+    shard: &mut Shard,
+    summands: Summands<'_>,
+    mut rows: Vec<Row>,
+    is_excess: bool,
+) {
     while !rows.is_empty() {
-        let (push, taken) = encode(lane, shard, summands, &mut rows, Room::PLAIN);
+        let (push, taken) = encode(lane, shard, summands, &mut rows, Room::PLAIN, is_excess);
         taken.release(lane, shard);
         shard.stream.pushes.add(push);
     }
@@ -286,7 +296,7 @@ fn push_part(
     part: Part,
     room: Room,
 ) {
-    let (mut push, taken) = encode(lane, shard, round.summands, rows, room);
+    let (mut push, taken) = encode(lane, shard, round.summands, rows, room, false);
     taken.release(lane, shard);
     push.tag = Some(tag(lane, shard, round, part));
     shard.stream.pushes.add(push);

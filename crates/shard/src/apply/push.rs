@@ -1,7 +1,7 @@
 //! A plain push, whose updates are applied as they are and in their order.
 
 use embank_planted::planted;
-use embank_rows::{Rounding, RowUpdate, TableSpec};
+use embank_rows::{Rounding, RowUpdate, TableSpec, Uses};
 use embank_store::RowHeader;
 use embank_wire::{Contents, Push, PushedBlock, PushedRow, UpdateAt, UpdateReader, Verdict};
 
@@ -15,6 +15,8 @@ struct Scratch {
     update: Vec<f32>,
     with_kept: Vec<f32>,
     decayed: Vec<f32>,
+    /// Whether the next row has had the weight decay of this push's step. See [`Contents::Excess`].
+    has_decayed: bool,
 }
 
 impl Shard {
@@ -25,6 +27,10 @@ impl Shard {
         planted!(Bug::AcknowledgedButDropped if at.index.0.is_multiple_of(64), return);
         self.apply_verdicts(at, &[push]);
         self.count_push(at, push);
+        if push.rows.blocks().any(|block| block.contents != Contents::Excess) {
+            self.writers.latest_rounds.remove(&push.writer);
+        }
+        let round = self.writers.latest_rounds.get(&push.writer).copied();
 
         let Self { tables, snapshots, batch, .. } = self;
         // A table may have been dropped since the push was logged.
@@ -53,6 +59,11 @@ impl Shard {
                                 continue;
                             }
                             let spec = table.spec;
+                            scratch.has_decayed = round.is_some_and(|round| {
+                                table
+                                    .find(batch.at(i, pushed.id))
+                                    .is_some_and(|(_, row)| row.header.last_entry() >= round)
+                            });
                             table.change(
                                 at,
                                 batch.at(i, pushed.id),
@@ -136,6 +147,9 @@ impl Scratch {
             update.gradient.clone_into(&mut self.with_kept);
             kept.add_to(&mut self.with_kept);
             update.gradient = &self.with_kept;
+        }
+        if self.has_decayed {
+            update.uses.0 &= !Uses::NOW.0;
         }
         planted!(Bug::HalfAppliedPush, let update = crate::planted_bugs::blunted(update, _at.index));
         let gradient = spec.optimizer.decayed(update.gradient, floats, update.uses, &mut self.decayed);

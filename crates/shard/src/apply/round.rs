@@ -98,7 +98,7 @@ impl Shard {
     pub(crate) fn take_round(&mut self, at: ApplyContext, round: &Round) {
         let pushes: Vec<_> = round.pushes.iter().filter(|push| self.writers.take(push)).collect();
         if round.step.is_some() {
-            pushes.iter().for_each(|push| self.writers.note_step(push.writer, &round.rates));
+            pushes.iter().for_each(|push| self.writers.note_step(push.writer, &round.rates, at.index));
         }
         self.overlaps.replace(&round.overlaps);
         self.apply_verdicts(at, &pushes);

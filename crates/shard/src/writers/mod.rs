@@ -73,6 +73,8 @@ pub(crate) struct Writers {
     stepped: BTreeMap<WriterId, TableSet>,
     /// That is known from this writer on. The files of an earlier release do not say.
     stepped_known_from: Option<WriterId>,
+    /// The entry of each open writer's latest synchronous round, unless it has since pushed more than that round's excess.
+    pub latest_rounds: BTreeMap<WriterId, LogIndex>,
 }
 
 impl Writers {
@@ -102,8 +104,9 @@ impl Writers {
         is_next
     }
 
-    /// Notes that a writer was in a synchronous round with these `rates`.
-    pub fn note_step(&mut self, id: WriterId, rates: &Rates) {
+    /// Notes that a writer was in a synchronous round with these `rates`, in the entry `index`.
+    pub fn note_step(&mut self, id: WriterId, rates: &Rates, index: LogIndex) {
+        self.latest_rounds.insert(id, index);
         let stepped = self.stepped.entry(id).or_default();
         if !stepped.covers(rates, |(), _| true) {
             *stepped = stepped.zip(rates, |known, rate| known.or(rate.map(drop)));
@@ -175,6 +178,7 @@ impl Writers {
         let Some(applied) = self.open.remove(&id) else { return };
         self.silences.remove(&id);
         self.stepped.remove(&id);
+        self.latest_rounds.remove(&id);
         self.updates_abandoned = self.updates_abandoned.saturating_add(self.held.remove(&id).unwrap_or(0));
         self.tombstones.insert(id, applied);
         self.closing_order.push_back(id);

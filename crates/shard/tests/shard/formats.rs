@@ -280,7 +280,7 @@ fn a_shards_header_keeps_its_bytes() {
         let bytes = logged.shard.next_block(&mut logged.shard.scan(), 0).unwrap();
         String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")))
     };
-    // Format 9 adds the tables that writers have stepped, at the end of theirs.
+    // Format 9 adds the tables that writers have stepped and their latest rounds, at the end of theirs.
     let pinned = include_str!("header.hex").replace('\n', "");
     assert_eq!(header(&logged), pinned.replace("4c1c23", "4c68031c23"));
     // Format 7 adds each author's own rises and rounds.
@@ -293,7 +293,7 @@ fn a_shards_header_keeps_its_bytes() {
         )));
     }
     let pinned = include_str!("header-7.hex").replace('\n', "");
-    assert_eq!(header(&logged), pinned.replace("541c23", "5463080b1308011001146468031c23"));
+    assert_eq!(header(&logged), pinned.replace("541c23", "5463080b13080110011464680373080b1010741c23"));
     let earlier = Loader::new(crate::config(), Default::default(), unhex(&pinned)).unwrap();
     assert!(earlier.finish(logged.shard.applied()).unwrap().0.may_have_stepped(writer, TableId(99)));
     assert!(!logged.shard.may_have_stepped(writer, TableId(99)));

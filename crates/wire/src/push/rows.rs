@@ -55,6 +55,9 @@ pub enum Contents {
     /// Values and state as a lone writer's steps have left them. They replace the row's own, and are counted like a merged
     /// update. Only a plain push in [`Format::F32`] may have them.
     WholeRows,
+    /// As `OwnRates`, in a plain push of what did not fit in its writer's latest round. A row that has changed in or
+    /// since that round has had that step's weight decay from another host, and gets no second one.
+    Excess,
 }
 
 /// One block of [`PushedRows`].
@@ -243,10 +246,10 @@ impl<'a> PushedBlock<'a> {
 
     #[inline]
     fn take(bytes: &mut &'a [u8], place: usize, ids: &mut &'a [u8]) -> Option<Self> {
-        use Contents::{Moves, OwnRates, Updates, Values, WholeRows};
+        use Contents::{Excess, Moves, OwnRates, Updates, Values, WholeRows};
         Some(Self {
             shape: Shape::take(bytes)?,
-            contents: *[Updates, OwnRates, Moves, Values, WholeRows]
+            contents: *[Updates, OwnRates, Moves, Values, WholeRows, Excess]
                 .get(usize::from(*bytes.split_off_first()?))?,
             place,
             ids: columns::take_ids(bytes, ids)?,
