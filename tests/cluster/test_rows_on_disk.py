@@ -170,6 +170,45 @@ def test_a_row_that_cannot_be_read_comes_from_the_other_copy(tmp_path: Path) -> 
         assert digest(table) == expected
 
 
+@pytest.mark.parametrize("first_use", ["read", "update"])
+def test_two_copies_with_different_bad_pages_mend_each_other(tmp_path: Path, first_use: str) -> None:
+    cluster = Cluster(tmp_path, servers=2, shards=1, server_flags=memory_for(0.1))
+    with cluster, connect(cluster) as client:
+        table = client.table("t", dim=DIM, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros())
+        ids, values = IDS[: ROWS // 2], np.random.default_rng(1).random((ROWS // 2, DIM), np.float32)
+        for part in np.arange(len(ids)).reshape(-1, BATCH):
+            table.update(ids[part], -values[part])
+            table.flush()
+        holders, damaged = cluster.holders(), []
+        for server, row in zip(holders, (values[0].tobytes(), values[3 * BATCH].tobytes()), strict=True):
+
+            def copies(server: Node = server, row: bytes = row) -> list[Path]:
+                return [it for it in server.data.glob("shard-0/extent-*") if row in it.read_bytes()]
+
+            wait_until(copies, "the row is on disk")
+            for extent in copies():
+                damaged.append(extent)
+                with extent.open("r+b") as file:
+                    file.seek(file.read().index(row))
+                    file.write(b"????")
+        if first_use == "update":
+            table.update(ids[:1], values[:1])
+            table.flush()
+            values[0] = 0
+
+        def is_whole() -> bool:
+            parts = np.arange(len(ids)).reshape(-1, BATCH)
+            return all((table.read(ids[part])[0] == values[part]).all() for part in parts)
+
+        assert is_whole()
+        wait_until(lambda: not any(it.exists() for it in damaged), "the damaged files are replaced")
+        for server in holders:
+            cluster.wait_until_redundant()
+            server.kill()
+            server.start()
+            assert is_whole()
+
+
 def test_the_status_tells_of_a_row_with_no_readable_copy_and_a_checkpoint_mends_it(tmp_path: Path) -> None:
     cluster = Cluster(tmp_path, servers=1, shards=1, server_flags=memory_for(0.1))
     with cluster, connect(cluster) as client, ThreadPoolExecutor(1) as pool:

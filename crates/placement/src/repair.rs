@@ -135,6 +135,8 @@ struct Cost {
     /// A server that was emptied because it was slow would otherwise win by its load, or by its old rows.
     backup_on_trial: bool,
     backup_needs: Needs,
+    /// Workers need not wait while the other holder reads all of its rows, which comes before a new copy.
+    primary_damaged: bool,
     moves_primary: bool,
     moves_backup: bool,
     /// It has only just joined. That counts for little, or a holder that restarts would lose its place.
@@ -208,6 +210,7 @@ fn cheapest_pair(
             backup_on_trial: backup
                 .is_some_and(|it| monitor.is_on_trial(it) && !current.members().any(|held| held == it)),
             backup_needs,
+            primary_damaged: log.is_some_and(|it| it.has_unreadable_rows),
             backup_drained: backup.is_some_and(|backup| map.servers[&backup.server].drained),
             moves_primary: primary != current.primary,
             moves_backup: backup != current.backup,

@@ -40,7 +40,7 @@ pub use crate::replication::short_ids::{PeerExpander, PeerShortener};
 use crate::service::WorkerService;
 use crate::service::caller::Caller;
 pub use crate::storage::held_room::{DiskNeeds, HeldRoom};
-use crate::storage::state::AppliedState;
+use crate::storage::state::{AppliedState, OtherCopy};
 
 /// How many failure timeouts a sync or a read may take before the disk counts as stalled.
 const DISK_TIMEOUTS: u32 = 8;
@@ -350,12 +350,16 @@ impl Replica {
         let core = &mut self.core;
         (core.now, core.wake) = (now, now + core.settings.heartbeat());
         core.state.take_fetched(&mut core.out);
-        let has_other_copy = match &self.role {
-            Role::Idle => false,
-            Role::Follower(follower) => follower.has_other_copy(core),
-            Role::Primary(primary, _) => primary.has_other_copy(core),
+        let other_copy = match &self.role {
+            Role::Follower(it) if it.has_other_copy(core) => {
+                Some(OtherCopy { is_proofread: it.mender.is_partner_whole() })
+            }
+            Role::Primary(it, _) if it.has_other_copy(core) => {
+                Some(OtherCopy { is_proofread: it.is_backup_whole() })
+            }
+            _ => None,
         };
-        core.state.handle_unreadable(now, has_other_copy, &mut core.out);
+        core.state.handle_unreadable(now, other_copy, &mut core.out);
         let mut unneeded = core.log.tip();
         match &mut self.role {
             Role::Idle => {

@@ -49,5 +49,6 @@ pub use retention::deletion::Deletion;
 pub use retention::sweep::{ExpiryBasis, Sweep, SweepState};
 pub use shard::Shard;
 pub use tier::fetching::FetchWait;
+pub use tier::mending::{Findings, Proofreading, WantedRows};
 pub use writers::authors::LastWrites;
 pub use writers::{WriterState, is_repeated_push};

@@ -22,6 +22,6 @@ pub use fs::{
     wait_for_room,
 };
 pub use memory::{
-    Address, Home, Place, Row, RowCursor, RowHeader, RowMut, RowStore, SavedRows, Selection, Slot,
+    Address, Home, Place, Row, RowCursor, RowHeader, RowMut, RowStore, RowTags, SavedRows, Selection, Slot,
     SlotGuesses, SpareSlots, drop_in_background, find_cold,
 };

@@ -7,6 +7,7 @@ use embank_shard::Shard;
 use embank_wire::{Epoch, LogIndex, ServerId, Time};
 
 use crate::Core;
+use crate::replication::mending::Mender;
 use crate::replication::message::{Ack, Append, Chunk, Headroom, LeaseStamp, LogProbe, Message};
 
 /// With less than this to a turn, an extra turn would cost more than it saves.
@@ -31,6 +32,7 @@ pub(crate) struct Follower {
     copy_end: Option<LogIndex>,
     /// `None` if the primary is owed an answer even though nothing changed.
     last_ack: Option<Ack>,
+    pub mender: Box<Mender>,
 }
 
 impl Follower {
@@ -48,6 +50,7 @@ impl Follower {
             chunks: 0,
             copy_end: None,
             last_ack: None,
+            mender: Box::default(),
         }
     }
 
@@ -56,11 +59,13 @@ impl Follower {
             Message::LogProbe(probe) => self.reconcile(probe, core),
             Message::Append(append) => self.append(append, core),
             Message::Chunk(chunk) if self.session > 0 => self.take_chunk(chunk, core),
+            Message::Proofread(number, wanted) => self.mender.handle_request(number, wanted, core),
+            Message::Findings(number, findings) => self.mender.handle_findings(number, findings),
             _ => {}
         }
     }
 
-    /// Whether the primary could give it a new copy.
+    /// Whether the primary has the rows, and knows of none that it cannot read.
     pub fn has_other_copy(&self, core: &Core) -> bool {
         self.primary_had_rows.is_some_and(|at| core.now < at + core.settings.failure_timeout)
     }
@@ -74,6 +79,7 @@ impl Follower {
     }
 
     pub fn advance(&mut self, core: &mut Core) {
+        self.mender.advance(self.primary, self.epoch, core);
         if let Some(end) =
             self.copy_end.take_if(|end| *end <= core.log.tip() && core.state.blocks_waiting() == 0)
         {

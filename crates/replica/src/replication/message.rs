@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use embank_placement::{Position, RowsHeld};
 use embank_rows::ShardId;
+use embank_shard::{Findings, WantedRows};
 use embank_store::Record;
 use embank_wire::{Epoch, LogIndex, Time};
 use serde::{Deserialize, Serialize};
@@ -45,6 +46,10 @@ pub(crate) enum Message {
     Lost(u64),
     /// From a primary that has left this epoch: its lease need not be waited out.
     Release,
+    /// From a holder that cannot read a row: a request, with a rising number, that its partner read all of its own.
+    Proofread(u64, WantedRows),
+    /// The answer to the request with this number.
+    Findings(u64, Findings),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -7,6 +7,7 @@ pub(crate) mod follower;
 pub(crate) mod kept_log;
 mod lag;
 pub(crate) mod log;
+pub(crate) mod mending;
 pub(crate) mod message;
 pub(crate) mod outline;
 pub(crate) mod primary;

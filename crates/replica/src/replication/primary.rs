@@ -233,7 +233,7 @@ impl Primary {
 
     /// Whether writes must wait for a follower to catch up, or for a holder to save its rows.
     pub fn is_throttled(&self, core: &Core) -> bool {
-        let is_moving = |progress: &Progress| !progress.is_silent(core) && !progress.is_stuck(core);
+        let is_moving = |it: &Progress| !it.is_silent(core) && !it.is_stuck(core) && !it.has_unreadable_rows;
         core.state.is_flush_overdue()
             || self.backup.iter().any(|backup| backup.is_flush_overdue && is_moving(backup))
             || self
@@ -289,12 +289,17 @@ impl Primary {
         backup.fold((core.spare_bytes(), core.me.server), Ord::min)
     }
 
-    /// Whether the backup could take over, and give it a new copy.
+    /// Whether the backup could take over, and knows of no row that it cannot read.
     pub fn has_other_copy(&self, core: &Core) -> bool {
         self.is_active
             && self.backup.as_ref().is_some_and(|it| {
                 it.rows == RowsHeld::Ready && !it.has_unreadable_rows && !it.is_silent(core)
             })
+    }
+
+    /// Whether the backup has read all of its rows since our own reads began to fail.
+    pub fn is_backup_whole(&self) -> bool {
+        self.backup.as_ref().is_some_and(|backup| backup.mender.is_partner_whole())
     }
 
     /// The backup, and how far it has saved the log.

@@ -12,6 +12,7 @@ use crate::replication::estimate::Estimator;
 use crate::replication::kept_log::KeptLog;
 use crate::replication::lag::Lag;
 use crate::replication::log::{LogCursor, record_bytes};
+use crate::replication::mending::Mender;
 use crate::replication::message::Headroom;
 use crate::replication::message::{Ack, Append, LeaseStamp, LogProbe, Message};
 use crate::replication::waits::WaitTimer;
@@ -59,6 +60,7 @@ pub(crate) struct Progress {
     /// See [`Append::released`].
     pub released: LogIndex,
     copier: Copier,
+    pub mender: Mender,
 }
 
 enum Phase {
@@ -103,6 +105,7 @@ impl Progress {
             kept_log: KeptLog::default(),
             released: LogIndex(0),
             copier: Copier::default(),
+            mender: Mender::default(),
         }
     }
 
@@ -112,6 +115,8 @@ impl Progress {
                 self.handle_ack(&ack, core);
             }
             Message::Lost(session) if session == self.session => self.start_session(core),
+            Message::Proofread(number, wanted) => self.mender.handle_request(number, wanted, core),
+            Message::Findings(number, findings) => self.mender.handle_findings(number, findings),
             _ => {}
         }
     }
@@ -180,6 +185,7 @@ impl Progress {
                 core.out.send(self.member.server, self.epoch, Message::Chunk(chunk));
             }
         }
+        self.mender.advance(self.member.server, self.epoch, core);
         self.wait_timer.note(core.now, self.silent_since.or(self.unsaved_since).is_some(), self.saved);
         self.estimator.update(core.now, self.work_left(core));
         core.wake_by(self.due);

@@ -3,9 +3,9 @@
 //! The rows come from the extents and the log since. After a restart the replay follows the loading. A copy from
 //! the primary replays while it arrives, so it is up to date as soon as it is whole.
 //!
-//! If a cold row cannot be read, the replica gives up all of its rows, hands over, and takes a new copy. Without a
-//! ready partner it keeps them instead: whoever needs that row waits, and the disk is tried again. Damaged extents that
-//! a restart finds stay until the new copy is complete.
+//! If a cold row cannot be read, the replica gives up all of its rows for a new copy, once its partner has read all of its
+//! own. Until then it keeps them: whoever needs that row waits, and the disk is tried again. Damaged extents that a restart
+//! finds stay until the new copy is complete.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -33,6 +33,13 @@ const MAX_EXPECTED_DIGESTS: usize = 64;
 const REREAD_INTERVAL: Duration = Duration::from_secs(1);
 /// Memory is short once the rows could not grow by one part in this many. Tables then give back all their free slots.
 const SHORT_MEMORY_PART: u64 = 8;
+
+/// A partner's rows, in which it knows of no damage.
+#[derive(Clone, Copy)]
+pub(crate) struct OtherCopy {
+    /// It has read all of them since our reads began to fail.
+    pub is_proofread: bool,
+}
 
 pub(crate) struct AppliedState {
     settings: ShardConfig,
@@ -242,11 +249,11 @@ impl AppliedState {
         }
     }
 
-    /// Gives up all rows if reads keep failing and another server `has_copy` of them. Without one, only those who need
+    /// Gives up all rows if reads keep failing and the `other` copy is known to be whole. Otherwise only those who need
     /// such a row wait, and the disk gets further tries.
     ///
     /// The partner hears of the first failure before a second one counts, so two whose disks fail together both keep their rows.
-    pub fn handle_unreadable(&mut self, now: Time, has_copy: bool, out: &mut Outbox) {
+    pub fn handle_unreadable(&mut self, now: Time, other: Option<OtherCopy>, out: &mut Outbox) {
         let is_whole = self.shard().is_some();
         let Some((shard, _)) = self.rows.shard_and_saver() else { return };
         if !shard.extent_reads().has_unreadable() {
@@ -256,12 +263,16 @@ impl AppliedState {
             self.unreadable_since = now;
         }
         self.unreadable_until = now + REREAD_INTERVAL * 5;
-        let is_last_try = has_copy && now >= self.unreadable_since + REREAD_INTERVAL;
-        out.stats.unreadable_rows += u64::from(self.reread_at.is_none() && !is_last_try);
+        let is_repeated = other.is_some() && now >= self.unreadable_since + REREAD_INTERVAL;
+        out.stats.unreadable_rows += u64::from(self.reread_at.is_none() && !is_repeated);
         if now >= *self.reread_at.get_or_insert(now + REREAD_INTERVAL) {
             self.reread_at = None;
             shard.retry_unreadable();
-        } else if !is_whole || is_last_try {
+            // Whoever needed the row may have turned to the partner.
+            if other.is_some() {
+                shard.fetch_unreadable();
+            }
+        } else if !is_whole || (is_repeated && other.is_some_and(|it| it.is_proofread)) {
             self.discard(out);
         }
     }

@@ -1,7 +1,10 @@
 //! How a table's rows leave memory and return. `tier/` decides when.
 
 use embank_rows::{RowId, TableId, Version};
-use embank_store::{Address, BlockNumber, ExtentId, ExtentReads, Purpose, Row, RowStore, Slot, Span};
+use embank_store::{
+    Address, BlockNumber, ExtentId, ExtentReads, Purpose, Row, RowStore, RowTags, Slot, Span,
+};
+use embank_wire::LogIndex;
 
 use super::{ShardTable, current_floats};
 
@@ -46,8 +49,21 @@ impl ShardTable {
         self.rows.is_cold(address, block)
     }
 
-    pub fn note_damage(&self, span: Span) {
-        self.rows.note_damage(span);
+    pub fn note_unreadable(&self, address: Address) {
+        self.rows.note_unreadable(address);
+    }
+
+    pub fn unreadable_rows(&self, at_most: usize) -> Vec<(Address, Span)> {
+        self.rows.unreadable_rows(at_most)
+    }
+
+    pub fn unreadable_tags(&self, at_most: usize) -> Option<RowTags> {
+        self.rows.unreadable_tags(at_most)
+    }
+
+    /// See [`RowStore::mend`].
+    pub fn mend(&mut self, row: &[u8], seen_at: LogIndex) -> Option<ExtentId> {
+        self.rows.mend(row, seen_at)
     }
 
     pub fn damaged_extents(&self) -> impl Iterator<Item = ExtentId> {

@@ -4,13 +4,17 @@ use std::collections::{BTreeSet, VecDeque};
 
 use embank_planted::planted;
 use embank_rows::{RowId, TableId};
-use embank_store::{Address, BlockNumber, Fetch, Purpose};
+use embank_store::{Address, BlockNumber, Fetch, Purpose, Span};
 use embank_wire::{Push, Read};
 
+use super::Tier;
 use super::hand::Hand;
 use crate::apply::entry::LogEntry;
 use crate::shard::Shard;
 use crate::table::find_cold;
+
+/// So many unreadable rows of a table are tried again at once, though nobody needs them.
+const RETRIED_ROWS: usize = 256;
 
 /// One caller's wait for its rows. Ask again with the same, which costs nothing until the disk has answered.
 #[derive(Clone, Copy, Debug, Default)]
@@ -49,6 +53,14 @@ struct Pending {
 }
 
 impl Fetches {
+    fn ask(&mut self, tier: &Tier, rows: Vec<(TableId, Address)>, spans: Vec<Span>) {
+        if !rows.is_empty() {
+            let fetch = tier.reads.ask(Purpose::Use, spans);
+            self.pending_bytes += fetch.bytes() as u64;
+            self.pending.push_back(Pending { fetch, rows, asked_at: tier.hand });
+        }
+    }
+
     /// Where the hand was when the oldest fetch began that somebody waits for.
     pub fn oldest(&self) -> Option<Hand> {
         self.pending.front().map(|oldest| oldest.asked_at)
@@ -82,11 +94,7 @@ impl Shard {
                 spans.push(span);
             }
         });
-        if !rows.is_empty() {
-            let fetch = self.tier.reads.ask(Purpose::Use, spans);
-            fetches.pending_bytes += fetch.bytes() as u64;
-            fetches.pending.push_back(Pending { fetch, rows, asked_at: self.tier.hand });
-        }
+        fetches.ask(&self.tier, rows, spans);
         wait.until = if is_resident { 0 } else { fetches.ended + fetches.pending.len() as u64 };
         is_resident
     }
@@ -145,7 +153,7 @@ impl Shard {
                     let Some(row) = fetch.row(i, 0, span.bytes) else {
                         planted!(Bug::UnreadableRowPassesForNew, table.lose(address));
                         planted!(Bug::UnreadableRowPassesForNew, continue);
-                        table.note_damage(span);
+                        table.note_unreadable(address);
                         self.tier.reads.note_unreadable();
                         continue;
                     };
@@ -154,6 +162,20 @@ impl Shard {
                 fetches.asked.remove(&(span.block, address));
             }
         }
+    }
+
+    /// Asks again for rows that could not be read, whether anyone needs them or not.
+    pub fn fetch_unreadable(&self) {
+        let (fetches, mut rows, mut spans) = (&mut *self.tier.fetches.borrow_mut(), Vec::new(), Vec::new());
+        for table in self.tables.values() {
+            for (address, span) in table.unreadable_rows(RETRIED_ROWS) {
+                if fetches.asked.insert((span.block, address)) {
+                    rows.push((table.rows_id, address));
+                    spans.push(span);
+                }
+            }
+        }
+        fetches.ask(&self.tier, rows, spans);
     }
 
     /// Lets the rows that could not be read be asked for again.

@@ -8,6 +8,7 @@
 
 pub(crate) mod fetching;
 pub(crate) mod hand;
+pub(crate) mod mending;
 
 use std::cell::RefCell;
 
@@ -26,7 +27,7 @@ pub(crate) struct Tier {
     hand: Hand,
     /// Extents are being loaded, for which tables keep the ids of their cold rows.
     pub is_loading: bool,
-    /// Extents whose unreadable rows have gone with their tables, so that they can be written anew.
+    /// Extents whose unreadable rows have been mended or have gone with their tables, so that they can be written anew.
     pub repairable: Vec<ExtentId>,
 }
 

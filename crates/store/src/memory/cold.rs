@@ -27,7 +27,9 @@ pub(super) struct Cold {
     /// While extents are being loaded: the ids of each group's cold rows.
     ids: Option<Vec<GroupIds>>,
     /// The extents from which a row could not be read.
-    damaged: RefCell<BTreeSet<ExtentId>>,
+    pub damaged: RefCell<BTreeSet<ExtentId>>,
+    /// Those of the `addresses` whose latest read has failed.
+    pub unreadable: RefCell<Bits>,
 }
 
 #[derive(Clone, Default)]
@@ -103,16 +105,6 @@ pub fn find_cold<'a, K: Copy>(
 }
 
 impl RowStore {
-    /// Notes that a row in `span` could not be read.
-    pub fn note_damage(&self, span: Span) {
-        self.cold.damaged.borrow_mut().insert(span.place.extent());
-    }
-
-    /// The extents in which that has happened.
-    pub fn damaged_extents(&self) -> BTreeSet<ExtentId> {
-        self.cold.damaged.borrow().clone()
-    }
-
     /// How many rows are cold.
     #[inline]
     pub fn count_cold(&self) -> u32 {

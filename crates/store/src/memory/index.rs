@@ -28,7 +28,7 @@ const MAX_LANES_USED: usize = LANES - 2;
 const DENSE_LANES_USED: usize = LANES - 1;
 
 /// Part of an id's hash. Never zero, which marks a free lane.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Tag(u32);
 
 impl Tag {
@@ -117,6 +117,14 @@ impl Index {
     #[inline(always)]
     pub fn find(&self, tag: Tag, is_match: impl FnMut(u32) -> bool) -> Option<u32> {
         self.place(tag).find(is_match)
+    }
+
+    /// Every tag, with what is filed under it.
+    pub fn entries(&self) -> impl Iterator<Item = (Tag, u32)> {
+        let partition =
+            |number| Partition::ref_from_bytes(self.partitions.get(number)).expect("it is aligned");
+        let buckets = (0..self.partitions.len()).flat_map(partition).chain(&self.only.0);
+        buckets.flat_map(Bucket::entries).map(|(tag, slot)| (Tag(tag), slot))
     }
 
     /// From now on, partitions get fuller before they split, and no memory waits for more of them.

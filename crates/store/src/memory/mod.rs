@@ -19,6 +19,7 @@ mod pages;
 mod probe;
 mod shrinking;
 mod slab;
+mod unreadable;
 mod walk;
 
 use embank_planted::planted;
@@ -38,6 +39,7 @@ pub use self::probe::SlotGuesses;
 use self::shrinking::FreeSlots;
 pub use self::shrinking::SpareSlots;
 use self::slab::Slab;
+pub use self::unreadable::RowTags;
 use self::walk::Walks;
 pub use self::walk::{RowCursor, Selection};
 use crate::ExtentId;
@@ -344,6 +346,7 @@ impl RowStore {
         for (place, is_cold) in [(from, false), (to, true)] {
             if let Place::Disk(address) = place {
                 self.cold.addresses.set(address.0, is_cold);
+                self.cold.unreadable.get_mut().set(address.0, false);
             }
         }
     }

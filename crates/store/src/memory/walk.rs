@@ -35,6 +35,8 @@ pub enum Selection {
     All,
     /// The same, for a caller that reads only the headers.
     Headers,
+    /// Every row that the disk gives. It does not wait for the others.
+    Readable,
     /// The rows that have been made or changed since they were last saved.
     Unsaved,
     /// See [`Self::saved_in`].
@@ -321,10 +323,15 @@ impl RowStore {
                     continue;
                 }
                 let Some(row) = read.fetch.row(read.visited, address - first, self.rows.slot_bytes()) else {
-                    self.note_damage(read.fetch.spans().nth(read.visited).expect("each stretch has a span"));
-                    cursor.setback = Some((reads.clone(), reads.note_unreadable()));
+                    self.note_unreadable(Address(address));
+                    let retries = reads.note_unreadable();
+                    match cursor.selection {
+                        Selection::Readable => _ = addresses.set(address, false),
+                        _ => cursor.setback = Some((reads.clone(), retries)),
+                    }
                     continue;
                 };
+                self.cold.unreadable.borrow_mut().set(address, false);
                 addresses.set(address, false);
                 let row = Row::from_bytes(row);
                 if cursor.selection.takes_change(row.header) && !visit(Place::Disk(Address(address)), row) {
