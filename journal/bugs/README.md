@@ -542,6 +542,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [The log that was kept for a dead server filled its partner's disk](storage/kept-log-fills-the-disk.md)
 - [An eviction left a server with rows on disk full](storage/removed-ids-fill-the-memory.md)
 - [A dropped table's damage lost the shard at the next restart](storage/damage-outlives-the-dropped-table.md)
+- [With a bad page in each copy, one holder gave up the other's only sound rows](storage/two-damaged-copies.md)
 - [A restart took 40% more than `--memory`](storage/restart-exceeds-the-memory.md)
 - [A program that filled the disk during a removal left no room for the next](storage/disk-filled-during-a-removal.md)
 - [Writes were refused though rows could have left memory](storage/refused-though-rows-could-leave.md)
@@ -588,6 +589,9 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [An accepted loss left a restored table's moment as it was](checkpoints/accepted-loss-keeps-a-restored-moment.md)
 - [An accepted loss left the moment of a table that 0.3 had loaded](checkpoints/upgraded-table-keeps-its-moment.md)
 - [A copy from before a restore dropped all of the table's rows](checkpoints/old-copy-is-emptied-by-a-missed-restore.md)
+- [A shard that missed a second restore of one checkpoint passed for restored](checkpoints/missed-restore-keeps-its-origin.md)
+- [A late copy of a restore's first request undid the restore on one shard](checkpoints/late-request-undoes-a-restore.md)
+- [A copy from the middle of an import dropped the replaced table](checkpoints/copy-from-the-middle-of-an-import.md)
 - [Adam's exported `step` was one too high](checkpoints/adams-step-is-one-too-high.md)
 - [A moment followed a later one, and rounded rows kept theirs](checkpoints/earlier-moment-follows-a-later-one.md)
 - [A `file://` URL named another folder](checkpoints/file-url-not-decoded.md)

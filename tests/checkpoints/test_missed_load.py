@@ -1,4 +1,4 @@
-"""A copy from before a restore or an import keeps the rows that it has, if it is the last one left."""
+"""A copy from before the end of a restore or an import keeps the rows that it has, if it is the last one left."""
 
 import shutil
 
@@ -13,7 +13,7 @@ ONES = np.ones((len(IDS), 2), np.float32)
 SETTINGS = {"optimizer": embank.Sgd(1.0), "init": embank.Zeros()}
 
 
-@pytest.mark.parametrize("load", ["restore", "import"])
+@pytest.mark.parametrize("load", ["restore", "import", "end of import"])
 def test_old_disks_serve_the_rows_from_before_a_load_that_they_missed(tmp_path, load):
     def step():
         with embank.connect(cluster.address, timeout=60) as client:
@@ -32,6 +32,11 @@ def test_old_disks_serve_the_rows_from_before_a_load_that_they_missed(tmp_path, 
         step()
         cluster.run("checkpoint", tmp_path / "saved")
         step()
+        if load == "end of import":
+            importer = embank.connect(cluster.address, timeout=60)
+            begun = importer.begin_import([importer.table("ads").info], overwrite=True)
+            begun.add("ads", 50 * ONES[:30], ids=IDS[:30])
+            begun.flush()
         cluster.kill_all()
         for server in cluster.servers:
             shutil.copytree(server.data, f"{server.data}-old", ignore=shutil.ignore_patterns("room"))
@@ -39,8 +44,12 @@ def test_old_disks_serve_the_rows_from_before_a_load_that_they_missed(tmp_path, 
         with embank.connect(cluster.address, timeout=60) as client:
             if load == "restore":
                 client.restore(tmp_path / "saved", tables=["ads"], overwrite=True)
-            else:
+            elif load == "import":
                 client.import_table("ads", 50 * ONES, overwrite=True, **SETTINGS)
+            else:
+                with importer:
+                    begun.add("ads", 50 * ONES[30:], ids=IDS[30:])
+                    begun.finish()
         cluster.kill_all()
         for server in cluster.servers:
             shutil.rmtree(server.data)

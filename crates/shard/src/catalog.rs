@@ -142,6 +142,7 @@ impl Shard {
             (listed.shard_salt(), listed.revision, listed.loading);
         table.push_stats.news_at = self.applied;
         let stats = &mut table.push_stats;
+        stats.is_filled &= listed.loading;
         if was_loading && !stats.rewinds.is_pending() {
             stats.loaded_at = self.applied;
         } else if stats.rewinds.is_pending() && !listed.loading {

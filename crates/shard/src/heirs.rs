@@ -23,17 +23,14 @@ impl Shard {
         change.changed.retain_mut(|listed| {
             let ours = self.catalog.table(listed.id);
             let kept = replaced.get(&listed.first_of_line()).filter(|old| shape(old) == shape(listed));
-            let kept = kept.filter(|_| !listed.loading && ours.is_none_or(|it| self.is_half_restored(it)));
+            let kept = kept.filter(|_| {
+                !listed.loading && ours.is_none_or(|it| !self.tables[&it.id].push_stats.is_filled)
+            });
             listed.inherits =
                 ours.and_then(|it| it.inherits).or(kept.map(|it| it.rows_id())).or(listed.inherits);
             ours != Some(listed)
         });
         change
-    }
-
-    /// A restore names its checkpoint to a shard only after the last row.
-    fn is_half_restored(&self, table: &TableInfo) -> bool {
-        table.heartbeats > 0 && self.tables[&table.id].push_stats.origin == Origin::default()
     }
 
     /// Applies a removal of changed rows. It counts as part of the closing, so that one which comes late spares
@@ -61,6 +58,8 @@ impl Shard {
         if heir.cursor_id.or(heir.imported_over).is_some() {
             (stats.updates, stats.retention) = (updates, retention);
             (stats.moment_offset, stats.first_version) = (moment_offset, first_version);
+            // The load that it has missed may have been of the same checkpoint.
+            stats.origin = Origin::default();
         }
         self.snapshots.hand_down(table.id);
         Some((table.id, heir.id))

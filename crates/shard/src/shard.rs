@@ -380,8 +380,14 @@ impl Shard {
 
     fn resume(&mut self, resumed: &ResumedTable) {
         let ResumedTable { table, updates, history, retention, time_ms, moment, steps, origin } = resumed;
-        if self.listed(*table, true).is_ok() {
+        if let Ok(listed) = self.listed(*table, true) {
+            // Only a restore sends one before the rows, which has no origin. A copy of that may come at any time.
+            let is_last = listed.heartbeats == 0 || *origin != Default::default();
             let stats = &mut self.tables.get_mut(table).expect("a listed table exists").push_stats;
+            if stats.is_filled && !is_last {
+                return;
+            }
+            stats.is_filled = is_last;
             (stats.updates, stats.retention, stats.news_at) = (*updates, *retention, self.applied);
             self.histories.change(*table, |ours| *ours = history.clone());
             stats.time_offset_ms =

@@ -12,6 +12,6 @@ it logs a catalog in which the new table inherits the old one's rows and counts.
 Refusing the copy was rejected: it would keep the shard's other tables down, and could not help where nobody notices the old disks.
 
 **What it cost.** One more request to each shard in a restore.
-A copy from the middle of an import still serves the part that it has, under another moment. A table that was replaced by one of another shape starts empty.
+A table that was replaced by one of another shape starts empty.
 
-**The tests.** `tests/checkpoints/test_missed_load.py`, and `a_shard_gives_up_a_replaced_table_only_if_it_has_the_whole_restore` in `crates/shard/tests/shard/heirs.rs`.
+**The tests.** `tests/checkpoints/test_missed_load.py`, and `a_shard_gives_up_a_replaced_table_only_if_it_has_the_whole_load` in `crates/shard/tests/shard/heirs.rs`.

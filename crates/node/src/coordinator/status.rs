@@ -154,7 +154,7 @@ impl Coordinator {
         let runs = map.servers.iter().map(|(&server, it)| Member { server, incarnation: it.incarnation });
         let warning = |Member { server, .. }| {
             format!(
-                "Server {server} cannot read a row from its disk, and no other server is ready to give it one. Do not \
+                "Server {server} cannot read a row from its disk, and no other server has given it one yet. Do not \
                  restart it: see the runbook."
             )
         };

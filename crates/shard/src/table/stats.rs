@@ -60,6 +60,8 @@ pub(crate) struct PushStats {
     pub pauses: Pauses,
     /// A row or candidate that has not changed since this entry has never occurred, whatever is stored.
     pub usage_reset_at: LogIndex,
+    /// Only while it is loading: the restore or the import has said that this shard has all of its rows.
+    pub is_filled: bool,
     /// The latest entry that all its hosts have to hear of, even its author's. It may be too late.
     #[serde(skip)]
     pub news_at: LogIndex,

@@ -33,7 +33,7 @@ fn a_snapshot_does_not_pass_for_whole_once_an_heir_has_removed_its_rows() {
 }
 
 #[test]
-fn a_shard_gives_up_a_replaced_table_only_if_it_has_the_whole_restore() {
+fn a_shard_gives_up_a_replaced_table_only_if_it_has_the_whole_load() {
     let load = |table, ids: std::ops::Range<u64>| {
         let mut rows = RowBlockBuilder::default();
         for id in ids.map(RowId) {
@@ -41,22 +41,34 @@ fn a_shard_gives_up_a_replaced_table_only_if_it_has_the_whole_restore() {
         }
         LogEntry::Load { table, rows: rows.finish() }
     };
-    for entries_seen in 0..=3 {
+    let origin = Origin { checkpoint: 1, ..Origin::default() };
+    let resume =
+        |table, origin| LogEntry::Resume(vec![ResumedTable { table, origin, ..ResumedTable::default() }]);
+    for (is_restore, entries_seen) in
+        [true, false].into_iter().flat_map(|it| (0..=4).map(move |seen| (it, seen)))
+    {
         let (mut logged, twin) = (Logged::new(config(), SGD, Staleness::default()), TableId(2));
         logged.change_catalog(|catalog| catalog.tables[0].loading = true);
         logged.apply(load(TABLE, 0..5));
+        logged.apply(resume(TABLE, origin));
         logged.change_catalog(|catalog| catalog.tables[0].loading = false);
         let mut cluster = logged.shard.catalog().clone();
         let live = cluster.tables[0].clone();
 
         let name = format!("{} 1", live.name);
-        cluster.tables.push(TableInfo { id: twin, name, loading: true, heartbeats: 1, ..live.clone() });
+        cluster.tables.push(TableInfo {
+            id: twin,
+            name,
+            loading: true,
+            heartbeats: is_restore.into(),
+            ..live.clone()
+        });
         (cluster.revision, cluster.last_table) = (cluster.revision + 1, twin);
-        let origin = Origin { checkpoint: 1, ..Origin::default() };
-        let end = LogEntry::Resume(vec![ResumedTable { table: twin, origin, ..ResumedTable::default() }]);
-        for entry in
-            [LogEntry::Catalog(cluster.clone()), load(twin, 0..2), end].into_iter().take(entries_seen)
-        {
+        let last = if is_restore { origin } else { Origin::default() };
+        let late_copy_of_first = resume(twin, Origin::default());
+        let entries =
+            [LogEntry::Catalog(cluster.clone()), load(twin, 0..2), resume(twin, last), late_copy_of_first];
+        for entry in entries.into_iter().take(entries_seen) {
             logged.apply(entry);
         }
 
@@ -66,7 +78,11 @@ fn a_shard_gives_up_a_replaced_table_only_if_it_has_the_whole_restore() {
             let change = logged.shard.change_to(&cluster);
             assert_eq!(change.changed.len(), changed);
             logged.apply(LogEntry::CatalogChange(change));
-            assert_eq!(logged.counts(twin).unwrap().rows, if entries_seen == 3 { 2 } else { 5 });
+            let found = logged.shard.table_stats(twin).unwrap();
+            assert_eq!(
+                (found.rows, found.origin),
+                if entries_seen >= 3 { (2, last) } else { (5, Origin::default()) }
+            );
         }
     }
 }
