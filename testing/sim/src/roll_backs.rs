@@ -11,6 +11,7 @@ use embank_replica::{ConnectionId, Replica};
 use embank_rows::{RowId, ShardId, TableId};
 use embank_shard::{Deletion, LogEntry, RowBlock, RowBlockBuilder, Shard, Snapshot};
 use embank_wire::control::DeletionId;
+use embank_wire::transfer::{Origin, ResumedTable};
 use embank_wire::{Catalog, LogIndex, Reply, ReplyBody, Request, TableInfo, Time, WriterId};
 use rand::Rng;
 
@@ -53,7 +54,8 @@ struct Part {
     twin: TableId,
     /// How many of the save's rows that has been offered.
     offered: usize,
-    is_loaded: bool,
+    /// The last entry is among the `unsent`, or has been acknowledged.
+    has_ended: bool,
     /// The first is sent until it is acknowledged.
     unsent: VecDeque<LogEntry>,
     ticket: u64,
@@ -132,10 +134,14 @@ impl RollBacks {
         }
 
         if let Some((twin, _)) = twin
-            && self.shards.iter().all(|it| it.twin == twin.id && it.is_loaded)
+            && self.shards.iter().all(|it| it.twin == twin.id && it.has_ended && it.unsent.is_empty())
         {
             let cursor_id = Some(table.id_in_cursors());
-            propose(catalog, [TableInfo { name: table.name, loading: false, cursor_id, ..twin }], env);
+            propose(
+                catalog,
+                [TableInfo { name: table.name, loading: false, heartbeats: 0, cursor_id, ..twin }],
+                env,
+            );
         } else if !is_over
             && self.shards.iter().all(|it| !it.saves.is_empty())
             && env.chance(0.07 / self.shards.len() as f64)
@@ -144,7 +150,10 @@ impl RollBacks {
             self.targets.push(self.shards.iter().map(|it| env.rng.random_range(0..it.saves.len())).collect());
             propose(
                 catalog,
-                [table.clone(), TableInfo { id, name, loading: true, cursor_id: None, ..table }],
+                [
+                    table.clone(),
+                    TableInfo { id, name, loading: true, heartbeats: 1, cursor_id: None, ..table },
+                ],
                 env,
             );
         }
@@ -211,16 +220,23 @@ impl Part {
 
     /// Works out a roll-back's next entry, once the last has been acknowledged.
     fn fill(&mut self, twin: TableId, target: usize) {
+        let resume = |checkpoint| {
+            let origin = Origin { checkpoint, ..Origin::default() };
+            LogEntry::Resume(vec![ResumedTable { table: twin, origin, ..ResumedTable::default() }])
+        };
         if twin > self.twin {
             self.sent.extend(self.unsent.drain(..));
-            (self.twin, self.offered, self.is_loaded, self.ticket) = (twin, 0, false, 0);
+            (self.twin, self.offered, self.has_ended, self.ticket) = (twin, 0, false, 0);
+            self.unsent.push_back(resume(0));
         }
-        if twin < self.twin || !self.unsent.is_empty() {
+        if twin < self.twin || !self.unsent.is_empty() || self.has_ended {
             return;
         }
         let rows = &self.saves[target].rows;
-        self.is_loaded = self.offered >= rows.len();
-        if !self.is_loaded {
+        self.has_ended = self.offered >= rows.len();
+        if self.has_ended {
+            self.unsent.push_back(resume(1));
+        } else {
             let next = rows.values().skip(self.offered).take(ROWS_PER_LOAD);
             let rows = RowBlock::from_bytes(next.flat_map(|row| row.clone().into_bytes()).collect());
             self.unsent.push_back(LogEntry::Load { table: twin, rows });
