@@ -1,4 +1,4 @@
-"""A copy from before the end of a restore or an import keeps the rows that it has, if it is the last one left."""
+"""A copy from before the end of a restore or an import keeps its rows, if it is the last one left."""
 
 import shutil
 
