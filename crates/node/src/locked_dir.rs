@@ -13,10 +13,11 @@ use rustix::process::{Resource, getrlimit};
 /// A process that was just killed holds its lock until the kernel has taken its memory back.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
 const LOCK: &str = "lock";
-/// Holds room for the next replacement of a file. It is never read.
-const SPARE: &str = ".spare";
-/// What the spare has beyond the latest file's size.
-const GROWTH_BYTES: u64 = 64 << 10;
+/// They hold room for the next replacements of a file, and are never read. The first replacement on a full disk leaves the old
+/// file as a spare, which has no room to grow. So there are two.
+const SPARES: [&str; 2] = [".spare", ".spare2"];
+/// What a spare has beyond the latest file's size.
+const GROWTH_BYTES: u64 = 128 << 10;
 
 /// Neither half of a file that was stored twice is intact.
 #[derive(Debug, thiserror::Error)]
@@ -112,6 +113,7 @@ impl LockedDir {
         let Some(bytes) = self.read(name)? else { return Ok(None) };
         let (first, second) = bytes.split_at(bytes.len() / 2);
         let intact = |half: &[u8]| {
+            let half = &half[..=half.iter().rposition(|&byte| byte != 0)?];
             let contents = half.get(..half.len().checked_sub(sealed(b"").len())?)?;
             (sealed(contents) == half).then(|| contents.to_vec())
         };
@@ -121,7 +123,15 @@ impl LockedDir {
 
     /// Stores `contents` twice over, each with a checksum, for a file that no peer could make good.
     pub(crate) fn replace_twice(&self, name: &str, contents: &[u8]) -> Result<()> {
-        self.replace(name, &sealed_twice(contents))
+        let half = sealed(contents);
+        // It fills a spare with zeros, since whatever fills the disk would take the room that a cut frees.
+        self.replace_fitting(name, |room| {
+            let mut bytes = vec![0; room.max(2 * half.len())];
+            for start in [0, bytes.len() / 2] {
+                bytes[start..][..half.len()].copy_from_slice(&half);
+            }
+            bytes
+        })
     }
 
     /// Whether both halves of such a file are intact, and hold `contents`.
@@ -138,32 +148,38 @@ impl LockedDir {
 
     /// Replaces the file called `name` so that a power cut leaves either the old contents or the new.
     pub fn replace(&self, name: &str, contents: &[u8]) -> Result<()> {
-        let draft = self.path.join(draft_of(name));
-        let (path, spare) = (self.path.join(name), self.path.join(SPARE));
-        let write = |mut file: File| {
+        self.replace_fitting(name, |_| contents.to_vec())
+    }
+
+    /// The same, with what `fit` gives for a file that has so many bytes already.
+    fn replace_fitting(&self, name: &str, fit: impl Fn(usize) -> Vec<u8>) -> Result<()> {
+        let (draft, contents) = (self.path.join(draft_of(name)), fit(0));
+        let (path, spares) = (self.path.join(name), SPARES.map(|it| self.path.join(it)));
+        let write = |mut file: File, contents: &[u8]| {
             file.write_all(contents)?;
             file.set_len(contents.len() as u64)?;
             file.sync_all()
         };
         let sync_names = || File::open(&self.path)?.sync_all();
         let through_draft = || {
-            write(File::create(&draft)?)?;
+            write(File::create(&draft)?, &contents)?;
             std::fs::rename(&draft, &path)?;
             sync_names()
         };
         // In place, and the old file becomes the spare, since whatever fills the disk would take any room that was freed.
-        let through_spare = || {
+        let through_spare = |(room, spare): (u64, &PathBuf)| {
             let _ = std::fs::remove_file(&draft);
-            write(File::options().write(true).open(&spare)?)?;
-            if renameat_with(CWD, &spare, CWD, &path, RenameFlags::EXCHANGE).is_err() {
-                std::fs::rename(&spare, &path)?;
+            write(File::options().write(true).open(spare)?, &fit(room as usize))?;
+            if renameat_with(CWD, spare, CWD, &path, RenameFlags::EXCHANGE).is_err() {
+                std::fs::rename(spare, &path)?;
             }
             // Until this is done a power cut may bring the old file back, so it must not be written over.
-            sync_names().inspect_err(|_| drop(std::fs::remove_file(&spare)))
+            sync_names().inspect_err(|_| drop(std::fs::remove_file(spare)))
         };
         let written = match through_draft() {
-            Err(error) if self.has_spare && embank_store::is_full(&error) && spare.exists() => {
-                through_spare()
+            Err(error) if self.has_spare && embank_store::is_full(&error) => {
+                let largest = spares.iter().filter_map(|it| Some((it.metadata().ok()?.len(), it))).max();
+                largest.map_or(Err(error), through_spare)
             }
             written => written,
         };
@@ -171,7 +187,7 @@ impl LockedDir {
         if self.has_spare {
             // On a full disk the first may succeed where the second does not.
             for bytes in [contents.len() as u64, contents.len() as u64 + GROWTH_BYTES] {
-                let _ = allocate(&spare, bytes);
+                spares.iter().for_each(|spare| drop(allocate(spare, bytes)));
             }
         }
         Ok(())

@@ -10,6 +10,6 @@ Found by an independent tester of the change that keeps a server's held room whi
 The old file is then the spare. So a running coordinator can store a drop on such a disk too.
 The first version renamed, and allocated a new spare. A second independent tester showed that a program which keeps writing took that room within two drops.
 
-**What it cost.** That much disk, and two calls to allocate it for each change of the map. It does not help where room cannot be held, as on ZFS, and beside a program that keeps writing the map cannot grow by a block.
+**What it cost.** That much disk, and two calls to allocate it for each change of the map. It does not help where room cannot be held, as on ZFS.
 
 **The test.** `tests/cluster/test_full_shared_disk.py`.
