@@ -589,6 +589,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [An accepted loss left a restored table's moment as it was](checkpoints/accepted-loss-keeps-a-restored-moment.md)
 - [An accepted loss left the moment of a table that 0.3 had loaded](checkpoints/upgraded-table-keeps-its-moment.md)
 - [A copy from before a restore dropped all of the table's rows](checkpoints/old-copy-is-emptied-by-a-missed-restore.md)
+- [Servers that keep all rows in memory refused a restore once they were half full](checkpoints/restore-refused-with-all-rows-in-memory.md)
 - [A shard that missed a second restore of one checkpoint passed for restored](checkpoints/missed-restore-keeps-its-origin.md)
 - [A late copy of a restore's first request undid the restore on one shard](checkpoints/late-request-undoes-a-restore.md)
 - [A copy from the middle of an import dropped the replaced table](checkpoints/copy-from-the-middle-of-an-import.md)

@@ -28,7 +28,7 @@ Only the one that was chosen was built.
 ## Cost
 
 Every roll-back logs the whole table, and the next delta or version holds all rows. It needs disk for a second copy, and about 25 bytes of memory a row.
-Some restores that worked are now refused before any change: with `--min-in-memory 1` on servers over half full, on small disks, or if the index alone takes half the memory.
+Some restores that worked are now refused before any change: on small disks, or if the index alone takes half the memory.
 A full catalog whose tables all have other settings than the checkpoint's takes two restores, of half the tables each.
 
 Seconds for a roll-back of a million rows of 64 floats, on two servers at 80% of `--memory`. The versions ran alternately, as development builds on five cores of a very busy machine.

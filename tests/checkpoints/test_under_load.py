@@ -5,6 +5,7 @@ counts steps, and the rows of one shard must agree, since one push carries them 
 """
 
 import json
+import re
 import shutil
 import signal
 import subprocess
@@ -219,9 +220,9 @@ def test_ctrl_c_leaves_no_part_of_a_checkpoint(tmp_path: Path) -> None:
         assert not [path for path in url.rglob("*") if path.is_file()]
 
 
-@pytest.mark.parametrize("flags", ["--memory 180MB", "--memory 320MB --min-in-memory 1"])
+@pytest.mark.parametrize("flags", ["--memory 180MB", "--memory 180MB --min-in-memory 1"])
 def test_a_restore_over_the_live_table_fits_on_servers_of_the_guides_size(tmp_path: Path, flags: str) -> None:
-    """The rows take 130 MB. They may fill 80% of the memory, or half of that if none may go to disk."""
+    """The rows take 130 MB. They may fill 80% of the memory."""
     with Cluster(tmp_path, servers=2, shards=SHARDS, server_flags=flags.split()) as cluster:
         fill(cluster.address)
         with embank.connect(cluster.address, cache=NO_CACHE) as client:
@@ -230,6 +231,13 @@ def test_a_restore_over_the_live_table_fits_on_servers_of_the_guides_size(tmp_pa
             client.table("counts").update(IDS[TRAINED], np.ones((len(TRAINED), DIM), np.float32))
             client.flush()
             client.restore(tmp_path / "saved", overwrite=True)
+            if "--min-in-memory" in flags:
+
+                def has_rows_on_disk() -> bool:
+                    pages = (cluster.get(server, "/metrics")[1] for server in cluster.servers)
+                    return any(re.search(r"embank_shard_rows_on_disk\S* [1-9]", page) for page in pages)
+
+                wait_until(lambda: not has_rows_on_disk(), "all rows are in memory again")
             rows, versions = client.table("counts").read(IDS)
             assert np.array_equal(rows, saved) and versions.sum() == ROWS
 
@@ -243,7 +251,7 @@ def test_an_import_that_does_not_fit_leaves_the_live_table(tmp_path: Path) -> No
         with embank.connect(cluster.address) as client:
             client.checkpoint(url)
             with pytest.raises(embank.Full, match="drop the tables that it replaces"):
-                client.restore(url, overwrite=True)
+                client.restore(url, tables={"counts": "trial"})
             assert client.table("counts").read(IDS)[1].sum() == ROWS
             client.drop_table("counts")
             client.restore(url)

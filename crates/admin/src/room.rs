@@ -10,6 +10,7 @@ use embank_shard::RowBlock;
 use embank_wire::status::{ServerStatus, ShardCondition, ShardStatus, Status, Usage};
 use embank_wire::{Cause, Full, TableInfo, size};
 
+use crate::transfers::{MAX_DIRECT_SHARDS, totals};
 use crate::{Error, Result, Transfers};
 
 /// What the index and its lists take for a row in memory, and for one on disk.
@@ -23,7 +24,7 @@ const COMPACTION_DELAY: Duration = Duration::from_secs(15);
 const PROGRESS_BYTES: u64 = 16 << 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
-/// A table over all shards.
+/// A table, or one shard's part of it.
 struct Load {
     spec: TableSpec,
     rows: f64,
@@ -88,25 +89,28 @@ impl Transfers {
         Ok(())
     }
 
-    /// What those of the `tables` that still exist hold now.
-    fn loads_of(&self, tables: &[&TableInfo]) -> Result<Vec<Load>> {
+    /// What those of the `tables` that still exist hold now, on each shard.
+    fn loads_of(&self, tables: &[&TableInfo]) -> Result<Vec<Vec<Load>>> {
         let mut tables = tables.to_vec();
         while !tables.is_empty() {
-            match self.table_stats(&Vec::from_iter(tables.iter().map(|it| it.id))) {
+            let ids = Vec::from_iter(tables.iter().map(|it| it.id));
+            let loads = self.for_each_shard("counting", MAX_DIRECT_SHARDS, |shard, _| {
+                let stats = totals(vec![self.shard_stats(shard, &ids)?], ids.len())?;
+                let loads = tables.iter().zip(stats).map(|(table, it)| Load {
+                    spec: table.spec,
+                    rows: it.rows as f64,
+                    candidates: it.candidates as f64,
+                });
+                Ok(loads.collect())
+            });
+            match loads {
                 Err(Error::Refused(Cause::TableDropped { .. })) => {
                     let catalog = self.catalog()?;
                     if tables.extract_if(.., |it| catalog.table(it.id).is_none()).count() == 0 {
                         break;
                     }
                 }
-                stats => {
-                    let loads = tables.iter().zip(stats?).map(|(table, it)| Load {
-                        spec: table.spec,
-                        rows: it.rows as f64,
-                        candidates: it.candidates as f64,
-                    });
-                    return Ok(loads.collect());
-                }
+                loads => return loads,
             }
         }
         Ok(Vec::new())
@@ -152,20 +156,32 @@ fn refusal(full: Full, needed: u64, free: u64) -> Cause {
     Cause::NoRoom { full, detail }
 }
 
-fn shortage(status: &Status, loads: &[Load], replaced: &[Load], leaving: &[Load]) -> Option<Shortage> {
+fn shortage(
+    status: &Status,
+    loads: &[Load],
+    replaced: &[Vec<Load>],
+    leaving: &[Vec<Load>],
+) -> Option<Shortage> {
     status.servers.iter().find_map(|&ServerStatus { id, usage, .. }| {
         let has_rows = |it: &&ShardStatus| {
             it.primary == Some(id) || (it.in_sync.contains(&id) && it.state != ShardCondition::Degraded)
         };
         let part = status.shards.iter().filter(has_rows).count() as f64 / status.shards.len() as f64;
-        let (usage, growth) = (usage?, |bytes: &dyn Fn(&Load) -> f64| {
-            part * (loads.iter().map(bytes).sum::<f64>() - leaving.iter().map(bytes).sum::<f64>())
-        });
+        let held = |shards: &[Vec<Load>], bytes: &dyn Fn(&Load) -> f64| {
+            let own = status.shards.iter().zip(shards).filter(|(it, _)| has_rows(it));
+            own.flat_map(|(_, loads)| loads).map(bytes).sum::<f64>()
+        };
+        let coming = |bytes: &dyn Fn(&Load) -> f64| part * loads.iter().map(bytes).sum::<f64>();
+        let (usage, growth) = (usage?, |bytes: &dyn Fn(&Load) -> f64| coming(bytes) - held(leaving, bytes));
         let share = f64::from(usage.min_in_memory_ppm) / 1e6;
         // The estimate is on the high side. Where the tables to be replaced are seen to take less, so will as much of their twins.
-        let estimated = part * replaced.iter().map(|it| it.memory_bytes(share)).sum::<f64>();
+        let estimated = held(replaced, &|it| it.memory_bytes(share));
         let least = usage.least_memory_bytes as f64;
         let scale = if estimated > least { least / estimated } else { 1.0 };
+        // As much as is to be replaced may wait on disk, whatever the share.
+        let pinned = |it: &Load| it.memory_bytes(share) - it.memory_bytes(0.0);
+        let waived = |twins: f64| twins.min(held(replaced, &pinned));
+        let waived = waived(coming(&pinned)) - waived(held(leaving, &pinned));
         let memory = growth(&|it| it.memory_bytes(share));
         let free_bytes = usage.memory_budget_bytes.saturating_sub(usage.least_memory_bytes);
         let disk_bytes =
@@ -173,7 +189,7 @@ fn shortage(status: &Status, loads: &[Load], replaced: &[Load], leaving: &[Load]
         let needs = [
             Shortage {
                 full: Full::Memory(id),
-                needed: (memory - (1.0 - scale) * memory.min(estimated)) as u64,
+                needed: (memory - (1.0 - scale) * memory.min(estimated) - scale * waived) as u64,
                 free: free_bytes,
             },
             Shortage {

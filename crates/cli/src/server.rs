@@ -66,7 +66,7 @@ pub(crate) struct ResourceArgs {
     /// Leave rows on disk rather than take more memory than this [default: 85% of the machine's or its container's, shared out]
     #[arg(long, env = "EMBANK_MEMORY", value_name = "SIZE", value_parser = size::parse)]
     memory: Option<u64>,
-    /// Refuse writes rather than keep less than this share of the rows in memory. With 1, no row is left on disk. Give all servers the same
+    /// Refuse writes rather than keep less than this share of the rows in memory. With 1, only a restore leaves rows on disk, until it ends. Give all servers the same
     #[arg(long, env = "EMBANK_MIN_IN_MEMORY", default_value = "0.02", value_name = "SHARE", value_parser = share)]
     pub min_in_memory: f64,
     /// Refuse writes while the disk has less than this free

@@ -10,6 +10,7 @@ use embank_wire::{Catalog, CatalogChange, Generation, LogIndex, TableInfo, Table
 use crate::retention::admission::CANDIDATES;
 use crate::shard::Shard;
 use crate::table::ShardTable;
+use crate::tables::RestoreRole;
 
 /// It follows from the tables. It is worked out when they change, so that no request has to look at each of them.
 #[derive(Debug, Default, PartialEq)]
@@ -78,7 +79,22 @@ impl Shard {
         }
         self.histories.join_equal();
         assert!(change.apply_to(&mut self.catalog), "it is for this revision");
+        self.mark_restores();
         self.renew_overview();
+    }
+
+    fn mark_restores(&mut self) {
+        let twins = self.catalog.tables.iter().filter(|it| it.heartbeats > 0);
+        let names = BTreeSet::from_iter(twins.filter_map(|it| it.name.split(' ').next()));
+        for listed in &self.catalog.tables {
+            let role = match listed.heartbeats {
+                0 => names.contains(&*listed.name).then_some(RestoreRole::Replaced),
+                _ => Some(RestoreRole::Twin),
+            };
+            if self.tables[&listed.id].in_restore != role {
+                self.tables.get_mut(&listed.id).expect("a listed table exists").in_restore = role;
+            }
+        }
     }
 
     fn damaged_extents(&self) -> BTreeSet<ExtentId> {

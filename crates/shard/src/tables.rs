@@ -29,12 +29,23 @@ pub(crate) struct Footprint {
     pub cold_rows: u64,
     /// The memory of the free slots.
     pub free_bytes: u64,
+    /// The `rows_bytes` of each [`RestoreRole`].
+    pub twin_bytes: u64,
+    pub replaced_bytes: u64,
+}
+
+/// A table's part in a restore that is under way.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum RestoreRole {
+    Twin,
+    Replaced,
 }
 
 impl Footprint {
     fn of(table: &ShardTable) -> Self {
         let (rows, cold_rows, row_bytes) = (table.row_count(), table.count_cold(), table.row_bytes());
         let bytes = |rows: u32| u64::from(rows) * row_bytes;
+        let bytes_as = |role| if table.in_restore == Some(role) { bytes(rows) } else { 0 };
         Self {
             memory_bytes: table.bytes(),
             rows_bytes: bytes(rows),
@@ -44,6 +55,8 @@ impl Footprint {
             movable_bytes: if table.is_movable() { bytes(rows - cold_rows) } else { 0 },
             cold_rows: cold_rows.into(),
             free_bytes: bytes(table.count_free()),
+            twin_bytes: bytes_as(RestoreRole::Twin),
+            replaced_bytes: bytes_as(RestoreRole::Replaced),
         }
     }
 
@@ -62,6 +75,8 @@ impl Footprint {
             movable_bytes: self.movable_bytes - old.movable_bytes + new.movable_bytes,
             cold_rows: self.cold_rows - old.cold_rows + new.cold_rows,
             free_bytes: self.free_bytes - old.free_bytes + new.free_bytes,
+            twin_bytes: self.twin_bytes - old.twin_bytes + new.twin_bytes,
+            replaced_bytes: self.replaced_bytes - old.replaced_bytes + new.replaced_bytes,
         }
     }
 }

@@ -40,6 +40,12 @@ impl MemoryShare {
         if over_bytes == 0 { 0 } else { over_bytes.min(shard.spillable_bytes(config.min_in_memory)) }
     }
 
+    /// The size of the rows that should return now. A restore may have left more on disk than `--min-in-memory` allows.
+    pub(crate) fn returning_bytes(self, shard: &Shard, config: &ReplicaConfig) -> u64 {
+        let free_bytes = self.rows_bytes.saturating_sub(shard.memory_bytes() - shard.free_slots_bytes());
+        shard.overspilled_bytes(config.min_in_memory).min(free_bytes).min(config.batch_bytes as u64)
+    }
+
     /// Whether rows have to leave before more entries are applied.
     pub(crate) fn is_pressed(self, shard: &Shard, config: &ReplicaConfig) -> bool {
         self.excess_bytes(shard, config) > self.margin_bytes() / 2

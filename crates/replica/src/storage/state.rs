@@ -381,6 +381,7 @@ impl AppliedState {
             if self.queue.bytes() > queued_bytes {
                 pacer.hurry();
             }
+            shard.fetch_any(share.returning_bytes(shard, config));
             // A flush frees the tombstones.
             if !headroom.memory && !is_shrinking && shard.has_tombstones(shard.applied()) {
                 pacer.want_flush();

@@ -66,6 +66,10 @@ impl ShardTable {
         self.rows.mend(row, seen_at)
     }
 
+    pub fn cold_rows(&self) -> impl Iterator<Item = (Address, Span)> {
+        self.rows.cold_rows()
+    }
+
     pub fn damaged_extents(&self) -> impl Iterator<Item = ExtentId> {
         self.rows.damaged_extents().into_iter()
     }

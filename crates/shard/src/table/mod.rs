@@ -25,6 +25,7 @@ use crate::config::ShardConfig;
 use crate::persist::copy_on_write::CopyOnWrite;
 use crate::retention::ages::changed_at;
 use crate::retention::removed::RemovedIds;
+use crate::tables::RestoreRole;
 
 /// Where an entry stands in the log.
 #[derive(Clone, Copy)]
@@ -42,6 +43,7 @@ pub(crate) struct ShardTable {
     pub salt: ShardSalt,
     pub revision: u64,
     pub is_loading: bool,
+    pub in_restore: Option<RestoreRole>,
     pub spec: TableSpec,
     pub staleness: Staleness,
     /// A table of candidates has its owner's.
@@ -65,6 +67,7 @@ impl ShardTable {
             salt: ShardSalt(0),
             revision: 0,
             is_loading: false,
+            in_restore: None,
             spec,
             staleness: Staleness::default(),
             retention: Retention::default(),

@@ -129,6 +129,25 @@ impl Shard {
             || self.fetch(read.rows.runs().map(|run| (run.table, run.ids())), wait)
     }
 
+    /// Asks for any cold rows, until so many `bytes` are on their way.
+    pub fn fetch_any(&self, bytes: u64) {
+        let fetches = &mut *self.tier.fetches.borrow_mut();
+        if fetches.pending_bytes >= bytes / 2 {
+            return;
+        }
+        let mut asked_bytes = fetches.pending_bytes;
+        let tables = self.tables.values().filter(|it| it.count_cold() > 0);
+        let (rows, spans) = tables
+            .flat_map(|it| it.cold_rows().map(|(address, span)| ((it.rows_id, address), span)))
+            .take_while(|(_, span)| {
+                asked_bytes += span.bytes as u64;
+                asked_bytes <= bytes
+            })
+            .filter(|&((_, address), span)| fetches.asked.insert((span.block, address)))
+            .unzip();
+        fetches.ask(&self.tier, rows, spans);
+    }
+
     /// The size of the rows that are on their way.
     pub fn fetching_bytes(&self) -> u64 {
         self.tier.fetches.borrow().pending_bytes

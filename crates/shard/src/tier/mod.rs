@@ -64,10 +64,21 @@ impl Shard {
 
     /// The size of the rows that may still become cold, if at least this `share` of all has to stay in memory.
     pub fn spillable_bytes(&self, share: f64) -> u64 {
-        let Footprint { cold_rows, cold_bytes, movable_bytes, .. } = self.tables.footprint();
+        let Footprint { cold_rows, movable_bytes, .. } = self.tables.footprint();
         // A restart takes that much of the rows' memory for ids.
         let ids_bytes = if self.tier.is_loading { 0 } else { cold_rows * size_of::<RowId>() as u64 };
-        movable_bytes.saturating_sub(ids_bytes.max(((movable_bytes + cold_bytes) as f64 * share) as u64))
+        movable_bytes.saturating_sub(ids_bytes.max(self.least_resident_bytes(share)))
+    }
+
+    /// The size of the cold rows that have to return, for this `share` of all to be in memory.
+    pub fn overspilled_bytes(&self, share: f64) -> u64 {
+        self.least_resident_bytes(share).saturating_sub(self.tables.footprint().movable_bytes)
+    }
+
+    /// A restore's rows and those that they replace count once, since only one of the two will stay.
+    fn least_resident_bytes(&self, share: f64) -> u64 {
+        let Footprint { cold_bytes, movable_bytes, twin_bytes, replaced_bytes, .. } = self.tables.footprint();
+        ((movable_bytes + cold_bytes).saturating_sub(twin_bytes.min(replaced_bytes)) as f64 * share) as u64
     }
 
     /// What it wants read from its extents, and what it must be told of them.

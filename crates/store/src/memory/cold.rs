@@ -240,6 +240,13 @@ impl RowStore {
         spans
     }
 
+    /// Where each cold row is.
+    pub fn cold_rows(&self) -> impl Iterator<Item = (Address, Span)> {
+        let all = &self.cold.addresses;
+        let words = all.next_word(0).unwrap_or(all.words())..all.words();
+        all.members(words).map(|it| (Address(it), self.span(Address(it), 1)))
+    }
+
     /// Where so many `rows` of one group lie, from `first` on.
     pub(super) fn span(&self, first: Address, rows: u32) -> Span {
         let (group, row_bytes) = (self.homes.groups.of(first), self.rows.slot_bytes());
