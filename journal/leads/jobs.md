@@ -8,7 +8,7 @@ Models that tested 0.3 left these without a script.
 | An `update` inherits the date of one that raised long before | Not reproduced. An update raised beside a paused server, and a new one 64 s later, under a `ttl` of 70 and after an earlier expiry, was flushed with no error |
 | A diverging decay gets other tables' pushes refused | [Fixed earlier](../bugs/jobs/diverging-decay-gets-pushes-refused.md) |
 | Hosts that declare different tables or `max_read_delay` get no error | No harm reproduced. Two hosts counted 80 steps, leased and exact: every count was right, and exact lookups were exact. Under leases, a delay of 0 beside 10 ends the job with an error |
-| The workers' token can lift an operator's retention, or set one on a table that was only overwritten | Stated limit, only read. Lifting removes no row. `convert` loads rows before it has a retention, and that token may overwrite them anyway |
+| The workers' token can lift an operator's retention, or set one on a table that was only overwritten | Reproduced and [fixed](../bugs/cluster/workers-token-overrides-a-retention.md) |
 | `updates_abandoned` omits a dead host's last two steps | Stated limit. Those steps reached no log |
 | `updates_overtaken` includes innocent updates | Stated limit. A shard keeps no list of the ids that have expired, so the count is cautious |
 | All hosts fetch their hot rows again after a drain | Open, only analysed. A drain changes all those rows, and a resumed job reads them afresh. Serving older copies would make it differ from the job that saved and went on. Fetching them inside the drain only moves the burst |

@@ -35,4 +35,4 @@ Models that tested 0.3 left these without a script.
 | `"skip ahead"` raises for tables that a whole restore has spared | [Fixed earlier](../bugs/checkpoints/whole-restore-forked-spared-tables.md) |
 | A killed save leaves a draft | Reproduced with planted drafts, and [fixed](../bugs/torch/killed-save-leaves-a-draft.md) |
 | The workers' token writes anywhere under the root | [Fixed earlier](../bugs/cluster/workers-token-writes-among-backups.md) |
-| Trainers that `convert` or roll back need the operator's token | Not fixed. Both replace a table's rows. A token for only some tables would be a new feature |
+| Trainers that `convert` or roll back need the operator's token | Not fixed. Both replace a table's rows. A token for only some tables would be a new feature. `convert` could overwrite a new table with the workers' token, but a kill would then leave half of the rows, and the documents promise that this token cannot convert |

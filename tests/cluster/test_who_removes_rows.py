@@ -88,6 +88,28 @@ def test_a_worker_may_keep_more_rows_or_repeat_what_the_operator_has_set(clients
     assert retention_of(worker, "bounded") == Retention(ttl=600)
 
 
+def test_a_worker_lifts_no_limit_of_the_operators(clients: Clients, tmp_path: Path) -> None:
+    operator, worker = clients
+    train(worker.table("capped", dim=4))
+    operator.table("capped", retention=Retention(ttl=600, max_rows=10_000))
+    lifting = [Retention(), Retention(ttl=600), Retention(ttl=601, max_rows=10_000)]
+    assert_kept(worker, "capped", lifting)
+    worker.table("capped", retention=Retention(min_count=2, ttl=600, max_rows=10_000))
+    assert_kept(worker, "capped", lifting)
+    operator.checkpoint(tmp_path)
+    operator.restore(tmp_path, tables=["capped"], overwrite=True)
+    assert_kept(worker, "capped", lifting)
+
+
+def test_a_worker_limits_an_operators_table_only_while_it_is_empty(clients: Clients) -> None:
+    operator, worker = clients
+    operator.table("prepared", dim=4)
+    worker.table("prepared", retention=Retention(ttl=600))
+    (filled := operator.table("filled", dim=4)).overwrite(IDS[:1], ONES[:1])
+    filled.flush()
+    assert_kept(worker, "filled")
+
+
 @pytest.mark.parametrize("device", ["cpu", "meta"])
 def test_every_worker_may_give_a_converted_model_its_retention(clients: Clients, device: str) -> None:
     operator, worker = clients

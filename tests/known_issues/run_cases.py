@@ -15,7 +15,7 @@ HERE = Path(__file__).parent
 @pytest.mark.xfail(raises=AssertionError)  # Not strict, since some of the bugs are races.
 @pytest.mark.parametrize("case", sorted(HERE.glob("cases/*/[a-z]*.py")), ids=lambda it: it.stem)
 def test_the_behaviour_is_right(case):
-    env = os.environ | {"OMP_NUM_THREADS": "1"}
+    env = os.environ | {"OMP_NUM_THREADS": "1", "PYTHONPATH": str(HERE.parent)}
     child = subprocess.Popen([sys.executable, case], cwd=HERE.parents[1], env=env, start_new_session=True)
     try:
         status = child.wait(400)

@@ -32,7 +32,13 @@ pub enum Change {
     /// Places the shards of the blank map of this `cluster`. Nothing else does.
     Init { cluster: ClusterId },
     /// Creates the table, or checks its spec and sets whichever other settings are given.
-    OpenTable { name: String, spec: TableSpec, staleness: Option<Staleness>, retention: Option<Retention> },
+    OpenTable {
+        name: String,
+        spec: TableSpec,
+        staleness: Option<Staleness>,
+        retention: Option<Retention>,
+        by_operator: bool,
+    },
     /// Gives a table a spec that has the same [fixed part](TableSpec::fixed_part).
     SetSpec { name: String, spec: TableSpec },
     /// Sets the paddings of those tables that exist.
@@ -51,7 +57,7 @@ pub enum Change {
 
 /// Whether `change` only opens a table as it is. Every trainer does that with every table, so it must cost little.
 pub(crate) fn is_plain_opening(map: &ClusterMap, change: &Change) -> bool {
-    let Change::OpenTable { name, spec, staleness, retention } = change else { return false };
+    let Change::OpenTable { name, spec, staleness, retention, .. } = change else { return false };
     map.intents.is_empty()
         && map.catalog.named(name).is_some_and(|table| {
             table.spec == *spec
@@ -69,10 +75,10 @@ pub(crate) fn apply(
 ) -> Result<(), Error> {
     let made = match change {
         Change::Init { cluster } => return init(map, monitor, *cluster),
-        Change::OpenTable { name, spec, staleness, retention } => {
+        Change::OpenTable { name, spec, staleness, retention, by_operator } => {
             map.catalog.check_not_reserved(name)?;
             let before = map.catalog.named(name).map(|table| table.retention);
-            open_table(&mut map.catalog, name, spec, *staleness, *retention)?;
+            open_table(&mut map.catalog, name, spec, *staleness, *retention, *by_operator)?;
             if before.zip(*retention).is_some_and(|(before, given)| before != given) {
                 map.retention_change = RetentionChange { catalog: map.catalog.revision, is_pending: true };
             }
@@ -156,6 +162,7 @@ fn open_table(
     spec: &TableSpec,
     staleness: Option<Staleness>,
     retention: Option<Retention>,
+    by_operator: bool,
 ) -> Result<(), Cause> {
     TableInfo::check_name(name)
         .and(spec.check())
@@ -173,6 +180,7 @@ fn open_table(
             (table.staleness, table.revision) = (staleness, revision);
         }
         table.retention = retention.unwrap_or(table.retention);
+        table.is_operators |= by_operator && table.retention != before.retention;
         if *table == before {
             return Ok(());
         }
@@ -188,6 +196,7 @@ fn open_table(
             retention: retention.unwrap_or_default(),
             starts_with_short_leases: staleness.is_some_and(|it| !it.adaptive)
                 && retention.is_some_and(|it| it.max_rows.is_some()),
+            is_operators: by_operator,
             ..TableInfo::new(catalog.last_table, name.to_owned(), *spec)
         });
     }
@@ -444,6 +453,7 @@ mod tests {
             branch_history: None,
             heartbeats: 0,
             imported_over: None,
+            is_operators: false,
             padding: Some(u64::MAX),
         };
         assert!(stored(&(vec![table],)).len() <= MAX_SETTINGS_BYTES * 3 / 4);

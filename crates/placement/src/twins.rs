@@ -54,6 +54,7 @@ impl Twin {
                 branch_history: None,
                 heartbeats,
                 imported_over: None,
+                is_operators: false,
                 padding,
             } = *table
             else {
@@ -107,6 +108,7 @@ impl Twin {
                 branch_history: None,
                 heartbeats: twin.heartbeats,
                 imported_over: None,
+                is_operators: false,
                 padding: twin.padding,
             })
         };

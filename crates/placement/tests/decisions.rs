@@ -646,6 +646,7 @@ fn a_table_keeps_its_spec_and_never_gets_its_id_back() {
         spec: TableSpec::new(dim, Optimizer::sgd(1.0), Init::Zeros),
         staleness: Some(Staleness { write_bound, ..Staleness::default() }),
         retention: None,
+        by_operator: false,
     };
     assert_eq!(
         [open(8, 1), open(8, 1), open(8, 2)].map(|change| cluster.change(change)),
@@ -662,7 +663,13 @@ fn a_table_keeps_its_spec_and_never_gets_its_id_back() {
 fn a_table_and_the_hidden_one_that_will_replace_it_count_once() {
     let mut cluster = Cluster::new(1, 2, 1);
     let spec = TableSpec::new(1, Optimizer::sgd(1.0), Init::Zeros);
-    let open = |name: &str| Change::OpenTable { name: name.into(), spec, staleness: None, retention: None };
+    let open = |name: &str| Change::OpenTable {
+        name: name.into(),
+        spec,
+        staleness: None,
+        retention: None,
+        by_operator: false,
+    };
     let with = |cluster: &Cluster, names: Vec<String>| {
         let mut next = cluster.map().catalog.clone();
         next.revision += 1;
@@ -693,6 +700,7 @@ fn all_tables_that_a_cluster_takes_have_room_for_their_hidden_copies() {
         spec,
         staleness: None,
         retention: None,
+        by_operator: false,
     };
     assert!((0..3000).take_while(|&number| cluster.change(open(number)).is_ok()).count() > 2000);
     let mut next = cluster.map().catalog.clone();
@@ -711,7 +719,8 @@ fn a_full_catalog_can_be_restored_over_tables_with_other_settings() {
     let init = Init::Normal { mean: 0.1, std: 0.1, seed: !1 };
     let spec = TableSpec::new(1, Optimizer::sgd(1.0), init);
     let retention = Some(Retention { ttl: Some(1e8), max_rows: Some(1 << 62), ..Retention::default() });
-    let open = Change::OpenTable { name: "first".into(), spec, staleness: None, retention };
+    let open =
+        Change::OpenTable { name: "first".into(), spec, staleness: None, retention, by_operator: false };
     cluster.change(open).unwrap();
     let template = cluster.map().catalog.tables[0].clone();
     for batch in (0..12).rev().map(|power| 1 << power) {
@@ -962,7 +971,13 @@ fn tables_are_refused_while_the_map_still_has_room_for_a_failover() {
     let spec = TableSpec::new(1, optimizer, Init::Normal { mean: 0.1, std: 0.1, seed: u64::MAX });
     let staleness = Some(Staleness { slack: Some(0.5), read_bound: 1000, write_bound: 1000, adaptive: true });
     let retention = Some(Retention { ttl: Some(1e9), max_rows: Some(1 << 63), ..Retention::default() });
-    let open = |number| Change::OpenTable { name: format!("{number:x>128}"), spec, staleness, retention };
+    let open = |number| Change::OpenTable {
+        name: format!("{number:x>128}"),
+        spec,
+        staleness,
+        retention,
+        by_operator: false,
+    };
     let opened = (0..).take_while(|&number| cluster.change(open(number)).is_ok()).count();
     assert!(opened > 1000);
     // Every shard changes hands, among runs with numbers of the usual length.
@@ -981,7 +996,13 @@ fn tables_are_refused_while_the_map_still_has_room_for_a_failover() {
 fn a_primary_that_refuses_connections_is_not_taken_for_stopped() {
     let mut cluster = Cluster::new(1, 5, 1);
     let spec = TableSpec::new(1, Optimizer::sgd(1.0), Init::Zeros);
-    let open = |retention| Change::OpenTable { name: "ads".into(), spec, staleness: None, retention };
+    let open = |retention| Change::OpenTable {
+        name: "ads".into(),
+        spec,
+        staleness: None,
+        retention,
+        by_operator: false,
+    };
     cluster.change(open(None)).unwrap();
     cluster.run(1);
     let pair = cluster.map().shards[0].active.unwrap();
@@ -1001,7 +1022,13 @@ fn a_primary_that_refuses_connections_is_not_taken_for_stopped() {
 #[test]
 fn a_change_is_not_made_after_a_later_call_has_confirmed_the_old_state() {
     let spec = TableSpec::new(1, Optimizer::sgd(1.0), Init::Zeros);
-    let open = |staleness, retention| Change::OpenTable { name: "ads".into(), spec, staleness, retention };
+    let open = |staleness, retention| Change::OpenTable {
+        name: "ads".into(),
+        spec,
+        staleness,
+        retention,
+        by_operator: false,
+    };
     let drain = |drained| Change::Drain { server: ServerId(2), drained };
     let (ttl, bounds) = (Retention { ttl: Some(60.0), ..Retention::default() }, Staleness::default());
     let calls = [
@@ -1106,7 +1133,15 @@ fn and_though_that_holder_was_being_drained() {
 fn a_drop_waits_for_a_pair_that_is_only_unheard() {
     let mut cluster = Cluster::new(1, 5, 1);
     let spec = TableSpec::new(1, Optimizer::sgd(1.0), Init::Zeros);
-    cluster.change(Change::OpenTable { name: "ads".into(), spec, staleness: None, retention: None }).unwrap();
+    cluster
+        .change(Change::OpenTable {
+            name: "ads".into(),
+            spec,
+            staleness: None,
+            retention: None,
+            by_operator: false,
+        })
+        .unwrap();
     cluster.run(1);
     let pair = cluster.map().shards[0].active.unwrap();
     cluster.servers.retain(|&server, _| pair.members().all(|holder| holder != member(server)));
@@ -1127,7 +1162,8 @@ fn a_drop_waits_for_a_pair_that_is_only_unheard() {
 fn a_drop_that_was_given_up_does_not_make_later_opens_need_the_store() {
     let mut cluster = Cluster::new(1, 3, 1);
     let spec = TableSpec::new(1, Optimizer::sgd(1.0), Init::Zeros);
-    let open = Change::OpenTable { name: "ads".into(), spec, staleness: None, retention: None };
+    let open =
+        Change::OpenTable { name: "ads".into(), spec, staleness: None, retention: None, by_operator: false };
     cluster.change(open.clone()).unwrap();
     let (now, drop) = (cluster.now, Change::DropTable { name: "ads".into() });
     let noted = cluster.coordinator.change_asked_at(now, now, &drop).unwrap().next.unwrap();
@@ -1141,7 +1177,13 @@ fn a_drop_that_was_given_up_does_not_make_later_opens_need_the_store() {
 #[test]
 fn without_the_store_the_old_state_is_confirmed_only_if_no_change_can_have_been_stored_or_yet_be() {
     let spec = TableSpec::new(1, Optimizer::sgd(1.0), Init::Zeros);
-    let open = |retention| Change::OpenTable { name: "ads".into(), spec, staleness: None, retention };
+    let open = |retention| Change::OpenTable {
+        name: "ads".into(),
+        spec,
+        staleness: None,
+        retention,
+        by_operator: false,
+    };
     let ttl = Retention { ttl: Some(60.0), ..Retention::default() };
     let old = open(Some(Retention::default()));
     for late in [open(Some(ttl)), Change::DropTable { name: "ads".into() }] {
@@ -1177,7 +1219,13 @@ fn without_the_store_the_old_state_is_confirmed_only_if_no_change_can_have_been_
         assert!(cluster.coordinator.change_asked_at(cluster.now, cluster.now, &late).unwrap().is_made);
         assert!(!cluster.coordinator.confirm_unchanged(cluster.now, &old));
         cluster
-            .change(Change::OpenTable { name: "other".into(), spec, staleness: None, retention: None })
+            .change(Change::OpenTable {
+                name: "other".into(),
+                spec,
+                staleness: None,
+                retention: None,
+                by_operator: false,
+            })
             .unwrap();
         assert!(cluster.coordinator.confirm_unchanged(cluster.now, &old), "it has lost to another change");
     }
@@ -1189,7 +1237,8 @@ fn without_the_store_the_old_state_is_confirmed_only_if_no_change_can_have_been_
 )]
 fn a_table_is_declared_without_the_store_though_a_change_of_it_died_with_its_coordinator() {
     let spec = TableSpec::new(1, Optimizer::sgd(1.0), Init::Zeros);
-    let open = Change::OpenTable { name: "ads".into(), spec, staleness: None, retention: None };
+    let open =
+        Change::OpenTable { name: "ads".into(), spec, staleness: None, retention: None, by_operator: false };
     let mut cluster = Cluster::new(1, 3, 1);
     cluster.change(open.clone()).unwrap();
     let (now, drop) = (cluster.now, Change::DropTable { name: "ads".into() });
@@ -1209,7 +1258,15 @@ fn a_silent_primary_that_cannot_be_replaced_is_named_before_a_loss_is_accepted()
     let primary = cluster.map().shards[0].active.unwrap().primary.server;
     cluster.servers.remove(&primary.0);
     cluster.run(3);
-    cluster.change(Change::OpenTable { name: "ads".into(), spec, staleness: None, retention: None }).unwrap();
+    cluster
+        .change(Change::OpenTable {
+            name: "ads".into(),
+            spec,
+            staleness: None,
+            retention: None,
+            by_operator: false,
+        })
+        .unwrap();
     cluster.run(1);
     let (revision, coordinator) = (cluster.map().catalog.revision, &cluster.coordinator);
     // Whatever the call would wait for once its change is stored, it has to ask about first.
@@ -1221,7 +1278,13 @@ fn a_silent_primary_that_cannot_be_replaced_is_named_before_a_loss_is_accepted()
 
 fn new_table(number: usize) -> Change {
     let spec = TableSpec::new(1, Optimizer::sgd(1.0), Init::Zeros);
-    Change::OpenTable { name: format!("t{number}"), spec, staleness: None, retention: None }
+    Change::OpenTable {
+        name: format!("t{number}"),
+        spec,
+        staleness: None,
+        retention: None,
+        by_operator: false,
+    }
 }
 
 #[test]

@@ -110,6 +110,9 @@ pub struct TableInfo {
     /// The id with which its trainers pad. Readers of its files give zeros for it, unless it has a row.
     #[serde(default)]
     pub padding: Option<u64>,
+    /// Whether the operator's token has opened it first, or has changed its retention. Workers may then do less to that.
+    #[serde(default)]
+    pub is_operators: bool,
 }
 
 impl TableInfo {
@@ -133,6 +136,7 @@ impl TableInfo {
             branch_history: None,
             heartbeats: 0,
             imported_over: None,
+            is_operators: false,
             padding: None,
         }
     }

@@ -77,8 +77,9 @@ pub fn catalog() -> Catalog {
         cursor_id: None,
         branch_history: None,
         heartbeats: 0,
-imported_over: None,
-padding: None,
+        imported_over: None,
+        is_operators: false,
+        padding: None,
     });
     Catalog { revision: 1, last_table: TableId(4), tables: tables.collect(), ..Catalog::default() }
 }

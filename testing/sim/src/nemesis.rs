@@ -278,6 +278,7 @@ fn open_table(world: &mut World, name: &str, model: &TableInfo) {
             spec,
             staleness,
             retention: None,
+            by_operator: false,
         }));
         if world.run_until(Duration::from_secs(1), |world| world.map.catalog.named(name).is_some()) {
             break;
@@ -491,7 +492,13 @@ fn resize(world: &mut World, victim: usize) {
 fn change_tables(world: &mut World, _: usize) {
     let Some(&TableInfo { spec, staleness, .. }) = world.map.catalog.tables.first() else { return };
     let name = "scratch".to_owned();
-    let open = Change::OpenTable { name: name.clone(), spec, staleness: Some(staleness), retention: None };
+    let open = Change::OpenTable {
+        name: name.clone(),
+        spec,
+        staleness: Some(staleness),
+        retention: None,
+        by_operator: false,
+    };
     for_a_while(world, Fault::Change(open), Fault::Change(Change::DropTable { name }));
 }
 
@@ -503,7 +510,13 @@ fn choose_table(world: &mut World) -> Option<TableInfo> {
 /// Drops a table, and later makes another of the same name.
 fn drop_table(world: &mut World, _: usize) {
     let Some(TableInfo { name, spec, staleness, .. }) = choose_table(world) else { return };
-    let open = Change::OpenTable { name: name.clone(), spec, staleness: Some(staleness), retention: None };
+    let open = Change::OpenTable {
+        name: name.clone(),
+        spec,
+        staleness: Some(staleness),
+        retention: None,
+        by_operator: false,
+    };
     for_a_while(world, Fault::Change(Change::DropTable { name }), Fault::Change(open));
 }
 
@@ -512,20 +525,38 @@ fn change_bounds(world: &mut World, _: usize) {
     let rng = &mut world.env.rng;
     let (read_bound, write_bound) = (pick(rng, &[0, 3, 16, 64]), pick(rng, &[1, 2, 3, 8, 16]));
     let staleness = Some(Staleness { read_bound, write_bound, adaptive: rng.random(), ..staleness });
-    world.inject(Fault::Change(Change::OpenTable { name, spec, staleness, retention: None }));
+    world.inject(Fault::Change(Change::OpenTable {
+        name,
+        spec,
+        staleness,
+        retention: None,
+        by_operator: false,
+    }));
 }
 
 fn change_retention(world: &mut World, _: usize) {
     let table = choose_table(world).filter(|table| world.env.oracle.is_forgetful(table.id));
     let Some(TableInfo { name, spec, .. }) = table else { return };
     let retention = Some(retention::draw(world.env.plan.rows, &mut world.env.rng));
-    world.inject(Fault::Change(Change::OpenTable { name, spec, staleness: None, retention }));
+    world.inject(Fault::Change(Change::OpenTable {
+        name,
+        spec,
+        staleness: None,
+        retention,
+        by_operator: false,
+    }));
 }
 
 fn lift_retention(world: &mut World, _: usize) {
     for TableInfo { name, spec, .. } in world.map.catalog.tables.clone() {
         let retention = Some(Retention::default());
-        world.inject(Fault::Change(Change::OpenTable { name, spec, staleness: None, retention }));
+        world.inject(Fault::Change(Change::OpenTable {
+            name,
+            spec,
+            staleness: None,
+            retention,
+            by_operator: false,
+        }));
     }
 }
 

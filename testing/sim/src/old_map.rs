@@ -82,6 +82,7 @@ fn create_table(world: &mut World, &TableInfo { spec, staleness, .. }: &TableInf
         spec,
         staleness: Some(staleness),
         retention: None,
+        by_operator: false,
     }));
 }
 

@@ -147,6 +147,7 @@ impl Rig {
             branch_history: None,
             heartbeats: 0,
             imported_over: None,
+            is_operators: false,
             padding: None,
         };
         let catalog =

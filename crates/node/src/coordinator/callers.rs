@@ -236,7 +236,7 @@ async fn change(
                 None => {
                     let changed = match retention.is_some() && !is_operator {
                         true => open_as_worker(coordinator, &call, asked).await?,
-                        false => coordinator.jobs.change(asked, planner(call.clone())).await?,
+                        false => coordinator.jobs.change(asked, planner(call.clone(), is_operator)).await?,
                     };
                     let Some(map) = changed else { return Ok(Answer::AskAgain) };
                     (false, map)
@@ -274,7 +274,7 @@ async fn change(
             Ok(Answer::Catalog(coordinator.jobs.read().await?.catalog.clone()))
         }
         Call::DropTable { .. } => {
-            if coordinator.jobs.change(asked, planner(call)).await?.is_none() {
+            if coordinator.jobs.change(asked, planner(call, is_operator)).await?.is_none() {
                 return Ok(Answer::AskAgain);
             }
             await_catalog(coordinator, "the table is dropped", &[]).await.map(|()| Answer::Done)
@@ -299,7 +299,7 @@ async fn change(
         }
         call => Ok(coordinator
             .jobs
-            .change(asked, planner(call))
+            .change(asked, planner(call, is_operator))
             .await?
             .map_or(Answer::AskAgain, |_| Answer::Done)),
     }
@@ -312,12 +312,15 @@ async fn open_as_worker(
     asked: Time,
 ) -> Result<Option<Arc<ClusterMap>>, Error> {
     let change = async |allowed| {
-        let (own, plan) = (call.clone(), planner(call.clone()));
-        let is_allowed =
-            move |map: &ClusterMap| removal::tightened(map, &own).is_none_or(|it| Some(it.id) == allowed);
+        let (own, plan) = (call.clone(), planner(call.clone(), false));
+        let is_allowed = move |map: &ClusterMap| {
+            removal::check_not_lifted(map, &own).is_ok()
+                && removal::tightened(map, &own).is_none_or(|it| Some(it.id) == allowed)
+        };
         coordinator.jobs.change(asked, move |map| plan(map).filter(|_| is_allowed(map))).await
     };
     let map = removal::if_allowed(coordinator, call, change).await?;
+    map.iter().try_for_each(|map| removal::check_not_lifted(map, call))?;
     match map.as_ref().and_then(|map| removal::tightened(map, call)) {
         Some(_) => Err(Error::unavailable("the table has changed meanwhile")),
         None => Ok(map),
@@ -421,19 +424,19 @@ fn opened_as_it_stands(coordinator: &Coordinator, call: &Call) -> Option<Arc<Clu
     let has_trouble = coordinator.trouble.lock().is_some() || !coordinator.is_current();
     let mut placement = coordinator.placement.lock();
     let map = placement.map().clone();
-    let change = planner(call.clone())(&map).filter(|_| has_trouble && !placement.is_behind())?;
+    let change = planner(call.clone(), false)(&map).filter(|_| has_trouble && !placement.is_behind())?;
     placement.confirm_unchanged(host::now(), &change).then_some(map)
 }
 
 /// Finds the change that `call` amounts to on a given map.
-fn planner(call: Call) -> impl Fn(&ClusterMap) -> Option<Change> {
+fn planner(call: Call, by_operator: bool) -> impl Fn(&ClusterMap) -> Option<Change> {
     move |map| match call.clone() {
         Call::OpenTable { name, must_exist: true, .. } if map.catalog.named(&name).is_none() => None,
         Call::OpenTable { name, spec, staleness, retention, must_exist } => {
             // Another worker may have changed it since this one looked.
             let stored = map.catalog.named(&name).map(|table| table.spec);
             let spec = stored.filter(|it| must_exist && it.fixed_part() == spec.fixed_part()).unwrap_or(spec);
-            Some(Change::OpenTable { name, spec, staleness, retention })
+            Some(Change::OpenTable { name, spec, staleness, retention, by_operator })
         }
         Call::DropTable { table } => {
             let table = map.catalog.table(table)?;

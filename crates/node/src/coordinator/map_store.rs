@@ -492,6 +492,7 @@ mod tests {
             branch_history: None,
             heartbeats: 0,
             imported_over: None,
+            is_operators: false,
             padding: None,
             ..TableInfo::new(TableId(id), name, TableSpec::new(1, Optimizer::sgd(1.0), Init::Zeros))
         };

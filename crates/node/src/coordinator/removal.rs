@@ -3,6 +3,8 @@
 //! A shorter `ttl` or a lower `max_rows` removes rows, which is the operator's right. But a converted model's tables
 //! get their retention only once they exist, and from whichever worker comes first. So workers may make such a change
 //! to a table that trainers have made, until it has been trained. Only the shards know when that is.
+//!
+//! Where the operator has made a table or set its retention, workers lift no limit, and set none once it has rows.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -46,6 +48,19 @@ pub(super) fn tightened<'a>(map: &'a ClusterMap, call: &Call) -> Option<&'a Tabl
     })
 }
 
+/// Denies a worker's `call` that would have a table keep more rows than the operator allows.
+pub(super) fn check_not_lifted(map: &ClusterMap, call: &Call) -> Result<(), Error> {
+    let Call::OpenTable { name, retention: Some(retention), .. } = call else { return Ok(()) };
+    let table = map.catalog.named(name).filter(|it| it.is_operators || it.is_imported);
+    if table.is_some_and(|it| it.retention.removes_more_than(retention)) {
+        return Err(Error::Denied(format!(
+            "the retention of the table {name:?} is the operator's: to raise or end its ttl or max_rows needs the \
+             operator's token. Leave `retention` out, or name the limits that the table has"
+        )));
+    }
+    Ok(())
+}
+
 /// Makes a worker's `call` by `change`, which is told the one table that it may tighten, unless it must be denied.
 pub(super) async fn if_allowed<T>(
     coordinator: &Coordinator,
@@ -56,7 +71,7 @@ pub(super) async fn if_allowed<T>(
     let Some(table) = tightened(&map, call) else { return change(None).await };
     let why = match table.is_imported {
         true => "was imported or restored",
-        false if coordinator.trained.ask(coordinator, table.id).await? => "has been trained",
+        false if coordinator.trained.ask(coordinator, table.id).await? => "has been trained or filled",
         false => return change(Some(table.id)).await,
     };
     // It may have been trained by a worker that has just made this very change.
@@ -70,12 +85,20 @@ pub(super) async fn if_allowed<T>(
     )))
 }
 
+/// In a table of the operator's, any row counts as trained.
 async fn is_trained(security: &Security, map: &ClusterMap, table: TableId) -> Result<bool, Error> {
     let routes = map.routes();
     let mut shards_of = vec![Vec::new(); routes.addresses.len()];
     for (shard, primary) in (0..).map(ShardId).zip(&routes.primaries) {
         let place = primary.ok_or_else(|| Error::unavailable(format!("shard {shard} has no primary")))?;
         shards_of[place as usize].push(ServerCall::IsTrained { cluster: routes.cluster, shard, table });
+        if map.catalog.table(table).is_some_and(|it| it.is_operators) {
+            shards_of[place as usize].push(ServerCall::TableStats {
+                cluster: routes.cluster,
+                shard,
+                tables: vec![table],
+            });
+        }
     }
     let mut servers = routes.addresses.into_iter().zip(shards_of).filter(|(_, calls)| !calls.is_empty());
     let mut asking = JoinSet::new();
@@ -106,7 +129,8 @@ async fn ask(address: &str, security: &Security, calls: Vec<ServerCall>) -> anyh
         link.sender.send(&call).await?;
         match tokio::time::timeout(ANSWER_TIMEOUT, link.receiver.receive()).await?? {
             ServerAnswer::Trained(true) => return Ok(true),
-            ServerAnswer::Trained(false) => {}
+            ServerAnswer::TableStats(stats) if stats.iter().any(|it| it.rows > 0) => return Ok(true),
+            ServerAnswer::Trained(false) | ServerAnswer::TableStats(_) => {}
             other => anyhow::bail!("it answered {other:?}"),
         }
     }

@@ -45,6 +45,7 @@ fn entries() -> Vec<LogEntry> {
         branch_history: None,
         heartbeats: 0,
         imported_over: None,
+        is_operators: false,
         padding: None,
     }];
     let catalog =

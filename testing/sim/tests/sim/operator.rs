@@ -127,6 +127,7 @@ fn a_late_duplicate_undoes_no_later_change() {
             spec: table.spec,
             staleness: None,
             retention: Some(Retention { max_rows, ..Retention::default() }),
+            by_operator: false,
         };
         let drain = |drained| Change::Drain { server, drained };
         let drop = Change::DropTable { name: "other".into() };
@@ -153,6 +154,7 @@ fn a_primary_that_has_heard_of_a_new_retention_writes_nothing_under_the_old_one(
             spec: table.spec,
             staleness: None,
             retention: Some(Retention { max_rows: Some(1 << 30), ..Retention::default() }),
+            by_operator: false,
         }));
         wait(world, |world| world.map().retention_change.is_pending);
         wait(world, |world| !world.map().retention_change.is_pending);
