@@ -568,6 +568,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 - [`salvage` passed over a closed table](storage/salvage-skips-unfinished-tables.md)
 - [`salvage` was silent about a log whose end was missing](storage/salvage-misses-the-logs-end.md)
+- [Salvage failed on a sound copy that had come by a move](storage/salvage-fails-on-a-moved-copy.md)
 - [`salvage` deleted log files of the last copy](storage/salvage-deletes-log-files.md)
 - [One bad block put all rows of a shard's only copy out of reach](storage/damaged-only-copy-had-no-salvage.md)
 - [A disk error often ended in a panic](storage/disk-error-ended-in-a-panic.md)
@@ -652,6 +653,10 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A reader that had gone back for a peer refused sound numbers](checkpoints/reader-that-went-back-refuses-numbers.md)
 - [A reader that was behind said that the newest version was gone](checkpoints/late-reader-says-a-time-is-gone.md)
 - [An import took parts named by hexadecimal offsets in the wrong order](checkpoints/import-misorders-hexadecimal-offsets.md)
+- [Another user could not prune what the servers wrote](checkpoints/servers-folder-cannot-be-pruned.md)
+- [A reader waited for a store that took no writes](checkpoints/readers-hold-stalls-it.md)
+- [A first version was never stale](checkpoints/first-version-is-never-stale.md)
+- [A prune took the rows of the save that a job had gone back to](checkpoints/prune-takes-the-save-gone-back-to.md)
 - [A restarted reader took an old number for a new version](checkpoints/restarted-reader-takes-an-old-number.md)
 - [A restore that rounded the rows kept their moment](checkpoints/rounded-restore-keeps-the-moment.md)
 - [An import guessed the order of parts without ids](checkpoints/import-guesses-the-order.md)

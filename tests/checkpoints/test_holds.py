@@ -156,3 +156,32 @@ def test_a_prune_takes_a_killed_writers_old_draft(client, tmp_path):
 def test_a_restore_from_a_saves_folder_says_where_the_rows_are(client, tmp_path):
     embank.torch.save(tmp_path, {"model": embank.torch.Embedding(client.table("ads"))})
     assert f"{tmp_path}/tables" in run_embank("restore", client.address, tmp_path).stderr
+
+
+def test_a_prune_of_a_tables_url_keeps_the_save_that_a_job_went_back_to(client, tmp_path):
+    run, rows = tmp_path / "run", str(tmp_path / "rows")
+    state = {"model": embank.torch.Embedding(client.table("ads"))}
+
+    def save_and_prune(keep):
+        embank.torch.save(run, state, keep=3, tables_url=rows)
+        embank.prune_checkpoints(rows, keep=keep)
+        return [it.id for it in embank.list_checkpoints(rows)]
+
+    for _ in range(3):
+        save_and_prune(3)
+    embank.torch.resume(embank.saves(run)[0], state, tables="roll back", trains=["ads"])
+    embank.prune_checkpoints(rows, keep=1)
+    embank.torch.resume(run, state, tables="roll back", trains=["ads"])
+    assert save_and_prune(2) == [1, 3, 4]
+    assert 1 not in save_and_prune(2) and not list(tmp_path.glob("rows/saved-1*"))
+
+
+def test_a_reader_does_not_wait_for_a_store_that_takes_no_hold(client, monkeypatch):
+    store, url, has_read, answered = FaultyS3(), "s3://bucket/run", threading.Event(), []
+    for name, value in store.env.items():
+        monkeypatch.setenv(name, value)
+    client.checkpoint(url)
+    store.fault = lambda method, *_: answered.append(has_read.wait(25)) or 403 if method == "PUT" else None
+    assert Reader(url, table="ads").rows == 100 and not answered
+    has_read.set()
+    store.shutdown()

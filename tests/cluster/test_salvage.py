@@ -10,7 +10,7 @@ import pytest
 from safetensors.numpy import load_file
 
 import embank
-from harness import NO_CACHE, Cluster
+from harness import NO_CACHE, Cluster, wait_until
 from harness.process import PATIENCE_S
 
 ROWS, DIM = 40_000, 256
@@ -86,3 +86,27 @@ def test_other_folders_are_refused_and_left_alone(left, tmp_path: Path) -> None:
         done = salvage(folder, tmp_path / "out")
         assert done.returncode == 1 and why in done.stderr
     assert not list(tmp_path.iterdir())
+
+
+def test_a_copy_that_came_by_a_move_is_salvaged(tmp_path: Path) -> None:
+    def train() -> None:
+        with embank.connect(cluster.address, cache=NO_CACHE, timeout=PATIENCE_S) as client:
+            table = client.table("t", 4, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros())
+            table.update(IDS[:1000], -np.ones((1000, 4), np.float32))
+
+    with Cluster(tmp_path / "cluster", servers=2, shards=3) as cluster:
+        train()
+        for node in cluster.coordinators + cluster.servers:  # That writes the rows out.
+            node.process.terminate()
+        for node in cluster.coordinators + cluster.servers:
+            node.wait()
+        cluster.start_all()
+        server = cluster.new_server().start()
+        wait_until(lambda: any(server in cluster.holders(it) for it in range(3)), "it has a copy")
+        shard = next(it for it in range(3) if server in cluster.holders(it))
+        cluster.wait_until_redundant()
+        train()
+    done = salvage(shutil.copytree(server.data / f"shard-{shard}", tmp_path / "copy"), tmp_path / "out")
+    assert done.returncode == 0, done.stderr
+    [rows] = map(load_file, (tmp_path / "out" / "t").iterdir())
+    assert len(rows["ids"]) > 250 and (rows["weights"] == 2).all()

@@ -126,3 +126,10 @@ def test_a_restarted_reader_is_told_that_a_number_is_used_again(model, tmp_path)
         model.publish()
         await_version(caller, model.publish())
         assert model.check_answer(look_up(caller, version=4)) == 4
+
+
+def test_a_first_version_is_stale_after_a_day(model):
+    model.publish()
+    for hours in 20, 30:
+        backdate(model.url.glob("version-*"), hours)
+        assert Reader(model.url).is_stale == (hours == 30)

@@ -1,7 +1,9 @@
 """Versions, as a reader in this process sees them."""
 
 import json
+import os
 import shutil
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -260,3 +262,15 @@ def test_the_guides_way_to_erase_a_row_does(model):
     model.tables[0].delete([123_456])
     model.publish(full=True, keep=1)
     assert not any(secret.tobytes() in it.read_bytes() for it in model.url.glob("files/*"))
+
+
+def test_whoever_may_write_to_a_url_may_prune_what_the_servers_wrote(model):
+    model.url.mkdir(parents=True)
+    model.url.chmod(0o770)
+    with suppress(OSError):  # Only root may.
+        os.chown(model.url, 12345, 12345)
+    model.publish()
+    rights = [
+        (it.st_mode & 0o770, it.st_uid, it.st_gid) for it in map(os.stat, [model.url, model.url / "files"])
+    ]
+    assert rights[0] == rights[1]

@@ -287,11 +287,11 @@ fn remove_old(
     let pool = TaskPool { show_progress: false, interrupted };
     pool.run("prune", needless.len(), REMOVALS_AT_ONCE, |number, _| location.remove(&needless[number].name))?;
     pruned.bytes = needless.iter().map(|file| file.bytes).sum();
-    let notes = BTreeSet::from_iter(
-        pruned.checkpoints.iter().flat_map(|&id| [manifest::damage_note(id), format!("{SAVE_NOTE}{id}")]),
-    );
+    let notes = BTreeSet::from_iter(pruned.checkpoints.iter().map(|&id| manifest::damage_note(id)));
     let mut listed = location.list("")?.into_iter().filter(|file| {
-        notes.contains(&file.name) || is_draft(&file.name) && file.modified.elapsed().is_ok_and(is_abandoned)
+        notes.contains(&file.name)
+            || save_note(&file.name).is_some_and(|it| pruned.checkpoints.contains(&it.0))
+            || is_draft(&file.name) && file.modified.elapsed().is_ok_and(is_abandoned)
     });
     listed.try_for_each(|file| location.remove(&file.name))?;
     Ok(pruned)
@@ -303,13 +303,22 @@ fn is_draft(name: &str) -> bool {
     random.is_some_and(|(_, it)| it.len() == 16 && it.bytes().all(|digit| digit.is_ascii_hexdigit()))
 }
 
+/// A note's checkpoint, and the one that it lasts as long as. A roll-back to an earlier save adds `saved-ID-LATEST`.
+fn save_note(name: &str) -> Option<(u64, u64)> {
+    let numbers = name.strip_prefix(SAVE_NOTE)?;
+    let (id, latest) = numbers.split_once('-').unwrap_or((numbers, numbers));
+    id.parse().ok().zip(latest.parse().ok())
+}
+
 /// The checkpoints that finished calls of `embank.torch.save` need. Later ones may be of saves that have failed.
 ///
 /// In a save's subfolder `tables` its manifests name them. At a `tables_url` they are the latest `keep` with a note.
 fn of_finished_saves(location: &Location, keep: usize, interrupted: fn() -> bool) -> Result<BTreeSet<u64>> {
     let files = location.list("")?;
-    let noted = files.iter().filter_map(|file| file.name.strip_prefix(SAVE_NOTE)?.parse::<u64>().ok());
-    let mut needed = BTreeSet::from_iter(BTreeSet::from_iter(noted).into_iter().rev().take(keep));
+    let notes = Vec::from_iter(files.iter().filter_map(|file| save_note(&file.name)));
+    let latest = BTreeSet::from_iter(notes.iter().map(|it| it.1));
+    let oldest_kept = latest.into_iter().rev().take(keep).next_back().unwrap_or(u64::MAX);
+    let mut needed = BTreeSet::from_iter(notes.iter().filter(|it| it.1 >= oldest_kept).map(|it| it.0));
     let url = location.path("");
     let Some(folder) = url.strip_suffix("/tables/").filter(|&it| it != "s3:/") else { return Ok(needed) };
     let folder = Location::open(&format!("{folder}/"))?.interrupted_by(interrupted);

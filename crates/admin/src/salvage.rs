@@ -70,7 +70,7 @@ fn load(folder: &Path) -> Result<(Shard, Vec<String>), Box<dyn AnyError>> {
     if let Some(manifest) = remains.manifest.take() {
         let mut loader = Loader::new(config, SaveConfig::default(), manifest.header)?;
         // Rows of a table that the header lacks are left to the replay. If that cannot bring them, it only makes the tables.
-        if remains.records(manifest.consistent_at)?.is_empty() {
+        if loader.applied() < manifest.consistent_at && remains.records(manifest.consistent_at)?.is_empty() {
             while let records @ [_, ..] = &remains.records(loader.applied().next())?[..] {
                 for record in records {
                     let entry = Some(LogEntry::decode(&record.payload)?)

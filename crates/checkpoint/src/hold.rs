@@ -31,6 +31,8 @@ const PREFIX: &str = "restoring-";
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(3600);
 const READERS_KEY: u32 = 2;
 const READERS_EXPIRY: Duration = Duration::from_secs(600);
+/// A store that takes no writes may still serve reads, so a reader waits only so long for its hold to come or go.
+const READERS_PATIENCE: Duration = Duration::from_secs(5);
 
 impl Location {
     /// Holds checkpoint `id` for a day.
@@ -88,21 +90,26 @@ impl Location {
 
     /// Runs `read` while checkpoint `id` is held, if this process may write here.
     pub fn with_readers_hold<T>(&self, id: u64, read: impl FnOnce() -> Result<T>) -> Result<T> {
-        let add = || {
-            let name = format!("{}{:08x}", stem(id, READERS_KEY), embank_link::random::<u32>());
-            self.publish(&name, Bytes::new()).ok().map(|_| name)
-        };
-        let Some(mut hold) = add() else { return read() };
-        let outcome = std::thread::scope(|scope| {
-            let ((_until_done, done), hold) = (channel::<()>(), &mut hold);
-            scope.spawn(move || {
-                while done.recv_timeout(READERS_EXPIRY / 10) == Err(RecvTimeoutError::Timeout) {
-                    let _ = add().map(|new| self.remove(&std::mem::replace(hold, new)));
-                }
-            });
-            self.check_not_pruned(&[id]).and_then(|()| read()).inspect_err(|error| self.note_interrupt(error))
+        let (location, (until_done, done), (tell, told)) =
+            (Self::open(&self.path(""))?, channel::<()>(), channel());
+        std::thread::spawn(move || {
+            let add = || {
+                let name = format!("{}{:08x}", stem(id, READERS_KEY), embank_link::random::<u32>());
+                location.publish(&name, Bytes::new()).ok().map(|_| name)
+            };
+            let Some(mut hold) = add() else { return };
+            let _ = tell.send(());
+            while done.recv_timeout(READERS_EXPIRY / 10) == Err(RecvTimeoutError::Timeout) {
+                let _ = add().map(|new| location.remove(&std::mem::replace(&mut hold, new)));
+            }
+            let _ = location.remove(&hold);
         });
-        let _ = self.remove(&hold);
+        let is_held = told.recv_timeout(READERS_PATIENCE).is_ok();
+        let outcome = self.check_not_pruned(&[id]).and_then(|()| read());
+        drop(until_done);
+        if is_held && !matches!(outcome, Err(Error::Interrupted)) {
+            let _ = told.recv_timeout(READERS_PATIENCE);
+        }
         outcome
     }
 

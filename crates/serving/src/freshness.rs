@@ -9,15 +9,23 @@ const REMEMBERED: usize = 10;
 /// A writer is silent after this many times its longest recent interval, and the grace.
 const INTERVALS: u32 = 3;
 const GRACE: Duration = Duration::from_secs(5);
+/// One version shows no pace, and few jobs publish less often than this.
+const AFTER_A_FIRST_VERSION: Duration = Duration::from_secs(25 * 3600);
 
 /// When the writer's last few manifests appeared.
 #[derive(Default)]
 pub(crate) struct Arrivals {
     times: BTreeSet<SystemTime>,
     has_warned: bool,
+    /// How long a second may take. An export need not have any delta.
+    after_first: Option<Duration>,
 }
 
 impl Arrivals {
+    pub fn of_versions() -> Self {
+        Self { after_first: Some(AFTER_A_FIRST_VERSION), ..Self::default() }
+    }
+
     /// Takes the `times` in a listing, and returns whether the writer has just fallen silent.
     pub fn note(&mut self, times: impl IntoIterator<Item = SystemTime>) -> bool {
         self.times.extend(times);
@@ -32,7 +40,8 @@ impl Arrivals {
         let pairs = self.times.iter().zip(self.times.iter().skip(1));
         let longest = pairs.filter_map(|(&one, next)| next.duration_since(one).ok()).max();
         let silence = self.times.last().and_then(|it| it.elapsed().ok());
-        silence.zip(longest).is_some_and(|(silence, longest)| silence > INTERVALS * longest + GRACE)
+        let allowed = longest.map(|it| INTERVALS * it + GRACE).or(self.after_first);
+        silence.zip(allowed).is_some_and(|(silence, allowed)| silence > allowed)
     }
 }
 

@@ -136,6 +136,7 @@ class SaveFolder:
         """Gives up the saves after the one of this ``number``, to which these tables have gone back."""
         try:
             self._give_up_saves_after(number, cluster, set(tables))
+            self._keep_rows_elsewhere(number)
         except embank.FileError as error:
             # A roll-back needs no right to write, nor any room if it is to the latest save.
             if (
@@ -148,6 +149,14 @@ class SaveFolder:
                     path=error.path,
                 ) from None
             logging.getLogger("embank").warning("the later saves in %s stay in force: %s", self.url, error)
+
+    def _keep_rows_elsewhere(self, number: int) -> None:
+        """Has a prune of this save's ``tables_url`` keep its rows as long as the latest save's there."""
+        if url := (about := self._about(number)).get("tables_url"):
+            files, own = _native.Files(url), about["checkpoint"]
+            notes = filter(None, (re.fullmatch(r"saved-(\d+)", it) for it in files.names()))
+            if (latest := max((int(it[1]) for it in notes), default=0)) != own:
+                files.publish(f"saved-{own}-{max(own, latest)}", b"")
 
     def depends_on_cluster(self) -> bool:
         """Whether a cluster has gone behind a save that another one had made."""

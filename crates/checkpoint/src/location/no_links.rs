@@ -6,10 +6,14 @@ use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::fchown;
 use std::path::Path;
 
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, mkdirat, openat, unlinkat};
+use rustix::fs::{AtFlags, CWD, Dir, Mode, OFlags, fchmod, fstat, mkdirat, openat, statat, unlinkat};
 use rustix::io::Errno;
+
+use crate::export::version::FILES;
+use crate::manifest::ROWS;
 
 const ALWAYS: OFlags = OFlags::NOFOLLOW.union(OFlags::CLOEXEC);
 /// A folder on the way may be one that can be entered but not read.
@@ -27,8 +31,25 @@ pub(super) fn open(path: &Path) -> io::Result<File> {
 /// Makes a new file, and the folders that it lacks.
 pub(super) fn create(path: &Path) -> io::Result<File> {
     let (folder, name) = enter(path, true)?;
+    if path.parent().is_some_and(|it| it.ends_with(ROWS) || it.ends_with(FILES)) {
+        let _ = share_if_new(&folder);
+    }
     let flags = ALWAYS | OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL;
     Ok(openat(folder, name, flags, Mode::from_raw_mode(0o666))?.into())
+}
+
+/// Gives an empty `folder` the rights of the one above, as far as this user may. The caller, who writes there, will prune it.
+fn share_if_new(folder: &OwnedFd) -> io::Result<()> {
+    let folder = openat(folder, ".", ALWAYS | OFlags::RDONLY, Mode::empty())?;
+    // One with files may be another, which somebody has moved here.
+    if Dir::read_from(&folder)?.all(|it| it.is_ok_and(|it| [c".", c".."].contains(&it.file_name()))) {
+        let (own, above) = (fstat(&folder)?, statat(&folder, "..", AtFlags::empty())?);
+        fchmod(&folder, Mode::from_raw_mode(own.st_mode | above.st_mode & !0o070))?;
+        fchown(&folder, None, Some(above.st_gid))?;
+        fchmod(&folder, Mode::from_raw_mode(own.st_mode & !0o070 | above.st_mode))?;
+        fchown(&folder, Some(above.st_uid), None)?;
+    }
+    Ok(())
 }
 
 pub(super) fn remove(path: &Path) -> io::Result<()> {

@@ -95,7 +95,8 @@ impl Numbering {
 impl Versions {
     /// Holds no version yet. It gives up those that it holds if keeping them would take it past `memory_bytes`.
     pub fn new(selection: Selection, memory_bytes: u64, guard: Guard) -> Self {
-        let (held, newest_rows, arrivals, has_failed, advancing_in) = Default::default();
+        let (held, newest_rows, has_failed, advancing_in) = Default::default();
+        let arrivals = Arrivals::of_versions().into();
         Self { selection, memory_bytes, guard, held, newest_rows, arrivals, has_failed, advancing_in }
     }
 
