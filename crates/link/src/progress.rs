@@ -1,7 +1,6 @@
 //! Telling a slow link from a dead one. A write that returns shows nothing, since the kernel's buffer takes megabytes.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use socket2::Socket;
 
@@ -34,12 +33,10 @@ impl SendProgress {
         self.socket.as_deref().and_then(sent).is_some_and(|sent| sent.has_backlog)
     }
 
-    /// Whether some of what has been written by now has still not arrived after `wait`.
-    pub async fn lags_by(&self, wait: Duration) -> bool {
-        let look = || self.socket.as_deref().and_then(sent);
-        let written_bytes = look().map_or(0, |sent| sent.acknowledged_bytes + sent.queued_bytes);
-        tokio::time::sleep(wait).await;
-        look().is_some_and(|sent| sent.acknowledged_bytes < written_bytes)
+    /// How many bytes have arrived, and how many have been written, since the connection began.
+    pub fn arrived_and_written_bytes(&self) -> (u64, u64) {
+        let sent = self.socket.as_deref().and_then(sent);
+        sent.map_or((0, 0), |it| (it.acknowledged_bytes, it.acknowledged_bytes + it.queued_bytes))
     }
 }
 

@@ -7,9 +7,9 @@
 **The cause.** A connection told the cache of a slow link only for bytes that had not left, and looked only after a reply or two seconds of silence. Bytes that had
 left and been lost did not count.
 
-**The fix.** After any write, a connection looks every half second whether what was written before has arrived, and tells the cache while it has not. An idle
-connection does not look. In 100 runs no push was repeated. The test's limit is unchanged.
+**The fix.** Before its timers run, and at most twice a second, a lane asks the kernel whether what it wrote half a second ago has arrived. If not, it renews
+them. The test's limit is unchanged. A timer for each connection did the same, but woke an idle agent too often.
 
-**What it cost.** Four system calls each half second on a busy connection.
+**What it cost.** Two system calls each half second for each connection of a busy lane.
 
 **The test.** `test_no_copy_is_queued_behind_a_push_that_has_left_and_not_arrived` in `tests/client/test_silent_server.py`.

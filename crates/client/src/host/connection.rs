@@ -11,7 +11,7 @@ use embank_wire::frame::MAX_BODY_BYTES;
 use embank_wire::{HostEnd, Request, Role};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -26,8 +26,6 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
 /// The silence allowed is longer by the time that what was sent would take at this speed, as long as the
 /// server can be reached.
 const SLOWEST_BYTES_PER_SECOND: f64 = 250_000.0;
-/// A link is slow if what was written takes longer than this to arrive.
-const SLOW_AFTER: Duration = Duration::from_millis(500);
 
 /// The lane's end of a connection. Dropping it closes the socket.
 pub(super) struct Connection {
@@ -85,14 +83,12 @@ impl Task {
         requests: mpsc::UnboundedReceiver<Vec<Request>>,
     ) -> Result<Infallible, Error> {
         let link = embank_link::connect(address, &self.shared.options.security, Role::Worker).await?;
-        self.report(ConnectionNews::Connected);
-        let (wrote, progress) = (Notify::new(), link.progress.clone());
+        self.report(ConnectionNews::Connected(link.progress.clone()));
         // Both at once: a server that cannot write to us may stop reading.
         tokio::select! {
             biased;
-            failed = self.write(link.sender, requests, &wrote) => failed,
+            failed = self.write(link.sender, requests) => failed,
             failed = self.read(link.receiver, link.progress, link.peer) => failed,
-            failed = self.report_lag(&progress, &wrote) => failed,
             failed = self.doubt.until_misled(address, link.peer) => failed,
         }
     }
@@ -101,7 +97,6 @@ impl Task {
         &self,
         mut sender: Sender,
         mut outbox: mpsc::UnboundedReceiver<Vec<Request>>,
-        wrote: &Notify,
     ) -> Result<Infallible, Error> {
         while let Some(mut requests) = outbox.recv().await {
             while let Ok(more) = outbox.try_recv() {
@@ -110,20 +105,9 @@ impl Task {
             let frames = self.end.lock().write(&requests, sender.outgoing())?;
             self.count_sent(requests.len(), frames, sender.queued_bytes());
             drop(requests);
-            wrote.notify_one();
             sender.flush().await?;
         }
         Err(Error::Closed)
-    }
-
-    /// A request that is sent again while earlier bytes have yet to arrive can only wait behind them.
-    async fn report_lag(&self, progress: &SendProgress, wrote: &Notify) -> Result<Infallible, Error> {
-        loop {
-            wrote.notified().await;
-            while progress.lags_by(SLOW_AFTER).await {
-                self.report(ConnectionNews::Slow);
-            }
-        }
     }
 
     async fn read(

@@ -16,7 +16,7 @@ pub(crate) enum Event {
 
 /// From a connection, for its lane.
 pub(super) enum ConnectionNews {
-    Connected,
+    Connected(embank_link::SendProgress),
     Replies(Vec<Reply>),
     /// Requests or replies are still crossing it, or waiting to.
     Slow,

@@ -41,6 +41,7 @@ pub(super) async fn run(
             }
         }
         let now = shared.now();
+        servers.find_slow_links(now, &mut lane);
         let is_urgent = lane.advance(now);
         let has_worked = is_urgent || lane.do_a_chore(now);
         servers.collect(&mut lane);

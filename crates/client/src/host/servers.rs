@@ -6,15 +6,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use embank_cache::Lane;
+use embank_link::SendProgress;
 use embank_rows::ShardId;
-use embank_wire::{Reply, ReplyBody, Request, Routes};
+use embank_wire::{Reply, ReplyBody, Request, Routes, Time};
 
 use super::connection::Connection;
 use super::event::{ConnectionId, ConnectionNews, Event};
 use super::shared::Shared;
 use crate::options::backoff;
+
+/// A link is slow if what was written takes longer than this to arrive.
+const SLOW_AFTER: Duration = Duration::from_millis(500);
 
 pub(super) struct Servers {
     shared: Arc<Shared>,
@@ -30,6 +35,8 @@ pub(super) struct Servers {
     handed_over: BTreeSet<ShardId>,
     /// The requests that are about to go out on each connection, and the size of their rows. The last was last added to.
     frames: Vec<(ConnectionId, Vec<Request>, usize)>,
+    /// When [`Self::find_slow_links`] last looked.
+    looked_at: Time,
 }
 
 struct Server {
@@ -39,6 +46,9 @@ struct Server {
     failures: u32,
     /// Why it is not connected, if it is not.
     trouble: Option<String>,
+    progress: SendProgress,
+    /// As of [`Servers::looked_at`].
+    written_bytes: u64,
 }
 
 impl Servers {
@@ -56,6 +66,7 @@ impl Servers {
             links,
             handed_over,
             frames,
+            looked_at: Time::default(),
         }
     }
 
@@ -85,18 +96,15 @@ impl Servers {
     pub fn handle(&mut self, id: ConnectionId, news: ConnectionNews, lane: &mut Lane) {
         let Some(server) = self.servers.get_mut(&id) else { return };
         match news {
-            ConnectionNews::Connected => {
-                server.trouble = None;
+            ConnectionNews::Connected(progress) => {
+                (server.trouble, server.progress) = (None, progress);
                 self.publish(lane);
             }
             ConnectionNews::Replies(replies) => {
                 server.failures = 0;
                 self.handle_replies(id, replies, lane);
             }
-            ConnectionNews::Slow => {
-                let shards = self.shards.iter().filter(|shard| self.links[shard.0 as usize] == Some(id));
-                shards.for_each(|&shard| lane.handle_slow_link(self.shared.now(), shard));
-            }
+            ConnectionNews::Slow => self.tell_of_slow_link(id, lane),
             ConnectionNews::Disconnected(why) => {
                 let server = self.servers.remove(&id).expect("it was just found");
                 tracing::debug!(why, "lost a server");
@@ -105,6 +113,27 @@ impl Servers {
                 self.publish(lane);
             }
         }
+    }
+
+    /// Call it before the lane's timers run: a request sent again behind bytes that have yet to arrive could only wait.
+    pub fn find_slow_links(&mut self, now: Time, lane: &mut Lane) {
+        if now < self.looked_at + SLOW_AFTER {
+            return;
+        }
+        // A lane writes only when it is awake, and would then have looked.
+        let is_all_old = std::mem::replace(&mut self.looked_at, now) + 2 * SLOW_AFTER <= now;
+        let mut slow = Vec::new();
+        for (&id, server) in &mut self.servers {
+            let (arrived, written) = server.progress.arrived_and_written_bytes();
+            let written_before = std::mem::replace(&mut server.written_bytes, written);
+            slow.extend((arrived < if is_all_old { written } else { written_before }).then_some(id));
+        }
+        slow.into_iter().for_each(|id| self.tell_of_slow_link(id, lane));
+    }
+
+    fn tell_of_slow_link(&self, id: ConnectionId, lane: &mut Lane) {
+        let shards = self.shards.iter().filter(|shard| self.links[shard.0 as usize] == Some(id));
+        shards.for_each(|&shard| lane.handle_slow_link(self.shared.now(), shard));
     }
 
     /// Takes the lane's requests.
@@ -169,7 +198,9 @@ impl Servers {
         let named_ids =
             config.cache.named_ids() * self.shards.len() / config.shards as usize / self.server_count.max(1);
         let connection = Connection::open(&self.shared, self.lane, &address, named_ids, backoff(failures));
-        self.servers.insert(connection.id, Server { address, connection, failures, trouble: Some(why) });
+        let (trouble, progress) = (Some(why), SendProgress::default());
+        let server = Server { address, connection, failures, trouble, progress, written_bytes: 0 };
+        self.servers.insert(server.connection.id, server);
     }
 
     /// Tells the lane how each shard can be reached now, and callers why not.
