@@ -52,6 +52,8 @@ class Job:
         self.steps = [0] * WORKERS
         self.accepted = np.zeros((len(IDS), WORKERS), np.int64)
         self.stopping = threading.Event()
+        # They are judged last, so that the worker whose fault they are can first say what that is.
+        self.wrong_rows: list[Any] = []
         # The versions that the shards had by each time.
         self.saved: list[tuple[float, npt.NDArray[np.uint64]]] = [(0.0, np.zeros(len(IDS), np.uint64))]
 
@@ -71,6 +73,7 @@ class Job:
                 self.stopping.set()
             for task in self.tasks:
                 task.result()
+            assert not self.wrong_rows, "a wrong row"
             assert (table.read(IDS)[0] == self.accepted).all(), "updates were lost or repeated"
 
     def advance(self) -> None:
@@ -122,7 +125,8 @@ class Job:
         assert (versions + self.staleness.read_bound >= saved[rows]).all(), "the read bound is broken"
         assert (values[:, worker] == self.accepted[rows, worker]).all(), "own updates are not read once"
         everyone = values.sum(axis=1)
-        assert ((everyone - values[:, worker] <= versions) & (versions <= everyone)).all(), "a wrong row"
+        if not ((everyone - values[:, worker] <= versions) & (versions <= everyone)).all():
+            self.wrong_rows.append((worker, values, versions))
 
 
 @pytest.mark.parametrize(
