@@ -86,7 +86,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [convert](convert.md): moving a model's tables in one line, and finding its ids in a batch.
 - [defaults](defaults.md): first values and a rate that train, one local cluster for a job, and clients that nobody closes.
 - [readers-that-stay-up](readers-that-stay-up.md): how a set of readers agrees on a version.
-- [contradictions-of-0.3](contradictions-of-0.3.md): how sixteen conflicts between documents were settled.
+- [contradictions](contradictions.md): how sixteen conflicts between documents were settled.
 - [names-and-age-of-versions](names-and-age-of-versions.md): numbers that begin again, and writers that fall silent.
 - [versions](versions.md): serving a model that no one machine holds, at one step.
 - [deltas](deltas.md): changed rows for serving, finding them without a sweep, the follower that a new server killed, and why a delta does not rest.

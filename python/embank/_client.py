@@ -61,7 +61,7 @@ def connect(
 
     Args:
         address: `host:port` of a coordinator; or several, in a list or joined by commas.
-        timeout: The seconds that any one call waits before it raises `Unavailable`.
+        timeout: The seconds that any one call waits, without progress, before it raises `Unavailable`.
         cache: How this client caches all of its tables. By default `CacheConfig()`.
         token: The cluster's token. By default `EMBANK_TOKEN`, or the contents of `token_file`.
         token_file: A file that holds the token. By default `EMBANK_TOKEN_FILE`.
