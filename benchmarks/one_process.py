@@ -90,7 +90,7 @@ class Free(nn.Module):
 def make_layer(name, count, dim, client):
     if name.startswith("modules"):
         modules = nn.ModuleList(nn.Embedding(1 << 20, dim, device="meta") for _ in range(count))
-        return embank.torch.convert(modules, client, optimizer=embank.Sgd(1e-6))
+        return embank.torch.convert(modules, client, optimizer=embank.Sgd(1e-6), if_exists="keep")
     tables = [client.table(f"t{it}", dim, optimizer=embank.Sgd(1e-6)) for it in range(count)]
     return embank.torch.EmbeddingBagCollection({it.name: it for it in tables})
 

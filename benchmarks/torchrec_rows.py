@@ -131,7 +131,9 @@ class OnEmbank(Pipelined):
         configs = [
             torchrec.EmbeddingBagConfig(1, it.dim, it.name.partition(".")[2], **more) for it in direct.tables
         ]
-        rows = embank.torchrec.Rows(direct.tables[0].client, init=direct.tables[0].init, unbounded=True)
+        rows = embank.torchrec.Rows(
+            direct.tables[0].client, init=direct.tables[0].init, unbounded=True, if_exists="keep"
+        )
         [sharder] = rows.sharders([EmbeddingBagCollectionSharder(fused_settings(job))])
         whole = torchrec.EmbeddingBagCollection(configs, device=META)
         sharded = sharder.shard(whole, {}, ShardingEnv.from_process_group(dist.group.WORLD), CPU)

@@ -755,3 +755,4 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A critic's `zero_grad` cost the rows their first gradient](torch/critics-clearing-drops-the-first-gradient.md)
 - [An old job took the folder back by saving amid its successor's first save](torch/old-job-saves-amid-its-successors-save.md)
 - [A woken job replaced the saves of a successor that had its name](torch/woken-job-of-the-same-name.md)
+- [A new program trained on an earlier run's rows](torch/new-model-trained-an-earlier-runs-rows.md)

@@ -12,5 +12,5 @@
 | Accumulation under torchft | Not reproduced: with `no_sync`, a replica that joined ended with the other's bias, in one run |
 | Momentum on a table's group | [Raises](../bugs/torch/momentum-was-ignored.md) for SGD and Adam |
 | Four operations raise late | [`orthogonal_` is refused in time](../bugs/torch/orthogonal-init-raised-late.md). The other three are stated limits |
-| `convert` only warns of a table with other rows | Unchanged: it is the documented `if_exists="warn"`, and an error would end restarts and second workers that rely on it |
+| `convert` only warns of a table with other rows | [Reproduced and fixed](../bugs/torch/new-model-trained-an-earlier-runs-rows.md) |
 | A repeated `forward` under `Join`; a pickled copy that names embank; FSDP2, groups of several hosts or over 64 shards under torchft; a killed agent alone; loss of the first `torchrun` host; a failover that restarts the two minutes | Not tried |

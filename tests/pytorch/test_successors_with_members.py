@@ -5,7 +5,7 @@ from contextlib import nullcontext
 import pytest
 import torch
 from ranks import spawn
-from test_torchft import converted, lighthouse, loss_of, start_replica, with_torchft
+from test_torchft import converted, lighthouse, loss_of, plain_model, start_replica, with_torchft
 
 import embank
 import embank.torch
@@ -57,3 +57,31 @@ def test_a_replica_replaces_only_the_saves_of_its_own_job(client, tmp_path, is_o
     with lighthouse(1) as first, lighthouse(1) as second:
         spawn(train, (client.address, [first, first if is_one_job else second], tmp_path, resumes), 2)
     assert [it.values["number"] for it in embank.saves(tmp_path / "run")] == [3 if is_one_job else 2]
+
+
+def train_untold(replica, address, lighthouse, folder, is_refused):
+    if replica and not is_refused:
+        wait_until((folder / "under way").exists, "the first replica has trained")
+    manager = start_replica(replica + 2 * is_refused, folder, lighthouse)
+    with embank.connect(address) as client:
+        model = embank.torch.convert(plain_model(), client)
+        optimizer = embank.torch.Optimizer(model, members=manager)
+        with pytest.raises(embank.torch.RowsMismatch, match="if_exists") if is_refused else nullcontext():
+            while True:
+                before = manager.current_step()
+                optimizer.zero_grad()
+                loss_of(model, 0, replica).backward()
+                optimizer.step()
+                optimizer.drain()
+                (folder / "under way").touch()
+                if manager.current_step() > before and manager.num_participants() == 2:
+                    break
+    (folder / f"done-{is_refused}-{replica}").touch()
+    wait_until((folder / f"done-{is_refused}-{1 - replica}").exists, "the other replica is done")
+    manager.shutdown(wait=False)
+
+
+def test_a_newcomer_trains_on_its_jobs_rows_but_no_replica_of_a_new_job_does(client, tmp_path):
+    for is_refused in False, True:
+        with lighthouse(1 + is_refused) as address:
+            spawn(train_untold, (client.address, address, tmp_path, is_refused), 2)

@@ -86,8 +86,10 @@ def convert(
         storage: With ``"int16"`` the servers keep the values in half the bytes, and round them to that.
         prefix: Goes before each table's name, to tell models on one cluster apart.
         if_exists: What to do about a table that exists with other rows than the module's. ``"keep"`` its
-            rows, as a job that restarts should; ``"replace"`` them; or keep them and ``"warn"``. In each case
-            a model that was converted to that table earlier, on this client, raises from then on.
+            rows, as a job that restarts should; ``"replace"`` them; or keep them and ``"warn"``. If they have
+            been trained, a step or a save then raises :class:`RowsMismatch` until you resume, load or restore
+            them. In each case a model that was converted to that table earlier, on this client, raises from
+            then on.
         small_table_bytes: The ``weight`` of a table up to this size can be read, as for evaluation.
             ``state_dict()`` holds its rows, and ``load_state_dict()`` puts them back.
         step_all_rows: Gives every row up to ``num_embeddings`` an optimizer step whenever its table has a
@@ -129,8 +131,10 @@ def convert(
     settings = rule, init, staleness, storage, if_exists
     own, given = [it for it in weights if it.name in ours], {"staleness": staleness, "storage": storage}
     device = next((it.device for it in model.parameters() if not it.is_meta), torch.device("cpu"))
+    used: dict[str, bool] = {}
     with taking_over(client, {it.name for it in weights}, if_exists, ranks):
-        ranks.on_all(lambda: _warn_of_other_rows(create_tables(client, own, *settings)))
+        ranks.on_all(lambda: used.update(_warn_of_other_rows(create_tables(client, own, *settings))))
+        trained = {name for theirs in ranks.gather(used) for name in theirs if theirs[name]}
         tables = client.table_many(
             {it.name: {"dim": it.parameter.shape[1], "optimizer": it.optimizer, **given} for it in weights}
         )
@@ -140,9 +144,9 @@ def convert(
         if init is not None:
             table._named["init"] = init
         is_small = weight.parameter.nbytes <= small_table_bytes
-        convert_in_place(
-            weight.modules, Bank([table], len(weight.parameter), is_small, step_all_rows), device
-        )
+        bank = Bank([table], len(weight.parameter), is_small, step_all_rows)
+        bank.saved.of_earlier_run = trained & {table.name}
+        convert_in_place(weight.modules, bank, device)
     add_load_hooks(model)
     if "torchrec" in sys.modules:
         follow_torchrec()
@@ -173,14 +177,15 @@ def _refuse_large(weights: list[NewTable], small_table_bytes: int) -> None:
         )
 
 
-def _warn_of_other_rows(names: list[str]) -> None:
-    for name in names:
+def _warn_of_other_rows(used: dict[str, bool]) -> dict[str, bool]:
+    for name in used:
         warnings.warn(
             f"the table {name!r} exists, so the model gets its rows and not the module's weights. "
             'Pass if_exists="keep" if the job is carrying on, "replace" to start afresh, or another prefix.',
             RuntimeWarning,
             stacklevel=5,
         )
+    return used
 
 
 def _warn_of_lazy_adam(weights: list[NewTable]) -> None:

@@ -18,7 +18,8 @@ from embank._batch import as_weights
 from embank._config import Init, Optimizer, Storage
 from embank._imports import import_converted, new_table
 from embank.torch._converted import Plain
-from embank.torch._moments import record_by_name
+from embank.torch._errors import is_accepting
+from embank.torch._moments import is_untrained, moments_of, record_by_name
 
 _VALUES_COMPARED_AT_ONCE = 4 << 20
 _FIRST_WAIT_S = 30.0
@@ -45,12 +46,13 @@ def create_tables(
     staleness: Staleness | None,
     storage: Storage | None,
     if_exists: str,
-) -> list[str]:
+) -> dict[str, bool]:
     """Imports many tables at once, since each import takes two changes of the cluster's catalog.
 
-    Under ``"warn"`` it returns the names of those that exist with other rows than it would have made.
+    Under ``"warn"`` it returns the names of those that exist with other rows than it would have made,
+    and for each whether those are an earlier run's training, which the caller has not accepted.
     """
-    used = []
+    used = {}
     listed, overwrite = {it.name: it for it in client.tables()}, if_exists == "replace"
 
     def info_of(it: NewTable) -> TableInfo:
@@ -85,7 +87,8 @@ def create_tables(
                 stacklevel=5,
             )
         if if_exists == "warn" and not _is_untouched(table, it.parameter):
-            used.append(it.name)
+            is_trained = not (is_accepting() or is_untrained(client, it.name, *moments_of([table])))
+            used[it.name] = is_trained and (it.parameter.is_meta or not _has_rows(table, it.parameter))
     return used
 
 
@@ -144,10 +147,12 @@ def _is_untouched(table: Table, weight: torch.Tensor) -> bool:
     """Whether the table is as converting ``weight`` would make it."""
     table.flush()
     rows = 0 if weight.is_meta else len(weight)
-    if table.client.table_stats(table.name) != (rows, 0):
-        return False
+    return table.client.table_stats(table.name) == (rows, 0) and (not rows or _has_rows(table, weight))
+
+
+def _has_rows(table: Table, weight: torch.Tensor) -> bool:
     step = max(1, _VALUES_COMPARED_AT_ONCE // table.dim)
-    for first in range(0, rows, step):
+    for first in range(0, len(weight), step):
         piece = weight.detach()[first : first + step].float().cpu().numpy()
         if not np.array_equal(table.read(np.arange(first, first + len(piece)))[0], table._as_stored(piece)):
             return False

@@ -179,7 +179,7 @@ def _values_to_load(loads: Loads) -> Loads:
                 visit.wants_rows |= not _is_own(bank, given)
                 continue
         if is_accepting() or all(record_of(it).is_spared for it in bank.tables):
-            bank.saved.awaited = bank.saved.check = None
+            bank.saved.note_load(bank)
         elif not _is_own(bank, given):
             values[bank] = _plain_or_moment(bank, given)
         elif bank.saved.awaited is not None:
@@ -353,7 +353,7 @@ def _differences(bank: Bank, rows: Tensor) -> tuple[NDArray[Any], NDArray[Any]]:
 def _commit(values: Loads, attends: Iterable[Bank] = ()) -> None:
     writes: dict[Bank, Tensor | None] = dict.fromkeys(attends)
     for bank, value in values.items():
-        bank.saved.awaited = bank.saved.check = None
+        bank.saved.note_load(bank)
         if _reopen_if_replaced(bank):  # Its rows are these, and its job is over.
             writes.pop(bank, None)
         elif isinstance(value, MomentTensor):

@@ -346,13 +346,18 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         def load(state: list[Any]) -> None:
             model.load_state_dict(state[0])
             self.load_state_dict(state[1])
+            for bank, names in zip(banks, state[2], strict=True):
+                bank.saved.of_earlier_run = set(names)
+
+        def take() -> list[Any]:
+            return [model.state_dict(), self.state_dict(), [[*it.saved.of_earlier_run] for it in banks]]
 
         banks = self._banks
         end_earlier_jobs(self.tables, self._ranks)
         members = self._trainer.members = Members(
             manager, self.tables, self._ranks, host_timeout, drop_gradients
         )
-        members.heal_with(load, lambda: [model.state_dict(), self.state_dict()])
+        members.heal_with(load, take)
         members.rates, members.device = lambda: self._rates().tolist(), lambda: self.join_device
         members.has_gradients = lambda: any(it.grad is not None for it in model.parameters())
 

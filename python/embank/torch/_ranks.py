@@ -82,13 +82,14 @@ class Ranks:
             dist.broadcast_object_list(result, group=self.group, group_src=0)
         return result[0]
 
-    def on_all(self, action: Callable[[], None], *, is_long: bool = False) -> None:
+    def on_all(self, action: Callable[[], Any], *, is_long: bool = False) -> None:
         """Runs ``action`` on every rank, and returns once all have finished.
 
         Even :meth:`in_step` an interrupt ends one that ``is_long`` if it seems stuck.
         """
         if not dist.is_initialized():
-            return action()
+            action()
+            return
         if is_long and _interrupts.is_holding():
             return self._share_failure(
                 partial(_interrupts.let_in, action, after_s=_STUCK_AFTER_S), BaseException

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import warnings
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from typing import TYPE_CHECKING
 
@@ -32,10 +32,16 @@ class BankRecord:
     """Whether a load has changed rows since a dense optimizer last stepped."""
     has_stale_state: bool = False
     """Whether a load has replaced rows that were trained before this weight was made."""
+    of_earlier_run: set[str] = field(default_factory=set)
+    """Tables that were trained before this weight was made, and whose rows nothing has asked for."""
     was_trainable: bool = False
     """Whether it was not frozen when an optimizer was made. Unlike gradients, that is alike on all ranks."""
     array: Callable[[], object] | None = None
     """A weak reference to the latest NumPy array of the weight, until the next step."""
+
+    def note_load(self, bank: Bank) -> None:
+        self.awaited = self.check = None
+        self.of_earlier_run.difference_update(bank.names)
 
     def before_lookup(self, bank: Bank) -> None:
         if self.check:
@@ -55,7 +61,11 @@ class BankRecord:
             )
 
     def for_pickle(self, bank: Bank) -> BankRecord:
-        return BankRecord(self.awaited, self.check or partial(_warn_if_moved, moments_of(bank.tables)))
+        return BankRecord(
+            self.awaited,
+            self.check or partial(_warn_if_moved, moments_of(bank.tables)),
+            of_earlier_run=self.of_earlier_run,
+        )
 
 
 def _warn_if_moved(pickled: list[str], bank: Bank) -> None:

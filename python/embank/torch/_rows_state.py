@@ -20,6 +20,7 @@ from embank import Job, Sgd, Table
 from embank.torch import _migration
 from embank.torch._bank import Bank
 from embank.torch._dense import tables_in
+from embank.torch._earlier_run import refuse_earlier_runs_rows
 from embank.torch._errors import RowsMismatch, is_accepting
 from embank.torch._groups import first_table_in
 from embank.torch._members import members_of
@@ -71,6 +72,7 @@ class RowsState:
         self._holders_state: object = dense.state if dense is not None and self._states else None
         """The latest dense optimizer's ``state``, which a load replaces."""
         self._has_begun = self._was_loaded = False
+        self._of_earlier_run = refuse_earlier_runs_rows(self._banks) if is_accepting() else self._banks
         if self._membership:
             self._membership.may_reset = any(optimizer._ranks.gather(bool(self._inherited(self._banks))))
             optimizer._ranks.on_all(self._begin_training)
@@ -79,6 +81,7 @@ class RowsState:
 
     def before_push(self, banks: Sequence[Bank]) -> None:
         """Makes the state of these banks, which have gradients, this optimizer's own, or raises."""
+        self._refuse_earlier_runs_rows()
         if self._awaited:
             self._require_awaited()
         if self._dense is not None and _was_cleared(self._dense):
@@ -103,6 +106,7 @@ class RowsState:
 
     def before_dense_step(self, dense: torch.optim.Optimizer, banks: Sequence[Bank]) -> None:
         """Raises what the rows' step would, before a separate optimizer that holds them moves its weights."""
+        self._refuse_earlier_runs_rows()
         if self._awaited:
             self._require_awaited()
         for bank in banks:
@@ -206,6 +210,10 @@ class RowsState:
         self._found = {
             it: record_of(it).resumed for it in self._awaited.keys() - self._misfits(self._awaited)
         }
+
+    def _refuse_earlier_runs_rows(self) -> None:
+        if self._of_earlier_run:
+            self._of_earlier_run = refuse_earlier_runs_rows(self._of_earlier_run)
 
     def _require_awaited(self) -> None:
         trained = {name for it in self._banks if it.weight().requires_grad for name in it.names}

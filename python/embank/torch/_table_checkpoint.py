@@ -293,6 +293,7 @@ def go_on_from(
         for bank in banks:
             bank.first_step = saved.get("step", 0)
             bank.saved.has_stale_state = bank.saved.was_loaded = False
+            bank.saved.of_earlier_run.difference_update(bank.names)
             # One that a dense optimizer holds stays until it is cleared, as the dense gradients do.
             if not (bank.holder() or (bank.trainer and getattr(bank.trainer.optimizer(), "dense", None))):
                 bank.drop_gradient()

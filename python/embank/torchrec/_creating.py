@@ -36,8 +36,8 @@ class Maker:
     storage: Storage | None
     if_exists: str
     unbounded: bool
-    used: list[str] = field(default_factory=list)
-    """On the first rank, the tables that were found with an earlier run's rows."""
+    used: dict[str, bool] = field(default_factory=dict)
+    """The tables that were found with an earlier run's rows, and whether that had trained them."""
 
     def make(self, collection: Any, path: str, fused: Mapping[str, Any] | None, ranks: Ranks) -> list[Moved]:
         """Every rank calls it. If it refuses a table, it has made none."""
@@ -71,6 +71,7 @@ class Maker:
         # No warning, since a script may well shard its model again to load a checkpoint.
         with taking_over(self.client, set(forms), self.if_exists.replace("warn", "keep"), ranks):
             ranks.on_first(create)
+            self.used = ranks.from_first(self.used)
             tables = self.client.table_many({name: it | given for name, it in forms.items()})
         return [
             Moved(config, table, f"{holder}.{config.name}.weight", outputs, settings, self.unbounded)
@@ -89,4 +90,4 @@ class Maker:
 
     def _create(self, tables: list[NewTable]) -> None:
         settings = self.init, self.staleness, self.storage, self.if_exists
-        self.used += create_tables(self.client, tables, None, *settings)
+        self.used |= create_tables(self.client, tables, None, *settings)

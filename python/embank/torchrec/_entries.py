@@ -35,6 +35,8 @@ class Entries:
         self.was_loaded = False
         self.accounted_for: set[Table] = set()
         """Those for which a load has said which rows the script expects."""
+        self.of_earlier_run: set[str] = set()
+        """All the model's banks share this."""
         self.imported: set[Table] = set()
         """Those that have just got their rows from TorchRec, whose own entries for them then load."""
         self.importable: Checkpoint | None = None
@@ -62,14 +64,18 @@ class Entries:
         source = given.source if isinstance(given, MomentTensor) else None
         if is_accepting():
             self.awaited.pop(table, None)
-            self.accounted_for.add(table)
+            self.account_for([table])
         elif source is None and table not in self.imported:
             raise _not_a_tensor(table)
         elif source is not None and getattr(source, "table", None) is not table:
             [self.awaited[table]] = source.moments.values()
             if self.awaited[table] not in record_of(table).named:  # Or it is the model's own entry again.
-                self.accounted_for.add(table)
+                self.account_for([table])
         self.was_loaded = True
+
+    def account_for(self, tables: list[Table]) -> None:
+        self.accounted_for.update(tables)
+        self.of_earlier_run.difference_update(it.name for it in tables)
 
     def plan_load(self, table: Table) -> bool:
         """Returns whether ``torch.distributed.checkpoint`` is to read the table's entry."""

@@ -15,6 +15,7 @@ import embank.torch
 from embank import Client, Job, Save, Staleness, Table
 from embank._config import Init, Storage
 from embank.torch._cut import between_jobs
+from embank.torch._earlier_run import refuse_earlier_runs_rows
 from embank.torch._errors import RowsMismatch, WeightError, is_accepting
 from embank.torch._moments import UNKNOWN, record_of
 from embank.torch._ranks import Ranks
@@ -59,7 +60,8 @@ class Rows(nn.Module):
         staleness, storage: For all the tables, as in :meth:`embank.Client.table`.
         prefix: Goes before each table's name, to tell models on one cluster apart.
         if_exists: What to do about a table that has been trained before: ``"keep"`` its rows, ``"replace"``
-            them, or keep them and ``"warn"`` if training begins without a load.
+            them, or keep them and ``"warn"``. Training or saving rows that were trained before then raises
+            ``RowsMismatch``, unless the script has restored, imported or loaded them.
         unbounded: Gives any 64-bit id a row of its own, whatever ``num_embeddings`` is.
 
     Example::
@@ -252,7 +254,7 @@ class Rows(nn.Module):
             for bank in banks:
                 bank.rows_changed()
         self._entries.imported.update(pieces)
-        self._entries.accounted_for.update(pieces)
+        self._entries.account_for(list(pieces))
         for path, remote in self._remotes.items():
             if all(it.table in pieces for it in remote.moved):
                 remote.rates.set_optimizer_step(0)
@@ -327,6 +329,8 @@ class Rows(nn.Module):
             remote.rates.set_optimizer_step(max(it.steps for it in moments or ()))
         for bank in remote.tables._banks:
             bank.saved.before_cut = self._before_cut
+            bank.saved.of_earlier_run = self._entries.of_earlier_run
+            bank.saved.of_earlier_run.update(filter(self._maker.used.get, bank.names))
         self.collections["/" + path.replace(".", "/")] = remote.tables
         return remote
 
@@ -379,10 +383,11 @@ class Rows(nn.Module):
 
     def _expect_gradients(self) -> None:
         if self._steps.optimizer is None:
-            self._warn_of_trained_rows()
+            refuse_earlier_runs_rows(banks_of(self))
+            self._warn_of_other_rows()
             self._steps.begin_training()
 
-    def _warn_of_trained_rows(self) -> None:
+    def _warn_of_other_rows(self) -> None:
         expected = {
             it.name for it in self.tables if it in self._entries.accounted_for or record_of(it).resumed
         }

@@ -54,5 +54,5 @@ def test_a_load_of_the_models_own_entries_does_not_vouch_for_earlier_rows(alone,
     Job(Rows(client, is_large)).train(1)
     job = Job(Rows(client, is_large))
     job.model.load_state_dict(job.model.state_dict())
-    with pytest.warns(RuntimeWarning, match="filled or trained before"):
+    with pytest.raises(embank.torch.RowsMismatch, match="if_exists"):
         job.train(1)

@@ -271,11 +271,11 @@ def test_unbounded_tables_take_any_id_and_cannot_go_back(alone, client):
         pass
 
 
-def test_training_on_from_an_earlier_runs_rows_is_warned_of(alone, client):
+def test_training_on_from_an_earlier_runs_rows_is_refused(alone, client):
     ours, rows = one_table(client)
     ours([1]).sum().backward()
     rows.drain()
-    with pytest.warns(RuntimeWarning, match="trained before"):
+    with pytest.raises(embank.torch.RowsMismatch, match="trained before"):
         one_table(client)[0]([1])
     one_table(client, options={"if_exists": "keep"})[0]([1])
 
