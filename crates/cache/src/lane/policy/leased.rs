@@ -67,7 +67,6 @@ pub(crate) fn make_due(lane: &mut Common, shard: &mut Shard, slots: &[Slot]) {
 pub(crate) fn plan(lane: &mut Common, shard: &Shard, rows: &[Row], step: u64) -> Plan {
     let Common { tables, directory, held: buffers, .. } = lane;
     let (mut plan, mut budget) = (Plan::default(), shard.share.budget);
-    let holds = std::env::var_os("EMBANK_TRY_WRITE_THROUGH").is_none();
     plan.held.reserve(rows.len());
     plan.last.reserve(rows.len() + shard.calendar.due_in(step).len());
     let add_push = |plan: &mut Plan, row: Row, entry: &Entry| {
@@ -82,8 +81,7 @@ pub(crate) fn plan(lane: &mut Common, shard: &Shard, rows: &[Row], step: u64) ->
         let listed = if entry.held.exists() { held.due } else { u64::MAX };
         let due = entry.due().min(listed);
         let has_turned_hot = row.occurrences.saturating_add(held.occurrences) > entry.max_occurrences;
-        let may_wait =
-            shard.mode != Mode::Synchronous || (holds && !tables[row.table].table.spec().optimizer.decays());
+        let may_wait = shard.mode != Mode::Synchronous || !tables[row.table].table.spec().optimizer.decays();
         if due > step && may_wait && !has_turned_hot && (entry.held.exists() || budget.has_room_for(cost)) {
             plan.held.push(HeldRow { row, due });
             if due < listed {
@@ -151,7 +149,7 @@ pub(crate) fn end_leases(lane: &mut Common, shard: &mut Shard) {
 }
 
 #[inline]
-pub(crate) fn list(lane: &mut Common, shard: &mut Shard, slot: Slot, due: u64) {
+fn list(lane: &mut Common, shard: &mut Shard, slot: Slot, due: u64) {
     lane.directory[slot].pins += 1;
     lane.directory.count_as_kept(&mut shard.share, slot, &lane.reports);
     shard.calendar.add(slot, due);

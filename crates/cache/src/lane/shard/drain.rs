@@ -29,9 +29,6 @@ impl Shard {
         std::mem::take(&mut self.expected).release(lane, &mut self.share);
         self.has_peeked = false;
 
-        let lasts = std::env::var_os("EMBANK_TRY_LASTING_COPIES").is_some();
-        let lasting = lane.directory.select(&self.share, |entry| lasts && entry.expires > self.step);
-        lasting.iter().for_each(|&slot| lane.directory[slot].pins += 1);
         for steps_left in (0..steps).rev() {
             let mut plan = leased::plan(lane, self, &[], self.step);
             let due = leased::record(lane, self, &plan, self.step);
@@ -44,11 +41,6 @@ impl Shard {
             }
             lane.unpin_all(&mut self.share, &due, |&slot| slot);
         }
-        for &slot in &lasting {
-            lane.directory[slot].expires += u64::from(steps);
-            leased::list(lane, self, slot, lane.directory[slot].due());
-        }
-        lane.unpin_all(&mut self.share, &lasting, |&slot| slot);
         self.stream.pushes.keep_to_share(lane.job().hosts);
     }
 }
