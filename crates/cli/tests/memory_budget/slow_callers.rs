@@ -111,6 +111,41 @@ async fn replies_that_are_taken_slowly_hold_up_no_other() {
     assert!(taken().all(|bytes| bytes < 10 << 20), "it waited for a slow reply to end");
 }
 
+#[tokio::test]
+async fn a_crowd_of_slow_readers_that_come_back_leaves_room_for_a_quick_one() {
+    let cluster = Cluster::start([BUDGET_MIB; 2]);
+    let (table, mut link, writer) = wide_table(&cluster).await;
+    let (answered, mut callers) = (Arc::new(AtomicUsize::new(0)), JoinSet::new());
+    for _ in 0..64 {
+        let (address, answered) = (table.primary().to_owned(), answered.clone());
+        let read = hello_and(&[(&table.read(MOST_WIDE_ROWS, writer, 0), 1)]);
+        callers.spawn(async move {
+            loop {
+                let (mut socket, mut piece) = (TcpStream::connect(&address).await.unwrap(), vec![0; 100_000]);
+                let _ = socket.write_all(&read).await;
+                // A refusal is too short to fill a piece.
+                while let Ok(Ok(_)) = timeout(20 * PAUSE, socket.read_exact(&mut piece)).await {
+                    answered.fetch_add(1, Relaxed);
+                    sleep(PAUSE).await;
+                }
+            }
+        });
+    }
+    while answered.load(Relaxed) < 100 {
+        sleep(PAUSE).await;
+    }
+    // A read that finds no room for a second is refused.
+    let (read, mut in_a_row) = ([table.read(MOST_WIDE_ROWS / 32, writer, 0)], 0);
+    let unhindered = async {
+        while in_a_row < 60 {
+            let is_answered = matches!(exchange(&mut link, &read).await[0], ReplyBody::Rows(_));
+            in_a_row = if is_answered { in_a_row + 1 } else { 0 };
+            sleep(PAUSE).await;
+        }
+    };
+    timeout(2 * PATIENCE, unhindered).await.expect("a quick reader finds room every time");
+}
+
 /// The commit needs the server's only thread, to talk to the backup.
 #[tokio::test]
 async fn a_write_is_committed_while_a_frame_of_many_requests_is_handled() {

@@ -24,6 +24,8 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::{sleep, timeout};
 
+use super::standing::{Rank, Standings};
+
 /// Each pool has this fraction of the memory budget, and at least enough for the largest frame.
 const POOL_SHARE: u64 = 128;
 /// Connections are limited to as many as could take this fraction of it. Most take far less.
@@ -35,7 +37,7 @@ const CONNECTION_BYTES: u64 = 256 << 10;
 /// However small its budget, a server takes a job of a thousand workers, each of which is reconnecting.
 const MIN_CONNECTIONS: usize = 2048;
 /// How long a caller may move no bytes at all while a pool is full.
-const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// How often a large frame's speed is judged. It is slow if its rest would take longer than [`STALL_TIMEOUT`].
 const SPEED_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// The sender of a frame that has stepped aside may only have paused. So it is tried again, ever more rarely.
@@ -59,6 +61,7 @@ pub(in crate::server) struct Buffers {
     jam: watch::Sender<Instant>,
     reply_bytes: AtomicUsize,
     slow_replies: Semaphore,
+    pub(super) standings: Mutex<Standings>,
     /// A reply has found no room since a caller was last disconnected to make some.
     is_reply_waiting: AtomicBool,
 }
@@ -107,6 +110,7 @@ impl Buffers {
             jam: watch::Sender::new(Instant::now()),
             reply_bytes: 0.into(),
             slow_replies: Semaphore::new(pool_bytes / 2),
+            standings: Mutex::default(),
             is_reply_waiting: false.into(),
         }
     }
@@ -216,7 +220,7 @@ impl Buffers {
             check_stall(sender.queued_bytes() == before && self.is_either_pool_full())?;
             if lane.is_none() && unsent() > SMALL_BYTES {
                 lane = self.slow_replies.try_acquire_many(unsent().min(self.pool_bytes / 2) as u32).ok();
-                let is_in_the_way = lane.is_none() && !self.has_room_for_replies();
+                let is_in_the_way = lane.is_none() && !self.has_room_for_untried();
                 check_stall(is_in_the_way && self.is_reply_waiting.swap(false, Relaxed))?;
             }
             if let Some(Frame { room: Some(room), lane: lane @ None, .. }) = &mut in_hand {
@@ -266,7 +270,12 @@ impl Buffers {
     }
 
     fn is_either_pool_full(&self) -> bool {
-        self.are_requests_waiting() || !self.has_room_for_replies()
+        self.are_requests_waiting() || !self.has_room_for_untried()
+    }
+
+    fn has_room_for_untried(&self) -> bool {
+        self.has_room_for_replies()
+            && !self.standings.lock().gives_way(Rank::Untried, self.pool_bytes, Instant::now())
     }
 }
 

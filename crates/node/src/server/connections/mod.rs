@@ -10,6 +10,7 @@ mod mailbox;
 mod operators;
 pub(super) mod peers;
 pub(super) mod replies;
+mod standing;
 mod workers;
 
 use std::sync::Arc;

@@ -4,14 +4,19 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::time::{Duration, Instant};
 
 use embank_replica::ConnectionId;
-use embank_wire::{Gatherer, Reply};
+use embank_wire::{Author, Gatherer, Reply};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
-use super::buffers::{Buffers, SMALL_BYTES};
+use super::buffers::{Buffers, SMALL_BYTES, STALL_TIMEOUT};
 use super::mailbox::FRAME_BYTES;
+use super::standing::Rank;
+
+/// Little is risked on a reply if the pool has room for so many like it.
+const MANY_REPLIES: usize = 64;
 
 /// Where replicas leave their replies, for each open connection.
 pub(in crate::server) struct ReplyQueues {
@@ -28,6 +33,17 @@ pub(in crate::server) struct ReplyQueue {
     buffers: Arc<Buffers>,
     /// The replies that are being made, are being gathered or are being written.
     unsent_bytes: AtomicUsize,
+    reader: Mutex<Reader>,
+}
+
+/// What a connection's [`Rank`] follows from.
+#[derive(Default)]
+struct Reader {
+    job: Author,
+    /// The largest frame that it has taken in time, since it last failed to.
+    quick_bytes: usize,
+    /// How much of the unsent replies counts for each rank.
+    ranked_bytes: [usize; 3],
 }
 
 /// Room for a reply that a replica is about to make. It is given back once the reply is in its queue.
@@ -45,8 +61,8 @@ impl ReplyQueues {
             return None;
         }
         let id = ConnectionId(self.last_id.fetch_add(1, Relaxed));
-        let (gatherer, notify, unsent_bytes) = Default::default();
-        let queue = ReplyQueue { gatherer, notify, buffers: self.buffers.clone(), unsent_bytes };
+        let (gatherer, notify, unsent_bytes, reader) = Default::default();
+        let queue = ReplyQueue { gatherer, notify, buffers: self.buffers.clone(), unsent_bytes, reader };
         Some((id, open.entry(id).or_insert(Arc::new(queue)).clone()))
     }
 
@@ -58,15 +74,12 @@ impl ReplyQueues {
     pub fn reserve(&self, to: ConnectionId, bytes: usize) -> Option<Reservation> {
         let queue = self.open.read().get(&to)?.clone();
         let unsent = queue.unsent_bytes.load(Relaxed);
-        let has_room =
-            unsent + bytes <= SMALL_BYTES || (unsent < FRAME_BYTES && self.buffers.has_room_for_replies());
-        if !has_room && unsent < FRAME_BYTES {
-            self.buffers.note_reply_waiting();
-        }
-        has_room.then(|| {
+        if unsent + bytes <= SMALL_BYTES {
             queue.count_unsent(bytes);
-            Reservation(queue, bytes)
-        })
+        } else if unsent >= FRAME_BYTES || !queue.take_room(bytes) {
+            return None;
+        }
+        Some(Reservation(queue, bytes))
     }
 
     pub fn post(&self, to: ConnectionId, reply: Reply) {
@@ -112,6 +125,60 @@ impl ReplyQueue {
     pub fn count_sent(&self, bytes: usize) {
         self.unsent_bytes.fetch_sub(bytes, Relaxed);
         self.buffers.remove_replies(bytes);
+        self.give_back_ranked_room();
+    }
+
+    pub fn note_job(&self, job: Author) {
+        self.reader.lock().job = job;
+    }
+
+    /// Notes how long the reader `took` for a frame of so many `bytes`.
+    pub fn note_frame(&self, bytes: usize, took: Duration) {
+        let mut reader = self.reader.lock();
+        reader.quick_bytes = if took < STALL_TIMEOUT { reader.quick_bytes.max(bytes) } else { 0 };
+    }
+
+    /// Notes that the connection has ended over a frame that its reader did not take in time.
+    pub fn note_slow_end(&self) {
+        let job = self.reader.lock().job;
+        self.buffers.standings.lock().note_slow(job, Instant::now());
+    }
+
+    /// Counts a reply as unsent if the pool has room for it, and says whether it has.
+    fn take_room(&self, bytes: usize) -> bool {
+        let (mut reader, buffers, now) = (self.reader.lock(), &self.buffers, Instant::now());
+        let mut standings = buffers.standings.lock();
+        let rank = if bytes <= 2 * reader.quick_bytes {
+            Rank::Quick
+        } else if standings.is_slow(reader.job, now) {
+            Rank::Slow
+        } else if bytes > buffers.pool_bytes / MANY_REPLIES {
+            Rank::Untried
+        } else {
+            Rank::Quick
+        };
+        standings.note_asking(rank, now);
+        let has_room = buffers.has_room_for_replies() && !standings.gives_way(rank, buffers.pool_bytes, now);
+        if has_room {
+            self.count_unsent(bytes);
+            reader.ranked_bytes[rank as usize] += bytes;
+            standings.bytes[rank as usize] += bytes;
+        } else if rank != Rank::Slow {
+            buffers.note_reply_waiting();
+        }
+        has_room
+    }
+
+    /// Leaves no more counted for the ranks than is unsent.
+    fn give_back_ranked_room(&self) {
+        let mut reader = self.reader.lock();
+        let mut unsent = self.unsent_bytes();
+        for (rank, held) in reader.ranked_bytes.iter_mut().enumerate() {
+            if *held > unsent {
+                self.buffers.standings.lock().bytes[rank] -= std::mem::replace(held, unsent) - unsent;
+            }
+            unsent -= *held;
+        }
     }
 
     fn count_unsent(&self, bytes: usize) {
@@ -122,7 +189,7 @@ impl ReplyQueue {
 
 impl Drop for ReplyQueue {
     fn drop(&mut self) {
-        self.buffers.remove_replies(*self.unsent_bytes.get_mut());
+        self.count_sent(self.unsent_bytes());
     }
 }
 

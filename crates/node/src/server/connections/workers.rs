@@ -11,11 +11,12 @@ use embank_link::{Error, Link, Receiver, Sender};
 use embank_planted::planted;
 use embank_replica::{ConnectionId, Replica};
 use embank_wire::{
-    Access, Gatherer, MAX_REQUEST_FRAME_BYTES, Refusal, Reply, ReplyBody, Request, Requests, ServerEnd, frame,
+    Access, Gatherer, MAX_REQUEST_FRAME_BYTES, Refusal, Reply, ReplyBody, Request, RequestBody, Requests,
+    ServerEnd, frame,
 };
 use tokio::time::{Sleep, sleep};
 
-use super::buffers::{Frame, Pace};
+use super::buffers::{Frame, Pace, STALL_TIMEOUT};
 use super::mailbox::FRAME_BYTES;
 use super::replies::ReplyQueue;
 use crate::planted_bugs::{note_request, stall_all};
@@ -42,6 +43,7 @@ pub(super) async fn serve_connection(
         end: ServerEnd::default(),
         replies,
         sending_bytes: 0,
+        sending_since: Instant::now(),
         told_revision: 0,
     };
     let ended = seat.while_held(connection.serve(receiver)).await.unwrap_or(Err(Error::Closed));
@@ -61,6 +63,7 @@ struct Connection<'a> {
     replies: Arc<ReplyQueue>,
     /// What the replies in `sender` count for in their queue.
     sending_bytes: usize,
+    sending_since: Instant,
     /// Of the last routes that the worker was sent.
     told_revision: u64,
 }
@@ -143,7 +146,7 @@ impl<'a> Connection<'a> {
 
     /// If it is cancelled, the next call carries on where it stopped.
     async fn send_replies(&mut self, mut in_hand: Option<&mut Frame<'a>>) -> Result<(), Error> {
-        let Self { server, sender, end, replies, sending_bytes, told_revision, .. } = self;
+        let Self { server, sender, end, replies, sending_bytes, sending_since, told_revision, .. } = self;
         loop {
             if *sending_bytes == 0 {
                 let mut frame = Vec::new();
@@ -159,10 +162,17 @@ impl<'a> Connection<'a> {
                     frame.push(Reply::new(shard, ReplyBody::Routes(map.routes().into())));
                 }
                 end.write(frame.into_iter(), sender.outgoing())?;
-                *sending_bytes = bytes;
+                (*sending_bytes, *sending_since) = (bytes, Instant::now());
                 server.metrics.workers.count_sent(sender.queued_bytes());
             }
-            server.buffers.flush(sender, || replies.unsent_bytes(), in_hand.as_deref_mut()).await?;
+            let flushed =
+                server.buffers.flush(sender, || replies.unsent_bytes(), in_hand.as_deref_mut()).await;
+            let took = sending_since.elapsed();
+            if flushed.is_err() && took >= STALL_TIMEOUT {
+                replies.note_slow_end();
+            }
+            flushed?;
+            replies.note_frame(*sending_bytes, took);
             replies.count_sent(std::mem::take(sending_bytes));
         }
     }
@@ -170,6 +180,9 @@ impl<'a> Connection<'a> {
     fn handle(&self, request: Request) {
         if let Err(why) = self.access.allows(request.body.access()) {
             return self.replies.post(request.refuse(Refusal::Invalid(why.into())));
+        }
+        if let RequestBody::Read(read) = &request.body {
+            self.replies.note_job(read.author);
         }
         let is_ours = request.cluster == self.server.identity.cluster;
         let (hosted, awaits_round) =
