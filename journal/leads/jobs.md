@@ -11,6 +11,9 @@ Models that tested 0.3 left these without a script.
 | The workers' token can lift an operator's retention, or set one on a table that was only overwritten | Reproduced and [fixed](../bugs/cluster/workers-token-overrides-a-retention.md) |
 | `updates_abandoned` omits a dead host's last two steps | Stated limit. Those steps reached no log |
 | `updates_overtaken` includes innocent updates | Stated limit. A shard keeps no list of the ids that have expired, so the count is cautious |
-| All hosts fetch their hot rows again after a drain | Open, only analysed. A drain changes all those rows, and a resumed job reads them afresh. Serving older copies would make it differ from the job that saved and went on. Fetching them inside the drain only moves the burst |
-| An agent ends with its starter's container; 1.2 million new ids under a `min_count` are slow | Not tried |
+| All hosts fetch their hot rows again after a drain | Open. [A fix failed, and none keeps a resumed job's bits](../design/refetching-after-a-drain.md) |
+| An agent ends with its starter's container | Open, only analysed. No process can leave its PID namespace, and any container may be the one that is killed. So held gradients survive only if a second process gets a copy in every step. They were never acknowledged, and their loss is reported, as at any agent's death |
+| A table cannot be declared without etcd after a change of unknown outcome | Open, only analysed. [The argument that no fix exists](../bugs/cluster/old-calls-were-replayed.md) holds: the survivors see the same whether or not a drop was stored, so to confirm the table could lose its rows |
+| 1.2 million new ids under a `min_count` are slow | No timeout reproduced. Two steps of two hosts took 11 s on one core, with assertions and one copy. The profile is flat, with no function over 8%. The quarter against 0.2 was not measured again |
+| Three PyTorch operations raise only after weights have changed | Open, only analysed. Up to the rows' step, a loop that clips late or a subclass that writes late does just what a right one does. Raising sooner would refuse right loops, and the same goes for a missing `zero_grad()`, which rows alone do not need. `nn.init.orthogonal_` is refused in time |
 | `Full` under a very small `--memory`; a checkpoint by a client that was idle; `delete` on 480 shards; an agent's descriptors and arena | Not tried |
