@@ -532,6 +532,8 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [With the settings of deploy/kubernetes as they stand, the trainers can never save](cluster/kubernetes-trainers-cannot-save.md)
 - [Servers that died long ago count as votes for a dead leader, so a failover takes 11 s instead of 1 s](cluster/dead-servers-delay-a-standby.md)
 - [After etcd is restored from a recent backup, `rewrite-map` reports success, but a standby undoes it, and failover stays off](cluster/standby-undoes-a-rewritten-map.md)
+- [A coordinator that was paused while etcd was restored took the old map for its own](cluster/paused-coordinator-misses-etcds-restore.md)
+- [`accept-loss` gave a shard to a server with no room](cluster/accepted-loss-fills-a-server.md)
 - [Step 3 of salvage.md's "cluster around an orphan" fails for the orphans of a garbled `identity`. Small harm](cluster/orphans-cluster-fails-after-a-garbled-identity.md)
 
 ## Storage

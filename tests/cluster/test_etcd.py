@@ -1,5 +1,7 @@
 """Several coordinators, with the map in a real etcd."""
 
+import json
+import shutil
 import signal
 from collections.abc import Iterator
 from pathlib import Path
@@ -10,6 +12,7 @@ import embank
 from harness import Cluster, Etcd, Load, Node, run_embank, wait_until
 from harness.certificates import Authority
 from harness.etcd import etcd_members
+from harness.process import PATIENCE_S
 
 
 @pytest.fixture
@@ -212,3 +215,27 @@ def test_a_large_map_is_stored_as_changes_and_outlives_its_coordinators_and_its_
             client.table(names[-1], dim=1)
         wait_until(lambda: not cluster.status()["warnings"], "both coordinators have the map")
         assert_whole()
+
+
+def test_a_coordinator_that_was_paused_while_etcd_went_back_notices_it(tmp_path: Path, etcd: Etcd) -> None:
+    def revision() -> int:
+        return int(json.loads(etcd.ctl("get", "/embank/map", "-w", "json").stdout)["kvs"][0]["mod_revision"])
+
+    with Cluster(tmp_path, servers=1, shards=1, etcd=etcd) as cluster:
+        [coordinator] = cluster.coordinators
+        etcd.kill()
+        shutil.copytree(etcd.data, tmp_path / "backup")
+        etcd.start()
+        with embank.connect(cluster.address, timeout=PATIENCE_S) as client:
+            client.table("ads", dim=1)
+        wait_until(lambda: not cluster.status()["trouble"], "the coordinator reaches etcd")
+        coordinator.pause()
+        known = revision()
+        etcd.kill()
+        shutil.rmtree(etcd.data)
+        (tmp_path / "backup").rename(etcd.data)
+        etcd.start()
+        while revision() < known:
+            etcd.put("/embank/map", etcd.get("/embank/map"))
+        coordinator.resume()
+        wait_until(lambda: "rewrite-map" in (cluster.status()["trouble"] or ""), "it is noticed")

@@ -12,7 +12,8 @@ import numpy as np
 import pytest
 
 import embank
-from harness import NO_CACHE, Cluster, Load, wait_until
+from harness import NO_CACHE, Cluster, Load, run_embank, wait_until
+from harness.process import PATIENCE_S
 from known_issues import counting_table, ones, within
 
 pytestmark = pytest.mark.usefixtures("no_rows_on_disk")
@@ -196,3 +197,37 @@ def test_a_degraded_shards_log_gives_way_to_writes(tmp_path: Path, reason: str) 
         assert within(2, lambda: "there is room again" in primary.log.read_text())
         add(30 - (reason == "a write"))
         assert set(table.read(ids[::100])[0].flat) == {51}
+
+
+@pytest.mark.parametrize("budgets", [["20MiB", "1GiB"], ["20MiB"]], ids=["one has room", "none has"])
+def test_an_accepted_loss_fills_no_server(tmp_path: Path, budgets: list[str]) -> None:
+    def state() -> str:
+        return str(cluster.status()["shards"][0]["state"])
+
+    def step() -> None:
+        with embank.connect(cluster.address, cache=NO_CACHE, timeout=PATIENCE_S) as client:
+            client.table("t").update(np.arange(100), np.ones((100, 256), np.float32))
+
+    with Cluster(tmp_path, servers=2, shards=1) as cluster:
+        with embank.connect(cluster.address) as client:
+            client.import_table("t", np.zeros((30_000, 256), np.float32), optimizer=embank.Sgd(lr=1.0))
+        old, holders = cluster.servers[0], [cluster.servers[1], cluster.new_server().start()]
+        gone = ",".join(str(cluster.id_of(it)) for it in holders)
+        old.kill()
+        step()
+        cluster.wait_until_redundant()
+        for holder in holders:
+            holder.kill()
+        cluster.id_of(old.start())
+        for budget in budgets:
+            server = cluster.new_server()
+            server.args += ["--memory", budget]
+            cluster.id_of(server.start())
+        wait_until(
+            lambda: not run_embank("accept-loss", cluster.address, 0, "--without", gone).returncode,
+            "the loss is accepted",
+        )
+        step()
+        wait_until(lambda: state() == ("healthy" if "1GiB" in budgets else "degraded"), "it has settled")
+        step()
+        assert_no_server_filled(cluster)

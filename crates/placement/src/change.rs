@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use embank_rows::{ShardId, TableId, TableSpec};
 use embank_wire::{Catalog, Cause, ClusterId, Epoch, Error, Full, Retention, ServerId, Staleness, TableInfo};
 
+use crate::free_space::FreeSpace;
 use crate::init::init;
 use crate::map::{
     ClusterMap, Incarnation, MAX_MAP_BYTES, Member, Pair, RetentionChange, ServerState, TWINS_BYTES,
@@ -366,17 +367,19 @@ fn accept_loss(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) -> Resul
     let mut members: Vec<Member> = monitor.reports().map(|report| report.member).collect();
     members.sort_by_key(|member| std::cmp::Reverse(copy(member).map(|copy| copy.tip)));
 
+    let space = FreeSpace::of(map, monitor);
+    let lacks_room = |member: Member| !space.has_room(map, shard, member);
+    let with_backup = |first: Member| {
+        let others = members.iter().copied().filter(|other| map.are_apart(first.server, other.server));
+        (first, others.min_by_key(|&other| (!space.has_files(map, shard, other), lacks_room(other))))
+    };
     // The newest log that has rows to go with it, its own or a partner's.
     let pair_up = |primary: Member| {
-        let has_rows = has_rows_for(map, monitor, shard, primary, primary);
-        let backup = members.iter().copied().find(|&other| {
-            if has_rows {
-                map.are_apart(primary.server, other.server)
-            } else {
-                has_rows_for(map, monitor, shard, other, primary)
-            }
-        });
-        (has_rows || backup.is_some()).then_some((primary, backup))
+        let has_rows = |member: &Member| has_rows_for(map, monitor, shard, *member, primary);
+        match has_rows(&primary) {
+            true => Some(with_backup(primary)),
+            false => members.iter().copied().find(has_rows).map(|backup| (primary, Some(backup))),
+        }
     };
     let best = members.iter().copied().find_map(pair_up);
     let best_tip = best.and_then(|(primary, _)| copy(&primary)).map(|copy| copy.tip).unwrap_or_default();
@@ -384,9 +387,6 @@ fn accept_loss(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) -> Resul
     let former_of =
         |it: &Member| Some((copy(it).filter(|copy| copy.rows == RowsHeld::Missing)?.former?, *it));
     let former = members.iter().filter_map(former_of).max().filter(|&(tip, _)| tip > best_tip);
-    let with_backup = |first: Member| {
-        (first, members.iter().copied().find(|other| map.are_apart(first.server, other.server)))
-    };
     let (primary, backup) = (former.map(|(_, member)| with_backup(member)))
         .or(best)
         .or(members.first().copied().map(with_backup))
@@ -406,8 +406,10 @@ fn accept_loss(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) -> Resul
     // The logs' epochs count too, in case the map was restored from a backup.
     let seen = members.iter().filter_map(copy).map(|copy| copy.tip.epoch.max(copy.epoch));
     let epoch = seen.fold(map.placement(shard).epoch(), Epoch::max).next();
+    let is_log_only = backup.is_some_and(lacks_room);
     let placement = &mut map.shards[shard.0 as usize];
     placement.form(primary, backup);
+    placement.lacks_room = is_log_only;
     placement.forming = Some(Pair { epoch, primary, backup });
     (placement.from_scratch, placement.from_former) = (best.is_none() && former.is_none(), former.is_some());
     let salvaged = former.map_or(best_tip, |(tip, _)| tip);

@@ -5,7 +5,7 @@
 
 use std::net::IpAddr;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -15,6 +15,8 @@ use ureq::tls::{Certificate, ClientCert, PemItem, PrivateKey, RootCerts, TlsConf
 use super::register::{Bases, Found, Register, Revision};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// An etcd that is restored from a backup gives its revisions out again, to other values. That takes longer than this.
+const REVISION_LIFETIME: Duration = Duration::from_millis(500);
 
 /// How to reach etcd. It has no `Debug`, because it may hold a password.
 #[derive(Clone, Default)]
@@ -44,13 +46,21 @@ pub(crate) struct EtcdRegister {
     base_key: String,
     /// Some releases of etcd tell their status only to the root user.
     may_ask_status: bool,
+    /// When the latest read that succeeded began.
+    read_at: Instant,
 }
 
 impl EtcdRegister {
     pub(crate) fn new(config: EtcdConfig) -> Result<EtcdRegister> {
         let [key, base_key] = ["map", "map-base"]
             .map(|name| BASE64_STANDARD.encode(format!("{}/{name}", config.prefix.trim_end_matches('/'))));
-        Ok(EtcdRegister { gateway: Gateway::new(config)?, key, base_key, may_ask_status: true })
+        Ok(EtcdRegister {
+            gateway: Gateway::new(config)?,
+            key,
+            base_key,
+            may_ask_status: true,
+            read_at: Instant::now(),
+        })
     }
 
     fn put(&mut self, expected: Revision, value: &[u8], base: Option<&[u8]>) -> Result<Option<Revision>> {
@@ -73,11 +83,15 @@ impl EtcdRegister {
 
 impl Register for EtcdRegister {
     fn read(&mut self, known: Revision) -> Result<Found> {
+        let began = Instant::now();
         let metadata = self.gateway.call("kv/range", &json!({"key": self.key, "keys_only": true}))?;
-        if known != 0 && number(&metadata["kvs"][0]["mod_revision"]) == known {
+        let is_known = known != 0 && self.read_at.elapsed() < REVISION_LIFETIME;
+        if is_known && number(&metadata["kvs"][0]["mod_revision"]) == known {
+            self.read_at = began;
             return Ok(Found::Unchanged);
         }
         let stored = &self.gateway.call("kv/range", &json!({"key": self.key}))?["kvs"][0];
+        self.read_at = began;
         Ok(match stored["value"].as_str() {
             Some(value) => Found::Value(number(&stored["mod_revision"]), BASE64_STANDARD.decode(value)?),
             None => Found::Nothing,

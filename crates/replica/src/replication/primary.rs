@@ -88,6 +88,10 @@ impl Primary {
     pub fn handle_map(&mut self, placement: &Placement, core: &mut Core) {
         (self.is_active, self.is_backup_log_only) = (placement.forming.is_none(), placement.lacks_room);
         self.keeps_log = placement.keeps_log;
+        if self.is_backup_log_only {
+            // A log that starts at the beginning would give it the rows.
+            core.log.anchor = core.log.anchor.max(core.log.committed.min(LogIndex(1)));
+        }
         let learner = placement.learner.map(|learner| learner.member);
         if self.learner.as_ref().map(|progress| progress.member) != learner {
             (self.learner, self.awaits_learner) =
