@@ -113,8 +113,7 @@ def scene(request: pytest.FixtureRequest, tmp_path: Path, monkeypatch: pytest.Mo
 @pytest.mark.parametrize("victim", ["caller", "primary", "backup", "coordinator"])
 def test_a_kill_at_each_stage(scene: Scene, victim: str) -> None:
     for stage in STAGES:
-        scene.cluster.wait_until_redundant()
-        primary, backup = scene.cluster.holders(0)
+        primary, backup = scene.cluster.holders(0, scene.cluster.wait_until_redundant())
         nodes = {"primary": primary, "backup": backup, "coordinator": scene.cluster.coordinators[0]}
         with scene.held_at(stage) as restore:
             nodes.get(victim, restore).kill()

@@ -105,9 +105,9 @@ class Cluster:
     def id_of(self, server: Node) -> int:
         return int(wait_until(lambda: self.describe(server), f"{server.data.name} joins")["id"])
 
-    def holders(self, shard: int = 0) -> list[Node]:
+    def holders(self, shard: int = 0, status: dict[str, Any] | None = None) -> list[Node]:
         """The servers that are in sync for `shard`, with its primary first."""
-        status = self.status()
+        status = status or self.status()
         placement = status["shards"][shard]
         folders = {entry["id"]: Path(entry["data"]).name for entry in status["servers"]}
         ids = sorted(placement["in_sync"], key=lambda server: server != placement["primary"])
