@@ -363,6 +363,9 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [The test of a dropped table's lost updates raced with a late answer](jobs/test-of-a-dropped-table-raced.md)
 - [A drained job's close failed after a peer had restored the cluster](jobs/close-failed-after-a-peer-restored-the-cluster.md)
 - [A drain or close missed a restore while no coordinator answered](jobs/restore-missed-without-a-coordinator.md)
+- [A close took a restarting cluster for one that had ended](jobs/close-took-a-restart-for-the-end.md)
+- [A drained job's close failed beside a silent machine](jobs/drained-close-needed-an-answer.md)
+- [A failover hid a peer that had regrouped](jobs/failover-hid-a-regrouped-peer.md)
 - [A loss just before a close paged nobody](jobs/loss-before-a-close-paged-nobody.md)
 - [Copies from before a job were served after it](jobs/copies-outlived-a-job.md)
 - [`reopen` changed the bits without being counted](jobs/reopen-changed-the-bits-uncounted.md)

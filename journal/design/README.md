@@ -77,7 +77,8 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [converted-weight](converted-weight.md): why penalties, clipping and writes missed the rows in silence, and how a stand-in passes them on or raises.
 - [weight-decay](weight-decay.md): decay of the rows in use, who counts a lease's steps, FTRL, why public trainers ended apart from their originals, and stepping all rows.
 - [cleared-gradients](cleared-gradients.md): why a loop that clears only its dense gradients is refused, and not interpreted.
-- [evaluation-on-several-hosts](evaluation-on-several-hosts.md): two fixes that failed.
+- [evaluation-on-several-hosts](evaluation-on-several-hosts.md): three fixes that failed, and the one that is left.
+- [refetching-after-a-drain](refetching-after-a-drain.md): a fix that failed, and why the burst stays.
 - [a-cut-off-host-under-torchft](a-cut-off-host-under-torchft.md): why it still holds up its only peer.
 - [two-bugs-of-jobs-left-open](two-bugs-of-jobs-left-open.md): a decay that counts twice, and a failover that forgets a dead host.
 - [best-model](best-model.md): a small table's rows in the state dict, and a push that overwrites them.

@@ -4,7 +4,7 @@ import ctypes
 import re
 import signal
 import sys
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 from functools import partial
 from urllib.request import urlopen
@@ -244,3 +244,33 @@ def test_a_flushed_job_closes_quietly_after_its_cluster_was_stopped(name):
         step(table := declare_job(embank.connect(operator.address), name))
         table.flush()
     table.client.close()
+
+
+def test_a_job_does_not_take_a_restarting_cluster_for_one_that_has_ended(tmp_path, name):
+    with Cluster(tmp_path, servers=1, shards=1) as cluster, ThreadPoolExecutor(1) as pool:
+        table = declare_job(embank.connect(cluster.address, timeout=120), name)
+        with embank.connect(cluster.address) as operator:
+            operator.checkpoint(tmp_path / "saved")
+            step(table)
+            table.flush()
+            operator.restore(tmp_path / "saved", tables=[name], overwrite=True)
+        cluster.kill_all()
+        closed = pool.submit(table.client.close)
+        wait([closed], timeout=2)
+        cluster.start_all()
+        assert isinstance(closed.exception(), embank.HistoryChanged)
+
+
+def test_a_drained_job_that_has_heard_of_a_restore_needs_nobody_to_close(tmp_path, name):
+    with Cluster(tmp_path, servers=1, shards=1) as cluster, embank.connect(cluster.address) as operator:
+        client = embank.connect(cluster.address, timeout=120)
+        table, untrained = client.table(name, 1), client.table("untrained", 1)
+        job = client.job(name, [table, untrained], synchronous=True)
+        operator.checkpoint(tmp_path / "best")
+        job.step([(table, [1], [[1.0]])])
+        job.drain()
+        operator.restore(tmp_path / "best", overwrite=True)
+        cluster.servers[0].kill()
+        with pytest.raises(embank.HistoryChanged):
+            untrained.lookup([1])
+    client.close()

@@ -337,3 +337,21 @@ def test_a_regroup_delivers_the_step_that_raised(join):
     slow.update(IDS, -ONES)
     regroup([[quick, slow]], term=2)
     assert counts(slow) == {4}
+
+
+def test_a_failover_hides_no_host_that_has_regrouped(tmp_path, name):
+    with (
+        Cluster(tmp_path, servers=3, shards=1) as cluster,
+        Trainer(cluster.address, name, host=1, hosts=2) as other,
+        embank.connect(cluster.address, timeout=60) as client,
+    ):
+        table = declare_job(client, name, host=0, hosts=2)
+        other.begin("[step(table) for _ in range(3)] and None")
+        for _ in range(3):
+            step(table)
+        other.result()
+        primary = cluster.holders()[0]
+        other.run("job.regroup(term=5, host=0, hosts=1, first_step=3)")
+        primary.kill()
+        assert step_until_missing(table)[1].hosts == [1]
+        table.job.close()

@@ -106,8 +106,8 @@ impl Caches {
                 .iter()
                 .filter_map(|(&key, table)| Some((key, table.job.as_ref().filter(|it| it.0 == job)?.1))),
         );
-        let servers = session.counts(None, self.timeout()).servers;
-        let Some(outline) = self.outline(servers, self.timeout(), false)? else { return Ok(()) };
+        let routes = session.counts(None, self.timeout()).routes;
+        let Some(outline) = self.outline(routes, self.timeout(), false)? else { return Ok(()) };
         let tell = |control| session.call(&Operation::Control(control), &mut [], self.timeout());
         tell(Control::History(outline.history))?;
         let (gone, mut checked) = (self.find_gone(&outline, handles.keys()), Ok(()));
@@ -120,15 +120,15 @@ impl Caches {
         checked
     }
 
-    /// See [`ControlClient::outline`]. The `servers` are those that a job's cache knows, if that can still be asked.
+    /// See [`ControlClient::outline`]. The `routes` are those that a job's cache knows, if that can still be asked.
     fn outline(
         &self,
-        servers: Vec<String>,
+        routes: Option<Routes>,
         timeout: Duration,
         may_have_stopped: bool,
     ) -> Result<Option<CatalogOutline>> {
         let known = self.routes();
-        let servers = if servers.is_empty() { known.addresses } else { servers };
+        let servers = routes.map(|it| it.addresses).filter(|it| !it.is_empty()).unwrap_or(known.addresses);
         match self.control.with_timeout(timeout)?.outline(known.cluster, servers, may_have_stopped) {
             Err(Error::Unavailable(outage)) => {
                 let detail = "the job's updates were acknowledged, but no server has said whether a restore has undone them since";
@@ -344,7 +344,7 @@ impl Caches {
         state.jobs.remove(name);
         let is_drained = state.drained.remove(name);
         let mut common = Counts { agent: None, ..session.counts(None, timeout) };
-        let (servers, mut history) = (std::mem::take(&mut common.servers), state.routes.history);
+        let (routes, mut history) = (common.routes.take(), state.routes.history);
         state.past.add(common);
         let (mut claims, mut trained, all) = (Vec::new(), Vec::new(), session.all_counts(timeout));
         let rows_moved = session.counts(Some(Handle(0)), timeout).table.rows_moved;
@@ -375,11 +375,17 @@ impl Caches {
         if trained.is_empty() && !may_be_excused {
             return Ok(());
         }
-        let must_know = !is_drained && departure == Departure::Orderly;
+        // The routes that told the cache of a new history also say whether a loss began it.
+        let closed = match routes.as_ref().filter(|it| may_be_excused && it.history > history) {
+            Some(routes) if routes.last_loss > history => return closed,
+            Some(_) => Ok(()),
+            None => closed,
+        };
+        let must_know = (!is_drained || closed.is_err()) && departure == Departure::Orderly;
         let left = if must_know { timeout.saturating_sub(began.elapsed()) } else { Duration::ZERO };
-        let outline = match self.outline(servers, left.max(BRIEF_TIMEOUT), true) {
+        let outline = match self.outline(routes, left.max(BRIEF_TIMEOUT), true) {
             Ok(Some(outline)) => outline,
-            Err(error) if must_know || error == Error::Interrupted => return Err(error),
+            Err(error) if (must_know && !is_drained) || error == Error::Interrupted => return Err(error),
             Ok(None) | Err(_) => return closed,
         };
         let is_undone = match is_drained {

@@ -218,8 +218,8 @@ pub struct Counts {
     pub(crate) heard: Generation,
     /// Whether that trainer [counts on](embank_cache::Group::counts_on) the table's rows. Nor this.
     pub(crate) is_counted_on: bool,
-    /// The addresses of the primaries, as the cache last heard them, if no table was named. Nor these.
-    pub(crate) servers: Vec<String>,
+    /// The cache's latest routes, if no table was named. Nor these.
+    pub(crate) routes: Option<embank_wire::Routes>,
 }
 
 /// The process that holds a shared cache.

@@ -287,6 +287,8 @@ pub struct Routes {
     pub primaries: Vec<Option<u32>>,
     /// The shards whose primaries are handing over, each with the place of the server to ask once its primary refuses.
     pub successors: Vec<(ShardId, u32)>,
+    /// See [`Catalog::last_loss`].
+    pub last_loss: History,
 }
 
 impl Routes {

@@ -51,7 +51,7 @@ pub(super) async fn run(
 
 fn publish(shared: &Shared, routes: Routes) -> Arc<Routes> {
     shared.change(|state| {
-        state.servers.clone_from(&routes.addresses);
+        state.routes = Some(routes.clone());
         state.group.handle_history(routes.history);
     });
     let routes = Arc::new(routes);

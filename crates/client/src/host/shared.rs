@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use embank_cache::{Call, Control, Group, HostConfig, Outcome, PendingCall, Rank};
 use embank_rows::ShardId;
-use embank_wire::{Cause, ClusterId, JobId, Outage, Time};
+use embank_wire::{Cause, ClusterId, JobId, Outage, Routes, Time};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, mpsc, watch};
 
@@ -47,8 +47,7 @@ pub(super) struct State {
     /// For each shard, why it cannot be reached, if it cannot.
     pub link_trouble: Vec<Option<String>>,
     pub coordinator_trouble: Option<String>,
-    /// The addresses in the latest routes.
-    pub servers: Vec<String>,
+    pub routes: Option<Routes>,
     /// When a shard last said that a table is closed.
     pub heard_closed: Option<std::time::Instant>,
     pub is_stopped: bool,
@@ -197,7 +196,7 @@ impl State {
             group,
             link_trouble: vec![Some("not dialled yet".into()); shards as usize],
             coordinator_trouble: None,
-            servers: Vec::new(),
+            routes: None,
             heard_closed: None,
             is_stopped: false,
             is_broken: false,

@@ -60,7 +60,7 @@ impl Trainer {
             counts.table = group.stats(table).unwrap_or_default();
             counts.table.rows_moved = group.rows_moved().to_vec();
         } else {
-            counts.servers.clone_from(&self.host.shared.state.lock().servers);
+            counts.routes.clone_from(&self.host.shared.state.lock().routes);
         }
         counts
     }

@@ -128,7 +128,7 @@ impl Reporting<'_> {
         self.seat.is_some()
     }
 
-    /// This worker's job and those of its hosts whose watches have all broken off, if there are any.
+    /// This worker's job and those of its hosts whose watches have all broken off or moved to another term, if there are any.
     pub fn departed(&self) -> Option<(JobId, Vec<u32>)> {
         let (job, _) = self.seat?;
         let sums = self.workers.0.lock();
@@ -140,29 +140,27 @@ impl Reporting<'_> {
         if seat == self.seat {
             return;
         }
-        self.leave_seat(false);
+        self.leave_seat();
         self.seat = seat;
         if let Some((job, host)) = seat {
             *self.workers.0.lock().watches.entry(job).or_default().entry(host).or_default() += 1;
         }
     }
 
-    fn leave_seat(&mut self, has_broken_off: bool) {
+    fn leave_seat(&mut self) {
         let Some((job, host)) = self.seat.take() else { return };
         let mut sums = self.workers.0.lock();
         let watches = sums.watches.get_mut(&job).expect("its watch is counted");
         watches.entry(host).and_modify(|count| *count -= 1);
         if watches.values().all(|&count| count == 0) {
             sums.watches.remove(&job);
-        } else if watches[&host] == 0 && !has_broken_off {
-            watches.remove(&host);
         }
     }
 }
 
 impl Drop for Reporting<'_> {
     fn drop(&mut self) {
-        self.leave_seat(true);
+        self.leave_seat();
         self.workers.0.lock().connected.remove(&self.peer);
     }
 }
@@ -172,7 +170,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_host_whose_every_watch_has_broken_off_has_departed() {
+    fn only_a_host_whose_every_watch_has_broken_off_or_moved_on_has_departed() {
         let (workers, job) = (Workers::default(), JobId(7));
         let watch = |host| {
             let mut watch = workers.join(SocketAddr::from(([127, 0, 0, 1], 1)));
@@ -182,7 +180,7 @@ mod tests {
         let (survivor, mut moving, redialled) = (watch(0), watch(1), watch(2));
         moving.move_to(None);
         drop((moving, watch(2), watch(3)));
-        assert_eq!(survivor.departed(), Some((job, vec![3])));
+        assert_eq!(survivor.departed(), Some((job, vec![1, 3])));
         let back = watch(3);
         assert_eq!(survivor.departed(), None);
         drop((survivor, redialled, back));
