@@ -574,6 +574,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 - [`salvage` passed over a closed table](storage/salvage-skips-unfinished-tables.md)
 - [`salvage` was silent about a log whose end was missing](storage/salvage-misses-the-logs-end.md)
+- [Salvage dropped the sound log before a damaged record](storage/salvage-drops-the-log-before-damage.md)
 - [Salvage failed on a sound copy that had come by a move](storage/salvage-fails-on-a-moved-copy.md)
 - [`salvage` deleted log files of the last copy](storage/salvage-deletes-log-files.md)
 - [One bad block put all rows of a shard's only copy out of reach](storage/damaged-only-copy-had-no-salvage.md)

@@ -12,7 +12,8 @@ A job that empties its URL publishes a second version 1, and a scorer then mixed
 | Numbers come from the clock | Complete, but `publish` is documented to count from 1, and readers tell a skipped version by a gap |
 | `model_version` always carries the version's id | Complete, but it breaks every scorer that compares it with a number, as the project's own example does |
 | **A second name, `created_ms`, and a reader refuses a number that it has seen twice** | Chosen. It is complete for scorers that follow the guide. Older scorers are safe unless the reader was restarted too, and see no change until a number is reused |
-| **The publisher notes in the manifest which numbers it has used before** | Added. It covers a restarted reader whenever the URL was emptied or put back under a running job |
+| The publisher notes in the manifest which numbers it has used before | Built in `7e58a46c`, and replaced. `model_version` was then no longer what `publish` had returned |
+| **The publishing process counts on** | Added. It covers a restarted reader whenever the URL was emptied or put back under a running job |
 | A reader remembers numbers on its own disk | It misses a new machine or pod, and readers would have state that outlives a demo |
 
 If the publisher and the reader are both new, no fix keeps 0.3's interface. The URL and both processes are then exactly as on their first day, and an old scorer's request for `"1"` has the bytes of a new scorer's.

@@ -80,3 +80,42 @@ def test_a_table_that_was_being_loaded_comes_out_beside_the_live_one(tmp_path):
     [file] = tmp_path.glob("out/t@unfinished-*/*")
     assert "t: 1 rows" in done.stdout and f"not finished with the rows in {file.parent.name}" in done.stdout
     assert load_file(file)["weights"].tolist() == [[7, 7]] * 3
+
+
+def killed_in_a_flush(tmp_path):
+    """A shard of whose log only the first file is left. The flush may also have ended."""
+    with (
+        Cluster(tmp_path, servers=1, shards=1) as cluster,
+        embank.connect(cluster.address, cache=NO_CACHE, timeout=PATIENCE_S) as client,
+    ):
+        table = client.table("t", dim=DIM, optimizer=embank.Sgd(lr=1), init=embank.Zeros())
+        shard, rows = cluster.servers[0].data / "shard-0", 0
+        first_log = min(shard.glob("log-*"))
+        os.link(first_log, tmp_path / "first")  # A flush that ends removes it.
+        while not (shard / "manifest").exists():
+            table.update(np.arange(rows, rows := rows + BATCH), -np.ones((BATCH, DIM), np.float32))
+            table.flush()
+    folder = shard.rename(tmp_path / "orphan-0")
+    os.truncate(min(folder.glob("extent-*")), 100_000)  # As if the flush had got no further.
+    for log in folder.glob("log-*"):
+        log.unlink()
+    (tmp_path / "first").rename(folder / first_log.name)
+    return folder
+
+
+def test_the_log_before_its_damage_counts_where_a_flush_has_not_saved_the_rows(tmp_path):
+    def salvaged(out):
+        end = re.search(r"gone on after record (\d+)", run_embank("salvage", folder, out).stdout)[1]
+        parts = list(map(load_file, out.glob("t/*.safetensors")))
+        assert all((it["weights"] == 1).all() for it in parts)
+        return end, {row for it in parts for row in it["ids"]}
+
+    is_in_flush = False
+    while not is_in_flush:
+        folder = killed_in_a_flush(tmp_path / "try")
+        end, rows = salvaged(tmp_path / "try" / "all")
+        (folder / "manifest").unlink()
+        end_of_log, logged = salvaged(tmp_path / "try" / "logged")
+        is_in_flush = end == end_of_log
+        shutil.rmtree(tmp_path / "try")
+    assert logged and not logged - rows

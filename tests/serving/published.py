@@ -39,6 +39,12 @@ class Model:
             self.by_time[int(json.loads(manifest.read_text())["created"] * 1e3)] = number
         return number
 
+    def restart_publisher(self, latest):
+        """Its process knows nothing of another name for the folder."""
+        self.url.mkdir(exist_ok=True)
+        (link := self.url.with_name(f"{self.url.name}-again")).symlink_to(self.url)
+        self.url, self.latest = link, latest
+
     def number_of(self, version):
         """Only a version whose number was used twice may go by its time."""
         number = self.by_time.get(version)

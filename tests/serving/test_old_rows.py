@@ -28,7 +28,7 @@ def test_a_scorer_does_not_get_the_rows_of_another_version_1(model, tmp_path):
         await_version(caller := connect(nodes[0]), 1)
         old, reader = caller.infer("dense", []), Reader(model.url)
         shutil.rmtree(model.url)
-        model.latest = 0
+        model.restart_publisher(0)
         model.publish(share=1)
 
         assert reader.refresh()
@@ -109,23 +109,17 @@ def test_a_reader_that_went_back_for_a_peer_keeps_the_numbers(model, tmp_path):
         assert model.check_answer(look_up(caller, version=4)) == 4
 
 
-def test_a_restarted_reader_is_told_that_a_number_is_used_again(model, tmp_path):
-    for _ in range(3):
-        model.publish()
-    shutil.rmtree(model.url)
-    model.latest = 0
+def test_a_publisher_counts_on_in_an_emptied_url(model, tmp_path):
     model.publish()
-    # What the publisher knew must outlive it. It knows nothing of this name.
-    model.url = model.url.rename(model.url.with_name("moved"))
-    model.publish()
-    with readers(tmp_path, model.url, 1) as [node]:
-        caller = connect(node)
-        assert model.check_answer(look_up(caller)) == 2
-        with pytest.raises(InferenceServerException, match="NOT_FOUND"):
-            look_up(caller, version=2)
-        model.publish()
+    with readers(tmp_path, model.url, 2) as nodes:
+        await_version(caller := connect(nodes[0]), 1)
+        shutil.rmtree(model.url)
         await_version(caller, model.publish())
-        assert model.check_answer(look_up(caller, version=4)) == 4
+        assert model.check_answer(look_up(caller, version=2)) == 2
+    with readers(tmp_path, model.url, 1) as [node]:
+        assert model.check_answer(look_up(connect(node))) == 2
+        with pytest.raises(InferenceServerException, match="NOT_FOUND"):
+            look_up(connect(node), version=1)
 
 
 def test_a_first_version_is_stale_after_a_day(model):

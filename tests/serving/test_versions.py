@@ -107,7 +107,7 @@ def test_a_reader_goes_on_through_a_restore_another_set_of_tables_and_an_emptied
     model.tables[1] = model.client.table("items", 5)
     follow([3, 4])
     shutil.rmtree(model.url)
-    model.latest = 0
+    model.restart_publisher(0)
     follow([1])
 
 
@@ -117,7 +117,7 @@ def test_a_number_that_is_used_again_replaces_the_version_that_had_it(model):
     reader = Reader(model.url)
     for name in "version-00000002.json", "number-00000002.taken":  # As when a copy of the folder is put back.
         (model.url / name).unlink()
-    model.latest = 1
+    model.restart_publisher(1)
     assert model.publish() == 2 and reader.refresh() == 1
     model.check(reader)
 

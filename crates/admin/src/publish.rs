@@ -20,7 +20,7 @@ use crate::{Error, Needed, Result, TableState};
 /// What a shard's file may take beyond its even share of the rows: headers, and a few more rows.
 const SLACK_BYTES: u64 = 16 << 10;
 
-/// The highest number that this process has published to each URL. An S3 URL names other buckets at other
+/// The last number that this process has published to each URL. An S3 URL names other buckets at other
 /// endpoints, so it is remembered for one cluster.
 static PUBLISHED: Mutex<BTreeMap<(String, Option<ClusterId>), u64>> = Mutex::new(BTreeMap::new());
 
@@ -61,8 +61,11 @@ impl Transfers {
             padding_yields_to_row: !options.paddings.contains_key(&table.name)
                 && self.padding_of(table).is_some_and(|it| it.yields_to_row),
         });
+        // Scorers may still know the numbers that an emptied location has forgotten.
+        let place = (location.to_string(), location.to_string().starts_with("s3://").then_some(self.id));
+        let last_published = PUBLISHED.lock().get(&place).copied().unwrap_or(0);
         // In this order, a version that another job adds meanwhile is met as a conflict.
-        let number = Version::last_number(location)? + 1;
+        let number = Version::last_number(location)?.max(last_published) + 1;
         let latest = Version::list(location)?.pop().map(|(latest, _)| latest);
         if latest.is_none() && location.exists(INDEX)? {
             return Err(Error::Invalid(format!(
@@ -70,12 +73,8 @@ impl Transfers {
             )));
         }
         let before = latest.map(|it| read_if_sound(location, it)).transpose()?.flatten();
-        let place = (location.to_string(), location.to_string().starts_with("s3://").then_some(self.id));
-        let forgotten = PUBLISHED.lock().get(&place).copied().filter(|&highest| highest >= number);
-        let inherited = before.as_ref().and_then(|it| it.reused_up_to);
         let mut version = Version {
             number,
-            reused_up_to: forgotten.max(inherited),
             id: embank_link::random(),
             series: embank_link::random(),
             created: SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64(),
@@ -114,7 +113,7 @@ impl Transfers {
             discard(location, &writer.prefix);
             return Err(Cause::Conflict(format!("another job is publishing to {location}")).into());
         }
-        PUBLISHED.lock().entry(place).and_modify(|highest| *highest = number.max(*highest)).or_insert(number);
+        PUBLISHED.lock().insert(place, number);
         if let Err(why) = Version::prune(location, options.keep, 0..0) {
             tracing::warn!("old versions stay in {location} for now: {why}");
         }

@@ -1,5 +1,6 @@
 //! Gets the rows out of a copy of a shard that no server will use, however damaged its extents are.
 
+use std::collections::BTreeMap;
 use std::error::Error as AnyError;
 use std::path::Path;
 
@@ -69,18 +70,24 @@ fn load(folder: &Path) -> Result<(Shard, Vec<String>), Box<dyn AnyError>> {
     let mut shard = Shard::new(config);
     if let Some(manifest) = remains.manifest.take() {
         let mut loader = Loader::new(config, SaveConfig::default(), manifest.header)?;
-        // Rows of a table that the header lacks are left to the replay. If that cannot bring them, it only makes the tables.
-        if loader.applied() < manifest.consistent_at && remains.records(manifest.consistent_at)?.is_empty() {
-            while let records @ [_, ..] = &remains.records(loader.applied().next())?[..] {
-                for record in records {
-                    let entry = Some(LogEntry::decode(&record.payload)?)
-                        .filter(|it| matches!(it, LogEntry::Catalog(_) | LogEntry::CatalogChange(_)));
-                    loader.apply(record.index, &entry.unwrap_or(LogEntry::Epoch));
-                }
+        // A whole replay makes the rows of a table that the header lacks. One that ends too soon needs the saved ones too.
+        let is_short =
+            loader.applied() < manifest.consistent_at && remains.records(manifest.consistent_at)?.is_empty();
+        let mut waiting = BTreeMap::<_, Vec<_>>::new();
+        while let Some((place, block)) = remains.next_block()? {
+            match loader.missing_table(&block)?.filter(|_| is_short) {
+                Some(table) => waiting.entry(table).or_default().push((place, block)),
+                None => loader.add_saved(place, &block)?,
             }
         }
-        while let Some((place, block)) = remains.next_block()? {
-            loader.add_saved(place, &block)?;
+        while is_short && let records @ [_, ..] = &remains.records(loader.applied().next())?[..] {
+            for record in records {
+                loader.apply(record.index, &LogEntry::decode(&record.payload)?);
+                let made = Vec::from_iter(waiting.extract_if(.., |&table, _| loader.has_table(table)));
+                for (place, block) in made.into_iter().flat_map(|it| it.1) {
+                    loader.add_late(place, &block)?;
+                }
+            }
         }
         shard = loader.finish(manifest.consistent_at)?.0;
     }

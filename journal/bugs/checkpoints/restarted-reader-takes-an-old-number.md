@@ -14,12 +14,12 @@ Only a running reader remembered that a number had been used.
 
 ## The fix
 
-The publishing process remembers too, and says so in the manifest's `reused_up_to`. Later versions inherit that, whoever publishes them.
+The publishing process remembers its last number for each URL, and counts on from it.
 
 ## What it cost
 
-One optional field. The bug stays open if the publisher was restarted too, and its case now does that. [No fix for that keeps the interface](../../design/names-and-age-of-versions.md).
+The bug stays open if the publisher was restarted too, and its case now does that. [No fix for that keeps the interface](../../design/names-and-age-of-versions.md).
 
 ## The test
 
-`tests/serving/test_old_rows.py`, `test_a_restarted_reader_is_told_that_a_number_is_used_again`.
+`tests/serving/test_old_rows.py`, `test_a_publisher_counts_on_in_an_emptied_url`.

@@ -64,7 +64,6 @@ fn sound(files: u64) -> Vec<u8> {
     let link = |position| ChainFile { file: file("", &[]), position: LogIndex(position), mark: Mark(0) };
     let init = Init::default_for("t");
     let version = Version {
-        reused_up_to: None,
         number: files,
         id: files,
         series: 1,

@@ -36,9 +36,6 @@ const FORMAT: u32 = 1;
 pub struct Version {
     /// Its number in its location, from 1.
     pub number: u64,
-    /// Numbers up to this are known to have named other versions, before the location was emptied or put back.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub reused_up_to: Option<u64>,
     /// Drawn at random. It tells the version from one of the same number in another location.
     pub id: u64,
     /// Versions of one series have the same tables, and their positions are of the same logs.

@@ -87,7 +87,6 @@ impl Numbering {
             }
             self.highest = (key, version.created);
         }
-        self.reused_up_to = self.reused_up_to.max(version.reused_up_to.unwrap_or(0));
         if key.0 <= self.reused_up_to { version.created_ms() } else { key.0 }
     }
 }

@@ -69,6 +69,29 @@ impl Loader {
 
     /// Takes the next block of the manifest's extents, newest first.
     pub fn add_saved(&mut self, place: ExtentPlace, encoded: &Bytes) -> Result<(), Malformed> {
+        let block = self.load(place, encoded)?;
+        self.saver.extents.record_older(place.extent(), &block, encoded.len())
+    }
+
+    /// The table of a saved block, if only a replay can make that.
+    pub fn missing_table(&self, encoded: &Bytes) -> Result<Option<TableId>, Malformed> {
+        let (Block::Rows(id, _) | Block::Tombstones(id, _)) = Block::decode(encoded)? else {
+            return Ok(None);
+        };
+        Ok(Some(id).filter(|&id| !id.is_candidates() && !self.has_table(id)))
+    }
+
+    /// Whether the shard so far has the table that blocks call by this `id`.
+    pub fn has_table(&self, id: TableId) -> bool {
+        self.shard.tables.of_rows(id).is_some()
+    }
+
+    /// As [`Self::add_saved`], just after a replay has made the block's table. The saver is then of no use.
+    pub fn add_late(&mut self, place: ExtentPlace, encoded: &Bytes) -> Result<(), Malformed> {
+        self.load(place, encoded).map(drop)
+    }
+
+    fn load(&mut self, place: ExtentPlace, encoded: &Bytes) -> Result<Block, Malformed> {
         let (block, Shard { tables, tier, .. }) = (Block::decode(encoded)?, &mut self.shard);
         tier.is_loading = true;
         let saved = place_block(&tier.reads, place, &block, encoded);
@@ -82,7 +105,7 @@ impl Loader {
         {
             table.load_saved((rows, saved), self.tombstones.entry(*id).or_default(), self.is_memory_full)?;
         }
-        self.saver.extents.record_older(place.extent(), &block, encoded.len())
+        Ok(block)
     }
 
     /// As [`Shard::fetch`], for the rows that a block of a peer's scan may replace.
