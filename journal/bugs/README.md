@@ -762,4 +762,9 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A critic's `zero_grad` cost the rows their first gradient](torch/critics-clearing-drops-the-first-gradient.md)
 - [An old job took the folder back by saving amid its successor's first save](torch/old-job-saves-amid-its-successors-save.md)
 - [A woken job replaced the saves of a successor that had its name](torch/woken-job-of-the-same-name.md)
+- [Skipping ahead replayed a batch of another rank](torch/another-ranks-batch-was-replayed.md)
+- [An experiment's note made a roll-back wipe another job's table](torch/another-clusters-note-claimed-a-table.md)
+- [An experiment on another cluster made production skip batches](torch/another-clusters-steps-were-skipped.md)
+- [A restart that stalled before its first save shut out its successor](torch/stalled-restart-took-the-folder.md)
+- [A woken job with frozen tables replaced its successor's save](torch/woken-job-on-frozen-tables.md)
 - [A new program trained on an earlier run's rows](torch/new-model-trained-an-earlier-runs-rows.md)

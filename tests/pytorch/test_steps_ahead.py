@@ -230,3 +230,32 @@ def test_a_program_that_only_reads_the_saves_tables_adds_no_steps(client, tmp_pa
         trial.model.requires_grad_(True)
         trial.train("a")
     assert 101 <= ahead(client, tmp_path, "a") <= 101 + 32
+
+
+def test_steps_on_another_cluster_count_only_there(client, tmp_path):
+    (production := Counting(client, "a")).train("a")
+    save(tmp_path, production.state)
+    with embank.local() as lab:
+        resume(tmp_path, (trial := Counting(lab, "a")).state, tables="roll back")
+        drop_batches(trial, 100)
+        assert ahead(client, tmp_path, "a") == 0
+        assert ahead(lab, tmp_path, "a") >= 99
+        resume(tmp_path, trial.state, tables="roll back")
+        assert ahead(lab, tmp_path, "a") == 0
+
+
+def train_late_on_the_second_rank(folder, table, rank):
+    resume(folder, (job := Counting(table.client, "a")).state, tables="skip ahead")
+    drop_batches(job, 100)
+    if rank:
+        job.model["a"](IDS).sum().backward()
+    job.optimizer.step()
+    job.optimizer.drain()
+
+
+def test_steps_count_though_only_another_rank_has_had_ids_since_the_resume(client, tmp_path):
+    with program(client, "a") as job:
+        job.train("a")
+        save(tmp_path / "run", job.state)
+    on_ranks(2, partial(train_late_on_the_second_rank, tmp_path / "run"), client.table("a"), tmp_path)
+    assert ahead(client, tmp_path / "run", "a", tables="skip ahead") >= 101

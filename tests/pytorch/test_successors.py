@@ -5,6 +5,7 @@ from contextlib import ExitStack, suppress
 from threading import Event
 
 import pytest
+import torch
 from counters import IDS, counters, program
 
 import embank
@@ -263,3 +264,42 @@ def test_a_host_that_has_missed_a_term_saves_only_once_it_is_in_a_later_one(join
     old.job.regroup(term=3, host=0, hosts=1, first_step=100)
     old.save(101, tables=False)
     assert steps(tmp_path) == [101]
+
+
+def test_a_job_whose_tables_are_frozen_has_successors_too(start, tmp_path):
+    old, new, head = start(), start(), torch.optim.SGD(torch.nn.Linear(1, 1).parameters(), 0.1)
+    for step, job in (1, old), (100, new):
+        job.resume()
+        head.step()
+        job.save(step)
+    with pytest.raises(embank.Conflict, match="taken this job's place"):
+        old.save(2)
+    assert steps(tmp_path) == [100]
+
+
+def test_a_restart_that_stalls_before_its_first_save_does_not_take_the_folder_by_it(start, tmp_path):
+    old, new = start(), start()
+    old.resume()
+    new.resume()
+    for job in new, old:
+        job.save(0)
+    for job in new, old:
+        job.train()
+    with pytest.raises(embank.Conflict, match="taken this job's place"):
+        old.save(2)
+    new.save(100)
+
+
+def test_what_an_experiment_trains_on_another_cluster_is_not_the_jobs_own(client, tmp_path):
+    with program(client, "a", "b") as job:
+        job.train("a")
+        save(tmp_path, job.state)
+    with program(client, "b") as owner:
+        owner.train("b")
+    with embank.local() as lab:
+        for _ in range(2):  # There it is.
+            with program(lab, "a", "b") as trial:
+                resume(tmp_path, trial.state, tables="roll back")
+                trial.train("a", "b")
+    with program(client, "a", "b") as restart, pytest.raises(embank.torch.RowsMismatch, match="trains="):
+        resume(tmp_path, restart.state, tables="roll back")

@@ -22,6 +22,7 @@ from embank._job import Seat
 from embank.torch._job import OPTIMIZERS_PREFIX
 from embank.torch._members import TORCHFT_PREFIX, terms_trained
 from embank.torch._runs import has_been_updated
+from embank.torch._trainer import Trainer
 
 if TYPE_CHECKING:
     from embank.torch._bank import Bank
@@ -40,6 +41,8 @@ class Attempt:
     """The files of seats that the folder had when it began."""
     terms: frozenset[int | None]
     """Those of the saves that it had then."""
+    steps_before: int = 0
+    """Those of all this process's optimizers."""
 
     @staticmethod
     def latest(notes: Sequence[Note], names: Collection[str]) -> Attempt:
@@ -56,7 +59,8 @@ _ATTEMPTS: dict[str, Attempt] = {}
 
 
 def begin_attempt(url: str, attempt: Attempt) -> None:
-    _ATTEMPTS[_place(url)] = replace(attempt, process=_ATTEMPTS.setdefault(_place(url), attempt).process)
+    process = _ATTEMPTS.get(_place(url), attempt).process
+    _ATTEMPTS[_place(url)] = replace(attempt, process=process, steps_before=Trainer.steps)
 
 
 @dataclass
@@ -69,6 +73,8 @@ class Saver:
     @staticmethod
     def of(banks: Sequence[Bank], url: str) -> Saver:
         has_trained = any(it.saved.has_had_gradient or any(map(has_been_updated, it.tables)) for it in banks)
+        attempt = _ATTEMPTS.get(_place(url))
+        has_trained |= Trainer.steps > (attempt.steps_before if attempt else 0)  # Its tables may be frozen.
         seats = [it for it in banks[0].client._seats if not it.job.startswith(OPTIMIZERS_PREFIX)]
         if seats and seats[-1].job.startswith(TORCHFT_PREFIX):
             terms = terms_trained(banks[0].client)
@@ -76,11 +82,12 @@ class Saver:
         return Saver(url, has_trained, seats)
 
     def note(self, latest: Callable[[], Attempt]) -> Note:
-        """One that has never resumed here takes nobody's place, and joins the latest attempt."""
+        """One that has never resumed here joins the latest attempt. An untrained one lets that stand."""
         place = _place(self.url)
         self._attempt = _ATTEMPTS.get(place) or _ATTEMPTS.setdefault(place, latest())
+        named = self._attempt if self.has_trained else max(latest(), self._attempt, key=lambda it: it.id[0])
         seat = self.seats[-1]._asdict() if self.seats else {}
-        return {"attempt": self._attempt.id, "has_trained": self.has_trained, **seat}
+        return {"attempt": named.id, "has_trained": self.has_trained, **seat}
 
     def yields_to(self, note: Note) -> bool:
         """Whether that save's program has taken this one's place."""

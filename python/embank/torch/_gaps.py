@@ -8,7 +8,7 @@ not depend on the store: while that fails, the shards add those steps to the tab
 from __future__ import annotations
 
 import time
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from contextlib import suppress
 from typing import Any
 from weakref import WeakKeyDictionary
@@ -17,6 +17,7 @@ import numpy as np
 
 from embank import Client, Error, FileError, Table
 from embank.torch._moments import TableRecord, record_by_name
+from embank.torch._ownership import Notes
 from embank.torch._runs import current_run, run_at
 from embank.torch._save_folder import SaveFolder
 
@@ -45,12 +46,23 @@ def forget_earlier_saves(client: Client, url: str, token: str) -> None:
             watched.pop(key, None)
 
 
-def take_over_gaps(client: Client, names: Collection[str], url: str, token: str) -> int:
+def take_over_gaps(client: Client, notes: Notes, url: str, token: str) -> int:
     """Returns at least as many steps as the most often trained table has missed since a save."""
-    watch_gaps(client, names, url, token, gaps := SaveFolder(url).read_gaps(token))
-    _WATCHED[client][url, token].unclaimed = [record_by_name(client, it) for it in names]
+    watch_gaps(client, notes.moments, url, token, gaps := SaveFolder(url).read_gaps(token, notes.elsewhere))
+    watched = _WATCHED[client][url, token]
+    watched.elsewhere, watched.unclaimed = (
+        notes.elsewhere,
+        [record_by_name(client, it) for it in notes.moments],
+    )
     forget_earlier_saves(client, url, token)
     return gaps
+
+
+def claim_gaps(client: Client, names: Callable[[], Iterable[str]]) -> None:
+    """For tables that the job's other ranks may train without this one's knowing in time."""
+    for gaps in list(_WATCHED.get(client, {}).values()):
+        if gaps.unclaimed and not gaps.numbers.keys().isdisjoint(names()):
+            gaps.unclaimed.clear()
 
 
 def note_step(optimizer: object, client: Client, tables: Sequence[Table], stepped: Iterable[Any]) -> None:
@@ -85,6 +97,7 @@ class _Gaps:
         # The last place is for the tables that the save lacks.
         self._missed, self._is_in_step = np.full(len(names) + 1, earlier), np.ones(len(names), bool)
         self._bound, self._retry_at, self.has_failed = earlier, 0.0, False
+        self.elsewhere: int | None = None
         self.unclaimed: list[TableRecord] = []
         """Of a resumed save's tables. Until this program trains one, it may only be reading another job's."""
 
@@ -119,7 +132,7 @@ class _Gaps:
                     run.write_note()
                     return self.raise_bound(client)
                 bound = least + min(least // 4, _MOST_IN_ADVANCE)
-                SaveFolder(self.url).write_gaps(self._token, bound)
+                SaveFolder(self.url).write_gaps(self._token, self.elsewhere, bound)
                 self._bound = bound
             except FileError:
                 self._retry_at, self.has_failed = began + _RETRY_AFTER * (time.monotonic() - began), True

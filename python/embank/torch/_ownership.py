@@ -13,7 +13,7 @@ from embank.torch._bank import Bank
 from embank.torch._errors import RowsMismatch, is_accepting
 from embank.torch._moments import UNKNOWN, is_untrained, record_of
 from embank.torch._ranks import Ranks
-from embank.torch._runs import has_been_updated, join_run, note_save, noted_tables, run_at
+from embank.torch._runs import has_been_updated, join_run, note_save, noted_tables, run_at, run_on
 
 _NOTES = "; notes "
 
@@ -31,6 +31,8 @@ class Notes:
     cluster: int | None
     run: str | None = None
     """Names the files that list the tables which the job has begun to train since: see ``_runs``."""
+    elsewhere: int | None = None
+    """The cluster of the program that has read them, unless that is the save's."""
 
     @staticmethod
     def take(
@@ -56,12 +58,16 @@ class Notes:
             return Notes({}, _migration.aliases_in(saved["details"]), trainable(banks, ranks), None)
         fields = json.loads(text)
         trained, run = set(fields["trained"]), fields.get("run")
+        here = ranks.on_first(lambda: banks[0].client._transfers(False).cluster())
+        elsewhere = None if fields["cluster"] in (None, here) else here
         if run and not trained.issuperset(fields["moments"]):
-            trained.update(ranks.on_first(lambda: noted_tables(url, run)) or ())
-        return Notes(fields["moments"], fields["aliases"], sorted(trained), fields["cluster"], run)
+            runs = {run, run_on(elsewhere, run)}
+            trained.update(*ranks.on_first(lambda: [noted_tables(url, it) for it in runs]) or ())
+        return Notes(fields["moments"], fields["aliases"], sorted(trained), fields["cluster"], run, elsewhere)
 
     def __str__(self) -> str:
-        return _NOTES + json.dumps(asdict(self), separators=(",", ":"))
+        fields = {key: it for key, it in asdict(self).items() if key != "elsewhere"}
+        return _NOTES + json.dumps(fields, separators=(",", ":"))
 
 
 @dataclass(frozen=True)

@@ -199,11 +199,16 @@ class Pusher:
         if (members := self._trainer.members) and members.job.term != self._term:
             self._trainer.uncounted_steps += 0 if self._term is None else _gaps.UNCOUNTED_STEPS
             self._term = members.job.term
+        if members or self._trainer.membership:
+            _gaps.claim_gaps(self.client, self._unfrozen_names)
         for _ in range(self._trainer.uncounted_steps):
             _gaps.note_step(self, self.client, self.tables, ())
         self._trainer.uncounted_steps, self._trainer.scalers_verdict = 0, None
         stepped = (np.extract(it.terms[0][0].sizes(), self._places[it.bank]) for it in sources)
         _gaps.note_step(self, self.client, self.tables, stepped)
+
+    def _unfrozen_names(self) -> list[str]:
+        return [name for it in self._banks if it.weight().requires_grad for name in it.names]
 
     def _in_host_memory(
         self, sources: list[Sparse], signals: list[Any]

@@ -268,7 +268,7 @@ class _Resuming:
 
     def _take_over_gaps(self) -> int:
         token = self._saved.get("token")
-        return take_over_gaps(self._banks()[0].client, self._notes.moments, self._url, token) if token else 0
+        return take_over_gaps(self.client, self._notes, self._url, token) if token else 0
 
     def _ownership(self) -> Ownership:
         return Ownership.find(self._notes, self._banks(), self._trains, self._ranks)

@@ -103,6 +103,11 @@ def note_save(tables: Sequence[Table], run: Run) -> None:
         record_of(table).was_made_here = False
 
 
+def run_on(cluster: int | None, run_id: str) -> str:
+    """What a program trains on another ``cluster`` than a save's proves nothing about that one's tables."""
+    return run_id if cluster is None else hashlib.sha256(f"{run_id} {cluster}".encode()).hexdigest()[:32]
+
+
 def noted_tables(url: str, run_id: str) -> set[str]:
     files, found = _native.Files(url), set[str]()
     for name in (it for it in files.names() if run_of_note(it) == run_id):

@@ -220,7 +220,7 @@ class SaveFolder:
             elif it == number:
                 if mark in names:
                     self._files.remove(mark)
-                for name in self._gaps(note["token"]).values() if is_undone else ():
+                for name in self._gaps(note["token"], None if is_undone else cluster).values():
                     self._files.remove(name)
             elif is_undone and self._call_off(it, note["token"], names):
                 continue
@@ -260,7 +260,7 @@ class SaveFolder:
         checkpoint = None if about.get("tables_url") else about.get("checkpoint")
         if checkpoint and file_name(number, f"rows-{checkpoint}") not in names:  # Version 0.3 wrote none.
             self.note_rows(number, checkpoint)
-        marks = [it for it in names if re.fullmatch(rf"(gaps|abandoned)-{about.get('token')}(-\d+)?", it)]
+        marks = [it for it in names if re.fullmatch(rf"(gaps|abandoned)-{about.get('token')}(-\d+)*", it)]
         for name in file_name(number, "json"), file_name(number, "pt"), *marks, file_name(number, "begun"):
             self._files.remove(name)
 
@@ -289,23 +289,23 @@ class SaveFolder:
         left += [(it, file_name(it, "pt")) for it in abandoned]
         return (left[0][0], self._read_checked(left[0][1])) if left else None
 
-    def read_gaps(self, token: str) -> int:
-        """See ``_gaps``."""
-        bounds = list(self._gaps(token))
+    def read_gaps(self, token: str, elsewhere: int | None) -> int:
+        """See ``_gaps``. Steps on another cluster than the save's count only there."""
+        bounds = [it for cluster in {None, elsewhere} for it in self._gaps(token, cluster)]
         with suppress(embank.FileMissing):
             bounds.append(json.loads(self._files.read("gaps.json")).get(token, 0))  # Of format 7.
         return max(bounds, default=0)
 
-    def write_gaps(self, token: str, bound: int) -> None:
+    def write_gaps(self, token: str, elsewhere: int | None, bound: int) -> None:
         if self._files.names():  # Or the saves have been deleted.
-            earlier = self._gaps(token)
-            self._files.publish(f"gaps-{token}-{bound}", b"")
+            earlier = self._gaps(token, elsewhere)
+            self._files.publish(f"{_gaps_of(token, elsewhere)}{bound}", b"")
             for name in (name for it, name in earlier.items() if it < bound):
                 self._files.remove(name)
 
-    def _gaps(self, token: str) -> dict[int, str]:
-        names = self._files.names()
-        return {int(found[1]): it for it in names if (found := re.fullmatch(rf"gaps-{token}-(\d+)", it))}
+    def _gaps(self, token: str, elsewhere: int | None) -> dict[int, str]:
+        names, start = self._files.names(), _gaps_of(token, elsewhere)
+        return {int(found[1]): it for it in names if (found := re.fullmatch(rf"{start}(\d+)", it))}
 
     def _about(self, number: int) -> dict[str, Any]:
         """A save's manifest, or else what little its first file says."""
@@ -409,6 +409,10 @@ class SaveFolder:
         if problem:
             raise embank.FileDamaged(f"{path} is damaged: {problem}. Resume from another save.", path=path)
         return contents
+
+
+def _gaps_of(token: str, elsewhere: int | None) -> str:
+    return f"gaps-{token}-" if elsewhere is None else f"gaps-{token}-{elsewhere}-"
 
 
 def _abandoned(token: str, cluster: int | None) -> str:

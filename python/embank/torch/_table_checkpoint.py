@@ -36,7 +36,7 @@ from embank.torch._job import (
 from embank.torch._moments import REPLACED, record_of
 from embank.torch._ownership import Notes, Ownership, on_any_rank
 from embank.torch._ranks import Ranks
-from embank.torch._runs import join_run, run_at
+from embank.torch._runs import join_run, run_at, run_on
 from embank.torch._table_module import table_modules
 
 
@@ -271,7 +271,7 @@ def go_on_from(
     What the save's job has trained passes only to later saves at the same ``url``.
     """
     run_id = (
-        notes.run
+        run_on(notes.elsewhere, notes.run)
         if notes.run and ownership.own.issuperset(notes.trained)
         else run_at(banks[0].client, url).id
     )
