@@ -4,7 +4,7 @@
 |---|---|
 | A signal replaces `UpdatesLost` on its way up | [Reproduced and fixed](../bugs/torch/signal-replaced-a-loss-on-its-way-up.md) |
 | Leaving a loop over a stream's `prefetch` loses batches | [A second loop raises](../bugs/torch/prefetch-guessed-at-rewinds.md). The stream itself stays ahead, which is a stated limit |
-| `zero_grad()` skips nothing under `in_backward` | [Reproduced, and raises](../bugs/torch/in-backward-ignored-a-skip.md), though after the push |
+| `zero_grad()` skips nothing under `in_backward` | [Reproduced, and raises](../bugs/torch/in-backward-ignored-a-skip.md), though after the push, [as it must](../design/skipping-a-batch-under-in-backward.md) |
 | A rate mismatch is a `ValueError` on one rank | [Reproduced and fixed](../bugs/torch/rate-mismatch-passed-for-a-nan.md) |
 | A vote outlives a failed push under FSDP2 | [Reproduced with an injected failure, and fixed](../bugs/torch/vote-outlived-its-batch.md) |
 | A `GradScaler` parts a new torchft host from the others | [Reproduced and fixed](../bugs/torch/scaler-parts-a-new-replica.md) |

@@ -9,7 +9,7 @@ from weakref import ref
 import numpy as np
 import pytest
 import torch
-from torch.utils.data import DataLoader
+from torch.utils.data import DataLoader, IterableDataset
 
 import embank.torch
 
@@ -165,3 +165,47 @@ def test_a_loader_that_hands_out_one_stream_again_is_refused_too(model, stream):
 def test_persistent_workers_may_be_left_early(model):
     batches = embank.torch.prefetch(DataLoader(range(9), num_workers=1, persistent_workers=True), model)
     assert [next(iter(batches)).item() for _ in range(2)] == [0, 0]
+
+
+class Counter(IterableDataset):
+    def __init__(self, end, rewinds=False):
+        self.place, self.end, self.rewinds = 0, end, rewinds
+
+    def __iter__(self):
+        self.place *= not self.rewinds
+        while self.place < self.end:
+            self.place += 1
+            yield {"ids": torch.tensor([self.place]), "label": torch.tensor(1, dtype=torch.bfloat16)}
+
+
+@pytest.mark.parametrize("wrap", [lambda it: it, DataLoader])
+@pytest.mark.parametrize("end", [4, 20])
+def test_a_stream_behind_a_generator_is_refused_too(model, wrap, end):
+    batches = embank.torch.prefetch(wrap(Counter(end)), model)
+    assert [it["ids"].item() for it in islice(batches, 3)] == [1, 2, 3]
+    for again in 2 * [iter(batches), iter(batches)]:
+        with pytest.raises(RuntimeError, match="taken more batches"):
+            next(again)
+
+
+@pytest.mark.parametrize("wrap", [lambda it: it, DataLoader])
+def test_but_not_a_generator_that_starts_again(model, wrap):
+    batches = embank.torch.prefetch(wrap(Counter(20, rewinds=True)), model)
+    assert [it["ids"].item() for _ in range(3) for it in islice(batches, 2)] == [1, 2] * 3
+
+
+def test_nor_a_shuffled_loader_with_a_length(model):
+    batches = embank.torch.prefetch(DataLoader(range(99), shuffle=True), model)
+    next(iter(batches))
+    assert sorted(map(int, batches)) == [*range(99)]
+
+
+def test_a_kept_iterator_of_a_data_loader_is_a_stream(model):
+    class Epochs(list):
+        def __iter__(self):
+            return iter(kept)
+
+    kept, batches = iter(DataLoader(range(99))), embank.torch.prefetch(Epochs(), model)
+    next(iter(batches))
+    with pytest.raises(RuntimeError, match="taken more batches"):
+        iter(batches)
