@@ -4,6 +4,7 @@ import ctypes
 import re
 import signal
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 from functools import partial
@@ -263,14 +264,13 @@ def test_a_job_does_not_take_a_restarting_cluster_for_one_that_has_ended(tmp_pat
 
 def test_a_drained_job_that_has_heard_of_a_restore_needs_nobody_to_close(tmp_path, name):
     with Cluster(tmp_path, servers=1, shards=1) as cluster, embank.connect(cluster.address) as operator:
-        client = embank.connect(cluster.address, timeout=120)
-        table, untrained = client.table(name, 1), client.table("untrained", 1)
-        job = client.job(name, [table, untrained], synchronous=True)
+        clients = [embank.connect(cluster.address, timeout=120) for _ in range(2)]
+        tables = [declare_job(client, name, host=host, hosts=2) for host, client in enumerate(clients)]
         operator.checkpoint(tmp_path / "best")
-        job.step([(table, [1], [[1.0]])])
-        job.drain()
+        step(*tables)
+        with ThreadPoolExecutor(2) as pool:
+            list(pool.map(lambda table: table.job.drain(), tables))
         operator.restore(tmp_path / "best", overwrite=True)
-        cluster.servers[0].kill()
-        with pytest.raises(embank.HistoryChanged):
-            untrained.lookup([1])
-    client.close()
+        time.sleep(2)  # Any call that showed that a cache has heard would also excuse its close.
+    for client in clients:
+        client.close()
