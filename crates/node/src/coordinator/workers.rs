@@ -182,7 +182,7 @@ mod tests {
         drop((moving, watch(2), watch(3)));
         assert_eq!(survivor.departed(), Some((job, vec![1, 3])));
         let back = watch(3);
-        assert_eq!(survivor.departed(), None);
+        assert_eq!(survivor.departed(), Some((job, vec![1])));
         drop((survivor, redialled, back));
         assert!(workers.0.lock().watches.is_empty());
     }
