@@ -660,6 +660,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A reader that had gone back for a peer refused sound numbers](checkpoints/reader-that-went-back-refuses-numbers.md)
 - [A reader that was behind said that the newest version was gone](checkpoints/late-reader-says-a-time-is-gone.md)
 - [An import took parts named by hexadecimal offsets in the wrong order](checkpoints/import-misorders-hexadecimal-offsets.md)
+- [Five gaps in the fixes of parts, roundings, prunes and numbers](checkpoints/gaps-in-fixes-of-names-and-notes.md)
 - [Another user could not prune what the servers wrote](checkpoints/servers-folder-cannot-be-pruned.md)
 - [A reader waited for a store that took no writes](checkpoints/readers-hold-stalls-it.md)
 - [A first version was never stale](checkpoints/first-version-is-never-stale.md)

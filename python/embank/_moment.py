@@ -45,7 +45,7 @@ class Moment:
         A moment from `Client.moments` also knows the checkpoint that its table was last restored from.
         """
         past = (self._branch, self.updates, self._edits), self._restored_from
-        return self == earlier or any(
+        return earlier in (self, self._unrounded) or any(
             it and it[0] == earlier._branch and it[1:] >= (earlier.updates, earlier._edits) for it in past
         )
 

@@ -158,7 +158,8 @@ def test_a_restore_from_a_saves_folder_says_where_the_rows_are(client, tmp_path)
     assert f"{tmp_path}/tables" in run_embank("restore", client.address, tmp_path).stderr
 
 
-def test_a_prune_of_a_tables_url_keeps_the_save_that_a_job_went_back_to(client, tmp_path):
+@pytest.mark.parametrize("has_notes", [True, False])
+def test_a_prune_of_a_tables_url_keeps_the_save_that_a_job_went_back_to(client, tmp_path, has_notes):
     run, rows = tmp_path / "run", str(tmp_path / "rows")
     state = {"model": embank.torch.Embedding(client.table("ads"))}
 
@@ -169,6 +170,9 @@ def test_a_prune_of_a_tables_url_keeps_the_save_that_a_job_went_back_to(client, 
 
     for _ in range(3):
         save_and_prune(3)
+    for note in () if has_notes else tmp_path.glob("rows/saved-*"):  # Release 0.3 wrote none.
+        note.unlink()
+    embank.torch.resume(run, state, tables="roll back", trains=["ads"])
     embank.torch.resume(embank.saves(run)[0], state, tables="roll back", trains=["ads"])
     embank.prune_checkpoints(rows, keep=1)
     embank.torch.resume(run, state, tables="roll back", trains=["ads"])

@@ -79,10 +79,12 @@ def test_common_names_give_the_order(client, tmp_path_factory):
         lambda i: f"part-{i // 2:05}-{uuid.UUID(int=2**127 // 7)}-c{i % 2:03}",
         lambda i: f"rank{i // 4}-part{i % 4}",
         lambda i: f"rows_{16 * i}_{16 * i + 16}",
+        lambda i: f"node{i // 4}-rank{i}",
         lambda i: f"up-to-{16 * i + 15}",
         lambda i: f"xa{chr(97 + i)}",
     ):
         import_by_place(client, tmp_path_factory.mktemp("parts"), list(map(name, range(12))))
+    import_by_place(client, tmp_path_factory.mktemp("parts"), ["part-0-4c1e-b123", "part-1-49f0-a456"])
 
 
 @pytest.mark.parametrize(
@@ -94,6 +96,8 @@ def test_common_names_give_the_order(client, tmp_path_factory):
         "pid-48213 pid-1723",
         "part0-rank0 part1-rank0 part0-rank1 part1-rank1",
         "rows rows-more",
+        "rank2-rows-0-16 rank0-rows-16-32 rank1-rows-32-48",
+        "worker1-part-0 worker0-part-1",
         " ".join(f"rows-0x{it << 16:08x}" for it in range(11)),
     ],
 )

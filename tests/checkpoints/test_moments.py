@@ -261,4 +261,4 @@ def test_a_restore_gives_another_moment_only_if_it_rounds(client, tmp_path):
     client.checkpoint(tmp_path)
     for storage in "int16", "f32":
         client.restore(tmp_path, overwrite=True, storage=storage)
-        assert moment(table) == rounded
+        assert moment(table) == rounded and moment(table).follows(exact)

@@ -114,6 +114,7 @@ def test_a_publisher_counts_on_in_an_emptied_url(model, tmp_path):
     with readers(tmp_path, model.url, 2) as nodes:
         await_version(caller := connect(nodes[0]), 1)
         shutil.rmtree(model.url)
+        model.url = f"{model.url}/"
         await_version(caller, model.publish())
         assert model.check_answer(look_up(caller, version=2)) == 2
     with readers(tmp_path, model.url, 1) as [node]:

@@ -62,7 +62,7 @@ impl Transfers {
                 && self.padding_of(table).is_some_and(|it| it.yields_to_row),
         });
         // Scorers may still know the numbers that an emptied location has forgotten.
-        let place = (location.to_string(), location.to_string().starts_with("s3://").then_some(self.id));
+        let place = (location.path(""), location.to_string().starts_with("s3://").then_some(self.id));
         let last_published = PUBLISHED.lock().get(&place).copied().unwrap_or(0);
         // In this order, a version that another job adds meanwhile is met as a conflict.
         let number = Version::last_number(location)?.max(last_published) + 1;

@@ -154,7 +154,7 @@ class SaveFolder:
         """Has a prune of this save's ``tables_url`` keep its rows as long as the latest save's there."""
         if url := (about := self._about(number)).get("tables_url"):
             files, own = _native.Files(url), about["checkpoint"]
-            notes = filter(None, (re.fullmatch(r"saved-(\d+)", it) for it in files.names()))
+            notes = filter(None, (re.fullmatch(r"saved-(?:\d+-)?(\d+)", it) for it in files.names()))
             if (latest := max((int(it[1]) for it in notes), default=0)) != own:
                 files.publish(f"saved-{own}-{max(own, latest)}", b"")
 

@@ -2,6 +2,7 @@
 //!
 //! Where the names first differ, they must count the parts from the start with no gap, or give the places of the parts'
 //! first or last rows. Parts that agree there must in turn be ordered by what follows, as in `rank0-part1`.
+//! No later word may prove another order, as in `rank1-part0` and `rank0-part1`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,21 +23,46 @@ enum Numerals {
 
 /// The names of the `parts` in their order, if they prove one.
 pub(super) fn proved_order<'a>(parts: &[Part<'a>]) -> Option<Vec<&'a str>> {
-    order(parts, true)
+    let names = order(parts, true, &[])?;
+    let from_word = |name: &'a str, word| name.splitn(word + 1, |it: char| !it.is_alphanumeric()).nth(word);
+    let mut is_proved = false;
+    for word in 0.. {
+        let ends = parts.iter().map(|&(name, rows)| Some((from_word(name, word)?, rows)));
+        let Some(ends) = ends.collect::<Option<Vec<_>>>().filter(|it| !it.is_empty()) else { break };
+        // Later words that begin with different letters are no count, as in two UUIDs.
+        let letters = BTreeSet::from_iter(
+            ends.iter().filter_map(|it| it.0.chars().next().filter(char::is_ascii_alphabetic)),
+        );
+        if (word == 0 || letters.len() < 2)
+            && let Some(theirs) = order(&ends, true, &WRITERS)
+        {
+            if !names.iter().filter_map(|name| from_word(name, word)).eq(theirs) {
+                return None;
+            }
+            is_proved = true;
+        }
+    }
+    is_proved.then_some(names)
 }
 
-fn order<'a>(parts: &[Part<'a>], is_outermost: bool) -> Option<Vec<&'a str>> {
+fn order<'a>(parts: &[Part<'a>], is_outermost: bool, never_inner: &[&str]) -> Option<Vec<&'a str>> {
     let [(first, _), _, ..] = *parts else { return Some(parts.iter().map(|it| it.0).collect()) };
     let is_shared = |&end: &usize| parts.iter().all(|it| it.0.starts_with(&first[..end]));
     let shared = &first[..first.char_indices().map(|it| it.0).take_while(is_shared).last()?];
     let label = shared.trim_end_matches(|it: char| !it.is_alphabetic()).to_lowercase();
-    if !is_outermost && WRITERS.iter().any(|it| label.ends_with(it)) {
+    if !is_outermost && never_inner.iter().any(|it| label.ends_with(it)) {
         return None;
     }
     let readings = [Numerals::Digits { radix: 10 }, Numerals::Digits { radix: 16 }, Numerals::Letters];
     readings.into_iter().find_map(|numerals| {
         let groups = numerals.group(parts, shared).filter(|it| is_unbroken(it, is_outermost))?;
-        Some(groups.values().map(|group| order(group, false)).collect::<Option<Vec<_>>>()?.concat())
+        Some(
+            groups
+                .values()
+                .map(|group| order(group, false, never_inner))
+                .collect::<Option<Vec<_>>>()?
+                .concat(),
+        )
     })
 }
 
