@@ -96,3 +96,33 @@ def test_a_discarded_gradient_does_not_date_the_next_step(tmp_path, recwarn, has
         optimizer.step()
         table.flush()
         assert table.stats().updates_overtaken == before
+
+
+@pytest.mark.parametrize("way", ["copy_", "add_", "data", "grad", "after the pause"])
+def test_a_gradient_that_is_kept_aside_and_put_back_finds_its_row_or_is_reported(tmp_path, recwarn, way):
+    with Cluster(tmp_path, 2, 1) as cluster, embank.connect(cluster.address, timeout=60) as client:
+        table = client.table("ads", **COUNTING, retention=embank.Retention(ttl=6))
+        optimizer = Optimizer(model := Embedding(table))
+        others = Optimizer(other := Embedding(client.table("users", **COUNTING)))
+        with keep_training(cluster.address, "ads"):
+            (-model(torch.tensor([7])).sum()).backward()
+            optimizer.step()
+            table.flush()
+            time.sleep(3.5)
+            (-model(torch.tensor([7])).sum()).backward()
+            aside = model.weight.grad.clone()
+            optimizer.zero_grad(set_to_none=False)
+            if way != "after the pause":
+                other(torch.tensor([7])).sum().backward()
+                others.step()
+                if way.endswith("_"):
+                    getattr(model.weight.grad, way)(aside)
+                else:
+                    setattr(model.weight.grad if way == "data" else model.weight, way, aside)
+            was_alive = table.read([7])[0][0, 0] == 1
+            time.sleep(5.5)
+            if way == "after the pause":
+                model.weight.grad = aside
+            optimizer.step()
+            table.flush()
+            assert table.read([7])[0][0, 0] == 2 or not was_alive or table.stats().updates_overtaken

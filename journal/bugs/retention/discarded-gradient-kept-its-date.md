@@ -6,8 +6,10 @@
 
 **Cause.** A backward pass dates the next step, and nothing told the cache that its gradient was gone.
 
-**Fix.** Clearing a gradient that was never pushed takes its date back (`Dates::discard`), and expiry stops waiting for it. Other tables and trainers keep theirs. A gradient that is assigned to `.grad` is dated then.
+**Fix.** The next backward pass takes back the dates of gradients that were cleared and never pushed (`Dates::discard`). Other tables and trainers keep theirs. Any write that gives `.grad` rows dates it.
 
-**Cost.** One call to the cache for each discarded gradient. A gradient that a loop keeps aside through a `zero_grad()` does not hold expiry back until it is put back.
+**A fault of the first fix,** found by the model that tested it. The date went at `zero_grad()` itself, and only an assignment to `.grad` gave a new one. So a gradient that a loop kept aside and put back with `copy_()` lost its row in silence.
 
-**Test.** `test_a_discarded_gradient_does_not_date_the_next_step` in `tests/pytorch/test_expiry_before_a_step.py`.
+**Cost.** One call to the cache for each discarded gradient. A gradient that is still aside after a later backward pass goes by that pass's date, or by the time when it is put back.
+
+**Tests.** The last two in `tests/pytorch/test_expiry_before_a_step.py`.

@@ -31,6 +31,9 @@ if TYPE_CHECKING:
 UNBOUNDED = 2**40
 """The height of the weight of a table that has no ``num_embeddings``."""
 
+_CLEARED: WeakSet[Bank] = WeakSet()
+"""Those whose ``.grad`` was cleared, but whose date still stands, since the loop may have kept a copy."""
+
 
 class Bank:
     """One table, or all those of one width in a collection. Tied modules share a bank."""
@@ -73,7 +76,7 @@ class Bank:
         self.unscaled_with: Tensor | None = None
         """The verdict with which a ``GradScaler`` has unscaled this step's gradient for one optimizer."""
         self.is_dated = False
-        """Whether expiry waits for a gradient that has been neither pushed nor discarded."""
+        """Whether ``.grad`` has been dated, and neither pushed nor cleared since."""
         self.is_cleared_by_loop = False
         """Whether the loop itself has cleared the weight's gradient since the rows' last step."""
         self.is_cleared_too_soon = False
@@ -110,6 +113,7 @@ class Bank:
     def date_gradient(self) -> None:
         """Has expiry wait for a gradient that a backward pass has made, until the next step."""
         self.is_dated = True
+        _CLEARED.discard(self)
         with suppress(Error):  # That step raises it, where the loop can ride it out.
             if job := self.tables[0].job:
                 job._native.date_step_of([it._open() for it in self.tables if it.job is job])
@@ -117,10 +121,19 @@ class Bank:
                 _native.date_update([it._open() for it in self.tables])
 
     def undate_gradient(self) -> None:
-        """Hears that ``.grad`` is discarded, so that the next gradient does not inherit its date."""
-        if not self.is_dated or self.due:
+        """Hears that ``.grad`` is cleared, so that the next backward pass does not inherit its date."""
+        if self.is_dated and not self.due:
+            self.is_dated = False
+            _CLEARED.add(self)
+
+    def note_written(self, source: Sparse) -> None:
+        """Dates a gradient that the loop itself has put in ``.grad``."""
+        if self.is_dated or not (self.trainer and source.has_rows and source.is_fresh):
             return
-        self.is_dated = False
+        if getattr(getattr(self.weight(), "grad", None), "source", None) is source:
+            self.date_gradient()
+
+    def _take_date_back(self) -> None:
         with suppress(Error):
             if job := self.tables[0].job:
                 job._step.undate([it._open() for it in self.tables if it.job is job])
@@ -222,6 +235,13 @@ class Bank:
             if module.padding_idx is not None and module._takes_padding_for_zeros():
                 values[module.padding_idx if ids is None else ids == module.padding_idx] = 0
         return values
+
+
+def forget_cleared_gradients() -> None:
+    """For when a backward pass begins to make new ones."""
+    with suppress(KeyError):  # Another thread has taken the last.
+        while _CLEARED:
+            _CLEARED.pop()._take_date_back()
 
 
 def is_stored(versions: Versions) -> NDArray[np.bool_]:

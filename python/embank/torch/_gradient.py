@@ -103,6 +103,10 @@ class Sparse:
         return len(self.terms[0][1]) > 0 or any(len(values) for _, values in self.terms)
 
     @property
+    def is_fresh(self) -> bool:
+        return self.stage is Stage.FRESH
+
+    @property
     def is_in_cache(self) -> bool:
         return type(self.terms[0][1]) is np.ndarray
 
@@ -123,6 +127,7 @@ class Sparse:
 
     def set(self, packed: Packed, values: Tensor) -> None:
         self.terms, self.own_largest = [(packed, values)], None
+        self.bank.note_written(self)
 
     def packed_for(self, bank: Bank) -> Packed:
         """The same ids in the tables of another bank."""
@@ -138,6 +143,7 @@ class Sparse:
         """Both must be in the cache."""
         self.terms, self.own_largest = self.terms + other.terms, None
         self.inherit([self, other])
+        self.bank.note_written(self)
         if len(self.terms) >= _MOST_TERMS:
             add_up_terms([self])
 
@@ -284,6 +290,7 @@ class Rows(Hollow):
         """As in PyTorch, earlier aliases keep the old value."""
         self.source.before_write()
         self.source = as_rows(self, value.detach()).source
+        self.source.bank.note_written(self.source)
 
     def __deepcopy__(self, _memo: dict[int, Any]) -> Tensor:
         return self.detach().clone()

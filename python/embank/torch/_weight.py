@@ -176,11 +176,11 @@ class Weight(Hollow):
             given, value = value, as_rows(self, value)
             if value is not given and not given.is_inference():
                 value.source.origin = ref(given if given._base is None else given._base), given._version
-            if own.trainer and own.weight() is self and not own.is_dated and value.source.has_rows:
-                own.date_gradient()
         if value is None and own.weight() is self:
             note_clearing(own, self.grad.source if type(self.grad) is Rows else None)
         _store_gradient(self, value)
+        if type(value) is Rows:
+            own.note_written(value.source)
 
     grad = property(Tensor.grad.__get__, _set_grad)  # type: ignore[union-attr]
 
