@@ -101,6 +101,12 @@ def test_a_worker_lifts_no_limit_of_the_operators(clients: Clients, tmp_path: Pa
     assert_kept(worker, "capped", lifting)
 
 
+def test_nor_one_of_its_own_that_the_operator_has_repeated(clients: Clients) -> None:
+    for client in reversed(clients):
+        client.table("repeated", dim=4, retention=Retention(ttl=600))
+    assert_kept(clients[1], "repeated", [Retention()])
+
+
 def test_a_worker_limits_an_operators_table_only_while_it_is_empty(clients: Clients) -> None:
     operator, worker = clients
     operator.table("prepared", dim=4)

@@ -58,13 +58,21 @@ pub enum Change {
 
 /// Whether `change` only opens a table as it is. Every trainer does that with every table, so it must cost little.
 pub(crate) fn is_plain_opening(map: &ClusterMap, change: &Change) -> bool {
-    let Change::OpenTable { name, spec, staleness, retention, .. } = change else { return false };
+    let Change::OpenTable { name, spec, staleness, retention, by_operator } = change else { return false };
     map.intents.is_empty()
         && map.catalog.named(name).is_some_and(|table| {
             table.spec == *spec
                 && staleness.is_none_or(|it| it == table.staleness)
                 && retention.is_none_or(|it| it == table.retention)
+                && !(*by_operator && takes_over(table, *retention))
         })
+}
+
+/// Whether an operator who names this `retention` makes limits its own that workers could have lifted.
+fn takes_over(table: &TableInfo, retention: Option<Retention>) -> bool {
+    !table.is_operators
+        && !table.is_imported
+        && retention.is_some_and(|it| it.removes_more_than(&Retention::default()))
 }
 
 /// Makes `change` in `map`, which is a copy of `before`.
@@ -181,7 +189,7 @@ fn open_table(
             (table.staleness, table.revision) = (staleness, revision);
         }
         table.retention = retention.unwrap_or(table.retention);
-        table.is_operators |= by_operator && table.retention != before.retention;
+        table.is_operators |= by_operator && takes_over(&before, retention);
         if *table == before {
             return Ok(());
         }

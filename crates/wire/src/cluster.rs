@@ -110,7 +110,7 @@ pub struct TableInfo {
     /// The id with which its trainers pad. Readers of its files give zeros for it, unless it has a row.
     #[serde(default)]
     pub padding: Option<u64>,
-    /// Whether the operator's token has opened it first, or has changed its retention. Workers may then do less to that.
+    /// Whether the operator's token has opened it first, or has named limits for it. Workers may then change those less.
     #[serde(default)]
     pub is_operators: bool,
 }

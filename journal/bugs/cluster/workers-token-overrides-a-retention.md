@@ -14,11 +14,11 @@ Only tighter limits were checked, and only against gradients. Nothing recorded w
 
 ## The fix
 
-The catalog notes that the operator's token has made a table, or changed its retention. Workers lift no limit of such a table, nor of an imported or restored one, and set none once it has a row.
+The catalog notes that the operator's token has made a table, or named its limits, even those that it had. Workers lift no limit of such a table, nor of an imported or restored one, and set none once it has a row.
 
 ## What it cost
 
-One more field of a table. Tables from 0.3 lack it until the operator changes their retention. Workers can still limit an untrained table that they or `convert` made, since a model is loaded before it gets its retention.
+One more field of a table. Tables from 0.3 lack it until the operator names their limits. Workers can still limit an untrained table that they or `convert` made, since a model is loaded before it gets its retention.
 
 ## The test
 
