@@ -52,6 +52,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [Under FSDP2, the batch after a failed step had no vote](torch/vote-outlived-its-batch.md)
 - [A signal replaced `UpdatesLost` on its way up](torch/signal-replaced-a-loss-on-its-way-up.md)
 - [`prefetch` missed a rewind past a header](torch/prefetch-guessed-at-rewinds.md)
+- [`prefetch` lost batches of a kept iterator of a `DataLoader`](torch/prefetch-lost-a-kept-iterators-batches.md)
 - [The rows lost the first of two gradients when a loop cleared its critic](torch/clearing-was-guessed.md)
 - [Two DDP wrappers that could share a table were refused](torch/two-tasks-are-refused.md)
 - [Clearing a critic dropped the rows' gradient](torch/critic-clears-the-rows.md)

@@ -79,9 +79,8 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [cleared-gradients](cleared-gradients.md): why a loop that clears only its dense gradients is refused, and not interpreted.
 - [evaluation-on-several-hosts](evaluation-on-several-hosts.md): three fixes that failed, and the one that is left.
 - [refetching-after-a-drain](refetching-after-a-drain.md): a fix that failed, and why the burst stays.
-- [evaluation-on-several-hosts](evaluation-on-several-hosts.md): two fixes that failed.
 - [who-owns-a-folder-of-saves](who-owns-a-folder-of-saves.md): attempts and colleagues, and why no lease.
-- [prefetch-after-an-early-stop](prefetch-after-an-early-stop.md): when the read-ahead may be dropped.
+- [prefetch-after-an-early-stop](prefetch-after-an-early-stop.md): a fix that was undone, and why no other exists.
 - [skipping-a-batch-under-in-backward](skipping-a-batch-under-in-backward.md): why nothing can raise before the push.
 - [a-cut-off-host-under-torchft](a-cut-off-host-under-torchft.md): why it still holds up its only peer.
 - [two-bugs-of-jobs-left-open](two-bugs-of-jobs-left-open.md): a decay that counts twice, and a failover that forgets a dead host.

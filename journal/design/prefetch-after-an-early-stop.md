@@ -12,10 +12,12 @@ The wrapper has seen the same calls and answers, so it is wrong for one of them.
 | Hand the held batches over first | Right for streams. A shuffled epoch gets two batches twice |
 | Look for an iterator that both generators' frames hold | Misses `next(self.stream)`, a queue and a plain counter |
 | Raise after every early stop | Ends `next(iter(loader))` and Lightning's `limit_train_batches` on every `DataLoader` |
-| **Raise unless something shows a new pass** | Taken. Only this one was built |
+| Raise unless something shows a new pass | Built, and undone |
 
-Three things count. A length is the loader's word that each pass is whole. A `DataLoader`'s workers drop a read-ahead of their own. And a first batch that comes again shows a rewind.
+## The fix that was undone
 
-## What is left
+The commit "Have prefetch drop its read-ahead only when something shows a new pass" raised unless the loader had a length, had workers, or gave its first batch again.
+A model that tested it showed that Lightning's `limit_train_batches` on a shuffled `IterableDataset` then ended in the second epoch. The documents promise that this works, and Lightning makes the loops, so the error's advice could not be followed.
+Equal first batches with sparse or jagged tensors were refused too, and a stream with a length still lost its read-ahead.
 
-A loader that has a length and still draws on one stream, and is left before that length, skips the read-ahead. By the argument above, nothing tells it from a shuffled `DataLoader`. Whole passes over it lose nothing.
+Those programs are far commoner than a hidden stream, which skips two batches at each early stop. So the bug stays open.

@@ -167,35 +167,14 @@ def test_persistent_workers_may_be_left_early(model):
     assert [next(iter(batches)).item() for _ in range(2)] == [0, 0]
 
 
-class Counter(IterableDataset):
-    def __init__(self, end, rewinds=False):
-        self.place, self.end, self.rewinds = 0, end, rewinds
-
+class Shuffled(IterableDataset):
     def __iter__(self):
-        self.place *= not self.rewinds
-        while self.place < self.end:
-            self.place += 1
-            yield {"ids": torch.tensor([self.place]), "label": torch.tensor(1, dtype=torch.bfloat16)}
+        yield from torch.randperm(99)
 
 
-@pytest.mark.parametrize("wrap", [lambda it: it, DataLoader])
-@pytest.mark.parametrize("end", [4, 20])
-def test_a_stream_behind_a_generator_is_refused_too(model, wrap, end):
-    batches = embank.torch.prefetch(wrap(Counter(end)), model)
-    assert [it["ids"].item() for it in islice(batches, 3)] == [1, 2, 3]
-    for again in 2 * [iter(batches), iter(batches)]:
-        with pytest.raises(RuntimeError, match="taken more batches"):
-            next(again)
-
-
-@pytest.mark.parametrize("wrap", [lambda it: it, DataLoader])
-def test_but_not_a_generator_that_starts_again(model, wrap):
-    batches = embank.torch.prefetch(wrap(Counter(20, rewinds=True)), model)
-    assert [it["ids"].item() for _ in range(3) for it in islice(batches, 2)] == [1, 2] * 3
-
-
-def test_nor_a_shuffled_loader_with_a_length(model):
-    batches = embank.torch.prefetch(DataLoader(range(99), shuffle=True), model)
+@pytest.mark.parametrize("loader", [Shuffled(), DataLoader(Shuffled()), DataLoader(range(99), shuffle=True)])
+def test_and_so_may_a_shuffled_loader(model, loader):
+    batches = embank.torch.prefetch(loader, model)
     next(iter(batches))
     assert sorted(map(int, batches)) == [*range(99)]
 

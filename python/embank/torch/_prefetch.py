@@ -3,19 +3,14 @@
 from __future__ import annotations
 
 import dis
-import hashlib
-import pickle
 import sys
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
-from functools import partial
-from itertools import islice, repeat
-from types import SimpleNamespace
+from itertools import repeat
 from typing import Any, Generic, TypeVar
 from weakref import ref
 
-import torch
 from torch import nn
 from torch.utils.data import DataLoader
 from torch.utils.data.dataloader import _BaseDataLoaderIter
@@ -52,8 +47,7 @@ def prefetch(
 
     A loop that stops early leaves the loader ``depth`` steps ahead. If that is an iterator, such as a file or
     a generator, a second loop over the result then raises ``RuntimeError``. To go on where the first
-    stopped, keep one ``iter()`` of the result. After a rewind, call this again. The same goes for any
-    loader without a length, unless the second loop's first batch is that of the first loop.
+    stopped, keep one ``iter()`` of the result. After a rewind, call this again.
 
     Ids are found inside any tuples, lists, dictionaries and dataclasses, and among the features of a
     ``KeyedJaggedTensor``. Under ``torch.compile``, all tables share one exchange with each server only if
@@ -145,77 +139,21 @@ class _Loops(Generic[T]):
         self._stream: tuple[Iterator[T], _Epoch[T]] | None = None
         self._last: tuple[Callable[[], object], _Lead] | None = None
         """For any other loader, the iterator that it may hand out again. Its pass is not kept alive."""
-        self._unsized: tuple[bytes | None, _Lead] | None = None
-        """For one without a length, the digest of its last pass's first batch."""
 
     def begin(self, batches: Iterator[T], loader: object, kind: type) -> Iterator[T]:
         if self._stream and self._stream[0] is batches and (last := self._stream[1]).resume():
             return last
-        is_reset = (
-            isinstance(batches, _BaseDataLoaderIter) and not batches._num_yielded
-        )  # Persistent workers.
+        # Persistent workers hand out one iterator again and again.
+        is_reset = isinstance(batches, _BaseDataLoaderIter) and not batches._num_yielded
         if self._last and self._last[0]() is batches and not is_reset:
             self._last[1].refuse_new_loop()
         # A loader may be its own iterator, and `iter` of that could rewind it, or lead back here.
-        source: Iterator[T] = map(next, repeat(batches))
-        lead = _Lead()
-        if _may_hide_a_stream(loader) and not _is_stream(kind, batches is loader):
-            source = _AfterCheck(source, partial(self._require_new_pass, lead))
-        epoch = self._prefetcher.iterate(source, loader, lead)
+        epoch = self._prefetcher.iterate(map(next, repeat(batches)), loader)
         if isinstance(epoch, _Epoch) and _is_stream(kind, batches is loader):
             self._stream = batches, epoch
         elif isinstance(epoch, _Epoch) and _is_stream(type(batches), True):
             self._last = _weak_if_possible(batches), epoch.lead
         return epoch
-
-    def _require_new_pass(self, lead: _Lead, digest: bytes | None) -> None:
-        """Only a first batch that comes again shows that the last pass's read-ahead does not come next."""
-        if self._unsized and (digest is None or digest != self._unsized[0]):
-            self._unsized[1].refuse_new_loop()
-        self._unsized = digest, lead
-
-
-class _AfterCheck(Iterator[T]):
-    """Yields nothing until ``check`` has accepted the digest of the first batch."""
-
-    def __init__(self, batches: Iterator[T], check: Callable[[bytes | None], None]) -> None:
-        self._batches, self._check, self._has_passed = batches, check, False
-
-    def __next__(self) -> T:
-        if self._has_passed:
-            return next(self._batches)
-        first = list(islice(self._batches, 1))
-        self._check(_digest(first))
-        self._has_passed = True
-        return next(iter(first))
-
-
-class _Digesting(pickle.Pickler):
-    def persistent_id(self, value: Any) -> bytes | None:
-        """A tensor's own pickle holds its address."""
-        if not isinstance(value, torch.Tensor):
-            return None
-        return value.detach().flatten().contiguous().view(torch.uint8).numpy(force=True).tobytes()
-
-
-def _digest(batch: object) -> bytes | None:
-    digest = hashlib.sha256()
-    try:
-        _Digesting(SimpleNamespace(write=digest.update)).dump(batch)
-    except Exception:  # A batch may hold anything.
-        return None
-    return digest.digest()
-
-
-def _may_hide_a_stream(loader: Any) -> bool:
-    """A length promises a whole pass. Workers read ahead themselves, and from copies of their dataset."""
-    if isinstance(loader, DataLoader) and getattr(loader, "num_workers", None):
-        return False
-    try:
-        len(loader)
-    except Exception:
-        return True
-    return False
 
 
 @dataclass
@@ -227,10 +165,10 @@ class _Lead:
     def refuse_new_loop(self) -> None:
         if self.is_ahead:
             raise RuntimeError(
-                "an earlier loop over this loader stopped after prefetch had taken more batches from it, and "
-                "prefetch cannot know whether they still come next. To go on where a loop stopped, make "
-                "`batches = iter(prefetch(...))` once, and loop over that. To start again, call prefetch() "
-                "again for each loop, after any rewind."
+                "an earlier loop over this iterator stopped after prefetch had taken more batches from it, "
+                "and prefetch cannot know whether they still come next. To go on where a loop stopped, make "
+                "`batches = iter(prefetch(...))` once, and loop over that. To start again, rewind the "
+                "iterator and call prefetch() again."
             )
 
 
@@ -260,8 +198,8 @@ class _Prefetcher(Generic[T]):
         self._batches_ahead = min(depth * batches_per_step, MAX_BATCHES_AHEAD)
         self._batches_per_step = batches_per_step
 
-    def iterate(self, batches: Iterator[T], loader: object, lead: _Lead) -> Iterator[T]:
-        return _Epoch(self, batches, loader, lead) if self._batches_ahead else batches
+    def iterate(self, batches: Iterator[T], loader: object) -> Iterator[T]:
+        return _Epoch(self, batches, loader) if self._batches_ahead else batches
 
     def _find_ids(self, batches: Iterable[_Ahead[T]], place: _Place) -> None:
         """Batches that were taken before the first step have to wait for what that shows."""
@@ -329,8 +267,9 @@ class _Epoch(Generic[T]):
 
     _is_closed = False
 
-    def __init__(self, prefetcher: _Prefetcher[T], batches: Iterator[T], loader: object, lead: _Lead) -> None:
-        self._prefetcher, self._batches, self.lead = prefetcher, batches, lead
+    def __init__(self, prefetcher: _Prefetcher[T], batches: Iterator[T], loader: object) -> None:
+        self._prefetcher, self._batches = prefetcher, batches
+        self.lead = _Lead()
         self._ahead: deque[_Ahead[T]] = deque()
         self._place = _Place({it._key: it for it in prefetcher._modules})
         self._in_use: Iterator[T] = iter(())

@@ -1,0 +1,30 @@
+"""After a loop stops early, prefetch loses its read-ahead if the loader's `__iter__` is a generator over one open stream.
+
+Cause: each loop gets a new iterator, and nothing shows whether that starts again or goes on.
+Right: the second loop goes on where the first stopped, or raises. `--control` keeps one iter() of the result.
+"""
+
+import sys
+from itertools import islice
+
+import embank
+import embank.torch
+
+
+class Loader:
+    stream = iter(range(20))
+
+    def __iter__(self):
+        yield from self.stream
+
+
+with embank.local() as client:
+    batches = embank.torch.prefetch(Loader(), embank.torch.Embedding(client.table("t", 4)))
+    batches = iter(batches) if "--control" in sys.argv else batches
+    seen = list(islice(batches, 3))
+    try:
+        seen += islice(batches, 3)
+    except RuntimeError as error:
+        print("refused:", error)
+print(seen)
+sys.exit(int(seen != list(range(len(seen)))))
