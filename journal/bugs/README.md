@@ -764,6 +764,11 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A critic's `zero_grad` cost the rows their first gradient](torch/critics-clearing-drops-the-first-gradient.md)
 - [An old job took the folder back by saving amid its successor's first save](torch/old-job-saves-amid-its-successors-save.md)
 - [A woken job replaced the saves of a successor that had its name](torch/woken-job-of-the-same-name.md)
+- [`del weight.grad` raised](torch/deleting-a-gradient-raised.md)
+- [A model that 0.3 had pickled could not step](torch/released-pickle-could-not-step.md)
+- [An earlier run's rows got past the refusal](torch/earlier-rows-got-past-the-refusal.md)
+- [One rank's load left the others refused](torch/one-ranks-load-left-the-others-refused.md)
+- [A host that regrouped was refused by its own save](torch/regrouped-host-met-its-own-save.md)
 - [Skipping ahead replayed a batch of another rank](torch/another-ranks-batch-was-replayed.md)
 - [An experiment's note made a roll-back wipe another job's table](torch/another-clusters-note-claimed-a-table.md)
 - [An experiment on another cluster made production skip batches](torch/another-clusters-steps-were-skipped.md)

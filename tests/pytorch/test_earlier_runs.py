@@ -1,6 +1,7 @@
 """A new model trains on an earlier run's rows only if its program has asked for them."""
 
 import copy
+import pickle
 from contextlib import ExitStack, nullcontext
 
 import pytest
@@ -10,6 +11,7 @@ from torch import nn
 
 import embank
 from embank.torch import Optimizer, RowsMismatch, accept_current_rows, convert, replace_current_rows
+from embank.torch._record import BankRecord
 
 pytestmark = pytest.mark.filterwarnings("ignore:the table .* exists", "ignore:staleness may have hurt")
 
@@ -70,6 +72,8 @@ def test_so_does_a_save_from_which_a_restart_would_go_on(start, tmp_path):
     with refused():
         embank.torch.save(tmp_path, {"model": start()})
     assert not embank.saves(tmp_path)
+    with refused():
+        embank.torch.save_tables(start(), tmp_path)
 
 
 @pytest.mark.parametrize("tables", ["roll back", "skip ahead", "keep going"])
@@ -130,3 +134,29 @@ def train_on_one_rank(other_table, rank):
 def test_all_ranks_raise_whichever_have_gradients(client, start, tmp_path):
     train(start())
     on_ranks(2, train_on_one_rank, client.table("other", 1), tmp_path)
+
+
+def load_on_one_rank(other_table, rank):
+    model = convert(plain(), other_table.client)
+    if rank:
+        model.load_state_dict(copy.deepcopy(model.state_dict()))
+    train(model)
+
+
+def test_one_ranks_load_counts_for_all(client, start, tmp_path):
+    train(start())
+    on_ranks(2, load_on_one_rank, client.table("other", 1), tmp_path)
+
+
+def test_a_resume_asks_only_for_the_tables_of_its_save(start, tmp_path):
+    train(start())
+    embank.torch.save(tmp_path, {"model": start(nn.ModuleDict({"a": nn.Embedding(4, 2)}))})
+    model = start(nn.ModuleDict({it: nn.Embedding(4, 2) for it in "a0"}))
+    embank.torch.resume(tmp_path, {"model": model}, tables="roll back", strict=False)
+    with refused():
+        train(model["0"])
+
+
+def test_a_pickle_of_an_earlier_release_has_no_marks():
+    vars(record := BankRecord()).pop("of_earlier_run")
+    assert not pickle.loads(pickle.dumps(record)).of_earlier_run

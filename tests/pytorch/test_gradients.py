@@ -293,3 +293,9 @@ def test_modules_share_a_compiled_graph_and_each_trains_its_own_table(make_table
     sum(number * it(ONE) for number, it in enumerate(compiled)).sum().backward()
     Optimizer(modules).step()
     assert [-it(ONE).item() for it in compiled] == [*map(pushed, tables)] == [*range(10)]
+
+
+def test_deleting_the_gradient_clears_it(table, model):
+    model(ONE).sum().backward()
+    del model[0].weight.grad
+    assert model[0].weight.grad is None

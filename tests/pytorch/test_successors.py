@@ -303,3 +303,11 @@ def test_what_an_experiment_trains_on_another_cluster_is_not_the_jobs_own(client
                 trial.train("a", "b")
     with program(client, "a", "b") as restart, pytest.raises(embank.torch.RowsMismatch, match="trains="):
         resume(tmp_path, restart.state, tables="roll back")
+
+
+def test_a_host_that_keeps_its_seat_saves_in_every_term(join, tmp_path):
+    host = join(0, term=5)
+    for term in 6, 2, 7:
+        host.job.regroup(term=term, host=0, hosts=1, first_step=host.job.next_step)
+        host.save(term, tables=False)
+    assert steps(tmp_path) == [7]

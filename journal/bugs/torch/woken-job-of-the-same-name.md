@@ -10,4 +10,4 @@
 
 **Cost.** Two or three more listings for each save. A launcher whose terms do not rise gets `Conflict` on a host that returns and saves, until that resumes. A program that has neither resumed nor saved still passes for a new one. If a job reuses its name against the rules, an old host can save until the new one in its seat has.
 
-**Tests.** The last four of `tests/pytorch/test_successors.py`, and `test_successors_with_members.py`.
+**Tests.** `test_nor_does_that_save_stay_the_latest` and the next three in `tests/pytorch/test_successors.py`, and `test_successors_with_members.py`.

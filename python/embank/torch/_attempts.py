@@ -93,7 +93,8 @@ class Saver:
         """Whether that save's program has taken this one's place."""
         if self._may_be_colleague(note):
             return False
-        if self._is_of_another_term(note) and note["term"] not in self._attempt.terms:
+        known = self._attempt.terms.union(it.term for it in self.seats)
+        if self._is_of_another_term(note) and note["term"] not in known:
             return True
         return _id_of(note)[0] >= self._attempt.id[0] and _id_of(note) != self._attempt.id
 

@@ -19,7 +19,7 @@ from embank.torch import _per_rank, _save_lock, _sharded
 from embank.torch._attempts import Saver
 from embank.torch._bank import Bank
 from embank.torch._cut import Cut, tables_of
-from embank.torch._earlier_run import refuse_earlier_runs_rows
+from embank.torch._earlier_run import refuse_on_all_ranks
 from embank.torch._errors import without_held_gradients
 from embank.torch._job import families_on_one_host, is_in_step_with_others, refuse_first_rank_alone
 from embank.torch._moments import moments_of
@@ -126,7 +126,7 @@ def save(
     copying = nullcontext() if tables and drain else without_held_gradients()
     with ranks.in_step(), copying, ExitStack() as stack:
         banks = without_guests(find_banks(state, ranks)[0], state)
-        ranks.on_all(lambda: refuse_earlier_runs_rows(banks))  # Or a restart would resume with them.
+        refuse_on_all_ranks(banks, ranks)  # Or a restart would resume with them.
         client = tables_of(banks)[0].client
         ranks.on_first(lambda: await_background_save(url, to_end=tables))
         cut = Cut(banks, ranks, drain=drain if tables else None, holds=tables and not wait)

@@ -39,6 +39,10 @@ class BankRecord:
     array: Callable[[], object] | None = None
     """A weak reference to the latest NumPy array of the weight, until the next step."""
 
+    def __setstate__(self, state: dict[str, object]) -> None:
+        """An earlier release's pickle lacks some fields."""
+        vars(self).update(vars(BankRecord()), **state)
+
     def note_load(self, bank: Bank) -> None:
         self.awaited = self.check = None
         self.of_earlier_run.difference_update(bank.names)

@@ -20,7 +20,7 @@ from embank import Job, Sgd, Table
 from embank.torch import _migration
 from embank.torch._bank import Bank
 from embank.torch._dense import tables_in
-from embank.torch._earlier_run import refuse_earlier_runs_rows
+from embank.torch._earlier_run import pool_marks, refuse_earlier_runs_rows
 from embank.torch._errors import RowsMismatch, is_accepting
 from embank.torch._groups import first_table_in
 from embank.torch._members import members_of
@@ -72,7 +72,7 @@ class RowsState:
         self._holders_state: object = dense.state if dense is not None and self._states else None
         """The latest dense optimizer's ``state``, which a load replaces."""
         self._has_begun = self._was_loaded = False
-        self._of_earlier_run = refuse_earlier_runs_rows(self._banks) if is_accepting() else self._banks
+        self._of_earlier_run = self._banks if pool_marks(self._banks, optimizer._ranks) else []
         if self._membership:
             self._membership.may_reset = any(optimizer._ranks.gather(bool(self._inherited(self._banks))))
             optimizer._ranks.on_all(self._begin_training)

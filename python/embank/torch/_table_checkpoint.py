@@ -27,6 +27,7 @@ from embank import (
 from embank._tuning import given, tunable
 from embank.torch._bank import Bank
 from embank.torch._cut import Cut, between_jobs, tables_of
+from embank.torch._earlier_run import refuse_on_all_ranks
 from embank.torch._errors import RowsMismatch
 from embank.torch._job import (
     end_jobs_of_other_models,
@@ -78,6 +79,7 @@ def save_tables(
     refuse_first_rank_alone(banks, ranks, "save_tables()")
     location = _native.absolute_url(os.fspath(url))
     with ranks.in_step():
+        refuse_on_all_ranks(banks, ranks)
         cut = Cut(banks, ranks, drain=True, holds=False)
         cut.start_job_afresh(banks, ranks)
         checkpoint = ranks.on_first(lambda: write_rows(cut, banks[0].client, location, None))
@@ -293,7 +295,7 @@ def go_on_from(
         for bank in banks:
             bank.first_step = saved.get("step", 0)
             bank.saved.has_stale_state = bank.saved.was_loaded = False
-            bank.saved.of_earlier_run.difference_update(bank.names)
+            bank.saved.of_earlier_run.difference_update(notes.moments or bank.names)
             # One that a dense optimizer holds stays until it is cleared, as the dense gradients do.
             if not (bank.holder() or (bank.trainer and getattr(bank.trainer.optimizer(), "dense", None))):
                 bank.drop_gradient()

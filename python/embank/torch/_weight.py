@@ -182,7 +182,7 @@ class Weight(Hollow):
         if type(value) is Rows:
             own.note_written(value.source)
 
-    grad = property(Tensor.grad.__get__, _set_grad)  # type: ignore[union-attr]
+    grad = property(Tensor.grad.__get__, _set_grad, lambda self: self._set_grad(None))  # type: ignore[union-attr]
 
 
 def new_weight(bank: Bank, dtype: torch.dtype | None, device: Any, requires_grad: bool = True) -> Weight:

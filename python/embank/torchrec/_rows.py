@@ -15,7 +15,7 @@ import embank.torch
 from embank import Client, Job, Save, Staleness, Table
 from embank._config import Init, Storage
 from embank.torch._cut import between_jobs
-from embank.torch._earlier_run import refuse_earlier_runs_rows
+from embank.torch._earlier_run import refuse_on_all_ranks
 from embank.torch._errors import RowsMismatch, WeightError, is_accepting
 from embank.torch._moments import UNKNOWN, record_of
 from embank.torch._ranks import Ranks
@@ -383,7 +383,7 @@ class Rows(nn.Module):
 
     def _expect_gradients(self) -> None:
         if self._steps.optimizer is None:
-            refuse_earlier_runs_rows(banks_of(self))
+            refuse_on_all_ranks(banks_of(self), self._steps.ranks)
             self._warn_of_other_rows()
             self._steps.begin_training()
 
