@@ -764,6 +764,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A critic's `zero_grad` cost the rows their first gradient](torch/critics-clearing-drops-the-first-gradient.md)
 - [An old job took the folder back by saving amid its successor's first save](torch/old-job-saves-amid-its-successors-save.md)
 - [A woken job replaced the saves of a successor that had its name](torch/woken-job-of-the-same-name.md)
+- [A woken job replaced a restart's first save](torch/woken-job-passed-a-restarts-first-save.md)
 - [`del weight.grad` raised](torch/deleting-a-gradient-raised.md)
 - [A model that 0.3 had pickled could not step](torch/released-pickle-could-not-step.md)
 - [An earlier run's rows got past the refusal](torch/earlier-rows-got-past-the-refusal.md)

@@ -311,3 +311,15 @@ def test_a_host_that_keeps_its_seat_saves_in_every_term(join, tmp_path):
         host.job.regroup(term=term, host=0, hosts=1, first_step=host.job.next_step)
         host.save(term, tables=False)
     assert steps(tmp_path) == [7]
+
+
+def test_a_restarts_first_save_stands_for_the_one_that_it_resumed(join, start, tmp_path):
+    (old := join(0, term=1)).save(1, tables=False)
+    (stalled := start()).resume()
+    join(0, term=2).save(100, tables=False)
+    for restart in start(), start():
+        restart.save(restart.resume()["step"], tables=False)
+    for job in old, stalled:
+        with pytest.raises(embank.Conflict, match="taken this job's place"):
+            job.save(2, tables=False)
+    assert steps(tmp_path) == [100]

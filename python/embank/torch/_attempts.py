@@ -41,14 +41,17 @@ class Attempt:
     """The files of seats that the folder had when it began."""
     terms: frozenset[int | None]
     """Those of the saves that it had then."""
+    trained: Note | None
+    """Of the last save there that came after training."""
     steps_before: int = 0
     """Those of all this process's optimizers."""
 
     @staticmethod
     def latest(notes: Sequence[Note], names: Collection[str]) -> Attempt:
         found = max(map(_id_of, notes), key=lambda it: it[0], default=_id_of({}))
-        seats, terms = filter(_SEAT_FILE.fullmatch, names), (it.get("term") for it in notes)
-        return Attempt(found, uuid.uuid4().hex, frozenset(seats), frozenset(terms))
+        trained = [it for note in notes if (it := note.get("copy_of", note))]
+        seats, terms = filter(_SEAT_FILE.fullmatch, names), (it.get("term") for it in trained)
+        return Attempt(found, uuid.uuid4().hex, frozenset(seats), frozenset(terms), next(iter(trained), None))
 
     def successor(self) -> Attempt:
         return replace(self, id=(self.id[0] + 1, uuid.uuid4().hex))
@@ -87,10 +90,13 @@ class Saver:
         self._attempt = _ATTEMPTS.get(place) or _ATTEMPTS.setdefault(place, latest())
         named = self._attempt if self.has_trained else max(latest(), self._attempt, key=lambda it: it.id[0])
         seat = self.seats[-1]._asdict() if self.seats else {}
-        return {"attempt": named.id, "has_trained": self.has_trained, **seat}
+        copied = {} if self.has_trained else {"copy_of": self._attempt.trained}
+        return {"attempt": named.id, "has_trained": self.has_trained, **seat, **copied}
 
     def yields_to(self, note: Note) -> bool:
-        """Whether that save's program has taken this one's place."""
+        """Whether that save's program, or the one whose training it holds, has taken this one's place."""
+        if note.get("copy_of") and self.yields_to(note["copy_of"]):
+            return True
         if self._may_be_colleague(note):
             return False
         known = self._attempt.terms.union(it.term for it in self.seats)
@@ -129,8 +135,8 @@ class Saver:
         return note["term"] not in (None, self.seats[-1].term)
 
     def _may_be_colleague(self, note: Note) -> bool:
-        if not note.get("has_trained", True):
-            return bool(self.seats) or not self.has_trained  # They may save before they declare their job.
+        if not note.get("has_trained", True):  # They may save before they declare their job.
+            return not self.has_trained or any(note.get("job", it.job) == it.job for it in self.seats)
         for own in (it for it in self.seats if it.job == note.get("job")):
             is_torchfts = own.job.startswith(TORCHFT_PREFIX)  # Its terms have no order, and heal too.
             if own.term == note["term"]:
