@@ -50,6 +50,7 @@ def main(args):
         torch.cuda.set_device(device := torch.device("cuda", int(os.environ["LOCAL_RANK"])))
     dist.init_process_group("nccl" if device.type == "cuda" else "gloo")
 
+    torch.manual_seed(dist.get_rank())
     tables = [torchrec.EmbeddingBagConfig(rows, DIM, name) for name, rows in ROWS.items()]
     bags = torchrec.EmbeddingBagCollection(tables, device=torch.device("meta"))
     model = DLRMTrain(DLRM(bags, NUMBERS, [32, DIM], [32, 1], dense_device=device))

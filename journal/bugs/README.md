@@ -752,6 +752,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [`make fuzz-row_file` stopped at its first input](testing/row-file-fuzzer-never-ran.md)
 - [A test's rank could abort as it exited](testing/test-ranks-aborted-at-exit.md)
 - [A test crashed its own lighthouse](testing/test-crashed-its-lighthouse.md)
+- [TorchRec's test failed by rounding](testing/torchrec-test-met-a-relus-corner.md)
 
 ## TorchRec's checkpoints
 
