@@ -551,6 +551,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [An eviction left a server with rows on disk full](storage/removed-ids-fill-the-memory.md)
 - [A dropped table's damage lost the shard at the next restart](storage/damage-outlives-the-dropped-table.md)
 - [With a bad page in each copy, one holder gave up the other's only sound rows](storage/two-damaged-copies.md)
+- [Two large damaged copies forgot their damage before they were mended](storage/damaged-copies-forget-it.md)
 - [A restart took 40% more than `--memory`](storage/restart-exceeds-the-memory.md)
 - [A program that filled the disk during a removal left no room for the next](storage/disk-filled-during-a-removal.md)
 - [Writes were refused though rows could have left memory](storage/refused-though-rows-could-leave.md)

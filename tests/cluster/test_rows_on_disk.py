@@ -1,9 +1,11 @@
 """Servers whose memory holds a small part of their rows."""
 
+import functools
 import hashlib
 import re
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -15,7 +17,7 @@ from harness import NO_CACHE, Cluster, Load, Node, wait_until
 from harness.disk import FaultyDisk
 from harness.power import PowerDisk
 from harness.process import PATIENCE_S
-from known_issues import add_one, expect, known_issue
+from known_issues import add_one, expect, known_issue, within
 
 ROWS, DIM, BATCH = 100_000, 256, 5000
 ROW_BYTES = 36 + 4 * (DIM + 1)
@@ -207,6 +209,45 @@ def test_two_copies_with_different_bad_pages_mend_each_other(tmp_path: Path, fir
             server.kill()
             server.start()
             assert is_whole()
+
+
+@pytest.mark.parametrize("servers", [1, 2])
+def test_damaged_copies_remember_it_though_nobody_needs_the_row(tmp_path: Path, servers: int) -> None:
+    def swap(old: bytes, new: bytes, server: Node) -> bool:
+        extents = [it for it in server.data.glob("shard-0/extent-*") if old in it.read_bytes()]
+        for extent in extents:
+            with extent.open("r+b") as file:
+                file.seek(file.read().index(old))
+                file.write(new)
+        return bool(extents)
+
+    def warnings() -> int:
+        return sum("cannot read a row" in it for it in cluster.status()["warnings"])
+
+    values = np.random.default_rng(1).random((ROWS // 2, DIM), np.float32)
+    sound, spoilt = values[0].tobytes(), (-values[0]).tobytes()
+    with Cluster(tmp_path, servers=servers, shards=1, server_flags=memory_for(0.1)) as cluster:
+        with connect(cluster) as client:
+            table = client.table("t", dim=DIM, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros())
+            for part in np.arange(len(values)).reshape(-1, BATCH):
+                table.update(part, -values[part])
+                table.flush()
+        for server in cluster.servers:
+            wait_until(functools.partial(swap, sound, spoilt, server), "the row is on disk")
+
+        def all_have_failed() -> bool:
+            with suppress(embank.Unavailable), embank.connect(cluster.address, timeout=2) as impatient:
+                impatient.table("t").read([0])
+            return warnings() == servers
+
+        wait_until(all_have_failed, "all holders have met the row")
+        assert not within(8, lambda: warnings() == 0)
+        swap(spoilt, sound, cluster.servers[0])
+        if servers == 2:
+            wait_until(lambda: warnings() == 0, "the drive that has recovered makes up for the other")
+        with connect(cluster) as client:
+            assert (client.table("t").read([0])[0] == values[0]).all()
+        wait_until(lambda: warnings() == 0, "the warning has gone")
 
 
 def test_the_status_tells_of_a_row_with_no_readable_copy_and_a_checkpoint_mends_it(tmp_path: Path) -> None:

@@ -351,13 +351,13 @@ impl Replica {
         (core.now, core.wake) = (now, now + core.settings.heartbeat());
         core.state.take_fetched(&mut core.out);
         let other_copy = match &self.role {
-            Role::Follower(it) if it.has_other_copy(core) => {
-                Some(OtherCopy { is_proofread: it.mender.is_partner_whole() })
+            Role::Follower(it) => {
+                OtherCopy::of_partner(it.has_other_copy(core), it.mender.is_partner_whole())
             }
-            Role::Primary(it, _) if it.has_other_copy(core) => {
-                Some(OtherCopy { is_proofread: it.is_backup_whole() })
+            Role::Primary(it, _) if it.saved_by_backup().is_some() => {
+                OtherCopy::of_partner(it.has_other_copy(core), it.is_backup_whole())
             }
-            _ => None,
+            _ => OtherCopy::Absent,
         };
         core.state.handle_unreadable(now, other_copy, &mut core.out);
         let mut unneeded = core.log.tip();
@@ -476,7 +476,7 @@ impl Replica {
             backup_waits,
             learner_waits,
             rows_bytes: state.partial_shard().map_or(0, Shard::rows_bytes),
-            has_unreadable_rows: state.has_unreadable_rows(*now),
+            has_unreadable_rows: state.has_unreadable_rows(),
             learner: follower_statuses.and_then(|follower_statuses| follower_statuses.1),
         }
     }

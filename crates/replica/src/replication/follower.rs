@@ -92,7 +92,7 @@ impl Follower {
             saved: core.log.saved,
             reached: core.state.shard().map_or(core.log.tip(), Shard::applied),
             rows: core.state.held(),
-            has_unreadable_rows: core.state.has_unreadable_rows(core.now),
+            has_unreadable_rows: core.state.has_unreadable_rows(),
             headroom: Headroom { memory: core.headroom.memory && core.can_catch_up(), ..core.headroom },
             spare_bytes: core.spare_bytes(),
             copy: self.copy,

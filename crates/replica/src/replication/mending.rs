@@ -51,7 +51,7 @@ impl Mender {
     }
 
     fn ask(&mut self, core: &mut Core) -> Option<Message> {
-        let is_needed = core.state.has_unreadable_rows(core.now);
+        let is_needed = core.state.has_unreadable_rows();
         let Some(shard) = core.state.shard_mut().filter(|_| is_needed) else {
             (self.asked, self.findings) = (None, None);
             return None;

@@ -240,7 +240,7 @@ impl Progress {
                 records,
                 committed,
                 has_rows,
-                has_unreadable_rows: core.state.has_unreadable_rows(core.now),
+                has_unreadable_rows: core.state.has_unreadable_rows(),
                 digest,
                 cut_ids: Vec::new(),
                 memory_bytes: if self.keeps_up() { 0 } else { core.least_memory_bytes() },

@@ -34,11 +34,27 @@ const REREAD_INTERVAL: Duration = Duration::from_secs(1);
 /// Memory is short once the rows could not grow by one part in this many. Tables then give back all their free slots.
 const SHORT_MEMORY_PART: u64 = 8;
 
-/// A partner's rows, in which it knows of no damage.
-#[derive(Clone, Copy)]
-pub(crate) struct OtherCopy {
-    /// It has read all of them since our reads began to fail.
-    pub is_proofread: bool,
+/// What is known of a partner's rows.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub(crate) enum OtherCopy {
+    /// There is no partner.
+    Absent,
+    /// It is silent, lacks rows, or cannot read some.
+    Doubtful,
+    /// It knows of no damage.
+    Ready,
+    /// It has also read all of them since our reads began to fail.
+    Proofread,
+}
+
+impl OtherCopy {
+    pub fn of_partner(is_ready: bool, is_proofread: bool) -> Self {
+        match (is_ready, is_proofread) {
+            (false, _) => Self::Doubtful,
+            (true, false) => Self::Ready,
+            (true, true) => Self::Proofread,
+        }
+    }
 }
 
 pub(crate) struct AppliedState {
@@ -57,9 +73,8 @@ pub(crate) struct AppliedState {
     /// The reads of cold rows that requests or entries wait for, and when each began.
     fetches: Vec<(Time, embank_store::Fetch)>,
     reread_at: Option<Time>,
-    /// When the first of the latest failed reads was.
-    unreadable_since: Time,
-    unreadable_until: Time,
+    /// Since when it has had rows that it could not read.
+    unreadable_since: Option<Time>,
     /// Commands on extents that the disk has not answered, and how many of those we have given up on.
     outstanding: u64,
     stale: u64,
@@ -129,8 +144,7 @@ impl AppliedState {
             upcoming: Upcoming::default(),
             fetches: Vec::new(),
             reread_at: None,
-            unreadable_since: Time::default(),
-            unreadable_until: Time::default(),
+            unreadable_since: None,
             outstanding: 0,
             stale: 0,
             cursor: LogCursor::default(),
@@ -208,7 +222,7 @@ impl AppliedState {
     pub fn discard(&mut self, out: &mut Outbox) {
         out.disk(Command::AbandonExtents);
         (self.rows, self.saved, self.stale) = (Rows::Missing, LogIndex(0), self.outstanding);
-        (self.queue, self.digest, self.spiller, self.upcoming, self.reread_at, self.unreadable_until) =
+        (self.queue, self.digest, self.spiller, self.upcoming, self.reread_at, self.unreadable_since) =
             Default::default();
         self.expected.clear();
     }
@@ -253,26 +267,28 @@ impl AppliedState {
     /// such a row wait, and the disk gets further tries.
     ///
     /// The partner hears of the first failure before a second one counts, so two whose disks fail together both keep their rows.
-    pub fn handle_unreadable(&mut self, now: Time, other: Option<OtherCopy>, out: &mut Outbox) {
+    pub fn handle_unreadable(&mut self, now: Time, other: OtherCopy, out: &mut Outbox) {
         let is_whole = self.shard().is_some();
         let Some((shard, _)) = self.rows.shard_and_saver() else { return };
-        if !shard.extent_reads().has_unreadable() {
+        let has_failed = shard.extent_reads().has_unreadable();
+        if !(has_failed || (self.unreadable_since.is_some() && shard.has_unreadable_rows())) {
+            (self.unreadable_since, self.reread_at) = (None, None);
             return;
         }
-        if now >= self.unreadable_until {
-            self.unreadable_since = now;
+        let since = *self.unreadable_since.get_or_insert(now);
+        let is_repeated = other >= OtherCopy::Ready && now >= since + REREAD_INTERVAL;
+        if !has_failed {
+            // Whoever needed the row may have turned to the partner.
+            if other > OtherCopy::Absent {
+                shard.fetch_unreadable();
+            }
+            return;
         }
-        self.unreadable_until = now + REREAD_INTERVAL * 5;
-        let is_repeated = other.is_some() && now >= self.unreadable_since + REREAD_INTERVAL;
         out.stats.unreadable_rows += u64::from(self.reread_at.is_none() && !is_repeated);
         if now >= *self.reread_at.get_or_insert(now + REREAD_INTERVAL) {
             self.reread_at = None;
             shard.retry_unreadable();
-            // Whoever needed the row may have turned to the partner.
-            if other.is_some() {
-                shard.fetch_unreadable();
-            }
-        } else if !is_whole || (is_repeated && other.is_some_and(|it| it.is_proofread)) {
+        } else if !is_whole || (is_repeated && other == OtherCopy::Proofread) {
             self.discard(out);
         }
     }
@@ -286,9 +302,9 @@ impl AppliedState {
         self.fetches.iter().find(|(_, fetch)| fetch.is_pending()).map(|&(at, _)| at)
     }
 
-    /// Whether the latest tries to read some row have failed.
-    pub fn has_unreadable_rows(&self, now: Time) -> bool {
-        now < self.unreadable_until
+    /// Whether the latest try to read some row has failed, however long ago.
+    pub fn has_unreadable_rows(&self) -> bool {
+        self.unreadable_since.is_some()
     }
 
     /// Applies committed entries. Returns whether it stopped only to let other work have a turn.

@@ -50,6 +50,11 @@ impl Proofreading {
 }
 
 impl Shard {
+    /// Whether the latest read of any cold row has failed.
+    pub fn has_unreadable_rows(&self) -> bool {
+        self.tables.values().any(|it| !it.unreadable_rows(1).is_empty())
+    }
+
     /// Some of the rows that it cannot read. It goes over the whole index of each table that has any.
     pub fn wanted_rows(&self) -> WantedRows {
         let tables = Vec::from_iter(self.tables.values().filter(|it| !it.unreadable_rows(1).is_empty()));

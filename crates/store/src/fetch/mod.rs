@@ -194,6 +194,10 @@ impl ExtentReads {
         seen
     }
 
+    pub(crate) fn is_inspecting(&self) -> bool {
+        self.0.lock().is_inspecting
+    }
+
     /// The next fetch for the driver to carry out.
     pub fn poll(&self) -> Option<Fetch> {
         self.0.lock().asked.pop_front()

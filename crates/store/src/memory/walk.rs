@@ -331,7 +331,9 @@ impl RowStore {
                     }
                     continue;
                 };
-                self.cold.unreadable.borrow_mut().set(address, false);
+                if self.cold.unreadable.borrow().has(address) && !reads.is_inspecting() {
+                    self.cold.unreadable.borrow_mut().set(address, false);
+                }
                 addresses.set(address, false);
                 let row = Row::from_bytes(row);
                 if cursor.selection.takes_change(row.header) && !visit(Place::Disk(Address(address)), row) {
