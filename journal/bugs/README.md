@@ -367,6 +367,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A close took a restarting cluster for one that had ended](jobs/close-took-a-restart-for-the-end.md)
 - [A drained job's close failed beside a silent machine](jobs/drained-close-needed-an-answer.md)
 - [A failover hid a peer that had regrouped](jobs/failover-hid-a-regrouped-peer.md)
+- [A peer that had regrouped and took no step went unnoticed](jobs/idle-regrouped-peer-went-unnoticed.md)
 - [A loss just before a close paged nobody](jobs/loss-before-a-close-paged-nobody.md)
 - [Copies from before a job were served after it](jobs/copies-outlived-a-job.md)
 - [`reopen` changed the bits without being counted](jobs/reopen-changed-the-bits-uncounted.md)

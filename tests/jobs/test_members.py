@@ -318,6 +318,16 @@ def test_a_host_that_has_regrouped_is_missed_by_a_slower_one(join):
     assert counts(slow) == {8 + taken}
 
 
+def test_a_host_that_has_regrouped_is_missed_before_its_next_step(join):
+    quick, slow = (join(host=it, hosts=2, term=1, settings=EXACT, timeout=40) for it in range(2))
+    for _ in range(3):
+        step(quick, slow)
+    together(quick.job.drain, slow.job.drain)
+    quick.job.regroup(term=2, host=0, hosts=2, first_step=4)
+    assert step_until_missing(slow)[1].hosts == [0]
+    slow.job.regroup(term=2, host=1, hosts=2, first_step=4)
+
+
 def test_no_earlier_term_is_accepted_again(join):
     table = join(term=7)
     regroup([[table]], term=2)

@@ -114,13 +114,23 @@ pub enum Answer {
     AskAgain,
     /// The tables that can be opened without another call.
     Listing(Listing),
-    /// In a watch, whenever they change: the hosts of the watcher's job whose own watches have broken off.
+    /// In a watch, whenever they change: the hosts of the watcher's job whose own watches have broken off or moved on.
     Departed {
         /// The rounds of one term.
         job: crate::JobId,
-        /// Their numbers in it.
-        hosts: Vec<u32>,
+        /// Their numbers in it, and how each has left.
+        hosts: Vec<(u32, Departure)>,
     },
+}
+
+/// How a host has left its seat at a coordinator.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Departure {
+    /// It may be dead, or only cut off from the coordinator.
+    #[default]
+    BrokeOff,
+    /// It has said that it is in another term.
+    Regrouped,
 }
 
 /// Tables as [`Call::OpenTable`] would have confirmed them at once, given the settings that they have. One that is missing

@@ -5,7 +5,8 @@
 //! down is never taken for a missing host.
 //!
 //! A new primary has not seen the connections of a dead host end. So in the first round after a new connection, a
-//! coordinator's word that the host's watch has broken off counts for that.
+//! coordinator's word that the host's watch has broken off counts for that. No primary hears of a host that regroups
+//! between two rounds and then waits, so a coordinator's word of a regroup counts in any round.
 //!
 //! Both times count from this host's own last new connection at the earliest. A planned handover does not restart
 //! `host_timeout`. A notice that is older than the deadline proves nothing, so the host asks again then.
@@ -14,6 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embank_rows::ShardId;
+use embank_wire::control::Departure;
 use embank_wire::timings::TIME_TO_REDIAL;
 use embank_wire::{Absence, Error, JobId, Time};
 
@@ -38,8 +40,8 @@ pub(super) struct Absences {
     next_question: Time,
     /// This host's next step at `relinked_at`. A shard that is past it has heard from every host.
     relinked_before: u64,
-    /// For each coordinator, the hosts that it has lost: when it said so, and this host's next step then.
-    departed: BTreeMap<usize, BTreeMap<u32, (Time, u64)>>,
+    /// For each coordinator, the hosts that it has lost: how, when it said so, and this host's next step then.
+    departed: BTreeMap<usize, BTreeMap<u32, (Departure, Time, u64)>>,
 }
 
 impl Absences {
@@ -64,13 +66,16 @@ impl Absences {
     /// Those of the hosts in a notice that have gone.
     fn gone(&self, (wait, came_at): &(Wait, Time), first_step: u64) -> Vec<u32> {
         // In a term's first step a host may have yet to start.
-        let may_be_unknown = first_step < wait.step && wait.step <= self.relinked_before;
-        // A dead host can have left parts for one step. One that took more has only lost its coordinator.
-        let is_dead = |&(at, step): &(Time, u64)| at + TIME_TO_REDIAL <= *came_at && wait.step <= step + 1;
+        let have_all_started = first_step < wait.step;
+        let is_final = |&(how, at, step): &(Departure, Time, u64)| {
+            // A dead host can have left parts for one step. One that took more has only lost its coordinator.
+            let has_died_unseen = wait.step <= self.relinked_before.min(step + 1);
+            at + TIME_TO_REDIAL <= *came_at && (how == Departure::Regrouped || has_died_unseen)
+        };
         let has_gone = |host: &u32| {
             wait.gone.contains(host)
-                || (may_be_unknown
-                    && self.departed.values().any(|hosts| hosts.get(host).is_some_and(is_dead)))
+                || (have_all_started
+                    && self.departed.values().any(|hosts| hosts.get(host).is_some_and(is_final)))
         };
         wait.hosts.iter().copied().filter(has_gone).collect()
     }
@@ -127,11 +132,19 @@ impl Absences {
 
 impl Group {
     /// Takes the word of the coordinator with this number that it has lost just these `hosts` of a `job`.
-    pub fn handle_departed_hosts(&mut self, now: Time, coordinator: usize, job: JobId, hosts: &[u32]) {
+    pub fn handle_departed_hosts(
+        &mut self,
+        now: Time,
+        coordinator: usize,
+        job: JobId,
+        hosts: &[(u32, Departure)],
+    ) {
         if self.job().is_some_and(|own| own.id() == job) {
             let known = self.absences.departed.entry(coordinator).or_default();
-            let heard = |host| known.get(host).copied().unwrap_or((now, self.steps.next));
-            *known = hosts.iter().map(|host| (*host, heard(host))).collect();
+            let heard = |host, how| {
+                known.get(&host).copied().filter(|it| it.0 == how).unwrap_or((how, now, self.steps.next))
+            };
+            *known = hosts.iter().map(|&(host, how)| (host, heard(host, how))).collect();
         }
     }
 

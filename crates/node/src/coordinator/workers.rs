@@ -10,6 +10,7 @@ use embank_placement::ClusterMap;
 use embank_rows::TableId;
 use embank_wire::JobId;
 use embank_wire::activity::{Activity, Holdings, HostSteps, StepTimes, TableTraffic, WorkerReport};
+use embank_wire::control::Departure;
 use parking_lot::Mutex;
 use prometheus_client::metrics::MetricType::Counter;
 
@@ -27,8 +28,8 @@ struct Sums {
     done: Activity,
     tables: BTreeMap<TableId, TableTraffic>,
     connected: HashMap<SocketAddr, (Holdings, Option<HostSteps>)>,
-    /// How many watches each host has, for the jobs that have any.
-    watches: BTreeMap<JobId, BTreeMap<u32, u32>>,
+    /// How many watches each host has and how the last one left, for the jobs that have any.
+    watches: BTreeMap<JobId, BTreeMap<u32, (u32, Departure)>>,
 }
 
 /// One worker's place in the sum. What it holds stops counting when this is dropped.
@@ -129,10 +130,12 @@ impl Reporting<'_> {
     }
 
     /// This worker's job and those of its hosts whose watches have all broken off or moved to another term, if there are any.
-    pub fn departed(&self) -> Option<(JobId, Vec<u32>)> {
+    pub fn departed(&self) -> Option<(JobId, Vec<(u32, Departure)>)> {
         let (job, _) = self.seat?;
         let sums = self.workers.0.lock();
-        let hosts = Vec::from_iter(sums.watches[&job].iter().filter(|it| *it.1 == 0).map(|it| *it.0));
+        let watches = sums.watches[&job].iter();
+        let hosts =
+            Vec::from_iter(watches.filter_map(|(&host, &(count, how))| (count == 0).then_some((host, how))));
         (!hosts.is_empty()).then_some((job, hosts))
     }
 
@@ -140,19 +143,19 @@ impl Reporting<'_> {
         if seat == self.seat {
             return;
         }
-        self.leave_seat();
+        self.leave_seat(Departure::Regrouped);
         self.seat = seat;
         if let Some((job, host)) = seat {
-            *self.workers.0.lock().watches.entry(job).or_default().entry(host).or_default() += 1;
+            self.workers.0.lock().watches.entry(job).or_default().entry(host).or_default().0 += 1;
         }
     }
 
-    fn leave_seat(&mut self) {
+    fn leave_seat(&mut self, how: Departure) {
         let Some((job, host)) = self.seat.take() else { return };
         let mut sums = self.workers.0.lock();
         let watches = sums.watches.get_mut(&job).expect("its watch is counted");
-        watches.entry(host).and_modify(|count| *count -= 1);
-        if watches.values().all(|&count| count == 0) {
+        watches.entry(host).and_modify(|it| *it = (it.0 - 1, how));
+        if watches.values().all(|&(count, _)| count == 0) {
             sums.watches.remove(&job);
         }
     }
@@ -160,7 +163,7 @@ impl Reporting<'_> {
 
 impl Drop for Reporting<'_> {
     fn drop(&mut self) {
-        self.leave_seat();
+        self.leave_seat(Departure::BrokeOff);
         self.workers.0.lock().connected.remove(&self.peer);
     }
 }
@@ -180,9 +183,12 @@ mod tests {
         let (survivor, mut moving, redialled) = (watch(0), watch(1), watch(2));
         moving.move_to(None);
         drop((moving, watch(2), watch(3)));
-        assert_eq!(survivor.departed(), Some((job, vec![1, 3])));
+        assert_eq!(
+            survivor.departed(),
+            Some((job, vec![(1, Departure::Regrouped), (3, Departure::BrokeOff)]))
+        );
         let back = watch(3);
-        assert_eq!(survivor.departed(), Some((job, vec![1])));
+        assert_eq!(survivor.departed(), Some((job, vec![(1, Departure::Regrouped)])));
         drop((survivor, redialled, back));
         assert!(workers.0.lock().watches.is_empty());
     }
