@@ -365,6 +365,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A drained job's close failed after a peer had restored the cluster](jobs/close-failed-after-a-peer-restored-the-cluster.md)
 - [A drain or close missed a restore while no coordinator answered](jobs/restore-missed-without-a-coordinator.md)
 - [A close took a restarting cluster for one that had ended](jobs/close-took-a-restart-for-the-end.md)
+- [Ranks that shared another's `local()` cluster failed at their end](jobs/ranks-outlived-a-local-cluster.md)
 - [A drained job's close failed beside a silent machine](jobs/drained-close-needed-an-answer.md)
 - [A failover hid a peer that had regrouped](jobs/failover-hid-a-regrouped-peer.md)
 - [A peer that had regrouped and took no step went unnoticed](jobs/idle-regrouped-peer-went-unnoticed.md)

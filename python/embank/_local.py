@@ -74,7 +74,7 @@ def local(
     ticket = _Ticket(cluster, shards)
     try:
         client = Client(ticket.address, timeout=timeout, cache=cache, tls_ca="", on_close=ticket.give_back)
-        client._connect().own_cluster()
+        client._connect()
         if path is not None:
             _warn_of_stuck_shards(client)
     except BaseException:

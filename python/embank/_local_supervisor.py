@@ -74,7 +74,7 @@ class Supervisor:
 
     def _start_cluster(self) -> None:
         command = os.path.join(os.path.dirname(__file__), "__main__.py")
-        arguments = ["up", "--servers", "1", "--data", self._folder, "--ready-when-stuck"]
+        arguments = ["up", "--servers", "1", "--data", self._folder, "--local"]
         if not any(os.path.exists(os.path.join(self._folder, it)) for it in _SIGNS_OF_A_CLUSTER):
             arguments += ["--shards", self._shards]
         self._log = tempfile.TemporaryFile()  # noqa: SIM115 (closed by `stop_cluster`)

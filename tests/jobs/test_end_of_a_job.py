@@ -247,6 +247,13 @@ def test_a_flushed_job_closes_quietly_after_its_cluster_was_stopped(name):
     table.client.close()
 
 
+def test_a_flushed_job_closes_quietly_after_another_programs_local_cluster(name):
+    with embank.local() as local, Trainer(local.address, name) as other:
+        other.run("(step(table), table.flush()) and None")
+        local.close()
+        other.run("client.close()")
+
+
 def test_a_job_does_not_take_a_restarting_cluster_for_one_that_has_ended(tmp_path, name):
     with Cluster(tmp_path, servers=1, shards=1) as cluster, ThreadPoolExecutor(1) as pool:
         table = declare_job(embank.connect(cluster.address, timeout=120), name)

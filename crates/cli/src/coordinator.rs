@@ -23,6 +23,10 @@ pub(crate) struct Args {
     /// Keep the map in this folder, for a cluster with one coordinator and no etcd
     #[arg(long, env = "EMBANK_DATA", value_name = "DIR")]
     data: Option<PathBuf>,
+    // Off by default: see `Args` in crates/cli/src/up.rs.
+    /// Tell clients that the cluster ends with a program. For `embank.local`
+    #[arg(long, hide = true, action = clap::ArgAction::Set, default_value_t = false)]
+    local: bool,
     #[command(flatten)]
     new_cluster: NewClusterArgs,
     #[command(flatten)]
@@ -43,7 +47,12 @@ pub(crate) fn run(args: Args) -> Result<()> {
         false => MapLocation::Etcd(args.etcd.load(args.security.insecure)?),
     };
     let (new_cluster, addresses) = ((&args.new_cluster).into(), args.listen.into());
-    let settings =
-        CoordinatorConfig { map_location, new_cluster, addresses, security: args.security.load()? };
+    let settings = CoordinatorConfig {
+        map_location,
+        new_cluster,
+        addresses,
+        security: args.security.load()?,
+        is_local: args.local,
+    };
     args.shutdown.run(async |run_state| embank_node::coordinator::run(settings, run_state, print_ready).await)
 }

@@ -49,12 +49,12 @@ pub(crate) struct Args {
     #[arg(long, default_value_t = 1, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=9))]
     coordinators: u32,
     // Off by default, so that "ready" means that every shard serves. Only `embank.local` turns it on, and so
-    // does not hang on a damaged folder. Gain not measured. Journal:
-    // journal/bugs/cluster/local-hangs-on-a-damaged-folder.md.
+    // does not hang on a damaged folder, nor do jobs that are closed after its end. Gain not measured. Journal:
+    // journal/bugs/cluster/local-hangs-on-a-damaged-folder.md and journal/bugs/jobs/ranks-outlived-a-local-cluster.md.
     /// Print "ready" also if some shards cannot serve until a person acts. For `embank.local`, which has no other way to
-    /// give out the address
+    /// give out the address. Clients are told that the cluster ends with a program
     #[arg(long, hide = true)]
-    ready_when_stuck: bool,
+    local: bool,
     #[command(flatten)]
     new_cluster: NewClusterArgs,
     #[command(flatten)]
@@ -183,7 +183,7 @@ impl Args {
             }
             if !have_reported || !waiting.iter().all(|shard| is_stuck(&status, shard)) {
                 last_hope = Instant::now();
-            } else if self.ready_when_stuck && last_hope.elapsed() >= STUCK_AFTER {
+            } else if self.local && last_hope.elapsed() >= STUCK_AFTER {
                 return Ok(());
             }
             if last_notice.elapsed() >= NOTICE_INTERVAL {
@@ -206,6 +206,7 @@ impl Args {
         let (new_cluster, etcd) = (&self.new_cluster, &self.etcd);
         Flags::default()
             .with("listen", listen)
+            .with_any("local", self.local.then_some("true"))
             .with("servers", NewClusterConfig::from(new_cluster).servers().to_string())
             .with_any("shards", new_cluster.shards.map(|shards| shards.to_string()))
             .with_any("durability", &new_cluster.durability)

@@ -42,6 +42,8 @@ pub(crate) struct Caches {
     pub control: Arc<ControlClient>,
     pub config: CacheConfig,
     pub errands: Errands,
+    /// Any other cluster whose nodes all refuse connections may be restarting.
+    is_local: bool,
     state: Mutex<State>,
 }
 
@@ -77,6 +79,7 @@ impl Caches {
             control,
             config,
             errands: Errands::default(),
+            is_local: routes.is_local,
             state: Mutex::new(State { routes, own, jobs, drained, tables, past, is_closed }),
         })
     }
@@ -129,6 +132,7 @@ impl Caches {
     ) -> Result<Option<CatalogOutline>> {
         let known = self.routes();
         let servers = routes.map(|it| it.addresses).filter(|it| !it.is_empty()).unwrap_or(known.addresses);
+        let may_have_stopped = may_have_stopped && self.is_local;
         match self.control.with_timeout(timeout)?.outline(known.cluster, servers, may_have_stopped) {
             Err(Error::Unavailable(outage)) => {
                 let detail = "the job's updates were acknowledged, but no server has said whether a restore has undone them since";

@@ -156,11 +156,6 @@ impl Client {
         self.caches.note_replaced(names);
     }
 
-    /// Says that this process runs the cluster for itself, so that a job may be closed after it has stopped.
-    pub fn own_cluster(&self) {
-        crate::control::OWN_CLUSTERS.lock().push(self.caches.routes().cluster);
-    }
-
     /// Sends all that the caches hold, as far as that can be done, and leaves any failure for a later call to report.
     pub fn deliver(&self) {
         self.caches.deliver();

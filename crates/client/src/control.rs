@@ -30,9 +30,6 @@ use crate::options::{self, INTERRUPT_CHECK_INTERVAL, Options, backoff};
 /// How often a call that waits for a primary looks whether that has been replaced.
 const ROUTES_INTERVAL: Duration = Duration::from_millis(500);
 
-/// The clusters that this process runs for itself. Any other whose nodes all refuse connections may be restarting.
-pub(crate) static OWN_CLUSTERS: Mutex<Vec<ClusterId>> = Mutex::new(Vec::new());
-
 /// Makes blocking control calls on a cluster. Any number of threads may share one.
 pub struct ControlClient {
     coordinators: Vec<String>,
@@ -157,14 +154,13 @@ impl ControlClient {
     /// The tables, from the first of these `servers` that is a primary, or else of those that a coordinator names. A
     /// primary has heard of every change that has returned, which a coordinator may not have.
     ///
-    /// If it `may_have_stopped`, one of the [`OWN_CLUSTERS`] of which no node even listens gives `None`.
+    /// If it `may_have_stopped`, a cluster of which no node even listens gives `None`.
     pub(crate) fn outline(
         &self,
         cluster: ClusterId,
         mut servers: Vec<String>,
         may_have_stopped: bool,
     ) -> Result<Option<CatalogOutline>> {
-        let may_have_stopped = may_have_stopped && OWN_CLUSTERS.lock().contains(&cluster);
         // All of a job's trainers ask at once.
         let first = embank_link::random::<u64>() as usize % servers.len().max(1);
         servers.rotate_left(first);

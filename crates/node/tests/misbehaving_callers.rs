@@ -28,6 +28,7 @@ fn security(folder: &TempDir) -> Security {
 
 async fn start_coordinator(folder: &TempDir) -> String {
     let settings = CoordinatorConfig {
+        is_local: false,
         map_location: MapLocation::Folder(folder.path().join("map")),
         new_cluster: NewClusterConfig {
             servers: None,

@@ -243,10 +243,6 @@ impl Client {
         detached(py, || client.flush())
     }
 
-    fn own_cluster(&self) -> PyResult<()> {
-        self.0.get().map(|client| client.own_cluster())
-    }
-
     fn deliver(&self, py: Python<'_>) -> PyResult<()> {
         let client = self.0.get()?;
         closing(py, false, |_| {

@@ -289,6 +289,8 @@ pub struct Routes {
     pub successors: Vec<(ShardId, u32)>,
     /// See [`Catalog::last_loss`].
     pub last_loss: History,
+    /// Whether `embank.local()` runs the cluster, which then ends with a program. Only a coordinator's watch tells that.
+    pub is_local: bool,
 }
 
 impl Routes {

@@ -6,7 +6,7 @@
 
 **Cause.** Refused connections at every node counted as good news. That was meant for a `local()` cluster that has ended.
 
-**Fix.** `local()` tells the client that this process owns the cluster. For any other, the close waits for an answer.
+**Fix.** A client is [told](ranks-outlived-a-local-cluster.md) if `local()` runs its cluster. For any other, the close waits for an answer.
 
 **Cost.** An undrained job that is closed after someone else has stopped its cluster waits out its timeout, and raises `Unavailable`.
 

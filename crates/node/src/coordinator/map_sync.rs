@@ -303,7 +303,7 @@ impl MapSync {
         if let Some(map) = self.pace.handle_map(host::now(), map.clone()) {
             self.coordinator.for_servers.newest.send_replace(map);
         }
-        let routes = map.routes();
+        let routes = Routes { is_local: self.coordinator.routes.borrow().is_local, ..map.routes() };
         self.coordinator.routes.send_if_modified(|old| {
             let is_news = Routes { revision: routes.revision, ..Routes::clone(old) } != routes;
             *old = Arc::new(routes);

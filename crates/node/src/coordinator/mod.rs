@@ -56,6 +56,8 @@ pub struct CoordinatorConfig {
     pub addresses: Addresses,
     /// Tokens and certificates.
     pub security: Security,
+    /// See [`Routes::is_local`].
+    pub is_local: bool,
 }
 
 /// Where a cluster's map is kept.
@@ -142,7 +144,7 @@ async fn serve(settings: CoordinatorConfig, ready: impl FnOnce(&str)) -> Result<
     let coordinator = Arc::new(Coordinator {
         id,
         placement: Mutex::new(embank_placement::Coordinator::new(id, run, map.clone(), host::now())),
-        routes: watch::Sender::new(Arc::new(map.routes())),
+        routes: watch::Sender::new(Arc::new(Routes { is_local: settings.is_local, ..map.routes() })),
         map: Mutex::new(map.clone()),
         for_servers: MapFeed::new(map.clone()),
         jobs,
