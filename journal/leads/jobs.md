@@ -17,3 +17,8 @@ Models that tested 0.3 left these without a script.
 | 1.2 million new ids under a `min_count` are slow | No timeout reproduced. Two steps of two hosts took 11 s on one core, with assertions and one copy. The profile is flat, with no function over 8%. The quarter against 0.2 was not measured again |
 | Three PyTorch operations raise only after weights have changed | Open, only analysed. Up to the rows' step, a loop that clips late or a subclass that writes late does just what a right one does. Raising sooner would refuse right loops, and the same goes for a missing `zero_grad()`, which rows alone do not need. `nn.init.orthogonal_` is refused in time |
 | `Full` under a very small `--memory`; a checkpoint by a client that was idle; `delete` on 480 shards; an agent's descriptors and arena | Not tried |
+| A peer that regroups and takes no step goes unnoticed | Reproduced with no fault, and [fixed](../bugs/jobs/idle-regrouped-peer-went-unnoticed.md) |
+| The excess of an oversized step takes its own optimizer step | Reproduced, and open with a case. A job with `slack=0` is only warned if that was its last step. A fix needs a round of several log entries, and was not tried |
+| A connection's first large read waits behind slow readers | Reproduced, and open with a case. No fix was tried |
+| A trainer's path that drops only large packets is not found | Reproduced, and open with a case. A fix needs a large probe in both directions that a busy server still passes, and was not tried |
+| A restart peaks above `--memory` | Reproduced: 448 MiB under 435, and 472 earlier. It breaks no promise: [sizing](../../docs/operate/sizing.md) has said since before 0.4 that a server under 8 GiB may exceed its limit by 1 GiB. A test holds the peak within the container of 512 MiB, whose default that is |
