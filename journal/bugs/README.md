@@ -479,6 +479,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 - [A byte-order mark spoilt a token or an authority](cluster/byte-order-mark-in-credentials.md)
 - [A local cluster admitted every user of its machine](cluster/local-cluster-admitted-every-user.md)
+- [Callers that had given up could stop a server without a token](cluster/vanished-callers-stopped-a-server.md)
 - [The workers' token could write among the operator's backups](cluster/workers-token-writes-among-backups.md)
 - [The workers' token overrode the operator's retention](cluster/workers-token-overrides-a-retention.md)
 - [Health checks without a token filled a reader's memory](cluster/health-checks-fill-a-reader.md)

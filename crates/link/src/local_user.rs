@@ -16,8 +16,14 @@ pub(crate) fn is_trusted(peer: SocketAddr, own: SocketAddr) -> bool {
     user.is_some_and(|user| user == ROOT || user == rustix::process::geteuid().as_raw())
 }
 
+/// The owner of the caller's socket, if that is still open. It fails only if this kernel cannot tell.
+fn ask_kernel(peer: SocketAddr, own: SocketAddr) -> io::Result<Option<u32>> {
+    // Such a kernel gives the same error as for a caller that has gone. But it finds neither our end nor its listener.
+    look_up(peer, own).or_else(|_| look_up(own, peer).map(|_| None))
+}
+
 /// The owner of the socket from `source` to `target`, by sock_diag(7).
-fn ask_kernel(source: SocketAddr, target: SocketAddr) -> io::Result<Option<u32>> {
+fn look_up(source: SocketAddr, target: SocketAddr) -> io::Result<Option<u32>> {
     let family = if source.is_ipv4() { libc::AF_INET } else { libc::AF_INET6 };
     let padded = |address| Vec::from_iter(octets(address).into_iter().chain([0; 12]).take(16));
     let request = [
@@ -90,6 +96,18 @@ mod tests {
             assert_eq!((0..10).find_map(|_| find_in_proc(peer, own)), user);
             drop(caller);
             assert!(!is_trusted(peer, own) && find_in_proc(peer, own).is_none());
+        }
+    }
+
+    #[test]
+    fn a_caller_that_has_vanished_is_not_sought_among_all_sockets() {
+        for listener in ["127.0.0.1:0", "[::1]:0"].into_iter().flat_map(TcpListener::bind) {
+            let own = listener.local_addr().unwrap();
+            let caller = Socket::from(TcpStream::connect(own).unwrap());
+            let (_accepted, peer) = listener.accept().unwrap();
+            caller.set_linger(Some(std::time::Duration::ZERO)).unwrap();
+            drop(caller);
+            assert_eq!(ask_kernel(peer, own).unwrap(), None);
         }
     }
 }
