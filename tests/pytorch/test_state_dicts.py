@@ -708,6 +708,19 @@ def test_a_load_gives_up_on_an_earlier_attempt_that_stays(client, monkeypatch):
         assert torch.equal(restarted.state_dict()["0.weight"], before)
 
 
+def test_a_failover_lets_no_load_past_an_earlier_attempt_that_stays(tmp_path, monkeypatch):
+    with Cluster(tmp_path, 1, 2) as cluster, embank.connect(cluster.address) as client:
+        with earlier_attempt(cluster.address):
+            cluster.servers[0].kill()
+            cluster.servers[0].start()
+            restarted, best = convert(plain(), client, if_exists="keep"), plain(seed=1).state_dict()
+            with monkeypatch.context() as patch, pytest.raises(embank.Conflict, match="may still hold"):
+                patch.setitem(client._options, "timeout", 0.1)  # For this wait alone.
+                load_over_others(restarted, best)
+        load_over_others(restarted, best)
+        assert torch.equal(restarted.state_dict()["0.weight"], best["0.weight"])
+
+
 @pytest.mark.parametrize("restarts_after_the_load", [False, True])
 def test_no_gradient_of_an_earlier_attempt_lands_on_rows_loaded_after_a_failover(
     tmp_path, monkeypatch, restarts_after_the_load
