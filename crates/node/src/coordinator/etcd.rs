@@ -1,11 +1,11 @@
 //! The register in etcd, through the JSON gateway that etcd 3.4 and later serve on their client port.
 //!
 //! Four calls are all that we need, so this spares the build a gRPC stack and `protoc`. Coordinators
-//! poll instead of watching: a poll that finds nothing new is tiny, and has no stream to go stale.
+//! poll instead of watching: the value is small, and a poll has no stream to go stale.
 
 use std::net::IpAddr;
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -15,8 +15,6 @@ use ureq::tls::{Certificate, ClientCert, PemItem, PrivateKey, RootCerts, TlsConf
 use super::register::{Bases, Found, Register, Revision};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
-/// An etcd that is restored from a backup gives its revisions out again, to other values. That takes longer than this.
-const REVISION_LIFETIME: Duration = Duration::from_millis(500);
 
 /// How to reach etcd. It has no `Debug`, because it may hold a password.
 #[derive(Clone, Default)]
@@ -46,8 +44,8 @@ pub(crate) struct EtcdRegister {
     base_key: String,
     /// Some releases of etcd tell their status only to the root user.
     may_ask_status: bool,
-    /// When the latest read that succeeded began.
-    read_at: Instant,
+    /// The value that our caller knows by this revision. A restored etcd gives its revisions out again, to others.
+    known: (Revision, Vec<u8>),
 }
 
 impl EtcdRegister {
@@ -59,7 +57,7 @@ impl EtcdRegister {
             key,
             base_key,
             may_ask_status: true,
-            read_at: Instant::now(),
+            known: Default::default(),
         })
     }
 
@@ -72,7 +70,8 @@ impl EtcdRegister {
             "success": Vec::from_iter(puts),
         });
         let reply = self.gateway.call("kv/txn", &swap)?;
-        Ok((reply["succeeded"] == true).then(|| number(&reply["header"]["revision"])))
+        let revision = (reply["succeeded"] == true).then(|| number(&reply["header"]["revision"]));
+        Ok(revision.inspect(|&revision| self.known = (revision, value.to_vec())))
     }
 
     #[cfg(feature = "fuzzing")]
@@ -83,19 +82,15 @@ impl EtcdRegister {
 
 impl Register for EtcdRegister {
     fn read(&mut self, known: Revision) -> Result<Found> {
-        let began = Instant::now();
-        let metadata = self.gateway.call("kv/range", &json!({"key": self.key, "keys_only": true}))?;
-        let is_known = known != 0 && self.read_at.elapsed() < REVISION_LIFETIME;
-        if is_known && number(&metadata["kvs"][0]["mod_revision"]) == known {
-            self.read_at = began;
+        let stored = &self.gateway.call("kv/range", &json!({"key": self.key}))?["kvs"][0];
+        let Some(value) = stored["value"].as_str() else { return Ok(Found::Nothing) };
+        let found = (number(&stored["mod_revision"]), BASE64_STANDARD.decode(value)?);
+        if found.0 != known {
+            self.known = found.clone();
+        } else if known != 0 && found == self.known {
             return Ok(Found::Unchanged);
         }
-        let stored = &self.gateway.call("kv/range", &json!({"key": self.key}))?["kvs"][0];
-        self.read_at = began;
-        Ok(match stored["value"].as_str() {
-            Some(value) => Found::Value(number(&stored["mod_revision"]), BASE64_STANDARD.decode(value)?),
-            None => Found::Nothing,
-        })
+        Ok(Found::Value(found.0, found.1))
     }
 
     fn swap(&mut self, expected: Revision, value: &[u8]) -> Result<Option<Revision>> {
