@@ -46,3 +46,22 @@ It judged by reading, unless a run is named.
 | No test of the sync before a former copy is renamed | **Still none**, and not tried |
 | A scenario's ranks load in turn | Sound: it tests warnings, and `test_generations.py` has loads at once |
 | A rank aborted once in 90 runs | No check was loosened. The cause is still unproven |
+
+## A later reading
+
+Another model, which had written none of these changes, read them against `0b440a62`.
+
+| Change | Is the test as strict? |
+|---|---|
+| The simulator's roll-backs fill a hidden table, between a first and a last `Resume` | Yes. The comparisons and late copies remain, and training now goes on meanwhile. Four planted bugs replace five: the undo that one was planted in is gone |
+| The audit's roll-backs that are cut short | Stricter: the tables must now answer after the kill. The fault comes once a hidden table shows, or just after the swap if that is missed |
+| `test_sharder.py` and `test_first_rows.py` expect a refusal for a warning | Stricter |
+| `test_state_dicts.py` loads under `replace_current_rows()` | Yes. It only passes a new refusal, and a filter of warnings is narrower |
+| Its load after a failover skips the wait for other jobs | **Mended.** It still pins the fence, but no longer ran the real wait. `test_a_failover_lets_no_load_past_an_earlier_attempt_that_stays` does |
+| `test_promises.py` asserts "a wrong row" at the end | Yes. The condition is the same, and every wrong row is kept |
+| `test_under_load.py` is refused a restore under a second name | Yes. The restore over the live table must succeed at the same 180 MB, and its rows are now compared |
+| `test_full_shared_disk.py` makes ten changes, and cuts both spares | Yes. It waited for wear that the fix prevents, and an expected failure now has to pass |
+| Numbers that begin again are published under a second name of the folder | Yes. Readers see the same folder, and a publisher that counts on has its own test |
+| A host that has moved to another term stays departed; the shard's pinned header grows | Yes. Both are still exact, and the old bytes still load |
+| `test_all_or_nothing.py` takes its victims from the status that it waited for | Yes. A rebalancing 2 s after a server's return lists one holder for about 30 ms. That holder was killed on sight 84 times, and each time the shard served with every update |
+| `GLOO_SOCKET_IFNAME` is set once | Yes. No check changed |
