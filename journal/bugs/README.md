@@ -519,6 +519,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 - [Workers that were paused in large calls held up other jobs](cluster/paused-workers-hold-up-other-jobs.md)
 - [A crowd of slow readers held up another job](cluster/slow-readers-hold-up-other-jobs.md)
+- [A sound host drew lots with its own job's slow readers](cluster/sound-host-ranks-with-its-slow-job.md)
 - [`--copy-rate 0` never rebuilt a shard](cluster/copy-rate-zero-never-rebuilds.md)
 - [`drain` said "may be stopped" while the server was still needed](cluster/drain-returned-in-mid-move.md)
 - [A failover just after a slow disk was relieved stalled two shards for 35 s](cluster/failover-to-a-slow-disk.md)

@@ -148,14 +148,12 @@ impl ReplyQueue {
     fn take_room(&self, bytes: usize) -> bool {
         let (mut reader, buffers, now) = (self.reader.lock(), &self.buffers, Instant::now());
         let mut standings = buffers.standings.lock();
-        let rank = if bytes <= 2 * reader.quick_bytes {
-            Rank::Quick
-        } else if standings.is_slow(reader.job, now) {
-            Rank::Slow
-        } else if bytes > buffers.pool_bytes / MANY_REPLIES {
-            Rank::Untried
-        } else {
-            Rank::Quick
+        let is_large = bytes > buffers.pool_bytes / MANY_REPLIES;
+        let rank = match (standings.is_slow(reader.job, now), is_large) {
+            _ if bytes <= 2 * reader.quick_bytes => Rank::Quick,
+            (false, false) => Rank::Quick,
+            (false, true) | (true, false) => Rank::Untried,
+            (true, true) => Rank::Slow,
         };
         standings.note_asking(rank, now);
         let has_room = buffers.has_room_for_replies() && !standings.gives_way(rank, buffers.pool_bytes, now);

@@ -20,10 +20,11 @@ const MAX_SLOW_JOBS: usize = 4096;
 /// What is expected of a reader, for one reply.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Rank {
-    /// Its job has lately had a reader disconnected for being slow.
+    /// Its job has lately had a reader disconnected for being slow, and the reply is large.
     Slow,
+    /// Only one of the two holds. So a small reply lets a slow job's sound host show that it is quick.
     Untried,
-    /// Its connection has taken half as much in time, or the reply is so small that little is risked.
+    /// Its connection has taken half as much in time, or neither holds.
     Quick,
 }
 
