@@ -776,6 +776,9 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [An earlier run's rows got past the refusal](torch/earlier-rows-got-past-the-refusal.md)
 - [One rank's load left the others refused](torch/one-ranks-load-left-the-others-refused.md)
 - [A host that regrouped was refused by its own save](torch/regrouped-host-met-its-own-save.md)
+- [A joining replica's first save was refused](torch/joining-replica-was-refused.md)
+- [A woken host passed a successor with a lower term](torch/successor-with-a-lower-term.md)
+- [A colleague's save under the next job's name shuts a host out](torch/colleague-in-the-next-job.md)
 - [Skipping ahead replayed a batch of another rank](torch/another-ranks-batch-was-replayed.md)
 - [An experiment's note made a roll-back wipe another job's table](torch/another-clusters-note-claimed-a-table.md)
 - [An experiment on another cluster made production skip batches](torch/another-clusters-steps-were-skipped.md)

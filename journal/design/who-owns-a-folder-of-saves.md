@@ -13,3 +13,5 @@ A job that was given up for dead must not replace its successor's saves. Several
 A colleague is in the save's job and term, in another seat. A note beside a save counts only on the cluster where it was written.
 
 Two programs that have neither trained nor declared a job cannot be told from colleagues, so both may save.
+
+The gaps that remain are shown by `woken_job_replaces_its_successors_save.py` and `sound_hosts_save_is_refused.py`, in `tests/known_issues/cases/torch`.

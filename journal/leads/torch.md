@@ -14,3 +14,6 @@
 | Four operations raise late | [`orthogonal_` is refused in time](../bugs/torch/orthogonal-init-raised-late.md). The other three are stated limits |
 | `convert` only warns of a table with other rows | [Reproduced and fixed](../bugs/torch/new-model-trained-an-earlier-runs-rows.md) |
 | A repeated `forward` under `Join`; a pickled copy that names embank; FSDP2, groups of several hosts or over 64 shards under torchft; a killed agent alone; loss of the first `torchrun` host; a failover that restarts the two minutes | Not tried |
+| A joining torchft replica's first save gets `Conflict` | [Reproduced and fixed](../bugs/torch/joining-replica-was-refused.md) |
+| `Conflict` after a colleague's save in the next epoch's job | [Reproduced, and open](../bugs/torch/colleague-in-the-next-job.md) |
+| Saves under terms that do not rise | [Reproduced, and fixed in part](../bugs/torch/successor-with-a-lower-term.md) |

@@ -323,3 +323,26 @@ def test_a_restarts_first_save_stands_for_the_one_that_it_resumed(join, start, t
         with pytest.raises(embank.Conflict, match="taken this job's place"):
             job.save(2, tables=False)
     assert steps(tmp_path) == [100]
+
+
+@pytest.mark.parametrize("terms", [[70], [70, 20]])
+def test_a_successors_term_may_be_lower(join, tmp_path, terms):
+    old = join(0, term=terms[0])
+    for term in terms[1:]:
+        old.job.regroup(term=term, host=0, hosts=1, first_step=old.job.next_step)
+    old.save(1, tables=False)
+    (new := join(0, term=30)).save(100, tables=False)
+    with pytest.raises(embank.Conflict, match="taken this job's place"):
+        old.save(2, tables=False)
+    assert steps(tmp_path) == [100]
+    new.save(101, tables=False)
+
+
+def test_a_restart_may_count_its_terms_anew(join, tmp_path):
+    (first := join(0, term=3)).save(1, tables=False)
+    first.job.close()
+    absent = join(0, term=1)
+    join(0, term=2).save(2, tables=False)
+    absent.job.regroup(term=3, host=0, hosts=1, first_step=100)
+    absent.save(3, tables=False)
+    assert steps(tmp_path) == [3]

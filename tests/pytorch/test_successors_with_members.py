@@ -85,3 +85,29 @@ def test_a_newcomer_trains_on_its_jobs_rows_but_no_replica_of_a_new_job_does(cli
     for is_refused in False, True:
         with lighthouse(1 + is_refused) as address:
             spawn(train_untold, (client.address, address, tmp_path, is_refused), 2)
+
+
+def join_late(replica, address, lighthouse, folder):
+    """Replica 0 trains and saves between replica 1's resume and its first save."""
+    with embank.connect(address) as client:
+        state = {"model": (model := converted(client))}
+        embank.torch.resume(folder / "run", state, tables="skip ahead")
+        if replica:
+            (folder / "resumed").touch()
+            wait_until(lambda: embank.saves(folder / "run"), "the first replica has saved")
+        else:
+            wait_until((folder / "resumed").exists, "the second replica has resumed")
+        manager = start_replica(replica, folder, lighthouse)
+        optimizer = embank.torch.Optimizer(model, members=manager)
+        while not (replica or manager.current_step()):
+            optimizer.zero_grad()
+            loss_of(model, 0, replica).backward()
+            optimizer.step()
+        embank.torch.save(folder / "run", state | {"step": manager.current_step()}, tables=False)
+    manager.shutdown(wait=False)
+
+
+def test_a_joining_replicas_first_save_gives_way_to_the_running_jobs(client, tmp_path):
+    with lighthouse(1) as address:
+        spawn(join_late, (client.address, address, tmp_path), 2)
+    assert [it.values["step"] for it in embank.saves(tmp_path / "run")] == [1]

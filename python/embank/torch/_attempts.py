@@ -84,12 +84,19 @@ class Saver:
             seats, has_trained = [seats[-1]._replace(term=it) for it in terms] or seats, bool(terms)
         return Saver(url, has_trained, seats)
 
+    @property
+    def is_joining(self) -> bool:
+        """A torchft replica learns only by its first step whether the others who save are of its job."""
+        return not self.has_trained and any(it.job.startswith(TORCHFT_PREFIX) for it in self.seats[-1:])
+
     def note(self, latest: Callable[[], Attempt]) -> Note:
         """One that has never resumed here joins the latest attempt. An untrained one lets that stand."""
         place = _place(self.url)
         self._attempt = _ATTEMPTS.get(place) or _ATTEMPTS.setdefault(place, latest())
         named = self._attempt if self.has_trained else max(latest(), self._attempt, key=lambda it: it.id[0])
         seat = self.seats[-1]._asdict() if self.seats else {}
+        if seat and not seat["job"].startswith(TORCHFT_PREFIX):
+            seat["earlier_terms"] = list(self._known_terms() - {seat["term"]})
         copied = {} if self.has_trained else {"copy_of": self._attempt.trained}
         return {"attempt": named.id, "has_trained": self.has_trained, **seat, **copied}
 
@@ -99,13 +106,14 @@ class Saver:
             return True
         if self._may_be_colleague(note):
             return False
-        known = self._attempt.terms.union(it.term for it in self.seats)
-        if self._is_of_another_term(note) and note["term"] not in known:
+        if self._is_of_another_term(note) and note["term"] not in self._known_terms():
             return True
         return _id_of(note)[0] >= self._attempt.id[0] and _id_of(note) != self._attempt.id
 
     def succeeds(self, note: Note) -> bool:
         """Whether this program has taken the place of that save's, which began after this one's."""
+        if self.is_joining:
+            return False
         if self._may_be_colleague(note):
             return self._is_of_another_term(note)
         return "attempt" in note and _id_of(note)[0] < self._attempt.id[0]
@@ -129,6 +137,9 @@ class Saver:
         others = (it for it in names if _SEAT_FILE.fullmatch(it) and it != own)
         return [it for it in others if not _share(2, it, own) or (_share(3, it, own) and it in earlier)]
 
+    def _known_terms(self) -> frozenset[int | None]:
+        return self._attempt.terms.union(it.term for it in self.seats)
+
     def _is_of_another_term(self, note: Note) -> bool:
         if not (self.seats and note.get("has_trained") and note.get("job") == self.seats[-1].job):
             return False
@@ -137,13 +148,15 @@ class Saver:
     def _may_be_colleague(self, note: Note) -> bool:
         if not note.get("has_trained", True):  # They may save before they declare their job.
             return not self.has_trained or any(note.get("job", it.job) == it.job for it in self.seats)
-        for own in (it for it in self.seats if it.job == note.get("job")):
-            is_torchfts = own.job.startswith(TORCHFT_PREFIX)  # Its terms have no order, and heal too.
+        if not (seats := [it for it in self.seats if it.job == note.get("job")]):
+            return False
+        is_torchfts = note["job"].startswith(TORCHFT_PREFIX)  # Its terms have no order, and heal too.
+        for own in seats:
             if own.term == note["term"]:
                 return is_torchfts or (own.host, own.trainer) != (note["host"], note["trainer"])
-            if not is_torchfts and None not in (own.term, note["term"]) and own.term > note["term"]:
-                return True
-        return False
+        term = seats[-1].term  # Terms need not rise, so the numbers decide only if the save does not say.
+        over = set(note.get("earlier_terms", ())) - self._attempt.terms  # A restart may count anew.
+        return not (is_torchfts or None in (term, note["term"]) or term in over) and term > note["term"]
 
 
 def _share(parts: int, one: str, other: str) -> bool:

@@ -74,16 +74,22 @@ class SaveFolder:
     def latest_attempt(self) -> Attempt:
         return Attempt.latest(self._notes(), self._files.names())
 
-    def refuse_if_succeeded(self, number: int, saver: Saver, *, is_finished: bool = False) -> None:
-        """Whoever begins a save after this gets a higher ``number``, which this one cannot replace."""
+    def refuse_if_succeeded(self, number: int, saver: Saver, *, is_finished: bool = False) -> bool:
+        """Whoever begins a save after this gets a higher ``number``, which this one cannot replace.
+
+        A joining replica's save holds nothing new, so it counts as made and replaced. Returns whether it was.
+        """
         notes, names = self._notes(number if is_finished else math.inf), self._files.names()
         is_newest = not is_finished or complete(names)[-1:] == [number]
         if any(map(saver.yields_to, notes)) or (is_newest and saver.has_lost_seat(names)):
             self.remove(number)
+            if saver.is_joining:
+                return True
             raise embank.Conflict(
                 f"another program has taken this job's place and saved to {self.url}, and this save would "
                 "replace its work. End this job, resume it from that folder, or save to another."
             )
+        return False
 
     def take_over(self, number: int, saver: Saver) -> None:
         """Once this save has finished, none that a predecessor has begun meanwhile may be the latest."""

@@ -65,7 +65,7 @@ class SaveWriter:
             self._number = self._folder.begin(
                 self._token, self._has_rows, self._cut.cluster, self._cut.moments, self._saver
             )
-            self._folder.refuse_if_succeeded(self._number, self._saver)
+            self._is_replaced = self._folder.refuse_if_succeeded(self._number, self._saver)
             self._has_number.set()
             if self._has_rows:
                 tag = None if self._tables_url else self._folder.new_tag(self._number)
@@ -91,6 +91,9 @@ class SaveWriter:
             "checkpoint": reference["checkpoint"],
             "run": None if notes.moments.keys() <= set(notes.trained) else notes.run,  # Whose notes it needs.
         }
+        save = _saves.describe(self._url, self._number, manifest)
+        if self._is_replaced:
+            return save
         if self._has_rows:  # After a pause they may be a successor's.
             self._folder.refuse_if_succeeded(self._number, self._saver)
         try:
@@ -105,7 +108,8 @@ class SaveWriter:
             if not is_in_force:
                 raise embank.Conflict(f"a roll-back has undone the step that was being saved to {self._url}")
             with suppress(embank.FileError):  # It is in force, as if its prune had failed.
-                self._folder.refuse_if_succeeded(self._number, self._saver, is_finished=True)
+                if self._folder.refuse_if_succeeded(self._number, self._saver, is_finished=True):
+                    return save
                 self._folder.take_over(self._number, self._saver)
             run = run_at(self._client, self._url)
             self._folder.prune(
@@ -117,7 +121,7 @@ class SaveWriter:
         _gaps.forget_earlier_saves(self._client, self._url, self._token)
         for has_rows in False, self._has_rows:
             self._client._background.make_good(name_of_save(self._url, has_rows))
-        return _saves.describe(self._url, self._number, manifest)
+        return save
 
     def go_to_background(self, notes: Notes) -> None:
         _IN_BACKGROUND[self._url, self._has_rows] = self
