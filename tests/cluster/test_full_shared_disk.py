@@ -104,6 +104,27 @@ def test_a_coordinator_starts_with_a_spare_that_was_cut_short(tmp_path: Path) ->
 
 
 @in_own_process("unshare", "--map-root-user", "--mount")
+def test_a_map_with_one_spare_grows_on_a_full_disk(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path / "cluster", servers=1, shards=1, coordinator_flags=STEADY)
+    [coordinator] = cluster.coordinators
+    disk = coordinator.data
+    disk.mkdir(parents=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=2m", "small", disk], check=True)
+    with cluster:
+        coordinator.stop(signal.SIGINT)
+        # As 0.3 leaves the folder.
+        (disk / ".spare2").unlink()
+        os.truncate(disk / ".spare", (disk / "cluster-map").stat().st_size + (64 << 10))
+        fill(disk)
+        coordinator.start()
+        with embank.connect(cluster.address) as client:
+            for number in range(100):
+                fill(disk)
+                client.table(f"t{number}", dim=1)
+            assert len(client.tables()) == 100
+
+
+@in_own_process("unshare", "--map-root-user", "--mount")
 def test_a_cluster_restarts_while_a_program_keeps_filling_the_coordinators_disk(tmp_path: Path) -> None:
     # With so many shards the first restart adds more than a block to the map.
     cluster = Cluster(tmp_path / "cluster", servers=2, shards=64, coordinator_flags=STEADY)

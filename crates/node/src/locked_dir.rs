@@ -1,5 +1,6 @@
 //! A data folder that one process at a time may use, and the small files in it that are replaced whole.
 
+use std::cmp::Reverse;
 use std::fs::{File, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
@@ -18,6 +19,7 @@ const LOCK: &str = "lock";
 const SPARES: [&str; 2] = [".spare", ".spare2"];
 /// What a spare has beyond the latest file's size.
 const GROWTH_BYTES: u64 = 128 << 10;
+const BLOCK_BYTES: u64 = 4096;
 
 /// Neither half of a file that was stored twice is intact.
 #[derive(Debug, thiserror::Error)]
@@ -154,7 +156,7 @@ impl LockedDir {
     /// The same, with what `fit` gives for a file that has so many bytes already.
     fn replace_fitting(&self, name: &str, fit: impl Fn(usize) -> Vec<u8>) -> Result<()> {
         let (draft, contents) = (self.path.join(draft_of(name)), fit(0));
-        let (path, spares) = (self.path.join(name), SPARES.map(|it| self.path.join(it)));
+        let path = self.path.join(name);
         let write = |mut file: File, contents: &[u8]| {
             file.write_all(contents)?;
             file.set_len(contents.len() as u64)?;
@@ -167,8 +169,12 @@ impl LockedDir {
             sync_names()
         };
         // In place, and the old file becomes the spare, since whatever fills the disk would take any room that was freed.
-        let through_spare = |(room, spare): (u64, &PathBuf)| {
+        let through_spare = || {
             let _ = std::fs::remove_file(&draft);
+            let [spare, other] = &self.spares_largest_first();
+            // Two files take turns, so the smaller limits the growth. This one gives the next half of what it has over it.
+            let (own, next) = (length(spare), length(other).max(length(&path)));
+            let room = own.min(next.max(own.midpoint(next) / BLOCK_BYTES * BLOCK_BYTES));
             write(File::options().write(true).open(spare)?, &fit(room as usize))?;
             if renameat_with(CWD, spare, CWD, &path, RenameFlags::EXCHANGE).is_err() {
                 std::fs::rename(spare, &path)?;
@@ -177,21 +183,35 @@ impl LockedDir {
             sync_names().inspect_err(|_| drop(std::fs::remove_file(spare)))
         };
         let written = match through_draft() {
-            Err(error) if self.has_spare && embank_store::is_full(&error) => {
-                let largest = spares.iter().filter_map(|it| Some((it.metadata().ok()?.len(), it))).max();
-                largest.map_or(Err(error), through_spare)
+            Err(error)
+                if self.has_spare
+                    && embank_store::is_full(&error)
+                    && self.spares_largest_first()[0].exists() =>
+            {
+                through_spare()
             }
             written => written,
         };
         written.with_context(|| format!("cannot write {path:?}"))?;
         if self.has_spare {
-            // On a full disk the first may succeed where the second does not.
-            for bytes in [contents.len() as u64, contents.len() as u64 + GROWTH_BYTES] {
-                spares.iter().for_each(|spare| drop(allocate(spare, bytes)));
-            }
+            // A full disk stops this on the way, so the spare that is used next comes first.
+            let _ = self
+                .spares_largest_first()
+                .iter()
+                .try_for_each(|it| grow(it, contents.len() as u64 + GROWTH_BYTES));
         }
         Ok(())
     }
+
+    fn spares_largest_first(&self) -> [PathBuf; 2] {
+        let mut spares = SPARES.map(|it| self.path.join(it));
+        spares.sort_by_cached_key(|it| Reverse(length(it)));
+        spares
+    }
+}
+
+fn length(path: &Path) -> u64 {
+    path.metadata().map_or(0, |it| it.len())
 }
 
 /// The bytes of a file that [`LockedDir::read_either`] reads as `contents`.
@@ -201,6 +221,14 @@ pub(crate) fn sealed_twice(contents: &[u8]) -> Vec<u8> {
 
 fn sealed(contents: &[u8]) -> Vec<u8> {
     [contents, format!("\n{:08x}\n", embank_wire::frame::checksum(contents)).as_bytes()].concat()
+}
+
+/// Holds `bytes` for a file, or else as many as the disk has.
+fn grow(path: &Path, bytes: u64) -> io::Result<()> {
+    allocate(path, bytes).inspect_err(|_| {
+        let mut blocks = length(path) / BLOCK_BYTES + 1..=bytes / BLOCK_BYTES;
+        let _ = blocks.try_for_each(|count| allocate(path, count * BLOCK_BYTES));
+    })
 }
 
 fn allocate(path: &Path, bytes: u64) -> io::Result<()> {
