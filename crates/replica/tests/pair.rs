@@ -11,7 +11,7 @@ use embank_planted::Bug;
 use embank_replica::{ConnectionId, Headroom, MemoryShare, Output, PeerMessage, Replica, ReplicaConfig};
 use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec};
 use embank_shard::{Loader, LogEntry};
-use embank_store::{Command, Completion, Disk, DiskConfig, Fs, SimFs};
+use embank_store::{Command, Completion, Disk, DiskConfig, Fetch, Fs, SimFs};
 use embank_wire::{
     ClusterId, History, Landmark, Push, PushedRow, PushedRowsBuilder, Read, Refusal, RemovalCause, ReplyBody,
     Request, RequestBody, RequestId, Sequence, ServerId, Shape, TableInfo, Time, WriterId,
@@ -19,6 +19,8 @@ use embank_wire::{
 
 const TABLE: TableId = TableId(1);
 const EXPIRY: Duration = Duration::from_secs(8);
+/// How long each read of cold rows takes. Reading all of a large shard takes as long.
+const FETCH_TIME: Duration = Duration::from_secs(10);
 
 struct Pair {
     replicas: [(Replica, Disk<SimFs>); 2],
@@ -34,6 +36,8 @@ struct Pair {
     backup_bug: Option<Bug>,
     /// The replica whose disk takes the log but is slow to take or give rows, and the commands that wait.
     slow_to_save: Option<(usize, Vec<Command>)>,
+    /// The reads of cold rows under way, each with its end and its replica.
+    fetches: Vec<(Time, usize, Fetch)>,
     map: ClusterMap,
 }
 
@@ -72,10 +76,12 @@ impl Pair {
     }
 
     fn with_config(config: ReplicaConfig, machines: [&str; 2], reserve_bytes: u64) -> Self {
+        let settings =
+            || embank_shard::ShardConfig { is_inspected: config.min_in_memory == 0.0, ..shard_settings() };
         let open = |server| {
             let (disk, found) =
                 Disk::open(SimFs::default(), DiskConfig { log_file_bytes: 1024, reserve_bytes }).unwrap();
-            (Replica::new(shard_settings(), member(server), config.clone(), found, Time(0)), disk)
+            (Replica::new(settings(), member(server), config.clone(), found, Time(0)), disk)
         };
         let mut pair = Self {
             replicas: [0, 1].map(open),
@@ -86,6 +92,7 @@ impl Pair {
             sendings: Vec::new(),
             backup_bug: None,
             slow_to_save: None,
+            fetches: Vec::new(),
             map: ClusterMap::new(ClusterId(1), ClusterSettings::new(1, 2)),
             news: Default::default(),
         };
@@ -156,6 +163,7 @@ impl Pair {
                     }
                     _ => self.run_on_disk(at, command),
                 },
+                Output::Fetch(fetch) => self.fetches.push((self.now + FETCH_TIME, at, fetch)),
                 Output::Submitted(_, Ok(())) | Output::Supersede(_) => {}
                 other => panic!("{other:?}"),
             }
@@ -171,6 +179,10 @@ impl Pair {
     fn wait(&mut self, span: Duration) {
         for _ in 0..span.as_millis() / 50 {
             self.now = self.now + Duration::from_millis(50);
+            for (_, at, fetch) in self.fetches.extract_if(.., |it| it.0 <= self.now) {
+                let (disk, purpose) = (&mut self.replicas[at].1, fetch.purpose());
+                disk.directory().fetch(&[fetch], purpose, disk.fs_mut());
+            }
             self.settle();
         }
     }
@@ -290,6 +302,58 @@ fn a_backup_whose_arithmetic_drifts_notices_and_takes_a_new_copy() {
     assert_eq!(pair.replicas[1].0.report().rows, RowsHeld::Ready);
     // The time has just been logged, and the backup hears of that commit with the next heartbeat.
     pair.wait(Duration::from_millis(200));
+    let [(primary, _), (backup, _)] = &pair.replicas;
+    assert_eq!(backup.shard().unwrap().digest(), primary.shard().unwrap().digest());
+}
+
+#[test]
+fn damaged_copies_mend_each_other_however_long_a_proofreading_takes() {
+    let config = ReplicaConfig {
+        min_log_bytes: 4096,
+        batch_bytes: 256,
+        min_in_memory: 0.0,
+        ..ReplicaConfig::default()
+    };
+    let mut pair = Pair::with_config(config, ["one", "other"], 0);
+    let (writer, mut sequences) = (pair.open(), (1..).map(Sequence));
+    let value = |id: u64| id as f32 + 0.123;
+    let mut push = |pair: &mut Pair, id: u64| {
+        let mut rows = builder(TABLE);
+        rows.add(PushedRow { id: RowId(id), updates: 1, occurrences: 1 }, &[-value(id)], 0);
+        let push =
+            Push { writer, sequence: sequences.next().unwrap(), rows: rows.finish(), ..Push::default() };
+        pair.ask(RequestBody::Push(push, Default::default()))
+    };
+    (0..1000).for_each(|id| assert!(matches!(push(&mut pair, id), Some(ReplyBody::Acknowledged { .. }))));
+    for (replica, _) in &mut pair.replicas {
+        let report = replica.report();
+        let rows_bytes = (report.memory_bytes + report.rows_bytes / 20) * 8 / 7 + replica.owed_bytes();
+        replica.set_memory_share(MemoryShare { rows_bytes, queue_bytes: usize::MAX });
+    }
+    pair.wait(Duration::from_secs(5));
+    assert!(pair.replicas.iter().all(|(replica, _)| replica.stats().cold_rows > 800));
+
+    let mut damaged = Vec::new();
+    for (at, id) in [(0, 100), (1, 600)] {
+        let fs = pair.replicas[at].1.fs_mut();
+        for name in fs.list().unwrap().into_iter().filter(|name| name.starts_with("extent")) {
+            let size = fs.size(&name).unwrap() as usize;
+            let bytes = fs.read(&name, 0, size).unwrap();
+            if let Some(offset) = bytes.windows(4).position(|it| it == value(id).to_le_bytes()) {
+                fs.flip_bit(&name, 8 * offset).unwrap();
+                damaged.push((at, name));
+            }
+        }
+    }
+    // Nobody needs the backup's bad row. It meets that only in proofreading for the primary.
+    push(&mut pair, 100);
+    pair.wait(FETCH_TIME * 20 + Duration::from_millis(500));
+    assert_eq!(refusal(pair.answers.pop()), Some(Refusal::Busy));
+    for (replica, _) in &pair.replicas {
+        assert!(replica.stats().unreadable_rows > 0 && !replica.report().has_unreadable_rows);
+    }
+    damaged.retain(|(at, name)| pair.replicas[*at].1.fs_mut().size(name).is_ok());
+    assert_eq!((damaged, pair.updates()), (Vec::new(), 1000));
     let [(primary, _), (backup, _)] = &pair.replicas;
     assert_eq!(backup.shard().unwrap().digest(), primary.shard().unwrap().digest());
 }

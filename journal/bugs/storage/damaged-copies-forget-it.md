@@ -10,4 +10,5 @@
 
 **What it cost.** Two holders that lack the same row log that each second, and go on proofreading, until the table is dropped.
 
-**The test.** `test_damaged_copies_remember_it_though_nobody_needs_the_row` in `tests/cluster/test_rows_on_disk.py`. Only its case with one server fails without the fix, since no test has a slow proofreading. The tester's script, which has, passes.
+**The test.** `test_damaged_copies_remember_it_though_nobody_needs_the_row` in `tests/cluster/test_rows_on_disk.py`. Only its case with one server fails without the fix.
+`damaged_copies_mend_each_other_however_long_a_proofreading_takes` in `crates/replica/tests/pair.rs` has the slow proofreading, on a simulated clock, and was seen failing without the fix.
