@@ -568,6 +568,8 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [Full memory stayed full after up to an eighth of the rows had gone](storage/full-memory-stayed-full.md)
 - [A server refused writes for lack of memory, and neither the status nor the alert said so](storage/full-server-not-shown-as-full.md)
 - [A coordinator's map cannot grow beside a program that keeps filling its disk](storage/map-cannot-grow-beside-a-writer.md)
+- [After an upgrade on a full disk, the map could not grow](storage/padding-took-the-only-spare.md)
+- [A restart loses a shard whose two copies each have a damaged block](storage/restart-with-two-damaged-copies.md)
 - [A server with no free block exited when it was given a shard](storage/no-block-for-a-new-folder.md)
 - [A worker could take a server to five times its `--memory`](storage/open-rounds-exceed-the-memory.md)
 - [A backup that was catching up could pass its memory budget](storage/replaying-backup-passed-its-budget.md)
