@@ -80,6 +80,7 @@ def test_common_names_give_the_order(client, tmp_path_factory):
         lambda i: f"rank{i // 4}-part{i % 4}",
         lambda i: f"rows_{16 * i}_{16 * i + 16}",
         lambda i: f"node{i // 4}-rank{i}",
+        lambda i: f"rank{i // 4}part{i % 4}",
         lambda i: f"up-to-{16 * i + 15}",
         lambda i: f"xa{chr(97 + i)}",
     ):
@@ -98,6 +99,8 @@ def test_common_names_give_the_order(client, tmp_path_factory):
         "rows rows-more",
         "rank2-rows-0-16 rank0-rows-16-32 rank1-rows-32-48",
         "worker1-part-0 worker0-part-1",
+        "rank2part0 rank0part1 rank1part2",
+        "rank2-gpu-b-rows-0-16 rank0-gpu-a-rows-16-32 rank1-big-rows-32-48",
         " ".join(f"rows-0x{it << 16:08x}" for it in range(11)),
     ],
 )

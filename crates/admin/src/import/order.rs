@@ -24,25 +24,47 @@ enum Numerals {
 /// The names of the `parts` in their order, if they prove one.
 pub(super) fn proved_order<'a>(parts: &[Part<'a>]) -> Option<Vec<&'a str>> {
     let names = order(parts, true, &[])?;
-    let from_word = |name: &'a str, word| name.splitn(word + 1, |it: char| !it.is_alphanumeric()).nth(word);
     let mut is_proved = false;
-    for word in 0.. {
-        let ends = parts.iter().map(|&(name, rows)| Some((from_word(name, word)?, rows)));
-        let Some(ends) = ends.collect::<Option<Vec<_>>>().filter(|it| !it.is_empty()) else { break };
-        // Later words that begin with different letters are no count, as in two UUIDs.
-        let letters = BTreeSet::from_iter(
-            ends.iter().filter_map(|it| it.0.chars().next().filter(char::is_ascii_alphabetic)),
-        );
-        if (word == 0 || letters.len() < 2)
-            && let Some(theirs) = order(&ends, true, &WRITERS)
-        {
-            if !names.iter().filter_map(|name| from_word(name, word)).eq(theirs) {
-                return None;
+    // Some names may have more words than others, and words may lack a separator.
+    for (is_from_right, splits_words) in [(false, false), (true, false), (false, true), (true, true)] {
+        let from_word = |name: &'a str, word| match is_from_right {
+            true => tails(name, splits_words).nth_back(word),
+            false => tails(name, splits_words).nth(word),
+        };
+        for word in 0.. {
+            let ends = parts.iter().map(|&(name, rows)| Some((from_word(name, word)?, rows)));
+            let Some(ends) = ends.collect::<Option<Vec<_>>>().filter(|it| !it.is_empty()) else { break };
+            // Later words that begin with different letters are no count, as in two UUIDs.
+            let letters = BTreeSet::from_iter(
+                ends.iter().filter_map(|it| it.0.chars().next().filter(char::is_ascii_alphabetic)),
+            );
+            if (ends == parts || letters.len() < 2)
+                && let Some(theirs) = order(&ends, true, &WRITERS)
+            {
+                if !names.iter().filter_map(|name| from_word(name, word)).eq(theirs) {
+                    return None;
+                }
+                is_proved = true;
             }
-            is_proved = true;
         }
     }
     is_proved.then_some(names)
+}
+
+/// The `name` from each of its words on. If it `splits_words`, one also begins with a letter after a digit.
+fn tails(name: &str, splits_words: bool) -> impl DoubleEndedIterator<Item = &str> {
+    let begins_word = move |&(at, next): &(usize, char)| {
+        name[..at].chars().next_back().is_none_or(|last| {
+            !last.is_alphanumeric()
+                || (splits_words && last.is_ascii_digit() && next.is_alphabetic() && !is_hash(&name[at..]))
+        })
+    };
+    name.char_indices().filter(begins_word).map(|(at, _)| &name[at..])
+}
+
+/// Whether the first word of `tail` may be the end of a hash, in which a count would be chance.
+fn is_hash(tail: &str) -> bool {
+    tail.chars().take_while(|it| it.is_alphanumeric()).all(|it| it.is_ascii_hexdigit())
 }
 
 fn order<'a>(parts: &[Part<'a>], is_outermost: bool, never_inner: &[&str]) -> Option<Vec<&'a str>> {
