@@ -366,7 +366,7 @@ class Client:
         """Return the moment that each of these tables is at. Buffered updates do not count."""
         found = self._connect().moments(names)
         return [
-            replace(Moment.parse(text), _restored_from=past, _unrounded=Moment.parse(unrounded))
+            replace(Moment.parse(text), _restored_from=past, _unrounded=tuple(map(Moment.parse, unrounded)))
             for text, unrounded, past in found
         ]
 

@@ -29,8 +29,8 @@ class Moment:
     _edits: int = field(default=0, compare=False)  # Rises with each deletion and reset.
     # If the branch began with a restore: the one that was saved, and its updates and edits then.
     _restored_from: tuple[int, int, int] | None = field(default=None, compare=False)
-    # That of the rows which a restore has rounded to these. If there were none, it equals no other.
-    _unrounded: "Moment | None" = field(default=None, compare=False)
+    # Those of the rows which restores have rounded to these. Where there were none, they equal no other.
+    _unrounded: "tuple[Moment, ...]" = field(default=(), compare=False)
 
     @staticmethod
     def parse(text: str) -> "Moment":
@@ -45,7 +45,7 @@ class Moment:
         A moment from `Client.moments` also knows the checkpoint that its table was last restored from.
         """
         past = (self._branch, self.updates, self._edits), self._restored_from
-        return earlier in (self, self._unrounded) or any(
+        return earlier in (self, *self._unrounded) or any(
             it and it[0] == earlier._branch and it[1:] >= (earlier.updates, earlier._edits) for it in past
         )
 

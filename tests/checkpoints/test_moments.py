@@ -262,3 +262,7 @@ def test_a_restore_gives_another_moment_only_if_it_rounds(client, tmp_path):
     for storage in "int16", "f32":
         client.restore(tmp_path, overwrite=True, storage=storage)
         assert moment(table) == rounded and moment(table).follows(exact)
+    for storage in "int16", "f32", "int16":
+        client.checkpoint(tmp_path)
+        client.restore(tmp_path, overwrite=True, storage=storage)
+        assert {exact, rounded} <= {moment(table), *moment(table)._unrounded} and moment(table).follows(exact)

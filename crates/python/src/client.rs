@@ -19,7 +19,10 @@ use crate::table::Table;
 
 const MAX_CACHE_THREADS: usize = 1024;
 
-type MomentAndPast = (String, String, Option<(u64, u64, u64)>);
+type MomentAndPast = (String, Vec<String>, Option<(u64, u64, u64)>);
+
+/// A model still fits rows that so many restores have rounded, with no training between them.
+const ROUNDINGS: usize = 8;
 
 #[pyclass(frozen, module = "embank._native")]
 pub(crate) struct Client(pub Unforked<embank_client::Client>, AgentCommand);
@@ -156,7 +159,7 @@ impl Client {
         self.operate(py, |operator| operator.is_trained(name))
     }
 
-    /// For each table its moment, the one before any rounding, and the branch and count of updates of the save from which only training has moved it.
+    /// For each table its moment, those before its latest roundings, if it had any, and the branch and count of updates of the save from which only training has moved it.
     fn moments(&self, py: Python<'_>, names: Vec<String>) -> PyResult<Vec<MomentAndPast>> {
         let states = self.operate(py, |operator| operator.table_states(&names))?;
         let describe = |TableState { info, stats, moment }| {
@@ -165,8 +168,12 @@ impl Client {
                 stats.origin.updates,
                 stats.origin.edits,
             ));
-            let unrounded = embank_checkpoint::TableMoment { moment: moment.moment.unrounded(), ..moment };
-            (moment.text(&info.spec), unrounded.text(&info.spec), past)
+            let mut earlier = moment;
+            let unrounded = (0..ROUNDINGS).map(|_| {
+                earlier.moment = earlier.moment.unrounded();
+                earlier.text(&info.spec)
+            });
+            (moment.text(&info.spec), unrounded.collect(), past)
         };
         Ok(states.into_iter().map(describe).collect())
     }

@@ -90,7 +90,7 @@ def is_at(table: Table, saved: str, now: str) -> bool:
     fitting = set() if is_old else {Moment.parse(saved)}
     if record.restored_at and record.has_resumed(saved):
         fitting.add(record.restored_at)
-    if Moment.parse(now) in fitting or table.client.moments([table.name])[0]._unrounded in fitting:
+    if Moment.parse(now) in fitting or fitting.intersection(table.client.moments([table.name])[0]._unrounded):
         return True
     return is_old and _migration.has_same_rows(table.client, table.name, saved)
 

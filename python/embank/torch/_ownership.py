@@ -120,7 +120,7 @@ class Ownership:
         changes = dict.fromkeys(sorted(set(names) - served - chosen), "is being restored")
         for name, now in zip(others, client.moments(others) if others else (), strict=True):
             then, rows = saved.moments[name], client.table_stats(name)[0]
-            is_at_save = then in (now, now._unrounded)
+            is_at_save = then in (now, *now._unrounded)
             # An old checkpoint cannot name an imported table's moment. Its fingerprint is checked later.
             is_same = is_at_save or (notes.cluster is None and now.updates == then.updates)
             is_blank = not now.updates and ((name, present[name]) in self.made_here or not rows)
