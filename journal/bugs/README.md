@@ -583,6 +583,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [`salvage` passed over a closed table](storage/salvage-skips-unfinished-tables.md)
 - [`salvage` was silent about a log whose end was missing](storage/salvage-misses-the-logs-end.md)
 - [Salvage dropped the sound log before a damaged record](storage/salvage-drops-the-log-before-damage.md)
+- [Salvage gave rows values that they never had](storage/salvage-invents-values.md)
 - [Salvage failed on a sound copy that had come by a move](storage/salvage-fails-on-a-moved-copy.md)
 - [`salvage` deleted log files of the last copy](storage/salvage-deletes-log-files.md)
 - [One bad block put all rows of a shard's only copy out of reach](storage/damaged-only-copy-had-no-salvage.md)
@@ -669,6 +670,8 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A reader that was behind said that the newest version was gone](checkpoints/late-reader-says-a-time-is-gone.md)
 - [An import took parts named by hexadecimal offsets in the wrong order](checkpoints/import-misorders-hexadecimal-offsets.md)
 - [Five gaps in the fixes of parts, roundings, prunes and numbers](checkpoints/gaps-in-fixes-of-names-and-notes.md)
+- [A save did not resume after a second rounding](checkpoints/second-rounding-refuses-a-save.md)
+- [An import missed a later count in its parts' names](checkpoints/import-misses-a-later-count.md)
 - [Another user could not prune what the servers wrote](checkpoints/servers-folder-cannot-be-pruned.md)
 - [A reader waited for a store that took no writes](checkpoints/readers-hold-stalls-it.md)
 - [A first version was never stale](checkpoints/first-version-is-never-stale.md)

@@ -1,6 +1,7 @@
 """`embank salvage` changes nothing that it reads, and names all that it cannot give."""
 
 import hashlib
+import itertools
 import os
 import re
 import shutil
@@ -119,3 +120,39 @@ def test_the_log_before_its_damage_counts_where_a_flush_has_not_saved_the_rows(t
         is_in_flush = end == end_of_log
         shutil.rmtree(tmp_path / "try")
     assert logged and not logged - rows
+
+
+def test_no_update_is_replayed_on_a_row_that_a_lost_record_has_deleted(tmp_path):
+    ids, mark = np.arange(BATCH), np.random.default_rng(0).random((1, DIM), dtype=np.float32)
+    shard = tmp_path / "orphan-0"
+
+    def add(ids, value):
+        table.update(ids, np.full((BATCH, DIM), -value, np.float32))
+        table.flush()
+
+    def manifest():
+        return (live / "manifest").read_bytes()
+
+    with (
+        Cluster(tmp_path / "cluster", servers=1, shards=1) as cluster,
+        embank.connect(cluster.address, cache=NO_CACHE, timeout=PATIENCE_S) as client,
+    ):
+        table = client.table("t", dim=DIM, optimizer=embank.Sgd(lr=1), init=embank.Zeros())
+        live, others = cluster.servers[0].data / "shard-0", itertools.cycle(range(BATCH, 21 * BATCH, BATCH))
+        first_log = min(live.glob("log-*"))
+        add(ids, 100)
+        while first_log.exists():  # Until a flush has ended.
+            add(ids + next(others), 1)
+        add(ids, 1)
+        table.overwrite([10**9], mark)
+        table.flush()
+        table.delete(ids)
+        before = manifest()
+        while manifest() == before:
+            add(ids + next(others), 1)
+        cluster.kill_all()
+    for log in live.rename(shard).glob("log-*"):
+        log.write_bytes(log.read_bytes().replace(mark.tobytes()[:32], b"junk" * 8))
+    assert "t: " in run_embank("salvage", shard, tmp_path / "out").stdout
+    for part in map(load_file, tmp_path.glob("out/t/*.safetensors")):
+        assert set(part["weights"][part["ids"] < BATCH, 0]) <= {100, 101}

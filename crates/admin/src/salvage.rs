@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::error::Error as AnyError;
 use std::path::Path;
 
+use embank_rows::TableId;
 use embank_shard::{Loader, LogEntry, RowBlock, SaveConfig, Shard, ShardConfig};
 use embank_store::{ReadOnlyFs, Remains};
 use embank_wire::{Cause, LogIndex, TableInfo};
@@ -22,10 +23,17 @@ pub struct Salvaged {
     pub damage: Vec<String>,
 }
 
+struct Found {
+    shard: Shard,
+    /// The tables whose rows are wrong in `shard`, and a shard that has them as they were saved.
+    unreplayed: Option<(Vec<TableId>, Shard)>,
+    damage: Vec<String>,
+}
+
 /// Writes the rows in a shard's `folder` to an empty `location`, as a folder of safetensors files for each table.
 pub fn salvage(folder: &Path, location: &Location) -> Result<Salvaged> {
     let failed = |why| Error::from(Cause::Other(format!("cannot salvage {}: {why}", folder.display())));
-    let (mut shard, mut damage) = load(folder).map_err(failed)?;
+    let Found { mut shard, mut unreplayed, mut damage } = load(folder).map_err(failed)?;
     if location.is_within(folder) {
         return Err(Error::Invalid(format!("{location} is in the folder that is salvaged: name another")));
     }
@@ -41,6 +49,9 @@ pub fn salvage(folder: &Path, location: &Location) -> Result<Salvaged> {
         if table.loading {
             damage.push(format!("a restore or an import had not finished with the rows in {name}"));
         }
+        if unreplayed.as_ref().is_some_and(|it| it.0.contains(&table.id)) {
+            damage.push(format!("the rows in {name} are as they were last flushed, without any of the log"));
+        }
         if !location.list(&name)?.is_empty() {
             return Err(Error::Invalid(format!("{location} already has {name}: name an empty folder")));
         }
@@ -50,15 +61,23 @@ pub fn salvage(folder: &Path, location: &Location) -> Result<Salvaged> {
     let mut catalog = shard.catalog().clone();
     catalog.revision += 1;
     catalog.tables.iter_mut().for_each(|table| table.loading = false);
-    shard.apply(shard.applied().next(), &LogEntry::Catalog(catalog));
+    for shard in unreplayed.iter_mut().map(|it| &mut it.1).chain([&mut shard]) {
+        // Without a log, the rows are as the last flush left them.
+        while !shard.is_consistent() {
+            shard.apply(shard.applied().next(), &LogEntry::Epoch);
+        }
+        shard.apply(shard.applied().next(), &LogEntry::Catalog(catalog.clone()));
+    }
     let written = tables.into_iter().map(|(name, table)| {
-        let rows = write(&mut shard, &table, location, &name).map_err(failed)?;
+        let saved = unreplayed.as_mut().filter(|it| it.0.contains(&table.id));
+        let rows =
+            write(saved.map_or(&mut shard, |it| &mut it.1), &table, location, &name).map_err(failed)?;
         Ok((name, rows))
     });
     Ok(Salvaged { tables: written.collect::<Result<_>>()?, damage })
 }
 
-fn load(folder: &Path) -> Result<(Shard, Vec<String>), Box<dyn AnyError>> {
+fn load(folder: &Path) -> Result<Found, Box<dyn AnyError>> {
     let folder = folder.canonicalize()?;
     let is_orphan = folder.file_name().is_some_and(|name| name.to_string_lossy().starts_with("orphan-"));
     if !is_orphan && folder.with_file_name("identity").exists() {
@@ -67,9 +86,10 @@ fn load(folder: &Path) -> Result<(Shard, Vec<String>), Box<dyn AnyError>> {
     let mut remains = Remains::open(ReadOnlyFs(folder))?;
     // No row's bits depend on which shard has it.
     let config = ShardConfig::new(Default::default(), 1, embank_link::random());
-    let mut shard = Shard::new(config);
+    let (mut shard, mut unreplayed) = (Shard::new(config), None);
+    let has_manifest = remains.manifest.is_some();
     if let Some(manifest) = remains.manifest.take() {
-        let mut loader = Loader::new(config, SaveConfig::default(), manifest.header)?;
+        let mut loader = Loader::new(config, SaveConfig::default(), manifest.header.clone())?;
         // A whole replay makes the rows of a table that the header lacks. One that ends too soon needs the saved ones too.
         let is_short =
             loader.applied() < manifest.consistent_at && remains.records(manifest.consistent_at)?.is_empty();
@@ -80,14 +100,25 @@ fn load(folder: &Path) -> Result<(Shard, Vec<String>), Box<dyn AnyError>> {
                 None => loader.add_saved(place, &block)?,
             }
         }
-        while is_short && let records @ [_, ..] = &remains.records(loader.applied().next())?[..] {
-            for record in records {
-                loader.apply(record.index, &LogEntry::decode(&record.payload)?);
-                let made = Vec::from_iter(waiting.extract_if(.., |&table, _| loader.has_table(table)));
-                for (place, block) in made.into_iter().flat_map(|it| it.1) {
-                    loader.add_late(place, &block)?;
+        if is_short {
+            // A removal in the lost records may have taken a row's latest copy from the extents, and left no trace. Updates
+            // would then go to an older copy or a new row. So they count only in tables whose whole life is in the log.
+            let new_loader = || Loader::new(config, SaveConfig::default(), manifest.header.clone());
+            let mut saved = std::mem::replace(&mut loader, new_loader()?);
+            while let records @ [_, ..] = &remains.records(loader.applied().next())?[..] {
+                for record in records {
+                    let entry = LogEntry::decode(&record.payload)?;
+                    let is_catalog = matches!(entry, LogEntry::Catalog(_) | LogEntry::CatalogChange(_));
+                    saved.apply(record.index, if is_catalog { &entry } else { &LogEntry::Epoch });
+                    loader.apply(record.index, &entry);
+                    let made = Vec::from_iter(waiting.extract_if(.., |&table, _| loader.has_table(table)));
+                    for (place, block) in made.into_iter().flat_map(|it| it.1) {
+                        loader.add_late(place, &block)?;
+                    }
                 }
             }
+            unreplayed =
+                Some((loader.tables_with_rows_of(&new_loader()?), saved.finish(manifest.consistent_at)?.0));
         }
         shard = loader.finish(manifest.consistent_at)?.0;
     }
@@ -96,15 +127,11 @@ fn load(folder: &Path) -> Result<(Shard, Vec<String>), Box<dyn AnyError>> {
             shard.apply(record.index, &LogEntry::decode(&record.payload)?);
         }
     }
-    // Without a log, the rows are as the last flush left them.
-    while !shard.is_consistent() {
-        shard.apply(shard.applied().next(), &LogEntry::Epoch);
-    }
-    if shard.applied() == LogIndex(0) {
+    if !has_manifest && shard.applied() == LogIndex(0) {
         let why = remains.damage.pop().unwrap_or("its log lacks the first entry".into());
         return Err(format!("it has no manifest, and {why}").into());
     }
-    Ok((shard, remains.damage))
+    Ok(Found { shard, unreplayed, damage: remains.damage })
 }
 
 fn write(

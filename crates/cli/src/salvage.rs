@@ -14,6 +14,7 @@ use crate::print_line;
 ///
 /// It reads past damaged extents, and names them. The rows that they held may then be missing, lack updates, or be
 /// back after a removal. All others are exact. If the log is damaged, rows lack the updates from there on.
+/// If that was during a flush, the tables that it names lack all since the flush before.
 /// It changes nothing in the folder, which may be read-only.
 #[derive(clap::Args)]
 #[command(after_help = "\

@@ -18,7 +18,7 @@ It replays every sound record. A new table's saved rows are loaded as soon as th
 
 ## What it cost
 
-Those blocks wait in memory.
+Those blocks wait in memory. For older tables it [invented values](salvage-invents-values.md), and was undone.
 
 ## The test
 

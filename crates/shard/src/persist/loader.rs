@@ -86,6 +86,11 @@ impl Loader {
         self.shard.tables.of_rows(id).is_some()
     }
 
+    /// Its tables that an `earlier` state of the shard has too, or whose rows they have inherited from one there.
+    pub fn tables_with_rows_of(&self, earlier: &Self) -> Vec<TableId> {
+        self.shard.tables.values().filter(|it| earlier.has_table(it.rows_id)).map(|it| it.id).collect()
+    }
+
     /// As [`Self::add_saved`], just after a replay has made the block's table. The saver is then of no use.
     pub fn add_late(&mut self, place: ExtentPlace, encoded: &Bytes) -> Result<(), Malformed> {
         self.load(place, encoded).map(drop)
