@@ -126,3 +126,33 @@ def test_a_gradient_that_is_kept_aside_and_put_back_finds_its_row_or_is_reported
             optimizer.step()
             table.flush()
             assert table.read([7])[0][0, 0] == 2 or not was_alive or table.stats().updates_overtaken
+
+
+@pytest.mark.parametrize(
+    ("has_job", "way"), [(False, "pass"), (True, "pass"), (False, "step"), (True, "step")]
+)
+def test_a_copy_of_a_gradient_keeps_its_date_over_further_passes_and_steps(tmp_path, recwarn, has_job, way):
+    with Cluster(tmp_path, 2, 1) as cluster, embank.connect(cluster.address, timeout=60) as client:
+        table = client.table("ads", **COUNTING, retention=embank.Retention(ttl=6))
+        if has_job:
+            client.job("run", [table])
+        optimizer = Optimizer(model := Embedding(table))
+        with keep_training(cluster.address, "ads"):
+            (-model(torch.tensor([7])).sum()).backward()
+            optimizer.step()
+            table.flush()
+            time.sleep(3.5)
+            (-model(torch.tensor([7])).sum()).backward()
+            aside = model.weight.grad * 2
+            optimizer.zero_grad()
+            was_alive = table.read([7])[0][0, 0] == 1
+            time.sleep(4.2)
+            (-model(torch.tensor([8])).sum()).backward()
+            if way == "step":
+                optimizer.step()
+                (-model(torch.tensor([8])).sum()).backward()
+            time.sleep(1.3)
+            model.weight.grad += aside
+            optimizer.step()
+            table.flush()
+            assert table.read([7])[0][0, 0] == 3 or not was_alive or table.stats().updates_overtaken

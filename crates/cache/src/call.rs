@@ -78,6 +78,19 @@ pub enum Control {
     DateStep(Vec<Handle>),
     /// Says that the trainer has discarded its gradients for these tables, so that their date counts no more.
     UndateStep(Vec<Handle>),
+    /// Tells of gradients for these `tables` that miss their step, by a `number` of the trainer's choice.
+    Aside { tables: Vec<Handle>, number: u64, news: Aside },
+}
+
+/// What has become of gradients that a trainer keeps apart from those of its next step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Aside {
+    /// They keep the date that their tables have now, whatever becomes of that step.
+    Kept,
+    /// The next step has them, and so their date.
+    PutBack,
+    /// They can reach no step any more.
+    Dropped,
 }
 
 impl From<Control> for Call {

@@ -28,7 +28,7 @@ mod stats;
 mod stream;
 
 pub use arena::{Arena, Buffer, Values};
-pub use call::{Call, Control, FetchedRows, Gradients, Outcome, PendingCall};
+pub use call::{Aside, Call, Control, FetchedRows, Gradients, Outcome, PendingCall};
 pub use command::{Command, Event, Objection};
 pub use config::{CacheConfig, Handle, HostConfig, JobSpec, Rank, Term};
 pub use group::Group;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use embank_cache::{Control, Handle, Objection, Stats, Values};
+use embank_cache::{Aside, Control, Handle, Objection, Stats, Values};
 use embank_rows::Batch;
 use embank_wire::Cause;
 
@@ -94,7 +94,12 @@ pub fn undate_update(tables: &[&Table]) -> Result<()> {
     tell_caches(tables, Control::UndateStep)
 }
 
-fn tell_caches(tables: &[&Table], news: fn(Vec<Handle>) -> Control) -> Result<()> {
+/// In a job or not, tells of gradients that miss their step, so that they keep their date. The caller picks the `number`.
+pub fn tell_of_aside(tables: &[&Table], number: u64, news: Aside) -> Result<()> {
+    tell_caches(tables, |tables| Control::Aside { tables, number, news })
+}
+
+fn tell_caches(tables: &[&Table], news: impl Fn(Vec<Handle>) -> Control) -> Result<()> {
     for (caches, places) in by_client(tables.iter().copied()) {
         let routed = caches.route_all(places.iter().map(|&it| tables[it].key), false)?;
         for (number, (session, _)) in routed.sessions.iter().enumerate() {

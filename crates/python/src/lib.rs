@@ -69,7 +69,10 @@ mod _native {
         run_command,
         saves::{Files, absolute_url, agent_may_hold_steps, remove_checkpoints, tagged_checkpoints},
         serving::Reader,
-        table::{Table, counters, date_update, flush, harmed, undate_update},
+        table::{
+            Table, counters, date_update, drop_date, flush, harmed, put_date_back, set_date_aside,
+            undate_update,
+        },
         updates::{Updates, check_step, count_updates, update},
     };
 }

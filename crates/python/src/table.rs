@@ -116,3 +116,28 @@ pub(crate) fn undate_update(py: Python<'_>, tables: Vec<Py<Table>>) -> PyResult<
     let tables = tables.iter().map(|table| table.get().0.get()).collect::<PyResult<Vec<_>>>()?;
     detached(py, || embank_client::undate_update(&tables))
 }
+
+#[pyfunction]
+pub(crate) fn set_date_aside(py: Python<'_>, tables: Vec<Py<Table>>, number: u64) -> PyResult<()> {
+    tell_of_aside(py, &tables, number, embank_client::Aside::Kept)
+}
+
+#[pyfunction]
+pub(crate) fn put_date_back(py: Python<'_>, tables: Vec<Py<Table>>, number: u64) -> PyResult<()> {
+    tell_of_aside(py, &tables, number, embank_client::Aside::PutBack)
+}
+
+#[pyfunction]
+pub(crate) fn drop_date(py: Python<'_>, tables: Vec<Py<Table>>, number: u64) -> PyResult<()> {
+    tell_of_aside(py, &tables, number, embank_client::Aside::Dropped)
+}
+
+fn tell_of_aside(
+    py: Python<'_>,
+    tables: &[Py<Table>],
+    number: u64,
+    news: embank_client::Aside,
+) -> PyResult<()> {
+    let tables = tables.iter().map(|table| table.get().0.get()).collect::<PyResult<Vec<_>>>()?;
+    detached(py, || embank_client::tell_of_aside(&tables, number, news))
+}

@@ -10,6 +10,6 @@
 
 **A fault of the first fix,** found by the model that tested it. The date went at `zero_grad()` itself, and only an assignment to `.grad` gave a new one. So a gradient that a loop kept aside and put back with `copy_()` lost its row in silence.
 
-**Cost.** One call to the cache for each discarded gradient. A gradient that is still aside after a later backward pass goes by that pass's date, or by the time when it is put back.
+**Cost.** One call to the cache for each discarded gradient. A gradient that was still aside after a later pass needed [another fix](gradient-kept-aside-lost-its-date.md).
 
-**Tests.** The last two in `tests/pytorch/test_expiry_before_a_step.py`.
+**Tests.** Those of a discarded gradient and of one that is put back, in `tests/pytorch/test_expiry_before_a_step.py`.

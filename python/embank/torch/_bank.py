@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from embank import Adagrad, Batch, Error, RowwiseAdagrad, Table, _native
 from embank._batch import Values, Versions
 from embank._packed import Packed, Tables
+from embank.torch._dates import Dates
 from embank.torch._errors import WeightError, needs_held_gradients
 from embank.torch._job import Membership, flush_before_read
 from embank.torch._record import BankRecord
@@ -75,6 +76,7 @@ class Bank:
         """A weak reference to the gradient that the rows have stepped on ahead of that optimizer."""
         self.unscaled_with: Tensor | None = None
         """The verdict with which a ``GradScaler`` has unscaled this step's gradient for one optimizer."""
+        self.dates = Dates(self.tables)
         self.is_dated = False
         """Whether ``.grad`` has been dated, and neither pushed nor cleared since."""
         self.is_cleared_by_loop = False
@@ -134,6 +136,7 @@ class Bank:
             self.date_gradient()
 
     def _take_date_back(self) -> None:
+        self.dates.settle()
         with suppress(Error):
             if job := self.tables[0].job:
                 job._step.undate([it._open() for it in self.tables if it.job is job])

@@ -21,6 +21,7 @@ from embank import Batch, _packed
 from embank._batch import Values
 from embank._packed import Packed
 from embank.torch import _device
+from embank.torch._dates import Date, oldest
 from embank.torch._errors import LEAVE_IT_OUT, WeightError
 from embank.torch._hollow import Hollow
 from embank.torch._tracing import is_in_backward
@@ -66,6 +67,8 @@ class Sparse:
     """
 
     stage = Stage.FRESH
+    date: Date | None = None
+    """That of its oldest term."""
     is_placeholder = False
     """Whether this rank has used none of the rows, and has a gradient only because other ranks may."""
     is_reduced = False
@@ -188,6 +191,7 @@ class Sparse:
         bank = self.bank
         if not bank.is_small or (self.packed.batches()[0].distinct >= bank.height).any():
             raise too_large(what, bank)
+        bank.dates.of_plain_copies = oldest([bank.dates.of_plain_copies, self.date])
         whole = self.values.new_full(bank.shape, self.fill).index_copy_(0, self._ids(), self.values)
         return whole.to(like.source_dtype())
 
@@ -197,6 +201,7 @@ class Sparse:
             Packed.of(self.bank.packer, [Batch(in_use.cpu().numpy())]), whole[in_use].to(self.values.dtype)
         )
         self.fill, self.largest = 0, None
+        self.date = oldest([self.date, self.bank.dates.of_plain_copies])
         paddings = [it.padding_idx for it in self.bank.modules if it.padding_idx is not None]
         if not self.bank.trains_padding and whole[paddings].any():
             self.bank.trains_padding = True
@@ -217,6 +222,7 @@ class Sparse:
         self.is_unscaled, self.reduction = is_unscaled, reduction
         self.found_inf, self.largest = found_inf, largest
         self.is_in_doubt = any(it.is_in_doubt for it in terms)
+        self.date = oldest(it.date for it in terms)
         return self
 
     def follow_scaler(self) -> None:
@@ -283,7 +289,7 @@ class Rows(Hollow):
         old, source.fill = source.terms[0][1][:0], 0
         source.set(source.bank.no_ids, old.copy() if source.is_in_cache else old.clone())
         source.largest, source.found_inf, source.is_unscaled = None, None, False
-        source.stage, source.is_in_doubt = Stage.FRESH, False
+        source.stage, source.is_in_doubt, source.date = Stage.FRESH, False, None
         return self
 
     def _set_data(self, value: Tensor) -> None:

@@ -15,6 +15,7 @@ from embank import Batch, Client, Job, Table, _packed
 from embank._packed import Packed
 from embank.torch import _device, _gaps
 from embank.torch._bank import Bank
+from embank.torch._dates import Date
 from embank.torch._dense import tables_in
 from embank.torch._errors import WeightError
 from embank.torch._fsdp import is_fsdp_in_use
@@ -167,6 +168,9 @@ class Pusher:
             for it, array in zip(merged, arrays, strict=True)
         ]
         stages = [(it, self._next_stage(it, stage)) for it in present]
+        dates = {it.date for it in sources if it.date}
+        for bank in self._banks:
+            bank.dates.settle(dates)
         job, receipts = self.job_on(self.client), list[None]()
         handovers = job._native.handovers() if job else 0
         try:
@@ -183,11 +187,11 @@ class Pusher:
                         receipts=receipts,
                     )
                     members.hand_over(push) if (members := self._trainer.members) else push()
-            self._note_push(stages)
+            self._note_push(stages, dates)
         except BaseException as error:
             # A signal handler may raise after they were taken.
             if receipts or (job and job._native.handovers() != handovers):
-                self._note_push(stages)
+                self._note_push(stages, dates)
             else:
                 self._count_step([])
             if type(error) is ValueError and self._trainer.exchange and "the same rate" in str(error):
@@ -238,14 +242,17 @@ class Pusher:
         largest = None if None in sizes else math.nan if math.isnan(sum(known)) else max(known, default=0.0)
         return arrays, largest, float(told if on_device or not signals else told.tolist())
 
-    def _note_push(self, stages: list[tuple[Sparse, Stage]]) -> None:
+    def _note_push(self, stages: list[tuple[Sparse, Stage]], dates: set[Date]) -> None:
         self.has_pushed, self._trainer.has_agreed = True, False
         for bank in self._banks:
             bank.due, bank.unscaled_with, bank.steps_missed = None, None, 0
             bank.is_cleared_by_loop = bank.is_cleared_too_soon = bank.is_dated = False
+            bank.dates.of_plain_copies = None
             bank.era += bank.is_under_fsdp
             if bank.trainer:
                 bank.trainer.has_stepped = True
+        for date in dates:
+            date.is_pushed = True
         for source, stage in stages:
             source.stage = stage
             if stage is Stage.PUSHED and not (self._dense or self._trainer.in_backward):

@@ -207,7 +207,9 @@ def cannot_write(bank: Bank) -> WeightError:
 @torch.compiler.disable  # type: ignore[untyped-decorator]
 def _on_gradient(owner: Callable[[], Any], gradient: Tensor) -> Tensor:
     note_gradient(owner().source.bank)
-    return as_rows(owner(), gradient)
+    rows = as_rows(owner(), gradient)
+    rows.source.date = rows.source.date or rows.source.bank.dates.new()
+    return rows
 
 
 def _follow_zero_grad() -> None:

@@ -10,6 +10,7 @@ use embank_wire::Time;
 
 use super::Orders;
 use super::by_table::ByTable;
+use crate::call::Aside;
 use crate::command::{JointStep, Order, Ticket};
 use crate::config::{Handle, Rank, Table};
 
@@ -34,6 +35,8 @@ pub(super) struct Dates {
     /// For each table with a `ttl` whose gradients a trainer keeps: the calls that date them, and their time. They
     /// outlast steps of other tables, as when two optimizers take turns.
     kept: BTreeMap<(Rank, Handle), (RangeInclusive<Ticket>, Time)>,
+    /// The same for gradients that have missed their step, by their trainer's number. No step inherits them unasked.
+    aside: BTreeMap<(Rank, u64), (RangeInclusive<Ticket>, Time)>,
     /// Among the trained tables. They share a watermark, so a gradient that is never stepped holds all back for so long.
     shortest_ttl: Option<Duration>,
     /// The earliest among what is handed over of the next step.
@@ -122,6 +125,28 @@ impl Dates {
         }
     }
 
+    pub fn handle_aside(&mut self, rank: Rank, tables: &[Handle], number: u64, news: Aside) {
+        match news {
+            Aside::Kept => {
+                let dates = tables.iter().filter_map(|&table| self.kept.get(&(rank, table)));
+                if let Some(date) = dates.min_by_key(|(calls, _)| calls.start()) {
+                    self.aside.insert((rank, number), date.clone());
+                }
+            }
+            Aside::PutBack => {
+                let Some((calls, _)) = self.aside.get(&(rank, number)) else { return };
+                for &table in tables {
+                    let announced =
+                        self.announced.entry(rank).or_default().entry(table).or_insert(calls.clone());
+                    if calls.start() < announced.start() {
+                        *announced = calls.clone();
+                    }
+                }
+            }
+            Aside::Dropped => _ = self.aside.remove(&(rank, number)),
+        }
+    }
+
     pub fn accept(&mut self, call: Ticket) {
         self.handed_over = self.handed_over.into_iter().chain(self.waiting.remove(&call)).min();
     }
@@ -138,6 +163,7 @@ impl Dates {
         (self.latest, self.first_since_step) = (None, None);
         step.calls = self.handed_over.take().expect("a step has a call")..self.first_unfinished(out);
         self.kept.retain(|_, (_, at)| Some(now - *at) < self.shortest_ttl);
+        self.aside.retain(|_, (_, at)| Some(now - *at) < self.shortest_ttl);
         step.kept_calls = self.kept_calls();
     }
 
@@ -148,7 +174,8 @@ impl Dates {
 
     fn kept_calls(&self) -> Vec<RangeInclusive<Ticket>> {
         let announced = self.announced.values().flat_map(BTreeMap::values);
-        let mut calls = Vec::from_iter(self.kept.values().map(|(calls, _)| calls).chain(announced).cloned());
+        let kept = self.kept.values().chain(self.aside.values()).map(|(calls, _)| calls);
+        let mut calls = Vec::from_iter(kept.chain(announced).cloned());
         calls.dedup();
         calls
     }

@@ -460,6 +460,7 @@ impl Group {
                 self.dates.date_next_step(now, rank, &tables.collect::<Result<Vec<_>>>()?, &mut self.out);
             }
             Control::UndateStep(tables) => self.dates.discard(rank, tables, &mut self.out),
+            Control::Aside { tables, number, news } => self.dates.handle_aside(rank, tables, *number, *news),
             Control::Verdict => return self.await_verdict(rank, progress).map(Ok),
             Control::History(history) => self.handle_history(*history),
             Control::LeaveRounds => {
