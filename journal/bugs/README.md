@@ -361,6 +361,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [After a failover, a dead host held up loads of tables that it never trained](jobs/dead-host-holds-up-another-tables-load.md)
 - [Weight decay counted a step twice if one host sent a row early](jobs/early-push-decays-twice.md)
 - [A step that was too large for its round decayed rows several times](jobs/oversized-step-decays-twice.md)
+- [An exact job's oversized last step only warned](jobs/oversized-last-step-only-warned.md)
 - [The test of a dropped table's lost updates raced with a late answer](jobs/test-of-a-dropped-table-raced.md)
 - [A drained job's close failed after a peer had restored the cluster](jobs/close-failed-after-a-peer-restored-the-cluster.md)
 - [A drain or close missed a restore while no coordinator answered](jobs/restore-missed-without-a-coordinator.md)

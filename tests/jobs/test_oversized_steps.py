@@ -1,7 +1,11 @@
-"""A free-running step that is far beyond its host's share of a round."""
+"""A step that is beyond its host's share of a round."""
 
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
 
 import embank
 
@@ -30,3 +34,20 @@ def test_the_parts_of_an_oversized_step_do_not_each_reserve_room_for_all_its_row
         command = [sys.executable, "-c", ONE_STEP, client.address]
         reserved = int(subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout)
     assert reserved < 10 << 30, "its gradients have 26 MB"
+
+
+@pytest.mark.parametrize("end", ["drain", "close", "the client's close"])
+def test_an_exact_job_raises_once_if_its_last_step_is_oversized(recwarn, end):
+    rows, dim = 4500, 1024  # Each host has 17.6 MiB for a share of 16.
+
+    def train(host):
+        with embank.connect(local.address, timeout=120) as client:
+            table = client.table("ads")
+            job = client.job("run", [table], host=host, hosts=2)
+            job.step([(table, np.arange(rows), np.ones((rows, dim), np.float32))])
+            with pytest.raises(embank.JobEnded, match="not exact"):
+                getattr(job, end, client.close)()
+
+    with embank.local(shards=1) as local, ThreadPoolExecutor(2) as pool:
+        local.table("ads", dim, staleness=embank.Staleness(slack=0))
+        list(pool.map(train, range(2)))

@@ -65,6 +65,8 @@ pub struct Group {
     unfinished: BTreeMap<Ticket, BTreeSet<ShardId>>,
     /// Why the job's acknowledged steps may be gone, once its history is over.
     undone: Option<Error>,
+    /// Why a step of an exact job was not exact, for each trainer that has yet to hear of it.
+    inexact: BTreeMap<Rank, Error>,
     /// Which trainers know of which tables that their rows are gone.
     told_of_end: BTreeSet<(Rank, Handle)>,
     out: Orders,
@@ -107,6 +109,7 @@ impl Group {
             fetches: Fetches::default(),
             unfinished: BTreeMap::new(),
             undone: None,
+            inexact: BTreeMap::new(),
             told_of_end: BTreeSet::new(),
             out: Orders::default(),
             has_news: false,
@@ -131,6 +134,7 @@ impl Group {
             _ => None,
         };
         if let Some(reason) = told {
+            self.inexact.retain(|&rank, why| (rank, &*why) != (pending.rank, reason));
             let is_of_all = self.undone.as_ref() == Some(reason);
             let is_meant =
                 |it: &Handle| is_of_all || self.tables.for_writing(*it).is_err_and(|why| why == *reason);
@@ -286,6 +290,7 @@ impl Group {
             Report::Reached => self.absences.reached_at = now,
             Report::Full(full) => self.steps.handle_full(shard, full),
             Report::Broken(why) => self.end_job(now, why),
+            Report::Inexact(why) => self.end_inexact_job(now, why),
         }
     }
 
@@ -302,6 +307,11 @@ impl Group {
     /// The losses of all tables that this trainer has not been told of, which it now has.
     pub fn take_lost(&mut self, rank: Rank) -> Option<Lost> {
         self.tables.take_lost(rank, &self.tables.handles())
+    }
+
+    /// Why a step was not exact, if this trainer has not been told, which it now has.
+    pub fn take_inexact(&mut self, rank: Rank) -> Option<Error> {
+        self.inexact.remove(&rank)
     }
 
     /// The counts of one table.
@@ -445,7 +455,7 @@ impl Group {
             Control::Settle => {
                 ready!(self.await_shards(rank, progress, Order::Settle));
                 self.tables.check_flushed(rank, &self.tables.handles(), earlier_reports)?;
-                if let Some(reason) = &self.undone {
+                if let Some(reason) = self.undone.as_ref().or(self.inexact.get(&rank)) {
                     return Poll::Ready(Err(reason.clone()));
                 }
             }
@@ -498,6 +508,15 @@ impl Group {
         if let Some(job) = &self.config.job {
             self.end_job_with(now, Cause::JobEnded { job: job.name.clone(), detail }.into());
         }
+    }
+
+    fn end_inexact_job(&mut self, now: Time, detail: String) {
+        let Some(job) = &self.config.job else { return };
+        let reason = Error::from(Cause::JobEnded { job: job.name.clone(), detail });
+        for rank in (0..job.trainers).map(Rank) {
+            self.inexact.entry(rank).or_insert_with(|| reason.clone());
+        }
+        self.end_job_with(now, reason);
     }
 
     fn end_job_with(&mut self, now: Time, reason: Error) {

@@ -335,6 +335,6 @@ fn report_excess(lane: &mut Common, shard: &Shard, table: Handle) {
             shard.step - 1,
             shard.id
         );
-        lane.reports.add(shard.id, Report::Broken(why));
+        lane.reports.add(shard.id, Report::Inexact(why));
     }
 }

@@ -1,0 +1,13 @@
+# An exact job's oversized last step only warned
+
+**Found by** a model that reviewed the known issues.
+
+**How it showed.** With `slack=0`, a step beyond its host's share of a round ends the job with an error. If it was the last step, the job ended well, with a warning.
+
+**Cause.** Only a further step asked why the job had ended.
+
+**Fix.** The cache keeps the reason for each of its trainers until a call has raised it. A drain raises it, and so does a close unless another exception is on its way up.
+
+**Limit.** The step is still not exact, which remains a known issue. Hosts whose own shares fit hear nothing of a last step.
+
+**Test.** `test_an_exact_job_raises_once_if_its_last_step_is_oversized` in `tests/jobs/test_oversized_steps.py`.
