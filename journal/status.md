@@ -2,58 +2,66 @@
 
 ## Bugs
 
-Of the 181 listed bugs of `0b440a62`, 180 are fixed. [Each has an entry](bugs/README.md), as have the testers' later finds.
-[The README](../README.md#known-issues) lists the open ones below, each with a case, and [the known issues](../docs/reference/known-issues.md) 8 older ones, which were not tried.
+All 181 listed bugs of `0b440a62` are fixed. [Each has an entry](bugs/README.md), as have the testers' later finds.
+[The README](../README.md#known-issues) lists the 21 open ones, each of which has an expected failure. Seven are [older](../docs/reference/known-issues.md), and no fix of those was built. These are the others:
 
 | Kind | Open | Tried |
 |---|---|---|
-| Wrong answer | An evaluation on several hosts lacks held gradients | [Two fixes failed](design/evaluation-on-several-hosts.md) |
-| Wrong answer | A new program trains on an earlier run's rows, with only a warning | No. It should raise at the first step, unless it has resumed |
-| Wrong answer | `prefetch` loses its read-ahead if `__iter__` is a generator over one stream | Streams that it can see are refused |
-| Wrong answer | A reader that restarts after its URL was emptied takes an old version's number | A running reader refuses it, and `created_ms` is safe |
-| Wrong answer | A restore to `int16` keeps the moment | Analysed |
-| Wrong answer | Parts without ids, named like `rows-0x000a0000`, are imported in the wrong order | Whole words of fixed width are fixed. The guess should give way to an error |
-| Outage | A restore after a shard's loss is refused on full servers | No |
+| Loss | A woken job can replace its successor's save, in four cases | [The other cases are fixed](design/who-owns-a-folder-of-saves.md) |
+| Loss | A restart loses a shard whose two copies are both damaged | Running copies mend each other. [Not at a restart](bugs/storage/restart-with-two-damaged-copies.md) |
+| Loss | `salvage` leaves out a sound log before damage, for older tables | [A fix invented values](bugs/storage/salvage-invents-values.md), and was partly undone |
+| Wrong answer | An evaluation on several hosts lacks held gradients | [Three fixes failed](design/evaluation-on-several-hosts.md). A new protocol is left |
+| Wrong answer | `prefetch` loses its read-ahead if `__iter__` is a generator over one stream | [A fix was undone, and only refusals exist](design/prefetch-after-an-early-stop.md) |
+| Wrong answer | A version's number is used again if its URL is emptied, and publisher and reader restart | Fixed while either runs. Numbering by `created_ms` would break 0.3's example |
+| Wrong answer | An oversized step takes several optimizer steps | [Its decay is fixed](bugs/jobs/oversized-step-decays-twice.md), and an exact job raises afterwards |
+| Wrong answer | An exact job's drain right after a regroup misses a slower host's step | No. A term's first drain should take a round |
+| Outage | A job that gained a table cannot restart before its next save. It worked in 0.3 | No. It follows from [a fix](bugs/torch/earlier-rows-got-past-the-refusal.md) |
+| Outage | A sound host's save is refused after a colleague's under the next job's name | [Analysed](bugs/torch/colleague-in-the-next-job.md) |
 | Outage | A cut-off torchft host holds up its only peer | [Analysed](design/a-cut-off-host-under-torchft.md) |
-| Other | All hosts fetch their hot rows at once after a drain | Analysed |
+| Outage | A trainer's path that drops only large packets is not found | No |
+| Other | All hosts fetch their hot rows at once after a drain | [A fix failed](design/refetching-after-a-drain.md) |
+| Other | A first large lookup waits behind a crowd of slow readers | Later ones do not |
 
-The outcomes of the leads are listed for [jobs](leads/jobs.md), [PyTorch](leads/torch.md), [saves](leads/saves.md), [serving](leads/serving.md) and [the cluster](leads/cluster.md). Most of the cluster's were not tried.
+The outcomes of the leads are listed for [jobs](leads/jobs.md), [PyTorch](leads/torch.md), [saves](leads/saves.md), [serving](leads/serving.md) and [the cluster](leads/cluster.md).
+Four of [the contradictions](design/contradictions.md) were settled by a narrower promise.
 
 ### Fixes that leave a gap
 
 None of these has a case. Each bug's entry has its other remaining triggers.
 
-- A round that is too large for one entry can still decay a row twice, with a warning.
-- If a copy from the middle of an import is the last one left, it drops the replaced table and serves the part that it has.
-- A woken job that shares its successor's name can still replace that one's saves.
-- Under `in_backward`, a `zero_grad()` that was meant to skip a batch raises only after the push.
-- A dead publisher only sets `is_stale`, and not if it died after its first version.
-- A restart peaks at 472 MiB under `--memory 435MiB`. A bad path stalls training for 10 to 17 s, and a trainer's path that drops only large packets is not found.
-- Before Linux 6.15, a connection can stay silent for 3 s after a cut, and the audit's `counting` run can then fail.
+- After an upgrade, the workers' token can change an operator's retention until the operator repeats it. Workers can also limit an untrained table that they or `convert` made.
 - Trainers that `convert` or roll back still need the operator's token.
+- A small table's gradient that is copied into an ordinary tensor keeps its date only until the next step.
+- A save does not resume after a ninth rounding without training.
+- Under `in_backward`, a `zero_grad()` that was meant to skip a batch raises only after the push, [as it must](design/skipping-a-batch-under-in-backward.md).
+- Before Linux 6.15, a connection can stay silent for 3 s after a cut, and the audit's `counting` run can then fail.
 
 ### Programs of 0.3 that now raise
 
 The changelog has them all. These are the likeliest to be met:
 
+- a new run that finds trained rows under its tables' names, without `if_exists`;
 - a restart from a plain state dict of small tables, without `replace_current_rows()`;
 - skipping a batch by the dense optimizer's `zero_grad()` alone;
 - `OneCycleLR` with its default `cycle_momentum`, on a table with SGD or Adam;
-- closing a flushed job while no server answers.
+- closing an undrained job while no server answers, unless its cluster is a local one.
 
-### Only read
+### Testers' leads that nobody has followed
 
-- With one bad page in each copy of a shard, the first holder to notice discards its rows, and its new copy may never end. **That could lose data.**
-- A primary may take one push too many for a lagging backup's memory. That may explain one failure of `pushes_whose_rows_would_not_fit_on_either_holder_are_refused_before_the_log`, which 146 more runs did not repeat.
+- Rows once lived for 22 s of training under `ttl=8`. One hang alarm of an audit, and one timeout at a job's first step, were not traced.
+- `convert(if_exists="replace")` and an overwriting import drop the operator's retention. During a coordinator's trouble, a repeated retention may be confirmed and not recorded.
+- Mending skips a table that is being loaded.
+- A drop once timed out on a full disk, after 1,470 new tables had used up the map's spare room.
+- torchft stalls for 12 to 30 s at a lighthouse's restart.
 
-### Checks that are owed
+### Checks
 
-- Testers of the last repairs: restores on tight disks and on old copies, seats at coordinators, paused workers, and the second fixes of saves, paddings and refusals. Also of regroups, a degraded shard's log and the pace of sweeps.
-- The latest record of calls had 1.46 million calls and 2,088 faults or changes of members, at `8d9b02ae`. It held 98 promises, refuted 8 by bugs that are now fixed, and left 172 unchecked.
-- Some tests were not seen to fail without their fixes: those of the degraded log, of most restore fixes, of the second fixes of paddings and parts' names, of a second coordinator as witness, and of `top`.
+- Of the 182 scripts of the listed bugs, 170 pass. Ten were outdated by deliberate changes, and their ports pass. One now meets an error that its own text accepts, and one needs a build of 0.2.
+- The latest record of calls had 646,162 calls under 718 faults, at `b724275c`, and showed no loss.
+- Some tests were not seen to fail without their fixes: those of the degraded log, of most early restore fixes, of the later fixes of paddings, parts' names and roundings, of a second coordinator as witness, and of `top`. Those of etcd's polls and of a slow job's sound host fail only now and then without theirs.
 - [The second reading](design/second-reading-of-0.4.md) leaves the simulator's excuses loose, and a sync before a rename untested. One limit of `test_no_room.py` is 7 s, where 0.3 had 2.
-- One failure of `quarter-cpu` on a busy machine is not traced.
-- Not done: the long campaigns, verdicts on the present code, and any run on a GPU.
+- Single failures that are not traced: `quarter-cpu`; `pushes_whose_rows_would_not_fit_on_either_holder_are_refused_before_the_log`; and `test_rows_wait_beyond_their_ttl_for_an_update_that_was_made_in_time`, in a run in which the disk filled up.
+- Not done: the long campaigns, verdicts on the present code for both lists of promises, and any run on a GPU.
 
 ## Marks
 
@@ -139,7 +147,7 @@ The latest figure for each mark. Bold figures miss it. The final product code is
 
 | Mark | Figure |
 |---|---|
-| No known issue gives wrong rows | **[Six do](../README.md#known-issues)** |
+| No known issue gives wrong rows | **[Five do](../README.md#known-issues)** |
 | 1,500 faults; five runs of each scene; 200 power cuts | 1,821, and every rule held; 19 of 20, and the last once it repeats a failed restore; 216 |
 | [The promises](../testing/audit/verdicts.md) | 96 held, 40 narrowed, **8 refuted** by known issues, 3 unchecked |
 | Every planted bug is caught | **One of the audit's 55 was noticed only under other promises than its own** |
