@@ -3,7 +3,7 @@
 ## Bugs
 
 All 181 listed bugs of `0b440a62` are fixed. [Each has an entry](bugs/README.md), as have the testers' later finds.
-[The README](../README.md#known-issues) lists the 21 open ones, each of which has an expected failure. Seven are [older](../docs/reference/known-issues.md), and no fix of those was built. These are the others:
+[The README](../README.md#known-issues) lists the 19 open ones, each of which has an expected failure. Seven are [older](../docs/reference/known-issues.md), and no fix of those was built. These are the others:
 
 | Kind | Open | Tried |
 |---|---|---|
@@ -14,8 +14,6 @@ All 181 listed bugs of `0b440a62` are fixed. [Each has an entry](bugs/README.md)
 | Wrong answer | `prefetch` loses its read-ahead if `__iter__` is a generator over one stream | [A fix was undone, and only refusals exist](design/prefetch-after-an-early-stop.md) |
 | Wrong answer | A version's number is used again if its URL is emptied, and publisher and reader restart | Fixed while either runs. Numbering by `created_ms` would break 0.3's example |
 | Wrong answer | An oversized step takes several optimizer steps | [Its decay is fixed](bugs/jobs/oversized-step-decays-twice.md), and an exact job raises afterwards |
-| Wrong answer | An exact job's drain right after a regroup misses a slower host's step | No. A term's first drain should take a round |
-| Outage | A job that gained a table cannot restart before its next save. It worked in 0.3 | No. It follows from [a fix](bugs/torch/earlier-rows-got-past-the-refusal.md) |
 | Outage | A sound host's save is refused after a colleague's under the next job's name | [Analysed](bugs/torch/colleague-in-the-next-job.md) |
 | Outage | A cut-off torchft host holds up its only peer | [Analysed](design/a-cut-off-host-under-torchft.md) |
 | Outage | A trainer's path that drops only large packets is not found | No |
@@ -147,7 +145,7 @@ The latest figure for each mark. Bold figures miss it. The final product code is
 
 | Mark | Figure |
 |---|---|
-| No known issue gives wrong rows | **[Five do](../README.md#known-issues)** |
+| No known issue gives wrong rows | **[Four do](../README.md#known-issues)** |
 | 1,500 faults; five runs of each scene; 200 power cuts | 1,821, and every rule held; 19 of 20, and the last once it repeats a failed restore; 216 |
 | [The promises](../testing/audit/verdicts.md) | 96 held, 40 narrowed, **8 refuted** by known issues, 3 unchecked |
 | Every planted bug is caught | **One of the audit's 55 was noticed only under other promises than its own** |

@@ -370,6 +370,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A drained job's close failed beside a silent machine](jobs/drained-close-needed-an-answer.md)
 - [A failover hid a peer that had regrouped](jobs/failover-hid-a-regrouped-peer.md)
 - [A peer that had regrouped and took no step went unnoticed](jobs/idle-regrouped-peer-went-unnoticed.md)
+- [An exact job's drain right after a regroup waited for nobody](jobs/drain-after-a-regroup-met-nobody.md)
 - [A loss just before a close paged nobody](jobs/loss-before-a-close-paged-nobody.md)
 - [Copies from before a job were served after it](jobs/copies-outlived-a-job.md)
 - [`reopen` changed the bits without being counted](jobs/reopen-changed-the-bits-uncounted.md)
@@ -781,6 +782,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [`del weight.grad` raised](torch/deleting-a-gradient-raised.md)
 - [A model that 0.3 had pickled could not step](torch/released-pickle-could-not-step.md)
 - [An earlier run's rows got past the refusal](torch/earlier-rows-got-past-the-refusal.md)
+- [A job that had gained a table could not restart](torch/job-that-gained-a-table-was-refused.md)
 - [One rank's load left the others refused](torch/one-ranks-load-left-the-others-refused.md)
 - [A host that regrouped was refused by its own save](torch/regrouped-host-met-its-own-save.md)
 - [A joining replica's first save was refused](torch/joining-replica-was-refused.md)

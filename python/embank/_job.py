@@ -139,7 +139,8 @@ class Job:
 
         There are at most `write_bound` empty steps. Their number follows from the bounds that the tables had
         when the job was declared, and no lease in the job ever gets longer. So tighter bounds apply as soon
-        as a table is opened again, and looser ones apply in full only in the next job.
+        as a table is opened again, and looser ones apply in full only in the next job. A job
+        without leases takes one only if its `term` has had no step.
 
         Raises:
             ValueError: Gradients were given to `update` since the last `step`.

@@ -365,3 +365,16 @@ def test_a_failover_hides_no_host_that_has_regrouped(tmp_path, name):
         primary.kill()
         assert step_until_missing(table)[1].hosts == [1]
         table.job.close()
+
+
+def test_an_exact_jobs_first_drain_in_a_term_waits_for_the_other_hosts(join):
+    quick, slow = (join(host=host, hosts=2, term=1, settings=EXACT) for host in range(2))
+    step(quick)
+    quick.job.regroup(term=2, host=0, hosts=2, first_step=1)
+    with ThreadPoolExecutor() as pool:
+        found = pool.submit(lambda: quick.job.drain() or counts(quick))
+        time.sleep(0.5)  # For a drain that does not wait.
+        step(slow)
+        slow.job.regroup(term=2, host=1, hosts=2, first_step=1)
+        slow.job.drain()
+        assert found.result() == {2}

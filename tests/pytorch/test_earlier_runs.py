@@ -157,6 +157,18 @@ def test_a_resume_asks_only_for_the_tables_of_its_save(start, tmp_path):
         train(model["0"])
 
 
+@pytest.mark.parametrize("tables", ["skip ahead", "keep going"])
+def test_unless_it_asks_for_the_current_rows(start, tmp_path, tables):
+    embank.torch.save(tmp_path, {"model": start(nn.ModuleDict({"a": nn.Embedding(4, 2)}))})
+    weights = []
+    for _ in range(2):
+        model = start(nn.ModuleDict({it: nn.Embedding(4, 2) for it in "a0"}))
+        embank.torch.resume(tmp_path, {"model": model}, tables=tables, strict=False)
+        train(model["0"])
+        weights.append(model["0"].table.read(range(4))[0])
+    assert (weights[0] != weights[1]).any()
+
+
 def test_a_pickle_of_an_earlier_release_has_no_marks():
     vars(record := BankRecord()).pop("of_earlier_run")
     assert not pickle.loads(pickle.dumps(record)).of_earlier_run

@@ -215,6 +215,11 @@ impl Job {
         let Answer::StepsToDrain(Some(steps)) = call(Operation::StepsToDrain)? else {
             return call(Operation::Control(Control::Flush(None))).map(drop);
         };
+        // Without leases, it is the last step's round that waits for the other hosts. A new term has had none.
+        let JobSpec { hosts, term, first_step, .. } = self.spec();
+        if steps == 0 && hosts > 1 && term.is_some() && self.next_step() == first_step {
+            self.step_with(&[], Objection::None)?;
+        }
         if steps == 0 || self.progress.lock().is_drained {
             return self.settle();
         }

@@ -8,6 +8,6 @@
 
 **Fix.** It raises as `save` does, and a resume asks only for its save's tables.
 
-**Cost.** A job that gains a table, and restarts before its next save, must pass `if_exists`.
+**Cost.** A job that gains a table, and rolls back before its next save, must pass `if_exists`.
 
 **Test.** `test_so_does_a_save_from_which_a_restart_would_go_on` and `test_a_resume_asks_only_for_the_tables_of_its_save`, in `tests/pytorch/test_earlier_runs.py`.

@@ -238,6 +238,8 @@ class _Resuming:
         reference = self._reference | {"step": self._reference.get("step", 0) + (ahead if skips else 0)}
         with between_jobs(banks := self._banks()):
             go_on_from(banks, reference, self._url, self._notes, self._ownership(), self._ranks)
+        for bank in banks:  # The caller has asked for the current rows, also of tables that the save lacks.
+            bank.saved.of_earlier_run.difference_update(bank.names)
         self._finish()
         return ahead
 
