@@ -766,6 +766,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A test's rank could abort as it exited](testing/test-ranks-aborted-at-exit.md)
 - [A test crashed its own lighthouse](testing/test-crashed-its-lighthouse.md)
 - [TorchRec's test failed by rounding](testing/torchrec-test-met-a-relus-corner.md)
+- [A test of held room imported too early](testing/test-imported-before-the-disk-was-seen-free.md)
 
 ## TorchRec's checkpoints
 

@@ -274,6 +274,11 @@ def test_and_though_another_tables_new_rows_in_the_log_outgrow_the_reserve(
             client.drop_table("dropped")
             wait_until_writable(cluster, open_table(client))
             (disk_of(small) / "clutter").unlink()
+            # Until then it would save the next import's rows at once, and need no room for them.
+            wait_until(
+                lambda: cluster.describe(small)["usage"]["disk_free_bytes"] > 100 << 20,
+                "it sees the free disk",
+            )
         for turn in range(2):
             assert (client.table(f"kept-{turn}").read(np.arange(len(rows)))[0] == rows).all()
 
