@@ -3,17 +3,22 @@
 ## Bugs
 
 All 181 listed bugs of `0b440a62` are fixed. [Each has an entry](bugs/README.md), as have the testers' later finds.
-[The README](../README.md#known-issues) lists the 19 open ones, each of which has an expected failure. Seven are [older](../docs/reference/known-issues.md), and no fix of those was built. These are the others:
+[The README](../README.md#known-issues) lists the 24 open ones, each of which has an expected failure. Seven are [older](../docs/reference/known-issues.md), and no fix of those was built. These are the others:
 
 | Kind | Open | Tried |
 |---|---|---|
 | Loss | A woken job can replace its successor's save, in four cases | [The other cases are fixed](design/who-owns-a-folder-of-saves.md) |
+| Loss | So can a host that had resumed in its term, if its successor's term is lower | No |
+| Loss | A gradient that is kept aside loses its date if one that it was computed from is pushed | [Other copies keep theirs](bugs/retention/gradient-kept-aside-lost-its-date.md) |
 | Loss | A restart loses a shard whose two copies are both damaged | Running copies mend each other. [Not at a restart](bugs/storage/restart-with-two-damaged-copies.md) |
 | Loss | `salvage` leaves out a sound log before damage, for older tables | [A fix invented values](bugs/storage/salvage-invents-values.md), and was partly undone |
 | Wrong answer | An evaluation on several hosts lacks held gradients | [Three fixes failed](design/evaluation-on-several-hosts.md). A new protocol is left |
 | Wrong answer | `prefetch` loses its read-ahead if `__iter__` is a generator over one stream | [A fix was undone, and only refusals exist](design/prefetch-after-an-early-stop.md) |
 | Wrong answer | A version's number is used again if its URL is emptied, and publisher and reader restart | Fixed while either runs. Numbering by `created_ms` would break 0.3's example |
 | Wrong answer | An oversized step takes several optimizer steps | [Its decay is fixed](bugs/jobs/oversized-step-decays-twice.md), and an exact job raises afterwards |
+| Wrong answer | An exact job's steps shift if only some hosts drain before a term's first step, which the guide forbids | No. It comes from [a fix of a worse bug](bugs/jobs/drain-after-a-regroup-met-nobody.md). That step should be marked as a drain's |
+| Outage | A newcomer's save is refused in the term that an earlier run ended in. It worked in 0.3 | No |
+| Outage | No table can be dropped once the map has used up its spare room on a full disk | No |
 | Outage | A sound host's save is refused after a colleague's under the next job's name | [Analysed](bugs/torch/colleague-in-the-next-job.md) |
 | Outage | A cut-off torchft host holds up its only peer | [Analysed](design/a-cut-off-host-under-torchft.md) |
 | Outage | A trainer's path that drops only large packets is not found | No |
@@ -49,7 +54,7 @@ The changelog has them all. These are the likeliest to be met:
 - Rows once lived for 22 s of training under `ttl=8`. One hang alarm of an audit, and one timeout at a job's first step, were not traced.
 - `convert(if_exists="replace")` and an overwriting import drop the operator's retention. During a coordinator's trouble, a repeated retention may be confirmed and not recorded.
 - Mending skips a table that is being loaded.
-- A drop once timed out on a full disk, after 1,470 new tables had used up the map's spare room.
+- `end_jobs` may drain on one torchft replica alone in a fresh term, and so shift its steps.
 - torchft stalls for 12 to 30 s at a lighthouse's restart.
 
 ### Checks
@@ -145,7 +150,7 @@ The latest figure for each mark. Bold figures miss it. The final product code is
 
 | Mark | Figure |
 |---|---|
-| No known issue gives wrong rows | **[Four do](../README.md#known-issues)** |
+| No known issue gives wrong rows | **[Five do](../README.md#known-issues)** |
 | 1,500 faults; five runs of each scene; 200 power cuts | 1,821, and every rule held; 19 of 20, and the last once it repeats a failed restore; 216 |
 | [The promises](../testing/audit/verdicts.md) | 96 held, 40 narrowed, **8 refuted** by known issues, 3 unchecked |
 | Every planted bug is caught | **One of the audit's 55 was noticed only under other promises than its own** |

@@ -400,6 +400,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A row expired between two optimizers' steps](retention/row-expires-between-two-optimizers.md)
 - [A discarded gradient kept its date](retention/discarded-gradient-kept-its-date.md)
 - [A gradient that was kept aside lost its date](retention/gradient-kept-aside-lost-its-date.md)
+- [An operation in place lost a gradient's date](retention/operation-in-place-lost-a-date.md)
 - [Updates with no ids expired all rows](retention/empty-updates-age-rows.md)
 - [A deleted row came back through its weight decay](retention/deleted-row-comes-back-through-a-copy.md)
 - [Kept gradients landed on loaded rows](retention/kept-gradients-land-on-a-load.md)

@@ -65,3 +65,5 @@ Another model, which had written none of these changes, read them against `0b440
 | A host that has moved to another term stays departed; the shard's pinned header grows | Yes. Both are still exact, and the old bytes still load |
 | `test_all_or_nothing.py` takes its victims from the status that it waited for | Yes. A rebalancing 2 s after a server's return lists one holder for about 30 ms. That holder was killed on sight 84 times, and each time the shard served with every update |
 | `GLOO_SOCKET_IFNAME` is set once | Yes. No check changed |
+| TorchRec's example seeds its weights (another reader) | Each run is as strict, but all now start from one set of weights. The cause was shown only on a like model |
+| `test_full.py` waits until its server sees the freed disk (a third reader) | Yes. The wait follows the check of the drop, and only sets up the next turn |

@@ -129,7 +129,7 @@ def test_a_gradient_that_is_kept_aside_and_put_back_finds_its_row_or_is_reported
 
 
 @pytest.mark.parametrize(
-    ("has_job", "way"), [(False, "pass"), (True, "pass"), (False, "step"), (True, "step")]
+    ("has_job", "way"), [(False, "pass"), (True, "pass"), (False, "step"), (True, "step"), (False, "lerp_")]
 )
 def test_a_copy_of_a_gradient_keeps_its_date_over_further_passes_and_steps(tmp_path, recwarn, has_job, way):
     with Cluster(tmp_path, 2, 1) as cluster, embank.connect(cluster.address, timeout=60) as client:
@@ -144,11 +144,13 @@ def test_a_copy_of_a_gradient_keeps_its_date_over_further_passes_and_steps(tmp_p
             time.sleep(3.5)
             (-model(torch.tensor([7])).sum()).backward()
             aside = model.weight.grad * 2
+            if way == "lerp_":
+                aside = torch.zeros_like(aside).lerp_(aside, 1.0)
             optimizer.zero_grad()
             was_alive = table.read([7])[0][0, 0] == 1
             time.sleep(4.2)
             (-model(torch.tensor([8])).sum()).backward()
-            if way == "step":
+            if way != "pass":
                 optimizer.step()
                 (-model(torch.tensor([8])).sum()).backward()
             time.sleep(1.3)
