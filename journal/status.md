@@ -64,6 +64,7 @@ The changelog has them all. These are the likeliest to be met:
 - Some tests were not seen to fail without their fixes: those of the degraded log, of most early restore fixes, of the later fixes of paddings, parts' names and roundings, of a second coordinator as witness, and of `top`. Those of etcd's polls and of a slow job's sound host fail only now and then without theirs.
 - [The second reading](design/second-reading-of-0.4.md) leaves the simulator's excuses loose, and a sync before a rename untested. One limit of `test_no_room.py` is 7 s, where 0.3 had 2.
 - Single failures that are not traced: `quarter-cpu`; `pushes_whose_rows_would_not_fit_on_either_holder_are_refused_before_the_log`; and `test_rows_wait_beyond_their_ttl_for_an_update_that_was_made_in_time`, in a run in which the disk filled up.
+- Two more failed once on an overloaded machine, and may fail CI. `test_an_eviction_takes_the_oldest_rows_though_they_are_on_disk` kept an old row, which 60 more runs did not; a sweep may have been given up. `test_a_server_with_a_slow_disk_is_named_and_not_its_partners` saw 172 ms against 200.
 - Not done: the long campaigns, verdicts on the present code for both lists of promises, and any run on a GPU.
 
 ## Marks

@@ -11,3 +11,5 @@
 **Limit.** The step is still not exact, which remains a known issue. Hosts whose own shares fit hear nothing of a last step.
 
 **Test.** `test_an_exact_job_raises_once_if_its_last_step_is_oversized` in `tests/jobs/test_oversized_steps.py`.
+
+**A flaw of that fix.** A second shard's report, after the trainer had been told, made its close raise again. CI showed that in `test_a_step_too_large_for_a_round_brings_a_warning_or_if_exact_an_error_and_is_saved`. Only the first report now counts.

@@ -67,6 +67,8 @@ pub struct Group {
     undone: Option<Error>,
     /// Why a step of an exact job was not exact, for each trainer that has yet to hear of it.
     inexact: BTreeMap<Rank, Error>,
+    /// Other shards may say so after a trainer has been told.
+    was_inexact: bool,
     /// Which trainers know of which tables that their rows are gone.
     told_of_end: BTreeSet<(Rank, Handle)>,
     out: Orders,
@@ -110,6 +112,7 @@ impl Group {
             unfinished: BTreeMap::new(),
             undone: None,
             inexact: BTreeMap::new(),
+            was_inexact: false,
             told_of_end: BTreeSet::new(),
             out: Orders::default(),
             has_news: false,
@@ -513,8 +516,8 @@ impl Group {
     fn end_inexact_job(&mut self, now: Time, detail: String) {
         let Some(job) = &self.config.job else { return };
         let reason = Error::from(Cause::JobEnded { job: job.name.clone(), detail });
-        for rank in (0..job.trainers).map(Rank) {
-            self.inexact.entry(rank).or_insert_with(|| reason.clone());
+        if !std::mem::replace(&mut self.was_inexact, true) {
+            self.inexact.extend((0..job.trainers).map(|rank| (Rank(rank), reason.clone())));
         }
         self.end_job_with(now, reason);
     }
