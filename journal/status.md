@@ -3,27 +3,45 @@
 ## Bugs
 
 All 181 listed bugs of `0b440a62` are fixed. [Each has an entry](bugs/README.md), as have the testers' later finds.
-[The README](../README.md#known-issues) lists the 24 open ones, each of which has an expected failure. Seven are [older](../docs/reference/known-issues.md), and no fix of those was built. These are the others:
+[The README](../README.md#known-issues) lists the 42 open ones, each of which has an expected failure. Seven are [older](../docs/reference/known-issues.md), and no fix of those was built. These are the others:
 
 | Kind | Open | Tried |
 |---|---|---|
-| Loss | A woken job can replace its successor's save, in four cases | [The other cases are fixed](design/who-owns-a-folder-of-saves.md) |
-| Loss | So can a host that had resumed in its term, if its successor's term is lower | No |
-| Loss | A gradient that is kept aside loses its date if one that it was computed from is pushed | [Other copies keep theirs](bugs/retention/gradient-kept-aside-lost-its-date.md) |
-| Loss | A restart loses a shard whose two copies are both damaged | Running copies mend each other. [Not at a restart](bugs/storage/restart-with-two-damaged-copies.md) |
-| Loss | `salvage` leaves out a sound log before damage, for older tables | [A fix invented values](bugs/storage/salvage-invents-values.md), and was partly undone |
+| Loss | A woken job can replace its successor's save, in six cases | [The other cases are fixed](design/who-owns-a-folder-of-saves.md). Sound programs make the same calls as these |
+| Loss | A late starter in a stale term can replace the live job's save | [Fixed in part, twice](bugs/torch/slow-starter-took-the-folder.md) |
+| Loss | A save after an undrained close can lack a peer's gradients | [It now waits for the peer](bugs/torch/save-after-an-undrained-close.md). A stricter wait [held up sound programs](bugs/torch/wait-for-a-closed-job-held-up-others.md) |
+| Loss | A restart loses a shard whose two copies are both damaged | Running copies mend each other. `salvage --with` merges them. [At a restart, that gave wrong shards](bugs/storage/restart-with-two-damaged-copies.md) |
+| Loss | `salvage --with` stops at damage right before a failover, and says so | No. [Damage further back is fixed](bugs/storage/salvage-stopped-at-an-overruled-tail.md) |
+| Loss | A nearly full disk does not keep a copy with a damaged log | [Other disks keep it](bugs/storage/restart-wiped-a-log-damaged-copy.md). Here it would keep its replacement out |
+| Loss | After a pause, `max_rows` can evict steady rows with under 64 occurrences | [Fixed for popular rows](bugs/retention/pause-evicted-steady-rows.md). The same fix for all evicted fresh rows |
+| Loss | `Table.update`, or an older term of its sum, ends the wait of expiry for a gradient in `.grad` | No. [The same with a second optimizer is fixed](bugs/retention/two-modules-share-one-date.md) |
 | Wrong answer | An evaluation on several hosts lacks held gradients | [Three fixes failed](design/evaluation-on-several-hosts.md). A new protocol is left |
-| Wrong answer | `prefetch` loses its read-ahead if `__iter__` is a generator over one stream | [A fix was undone, and only refusals exist](design/prefetch-after-an-early-stop.md) |
-| Wrong answer | A version's number is used again if its URL is emptied, and publisher and reader restart | Fixed while either runs. Numbering by `created_ms` would break 0.3's example |
-| Wrong answer | An oversized step takes several optimizer steps | [Its decay is fixed](bugs/jobs/oversized-step-decays-twice.md), and an exact job raises afterwards |
-| Wrong answer | An exact job's steps shift if only some hosts drain before a term's first step, which the guide forbids | No. It comes from [a fix of a worse bug](bugs/jobs/drain-after-a-regroup-met-nobody.md). That step should be marked as a drain's |
-| Outage | A newcomer's save is refused in the term that an earlier run ended in. It worked in 0.3 | No |
-| Outage | No table can be dropped once the map has used up its spare room on a full disk | No |
-| Outage | A sound host's save is refused after a colleague's under the next job's name | [Analysed](bugs/torch/colleague-in-the-next-job.md) |
+| Wrong answer | `prefetch` loses its read-ahead if it cannot see that the loader has a stream | [Streams that it can see are fixed](design/prefetch-after-an-early-stop.md) |
+| Wrong answer | `prefetch` misses some kinds of reused batch | [Two fixes refused sound loaders, and were undone](bugs/torch/prefetch-missed-reused-numbers.md) |
+| Wrong answer | A version's number is used again if its URL is emptied, and the cluster does not know the URL or the publisher has two paths to it | [Fixed where it does](bugs/checkpoints/restarted-publisher-reuses-a-number.md). The rest would break 0.3's interface |
+| Wrong answer | `Reader(folder)` misses a roll-back on another cluster | No. [An experiment leaves the same mark](bugs/checkpoints/reader-misses-a-roll-back-elsewhere.md) |
+| Wrong answer | An oversized step takes several optimizer steps | [Its decay is fixed](bugs/jobs/oversized-step-decays-twice.md), and most such exact steps are refused first |
+| Wrong answer | Emptying an empty `optimizer.state`, or one table's entry, leaves the rows' state | A fix lost state, and was undone |
+| Wrong answer | So does emptying a separate dense optimizer's, in four cases | [The other cases raise](bugs/torch/separate-clearing-was-missed.md) |
+| Wrong answer | A gradient that is rewritten after a step misses the rows | A fix applied gradients twice, and was undone |
+| Wrong answer | An import without ids can miss a gap in its parts' ranges | [Four versions of the check closed the other cases](bugs/checkpoints/import-passed-a-gap-in-places.md) |
+| Wrong answer | `tables()` can leave tables out without etcd, or under a lost map | [Two fixes closed the other cases](bugs/cluster/listings-that-still-miss-tables.md) |
+| Outage, or wrong answer | An undrained optimizer's state dict is refused on several hosts, resets the rows' state, or passes another worker's training | [Fixed until the job's next step](bugs/torch/state-dict-raced-the-last-step.md) |
+| Outage | A sound host's save is refused, in several orders of terms and names | [Analysed](bugs/torch/colleague-in-the-next-job.md), and [fixed in part](bugs/torch/restart-was-refused-for-an-older-save.md). 0.3 refused none |
+| Outage | After any accepted loss, a damaged copy can become an orphan that keeps its replacement out | [Fixed for most damaged extents](bugs/storage/old-loss-made-an-orphan-of-a-damaged-copy.md). The rest of those are new since 0.3 |
+| Outage | A save after an undrained close can end the next term or job. In 0.3 it did not | [Narrowed once, and kept for the loss that it prevents](bugs/torch/wait-for-a-closed-job-ends-the-next.md) |
+| Outage | A used `prefetch` cannot be pickled. In 0.3 it could | [No](bugs/torch/used-prefetch-cannot-be-pickled.md) |
+| Outage | A copy of a `prefetch` refuses its loader's own code. In 0.3 it did not | [No](bugs/torch/copy-of-a-prefetch-refuses-its-loader.md) |
+| Outage | Very large free-running steps time out, which is C2's script | [In part](bugs/jobs/large-free-running-steps-time-out.md) |
 | Outage | A cut-off torchft host holds up its only peer | [Analysed](design/a-cut-off-host-under-torchft.md) |
-| Outage | A trainer's path that drops only large packets is not found | No |
+| Outage | A trainer's path that drops only large packets is not found | [A probe blamed sound servers](design/probing-with-full-packets.md) |
+| Outage | A new table is unusable if the only coordinator dies at once | [No](bugs/cluster/new-table-needs-its-coordinator.md) |
+| Other | A fresh gradient can be reported as late. In 0.3 it was not | [Fixed in part](bugs/retention/fresh-gradient-is-reported-as-late.md) |
+| Other | After a rank's objection, fresh updates can be reported as late. In 0.3 they were not | [No](bugs/retention/objectors-gradient-keeps-its-date.md) |
 | Other | All hosts fetch their hot rows at once after a drain | [A fix failed](design/refetching-after-a-drain.md) |
 | Other | A first large lookup waits behind a crowd of slow readers | Later ones do not |
+| Other | An import takes a total of rows in its parts' names for a count of parts | [No](bugs/checkpoints/total-of-rows-passes-for-parts.md) |
+| Other | A host that is paused amid a redial passes for gone | [No](bugs/jobs/host-paused-while-it-redials.md) |
 
 The outcomes of the leads are listed for [jobs](leads/jobs.md), [PyTorch](leads/torch.md), [saves](leads/saves.md), [serving](leads/serving.md) and [the cluster](leads/cluster.md).
 Four of [the contradictions](design/contradictions.md) were settled by a narrower promise.
@@ -32,9 +50,13 @@ Four of [the contradictions](design/contradictions.md) were settled by a narrowe
 
 None of these has a case. Each bug's entry has its other remaining triggers.
 
-- After an upgrade, the workers' token can change an operator's retention until the operator repeats it. Workers can also limit an untrained table that they or `convert` made.
+- Workers can limit an untrained table that they or `convert` made.
+- A step that another host objects to still ages rows.
+- If a node is silent for 3 s, the order of two savers is unknown, and a woken job can get through.
+- An import without ids does not read `rows-0` and `rows-16k` as a count, nor bare digits with a gap.
+- A copy that missed a change of a table's shape serves none of its rows. `accept-loss` keeps them for `salvage`, and names the table unless 0.3 made the change.
+- A host that leaves a job undrained waits one timeout in its save, if its regrouped peers stand idle with gradients.
 - Trainers that `convert` or roll back still need the operator's token.
-- A small table's gradient that is copied into an ordinary tensor keeps its date only until the next step.
 - A save does not resume after a ninth rounding without training.
 - Under `in_backward`, a `zero_grad()` that was meant to skip a batch raises only after the push, [as it must](design/skipping-a-batch-under-in-backward.md).
 - Before Linux 6.15, a connection can stay silent for 3 s after a cut, and the audit's `counting` run can then fail.
@@ -47,25 +69,29 @@ The changelog has them all. These are the likeliest to be met:
 - a restart from a plain state dict of small tables, without `replace_current_rows()`;
 - skipping a batch by the dense optimizer's `zero_grad()` alone;
 - `OneCycleLR` with its default `cycle_momentum`, on a table with SGD or Adam;
-- closing an undrained job while no server answers, unless its cluster is a local one.
+- closing an undrained job while no server answers, unless its cluster is a local one;
+- a solo job's lookup after a refused update, if only its steps catch `UpdatesLost`.
 
 ### Testers' leads that nobody has followed
 
 - Rows once lived for 22 s of training under `ttl=8`. One hang alarm of an audit, and one timeout at a job's first step, were not traced.
-- `convert(if_exists="replace")` and an overwriting import drop the operator's retention. During a coordinator's trouble, a repeated retention may be confirmed and not recorded.
+- In one record of calls, 70 of 6,000 rows outlived a `ttl` of 16 s by about as much as a silent host may add. It was not repeated.
+- A solo job with the default staleness once lost hot rows to eviction on busy cores. Over 70 tries did not repeat it.
+- Under an old map, a table that a restore had replaced once raised a false `TableDropped`.
 - Mending skips a table that is being loaded.
-- `end_jobs` may drain on one torchft replica alone in a fresh term, and so shift its steps.
 - torchft stalls for 12 to 30 s at a lighthouse's restart.
 
 ### Checks
 
-- Of the 182 scripts of the listed bugs, 170 pass. Ten were outdated by deliberate changes, and their ports pass. One now meets an error that its own text accepts, and one needs a build of 0.2.
-- The latest record of calls had 646,162 calls under 718 faults, at `b724275c`, and showed no loss.
+- Of the 366 scripts of the listed and earlier bugs, 347 were right at `573b5aa2`. Sixteen are outdated, and [their ports](design/last-reading-of-scripts-and-tests.md) passed. L29 needs a build of 0.2. P37's set-up timed out once, and it passed when run again. **C2 fails:** its shard keeps serving, but its hosts time out.
+- Records of calls: 1,146,730 calls under 2,200 faults at `437dca6f`, and 799,307 under 1,515 at `b1be3fe5`. Their finds are fixed or listed, but for the late expiry among the leads.
+- `test_a_killed_host_is_given_up_long_before_the_timeout_and_a_paused_one_is_not` once took a paused host for gone, on busy cores. Nearly 700 tries did not repeat it. The open bug of a redial may be its cause.
+- Every fix but the last line in `_emptied.py` had a new tester, and nearly every tester found regressions.
 - Some tests were not seen to fail without their fixes: those of the degraded log, of most early restore fixes, of the later fixes of paddings, parts' names and roundings, of a second coordinator as witness, and of `top`. Those of etcd's polls and of a slow job's sound host fail only now and then without theirs.
 - [The second reading](design/second-reading-of-0.4.md) leaves the simulator's excuses loose, and a sync before a rename untested. One limit of `test_no_room.py` is 7 s, where 0.3 had 2.
-- Single failures that are not traced: `quarter-cpu`; `pushes_whose_rows_would_not_fit_on_either_holder_are_refused_before_the_log`; and `test_rows_wait_beyond_their_ttl_for_an_update_that_was_made_in_time`, in a run in which the disk filled up.
-- Two more failed once on an overloaded machine, and may fail CI. `test_an_eviction_takes_the_oldest_rows_though_they_are_on_disk` kept an old row, which 60 more runs did not; a sweep may have been given up. `test_a_server_with_a_slow_disk_is_named_and_not_its_partners` saw 172 ms against 200.
-- Not done: the long campaigns, verdicts on the present code for both lists of promises, and any run on a GPU.
+- Single failures that were not traced, and did not repeat under load: `quarter-cpu`, and `test_rows_wait_beyond_their_ttl_for_an_update_that_was_made_in_time` in a run in which the disk filled up.
+- The campaigns fell short. The audit had 527 of 1,500 faults, the drills 4 seeds and the twins 18 of 300, all before the last fixes, and none failed. Nothing ran on a GPU.
+- The simulator ran about 10,000 of 20,000 seeds on nearly the final code, in 12 of its 30 modes. Two failed, and still do: in one [a drain ends too late](bugs/testing/planted-lease-bug-was-caught-by-luck.md), and in one [the only whole copy is lost](bugs/testing/simulator-missed-a-stated-limit.md).
 
 ## Marks
 
@@ -93,7 +119,7 @@ The latest figure for each mark. Bold figures miss it. The final product code is
 | The trainer's thread at 0.33 on 26 modules, and 0.067 on 400 tables | **0.34; 0.09 to 0.10**† |
 | A converted model is no slower than PyTorch's sparse tables | 0.60 to **2.23** times†; slower in 6 of 8 |
 | No collective in a step | None under DDP. **One vote under FSDP2** |
-| A GPU | **Never run.** `step()` waits for the backward pass |
+| A GPU | **Not run on this version.** `step()` waits for the backward pass |
 
 ## [Scale](design/short-steps-at-scale.md#the-last-runs) and quality
 
@@ -151,9 +177,9 @@ The latest figure for each mark. Bold figures miss it. The final product code is
 
 | Mark | Figure |
 |---|---|
-| No known issue gives wrong rows | **[Five do](../README.md#known-issues)** |
+| No known issue gives wrong rows | **[Some do](../README.md#known-issues)** |
 | 1,500 faults; five runs of each scene; 200 power cuts | 1,821, and every rule held; 19 of 20, and the last once it repeats a failed restore; 216 |
-| [The promises](../testing/audit/verdicts.md) | 96 held, 40 narrowed, **8 refuted** by known issues, 3 unchecked |
+| [The promises](../testing/audit/verdicts.md) | **Some are refuted** by known issues. That page has the counts |
 | Every planted bug is caught | **One of the audit's 55 was noticed only under other promises than its own** |
 | 50,000 new simulator seeds | **28,350,** of which 1,706 had the tier. [Two failed](design/last-seeds-and-fuzzing.md), with no wrong row: one by the checker's mistake, and one is now fixed |
 | 1,000 new twin seeds on two versions | **288** on the newest PyTorch and **175** on 2.6, with no failure |

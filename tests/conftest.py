@@ -18,6 +18,8 @@ os.environ.update(
 )
 # Set before any thread starts: adding a variable can crash a thread that is reading another.
 os.environ["GLOO_SOCKET_IFNAME"] = "lo"
+# PyTorch's threads spin while they wait for each other, which on busy cores makes small operations crawl.
+os.environ.setdefault("OMP_NUM_THREADS", "1")
 
 
 @pytest.fixture(autouse=True)

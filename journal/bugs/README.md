@@ -53,7 +53,25 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A signal replaced `UpdatesLost` on its way up](torch/signal-replaced-a-loss-on-its-way-up.md)
 - [`prefetch` missed a rewind past a header](torch/prefetch-guessed-at-rewinds.md)
 - [`prefetch` lost batches of a kept iterator of a `DataLoader`](torch/prefetch-lost-a-kept-iterators-batches.md)
+- [`prefetch` lost batches of a stream behind a generator](torch/prefetch-lost-batches-of-a-hidden-stream.md)
+- [`prefetch` misses streams in containers](torch/prefetch-misses-streams-in-containers.md) (open)
 - [The rows lost the first of two gradients when a loop cleared its critic](torch/clearing-was-guessed.md)
+- [`optimizer.state.clear()` could leave the rows' state](torch/emptied-state-was-kept.md) (open in part)
+- [A gradient that is rewritten after a step misses the rows](torch/rewritten-gradient-missed-the-rows.md) (open)
+- [TorchRec's import undid later bounds, `eps` and `weight_decay`](torch/torchrec-import-undid-later-settings.md)
+- [A `prefetch` loop that was left near its end crashed or hung a later lookup](torch/left-prefetch-broke-a-later-lookup.md)
+- [Setting an attribute of a loader that `prefetch` had wrapped did nothing](torch/prefetch-kept-a-loaders-setting.md)
+- [A roll-back took a stale `weight_decay` or `eps`](torch/roll-back-took-a-stale-weight-decay.md)
+- [A separate dense optimizer's cleared state was missed after a resume](torch/separate-clearing-was-missed.md) (open in part)
+- [A roll-back applied a refused setting, and undid an earlier one](torch/roll-back-applied-a-refused-setting.md)
+- [Resetting the head's state in a separate dense optimizer was refused](torch/reset-of-the-head-was-refused.md)
+- [An optimizer's own state dict was refused on several hosts](torch/state-dict-raced-the-last-step.md) (open in part)
+- [`prefetch` missed a reused batch of plain numbers or bytes](torch/prefetch-missed-reused-numbers.md) (open)
+- [`prefetch` refused or slowed sound loaders after its check of reused batches was widened](torch/prefetch-refused-a-loaders-bookkeeping.md)
+- [`prefetch` missed reused tensors in a deque or an inherited slot, and a few changes to a large one](torch/prefetch-missed-reused-tensors.md) (open)
+- [A copy of a `prefetch` changed or closed the original's loader, and `.loader` changed its meaning](torch/prefetch-shared-or-hid-its-loader.md)
+- [A copy of a `prefetch` refuses its loader's own code](torch/copy-of-a-prefetch-refuses-its-loader.md)
+- [A used `prefetch` cannot be pickled](torch/used-prefetch-cannot-be-pickled.md)
 - [Two DDP wrappers that could share a table were refused](torch/two-tasks-are-refused.md)
 - [Clearing a critic dropped the rows' gradient](torch/critic-clears-the-rows.md)
 - [A scheduler inside `Join` hung the second epoch](torch/scheduler-under-join.md)
@@ -278,6 +296,44 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A run that loads only its dense weights trains on an earlier experiment's rows, without the warning](torch/warm-start-hides-an-earlier-runs-rows.md)
 - [A trained TorchRec model that uses `values()` whole gives other predictions once its tables are moved, with no error](torch/moved-torchrec-model-gets-shuffled-columns.md)
 - [After `rows.restore(folder, strict=False)`, a checkpoint loads over rows that were not restored at all](torch/restore-vouches-for-tables-that-it-left.md)
+- [A critic's `zero_grad` cost the rows their first gradient](torch/critics-clearing-drops-the-first-gradient.md)
+- [An old job took the folder back by saving amid its successor's first save](torch/old-job-saves-amid-its-successors-save.md)
+- [A woken job replaced the saves of a successor that had its name](torch/woken-job-of-the-same-name.md)
+- [A woken job replaced a restart's first save](torch/woken-job-passed-a-restarts-first-save.md)
+- [`del weight.grad` raised](torch/deleting-a-gradient-raised.md)
+- [A model that 0.3 had pickled could not step](torch/released-pickle-could-not-step.md)
+- [An earlier run's rows got past the refusal](torch/earlier-rows-got-past-the-refusal.md)
+- [A job that had gained a table could not restart](torch/job-that-gained-a-table-was-refused.md)
+- [One rank's load left the others refused](torch/one-ranks-load-left-the-others-refused.md)
+- [A host that regrouped was refused by its own save](torch/regrouped-host-met-its-own-save.md)
+- [A joining replica's first save was refused](torch/joining-replica-was-refused.md)
+- [A woken host passed a successor with a lower term](torch/successor-with-a-lower-term.md)
+- [A colleague's save under the next job's name shuts a host out](torch/colleague-in-the-next-job.md)
+- [Skipping ahead replayed a batch of another rank](torch/another-ranks-batch-was-replayed.md)
+- [An experiment's note made a roll-back wipe another job's table](torch/another-clusters-note-claimed-a-table.md)
+- [An experiment on another cluster made production skip batches](torch/another-clusters-steps-were-skipped.md)
+- [A restart that stalled before its first save shut out its successor](torch/stalled-restart-took-the-folder.md)
+- [A woken job with frozen tables replaced its successor's save](torch/woken-job-on-frozen-tables.md)
+- [A woken job that had never resumed or saved replaced its successor's save](torch/woken-job-that-never-resumed.md)
+- [A woken host's higher term passed for a later one](torch/higher-term-passed-for-a-later-one.md)
+- [A newcomer's save was refused in a term that an earlier run had had](torch/newcomer-in-an-earlier-runs-term.md)
+- [A host that stalled in a term without a step replaced its successor's save](torch/woken-host-in-a-term-without-a-step.md)
+- [A successor whose model was inside an object could lose its save](torch/wrapped-model-had-no-start.md)
+- [A slow starter in a stale term took the folder from the live job](torch/slow-starter-took-the-folder.md) (open in part)
+- [The logs misdated a higher term's save](torch/logs-misdated-a-higher-terms-save.md) (open in part)
+- [A survivor's resume made it forget the terms that it had left](torch/resume-forgot-the-jobs-terms.md)
+- [A woken host that repeated its `regroup` passed for a later one](torch/repeated-regroup-passed-for-a-new-term.md)
+- [A job that resumed amid its own background save could not save again](torch/resume-amid-its-own-save.md)
+- [`Saved.pop` hid a value that had no rank to go to](torch/pop-hid-a-ranks-value.md)
+- [A reader took a save that the job had gone behind](torch/reader-took-an-abandoned-save.md)
+- [A new program trained on an earlier run's rows](torch/new-model-trained-an-earlier-runs-rows.md)
+- [A save hid its failed drain](torch/save-hides-its-failed-drain.md)
+- [A save after an undrained close lacked a slower peer's gradients](torch/save-after-an-undrained-close.md) (open in part)
+- [A save's wait for a closed job held up later jobs](torch/wait-for-a-closed-job-held-up-others.md) (open in part)
+- [A save's wait for a closed job can end the next one](torch/wait-for-a-closed-job-ends-the-next.md)
+- [A job named `torch-run` passed for an optimizer's](torch/users-job-passed-for-an-optimizers.md)
+- [Joining a job waited for the store of saves, on every rank](torch/joining-waited-for-the-store.md)
+- [A restart in a lower term was refused for an older save](torch/restart-was-refused-for-an-older-save.md) (open in part)
 
 ## Jobs and caches
 
@@ -296,6 +352,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [Under `int8` a row with one dominant column erred by several percent](jobs/int8-errs-on-a-dominant-column.md)
 - [An outside write in a run's last second brings no warning](jobs/late-outside-write-is-not-warned-of.md)
 - [An exact job's lookup lacked a refused step](jobs/lookup-lacks-a-refused-step.md)
+- [A solo job's lookup lacked a refused step](jobs/solo-lookup-lacks-a-refused-step.md)
 - [A lookup served a row beyond the read bound after a late answer](jobs/lookup-misses-the-read-bound-after-a-late-answer.md)
 - [A solo `Adagrad` on `compact` or `int8` threw weights to thousands](jobs/lossy-wire-blew-up-adagrad.md)
 - [A new job's first step of each mature row took the old job's rate](jobs/new-job-stepped-at-the-old-jobs-rate.md)
@@ -361,16 +418,23 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [After a failover, a dead host held up loads of tables that it never trained](jobs/dead-host-holds-up-another-tables-load.md)
 - [Weight decay counted a step twice if one host sent a row early](jobs/early-push-decays-twice.md)
 - [A step that was too large for its round decayed rows several times](jobs/oversized-step-decays-twice.md)
+- [A free-running host's refused parts multiplied](jobs/refused-parts-multiplied.md)
 - [An exact job's oversized last step only warned](jobs/oversized-last-step-only-warned.md)
+- [An exact job raised only after its oversized step was applied](jobs/oversized-exact-step-was-applied.md)
+- [The only host of a term was refused a large step](jobs/last-host-was-refused-a-large-step.md)
+- [The only host of a term was warned of double steps](jobs/last-host-was-warned-of-double-steps.md)
 - [The test of a dropped table's lost updates raced with a late answer](jobs/test-of-a-dropped-table-raced.md)
+- [The test of a slow disk in `top` counted any number of quick steps](testing/test-of-a-slow-disk-counted-quick-steps.md)
 - [A drained job's close failed after a peer had restored the cluster](jobs/close-failed-after-a-peer-restored-the-cluster.md)
 - [A drain or close missed a restore while no coordinator answered](jobs/restore-missed-without-a-coordinator.md)
+- [A drain gave up early when another cluster had the coordinator's address](jobs/drain-gave-up-early-on-a-taken-address.md)
 - [A close took a restarting cluster for one that had ended](jobs/close-took-a-restart-for-the-end.md)
 - [Ranks that shared another's `local()` cluster failed at their end](jobs/ranks-outlived-a-local-cluster.md)
 - [A drained job's close failed beside a silent machine](jobs/drained-close-needed-an-answer.md)
 - [A failover hid a peer that had regrouped](jobs/failover-hid-a-regrouped-peer.md)
 - [A peer that had regrouped and took no step went unnoticed](jobs/idle-regrouped-peer-went-unnoticed.md)
 - [An exact job's drain right after a regroup waited for nobody](jobs/drain-after-a-regroup-met-nobody.md)
+- [One host's first drain shifted its steps](jobs/first-drain-paired-with-a-step.md)
 - [A loss just before a close paged nobody](jobs/loss-before-a-close-paged-nobody.md)
 - [Copies from before a job were served after it](jobs/copies-outlived-a-job.md)
 - [`reopen` changed the bits without being counted](jobs/reopen-changed-the-bits-uncounted.md)
@@ -388,7 +452,11 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A step beside another thread's flush was lost in silence when the agent died](jobs/step-during-a-flush-is-lost-in-silence.md)
 - [A timeout blamed a trainer that was itself only waiting](jobs/timeout-blames-a-waiting-trainer.md)
 - [An exact job served rows a step late once its table's bounds were loosened](jobs/looser-bounds-served-rows-a-step-late.md)
+- [New bounds after a solo job's regroup broke the cache's count of bytes](jobs/new-bounds-after-a-regroup-miscount-bytes.md)
 - [In a job, lookups with no step between them, as in an evaluation, take twenty times the cache's `bytes`](jobs/lookups-in-a-job-outgrow-the-cache.md)
+- [An idle agent woke five times a second to look at its sign](jobs/idle-agent-woke-for-its-sign.md)
+- [A host that is paused while it redials passes for gone](jobs/host-paused-while-it-redials.md)
+- [Large free-running steps time out](jobs/large-free-running-steps-time-out.md)
 
 ## Retention
 
@@ -401,7 +469,17 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A discarded gradient kept its date](retention/discarded-gradient-kept-its-date.md)
 - [A gradient that was kept aside lost its date](retention/gradient-kept-aside-lost-its-date.md)
 - [An operation in place lost a gradient's date](retention/operation-in-place-lost-a-date.md)
+- [A sum of gradients, or a copy in an ordinary tensor, lost its date](retention/sum-and-plain-copy-lost-their-dates.md)
+- [A fresh gradient was reported as late](retention/fresh-gradient-is-reported-as-late.md) (open in part)
+- [Under a `ttl` that was set later, expiry waited for no kept gradient](retention/later-ttl-held-no-gradient.md)
+- [Expiry waited for no kept gradient of a job's second table](retention/jobs-second-table-kept-no-date.md)
+- [A gradient that was gone kept its date](retention/gone-gradient-kept-its-date.md)
+- [Two modules on one table shared one date](retention/two-modules-share-one-date.md) (open in part)
+- [An objector's gradient keeps its date](retention/objectors-gradient-keeps-its-date.md) (open)
+- [A new `ttl` was late on a quiet shard](retention/new-ttl-was-late-on-a-quiet-shard.md)
 - [Updates with no ids expired all rows](retention/empty-updates-age-rows.md)
+- [Backward passes that stepped no row emptied a table](retention/discarded-gradients-age-rows.md)
+- [A host that was heard in a lapse of the lease looked silent](retention/host-heard-in-a-lapse-looked-silent.md)
 - [A deleted row came back through its weight decay](retention/deleted-row-comes-back-through-a-copy.md)
 - [Kept gradients landed on loaded rows](retention/kept-gradients-land-on-a-load.md)
 - [A load waited for a job that held nothing of its table](retention/load-waits-for-a-job-that-holds-nothing.md)
@@ -416,12 +494,14 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A first `max_rows` could evict rows in use, and changed a job's bits unnoticed](retention/first-limit-evicts-held-rows.md)
 - [A first `max_rows` evicted the rows in use, and a first `ttl` ignored ages](retention/first-retention-ignores-ages.md)
 - [With `adaptive=False`, `max_rows` evicted rows that were used in every step](retention/fixed-leases-get-rows-evicted.md)
+- [After a pause, `max_rows` evicted rows that every step trained](retention/pause-evicted-steady-rows.md)
 - [Rows from before a `ttl` was set grew young at a restore](retention/inherited-rows-grow-young.md)
 - [Lifting `max_rows` did not stop an eviction](retention/lifted-limit-goes-on-evicting.md)
 - [A new `min_count` holds up drops and changes of retention of other tables](retention/new-min-count-holds-up-other-tables.md)
 - [A new `min_count` was not in force for lookups and solo caches when the change had returned](retention/new-min-count-ignored-by-solo-caches.md)
 - [A slow restore aged the rows that it loaded](retention/restore-ages-rows.md)
 - [Updates were dropped just after `min_count` had been lifted](retention/retention-change-returned-too-soon.md)
+- [A large eviction spared some of the oldest rows](retention/eviction-spared-an-old-row.md)
 - [A slow eviction took recent rows and left older ones](retention/slow-eviction-takes-recent-rows.md)
 - [A `max_rows` that removed nothing changed a synchronous job's bits](retention/unreached-limit-changes-bits.md)
 
@@ -449,6 +529,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [With a small `write_bound`, `max_rows` evicts popular rows and keeps those that were seen once](retention/popular-rows-are-evicted-first.md)
 - [A straggler of one job stops expiry and eviction in a table that this job has never opened](retention/another-jobs-straggler-stops-expiry.md)
 - [With hundreds of tables, rows outlive their `ttl` many times over, and the status names nobody](retention/many-tables-expire-late.md)
+- [Another table's shorter `ttl` ends the wait for a kept gradient](retention/shorter-ttl-ends-another-wait.md)
 
 ## The cluster
 
@@ -486,6 +567,9 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [Callers that had given up could stop a server without a token](cluster/vanished-callers-stopped-a-server.md)
 - [The workers' token could write among the operator's backups](cluster/workers-token-writes-among-backups.md)
 - [The workers' token overrode the operator's retention](cluster/workers-token-overrides-a-retention.md)
+- [After an upgrade, workers could change the operator's retention](cluster/upgrade-left-retentions-to-workers.md)
+- [The operator's repeat of a retention was confirmed and not recorded](cluster/repeated-retention-was-not-recorded.md)
+- [TorchRec's import undid a later retention](cluster/torchrec-import-undid-a-retention.md)
 - [Health checks without a token filled a reader's memory](cluster/health-checks-fill-a-reader.md)
 - [Workers' connections used up a node's open files](cluster/connections-use-up-open-files.md)
 - [Every user of a machine could read its data folders](cluster/data-folders-open-to-all.md)
@@ -500,6 +584,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### The map, coordinators and etcd
 
+- [The limit of a table's name was stated in letters](cluster/limit-of-a-name-was-misstated.md)
 - [A coordinator that had lost etcd gave wrong answers](cluster/coordinator-without-etcd-answered-wrongly.md)
 - [An empty server was taken for one with the lost map](cluster/empty-server-passed-for-the-lost-cluster.md)
 - [An empty server that started first after a lost map was shut out](cluster/empty-server-shut-out-after-a-lost-map.md)
@@ -515,6 +600,10 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [Opening a table beside its drop brought it back](cluster/opening-undid-a-drop.md)
 - [A shard stopped if the coordinators or etcd failed in the middle of its planned move](cluster/planned-move-needs-the-coordinator.md)
 - [A shard stayed lost after `rewrite-map`](cluster/shard-lost-after-rewrite-map.md)
+- [`tables()` answered from an old or lost map](cluster/tables-of-a-doubtful-map.md)
+- [Three more listings came from an old or lost map](cluster/more-listings-of-a-doubtful-map.md)
+- [`tables()` still misses tables in two cases](cluster/listings-that-still-miss-tables.md)
+- [A client took the real cluster for a replacement of a blank one](cluster/client-kept-a-blank-cluster.md)
 - [Tables could fill the map, so that no failover fitted](cluster/tables-filled-the-map.md)
 - [A server that could not save its map stopped its shards](cluster/unsaved-map-stopped-shards.md)
 - [A worker of an abandoned map read and wrote another table](cluster/worker-of-an-abandoned-map.md)
@@ -539,6 +628,8 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A primary whose TCP port was blocked was never replaced](cluster/primary-with-a-blocked-port-stayed.md)
 - [Servers that the certificate did not name looked healthy, and one crash then stopped writes](cluster/server-that-nobody-can-dial.md)
 - [A trainer that stale DNS sent to the wrong server stayed there](cluster/stale-dns-keeps-trainer-at-wrong-server.md)
+- [A replaced cluster passed for an outage](cluster/replaced-cluster-passes-for-an-outage.md)
+- [A new table needs its coordinator for a moment longer](cluster/new-table-needs-its-coordinator.md) (open)
 - [`embank up` never printed "ready" once the cluster had grown](cluster/up-is-never-ready-once-grown.md)
 - [A cluster with the Kubernetes manifests' settings denies the readers' token that `make-credentials` has made for it](cluster/kubernetes-cluster-denies-the-readers-token.md)
 - [With the settings of deploy/kubernetes as they stand, the trainers can never save](cluster/kubernetes-trainers-cannot-save.md)
@@ -573,7 +664,9 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A server refused writes for lack of memory, and neither the status nor the alert said so](storage/full-server-not-shown-as-full.md)
 - [A coordinator's map cannot grow beside a program that keeps filling its disk](storage/map-cannot-grow-beside-a-writer.md)
 - [After an upgrade on a full disk, the map could not grow](storage/padding-took-the-only-spare.md)
+- [New tables took the room that a drop needs on a full disk](storage/tables-took-the-maps-last-room.md)
 - [A restart loses a shard whose two copies each have a damaged block](storage/restart-with-two-damaged-copies.md)
+- [A proofreading missed damage under rows that were in memory](storage/proofreading-trusted-rows-in-memory.md)
 - [A server with no free block exited when it was given a shard](storage/no-block-for-a-new-folder.md)
 - [A worker could take a server to five times its `--memory`](storage/open-rounds-exceed-the-memory.md)
 - [A backup that was catching up could pass its memory budget](storage/replaying-backup-passed-its-budget.md)
@@ -581,6 +674,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [Spare log files stayed at up to 1 GiB after a rebuild](storage/spare-log-files-stayed.md)
 - [A coordinator that is killed in a drop on a full disk may not start](storage/spare-shrinks-before-the-map.md)
 - [A hot-row storm was refused as out of memory by servers that were 1% full](storage/storm-refused-by-empty-servers.md)
+- [A backup that fell behind was sent more rows than fit](storage/lagging-backup-was-sent-too-many-rows.md)
 
 ### Syncs, disk errors and formats
 
@@ -588,8 +682,17 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [`salvage` was silent about a log whose end was missing](storage/salvage-misses-the-logs-end.md)
 - [Salvage dropped the sound log before a damaged record](storage/salvage-drops-the-log-before-damage.md)
 - [Salvage gave rows values that they never had](storage/salvage-invents-values.md)
+- [Salvage dropped the sound log of tables older than the last flush](storage/salvage-drops-the-log-of-older-tables.md)
+- [Salvaging both damaged copies did not give a shard's rows back](storage/two-copies-could-not-be-salvaged-together.md)
 - [Salvage failed on a sound copy that had come by a move](storage/salvage-fails-on-a-moved-copy.md)
+- [A restart wiped the sound extents of a copy with a damaged log](storage/restart-wiped-a-log-damaged-copy.md)
+- [An old loss made an orphan of a damaged copy, which kept the new one out](storage/old-loss-made-an-orphan-of-a-damaged-copy.md)
+- [`salvage --with` dropped one copy's committed updates in silence](storage/salvage-dropped-a-committed-tail.md)
+- [`salvage --with` stopped at the later of two bad log records](storage/salvage-stopped-at-the-second-bad-record.md)
+- [`salvage --with` preferred an overruled tail to all updates since a failover](storage/salvage-stopped-at-an-overruled-tail.md)
+- [A proofreading left the damage that it had found under rows in memory](storage/proofreading-left-the-damage.md)
 - [`salvage` deleted log files of the last copy](storage/salvage-deletes-log-files.md)
+- [The folder of a salvage that was cut short passed for a whole table](storage/unfinished-salvage-is-imported.md)
 - [One bad block put all rows of a shard's only copy out of reach](storage/damaged-only-copy-had-no-salvage.md)
 - [A disk error often ended in a panic](storage/disk-error-ended-in-a-panic.md)
 - [The earlier build restored a table with another Adam](storage/earlier-build-misread-adam.md)
@@ -611,6 +714,9 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [An accepted loss left a restored table's moment as it was](checkpoints/accepted-loss-keeps-a-restored-moment.md)
 - [An accepted loss left the moment of a table that 0.3 had loaded](checkpoints/upgraded-table-keeps-its-moment.md)
 - [A copy from before a restore dropped all of the table's rows](checkpoints/old-copy-is-emptied-by-a-missed-restore.md)
+- [A copy that missed a change of a table's shape destroyed its rows](checkpoints/missed-change-of-shape-destroys-a-copy.md)
+- [A copy that missed a load under 0.3 destroyed its rows](checkpoints/missed-load-of-0-3-destroys-a-copy.md)
+- [`accept-loss` did not name the table whose rows it had set aside](checkpoints/accept-loss-hides-an-emptied-table.md)
 - [Servers that keep all rows in memory refused a restore once they were half full](checkpoints/restore-refused-with-all-rows-in-memory.md)
 - [A shard that missed a second restore of one checkpoint passed for restored](checkpoints/missed-restore-keeps-its-origin.md)
 - [A late copy of a restore's first request undid the restore on one shard](checkpoints/late-request-undoes-a-restore.md)
@@ -676,6 +782,10 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [Five gaps in the fixes of parts, roundings, prunes and numbers](checkpoints/gaps-in-fixes-of-names-and-notes.md)
 - [A save did not resume after a second rounding](checkpoints/second-rounding-refuses-a-save.md)
 - [An import missed a later count in its parts' names](checkpoints/import-misses-a-later-count.md)
+- [An import missed a later count if a part was missing from it](checkpoints/import-misses-a-count-with-a-gap.md)
+- [An import passed a gap in the places of its parts' rows](checkpoints/import-passed-a-gap-in-places.md)
+- [An import takes a total of rows for a count of parts](checkpoints/total-of-rows-passes-for-parts.md)
+- [A reader misses a roll-back on another cluster](checkpoints/reader-misses-a-roll-back-elsewhere.md)
 - [Another user could not prune what the servers wrote](checkpoints/servers-folder-cannot-be-pruned.md)
 - [A reader waited for a store that took no writes](checkpoints/readers-hold-stalls-it.md)
 - [A first version was never stale](checkpoints/first-version-is-never-stale.md)
@@ -693,6 +803,8 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [Root's first checkpoint failed on servers of another user](checkpoints/invitation-shuts-the-servers-out.md)
 - [Readers served old rows in silence after their writer died](checkpoints/readers-hide-stale-rows.md)
 - [A scorer got the rows of another version of the same number](checkpoints/numbers-begin-again.md)
+- [A restarted publisher used an emptied URL's numbers again](checkpoints/restarted-publisher-reuses-a-number.md)
+- [Another path to an emptied folder used its numbers again](checkpoints/another-path-reuses-a-number.md)
 - [A reader of an export or a save served a row for `padding_idx`](checkpoints/reader-of-an-export-serves-the-padding.md)
 - [A reader with no token answered every user of its machine](checkpoints/reader-answers-other-users.md)
 - [An import took counts for hashes, and missed a gap](checkpoints/import-takes-counts-for-hashes.md)
@@ -742,6 +854,8 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A roll-back was refused under half the memory budget](checkpoints/roll-back-refused-under-half-the-budget.md)
 - [A refused restore ended an import](checkpoints/refused-restore-ended-an-import.md)
 - [A trainer created a table that was being restored](checkpoints/trainer-created-a-table-that-was-being-restored.md)
+- [A `convert` cancelled a restore, or checked none of its rows](checkpoints/convert-beside-a-restore.md)
+- [`Rows` refused a table whose restore they had waited for](checkpoints/rows-refused-a-restored-table.md)
 - [A roll-back of all rows expired recent cursors](checkpoints/roll-back-expired-cursors.md)
 - [A restore of the cluster kept jobs on other tables from skipping ahead](checkpoints/whole-restore-forked-spared-tables.md)
 - [A timer pruned the tables that were to be restored next](checkpoints/timer-pruned-between-two-restores.md)
@@ -768,6 +882,10 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A test crashed its own lighthouse](testing/test-crashed-its-lighthouse.md)
 - [TorchRec's test failed by rounding](testing/torchrec-test-met-a-relus-corner.md)
 - [A test of held room imported too early](testing/test-imported-before-the-disk-was-seen-free.md)
+- [A planted bug of leases was caught only by luck](testing/planted-lease-bug-was-caught-by-luck.md)
+- [The simulator's checker does not allow for the loss of a shard's only whole copy](testing/simulator-missed-a-stated-limit.md)
+- [A test timed out in plain PyTorch on busy cores](testing/pytorchs-threads-spun-on-busy-cores.md)
+- [A test of `salvage` met a flush that was half done](testing/salvage-test-met-a-half-done-flush.md)
 
 ## TorchRec's checkpoints
 
@@ -795,4 +913,12 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [An experiment on another cluster made production skip batches](torch/another-clusters-steps-were-skipped.md)
 - [A restart that stalled before its first save shut out its successor](torch/stalled-restart-took-the-folder.md)
 - [A woken job with frozen tables replaced its successor's save](torch/woken-job-on-frozen-tables.md)
+- [A woken job that had never resumed or saved replaced its successor's save](torch/woken-job-that-never-resumed.md)
+- [A woken host's higher term passed for a later one](torch/higher-term-passed-for-a-later-one.md)
+- [A newcomer's save was refused in a term that an earlier run had had](torch/newcomer-in-an-earlier-runs-term.md)
+- [A job that resumed amid its own background save could not save again](torch/resume-amid-its-own-save.md)
+- [`Saved.pop` hid a value that had no rank to go to](torch/pop-hid-a-ranks-value.md)
+- [A reader took a save that the job had gone behind](torch/reader-took-an-abandoned-save.md)
 - [A new program trained on an earlier run's rows](torch/new-model-trained-an-earlier-runs-rows.md)
+- [Another table's shorter `ttl` ended the wait for a kept gradient](retention/shorter-ttl-ends-another-wait.md)
+- [A save hides its failed drain](torch/save-hides-its-failed-drain.md)

@@ -79,8 +79,9 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [cleared-gradients](cleared-gradients.md): why a loop that clears only its dense gradients is refused, and not interpreted.
 - [evaluation-on-several-hosts](evaluation-on-several-hosts.md): three fixes that failed, and the one that is left.
 - [refetching-after-a-drain](refetching-after-a-drain.md): a fix that failed, and why the burst stays.
+- [probing-with-full-packets](probing-with-full-packets.md): a check for a wrong MTU that blamed full links too.
 - [who-owns-a-folder-of-saves](who-owns-a-folder-of-saves.md): attempts and colleagues, and why no lease.
-- [prefetch-after-an-early-stop](prefetch-after-an-early-stop.md): a fix that was undone, and why no other exists.
+- [prefetch-after-an-early-stop](prefetch-after-an-early-stop.md): a fix that was undone, and when not to read ahead.
 - [skipping-a-batch-under-in-backward](skipping-a-batch-under-in-backward.md): why nothing can raise before the push.
 - [a-cut-off-host-under-torchft](a-cut-off-host-under-torchft.md): why it still holds up its only peer.
 - [two-bugs-of-jobs-left-open](two-bugs-of-jobs-left-open.md): a decay that counts twice, and a failover that forgets a dead host.
@@ -138,6 +139,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [performance-of-0.2](performance-of-0.2.md): every measurement of speed up to version 0.2.
 - [changes-up-to-0.2](changes-up-to-0.2.md): every change up to version 0.2.
 - [changes-in-0.3](changes-in-0.3.md): what 0.3 added, changed and fixed, in more detail than the changelog.
+- [last-reading-of-scripts-and-tests](last-reading-of-scripts-and-tests.md): why 17 old scripts failed on 0.4, and whether its changed tests are as strict.
 
 ## The first design of a training step, which rounds and leases replaced
 

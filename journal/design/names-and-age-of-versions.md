@@ -14,10 +14,23 @@ A job that empties its URL publishes a second version 1, and a scorer then mixed
 | **A second name, `created_ms`, and a reader refuses a number that it has seen twice** | Chosen. It is complete for scorers that follow the guide. Older scorers are safe unless the reader was restarted too, and see no change until a number is reused |
 | The publisher notes in the manifest which numbers it has used before | Built in `7e58a46c`, and replaced. `model_version` was then no longer what `publish` had returned |
 | **The publishing process counts on** | Added. It covers a restarted reader whenever the URL was emptied or put back under a running job |
+| **The cluster reserves a URL's numbers in blocks** | [Added](../bugs/checkpoints/restarted-publisher-reuses-a-number.md). It covers an emptied URL whenever the cluster stays, for one change of the map |
 | A reader remembers numbers on its own disk | It misses a new machine or pod, and readers would have state that outlives a demo |
 
-If the publisher and the reader are both new, no fix keeps 0.3's interface. The URL and both processes are then exactly as on their first day, and an old scorer's request for `"1"` has the bytes of a new scorer's.
+If the cluster, the publisher and the reader are all new, no fix keeps 0.3's interface. The URL and all three are then exactly as on their first day, and an old scorer's request for `"1"` has the bytes of a new scorer's.
 So one of three must go: that a first version has the number 1, that `model_version` gives the number, or that a lookup may name it. The second is one line, in `Numbering::name`, and makes 0.3's example wait for ever.
+
+The scorer is the only one left who remembers, but it runs a stock client, which sends back nothing of an answer except the `model_version` that its program passes.
+
+Nothing else that outlives the restarts closes the gap. These were argued, and none was built:
+
+| Option | Verdict |
+|---|---|
+| The cluster's map keeps each URL's last number | It would also notice a copy that is put back. But each version would write the map, and versions may come every second |
+| `publish` returns `created_ms`, and `model_version` gives it | Both of 0.3's examples would run. But `publish` is documented to return the number, and a program that waits for that in `Reader.versions` would wait for ever |
+| A save keeps it | A publisher need not save, and one that starts afresh resumes nothing |
+| A file beside the URL, or on the publisher's machine | A publisher may have no right to write there, and a new pod has no such file |
+| A reader takes a number only once it has given that out itself | Another scorer's request gives it out. And 0.3 lets a scorer take the number from `publish`, or from the other set of readers |
 
 ## A silent writer
 

@@ -46,5 +46,13 @@ The main job is `python benchmarks scoreboard equal-1000 --seeds 11 --steps 140 
 | A roll-back, in seconds | 0.33, 0.29, 0.52 | 0.78, 0.85, 1.16 |
 | The main job, in thousand samples a second | 149, 155, 68 | 161, 143, 71 |
 
+The same was measured near the round's end, with the same log loss in every run. The main job's median was 4% lower, and the CPU time of both tasks together 5% higher. That was not traced.
+The warm-ups, which do not count, went the other way: 150 against 163.
+
+| | `0b440a62` | `b113062f` |
+|---|---|---|
+| A roll-back, in seconds | 0.31, 0.31, 0.28 | 0.75, 0.74, 0.73 |
+| The main job, in thousand samples a second | 160, 159, 156 | 154, 152, 150 |
+
 Four roll-backs of a million rows in a row all fitted on disks of 2 and 3.5 times the rows plus the guide's 300 MB for each shard, and with four million rows at 2.6 and 3.5 times. Each is one run.
 At 3.5 times without those 300 MB, one of four was refused, since the check does not count the room that a flush of the log would free.

@@ -19,3 +19,5 @@ and exactly one cold entry has its tag. It then has the very bits that the disk 
 
 **What is left.** If the partner has changed the row since, only a whole copy helps, which comes once the partner has been mended.
 A holder that *restarts* on a damaged block loads no rows, so it cannot mend its partner. Both keep their files, and `salvage` reads them.
+No row is mended while its table is being loaded, since a loaded row does not say which entry brought it, so two copies cannot prove that theirs is the same.
+Those rows are not yet confirmed, and the live table is untouched. Mending takes them once the load has ended. A load that needs the row waits until its table is dropped. This was read in the code, and not run.

@@ -14,6 +14,7 @@
 | A lower `keep` frees no full volume | [Fixed earlier](../bugs/checkpoints/full-volume-stops-versions.md) |
 | `restore --storage int16` keeps the moment | Reproduced and [fixed](../bugs/checkpoints/rounded-restore-keeps-the-moment.md) |
 | A first version is never stale; a reader's hold stalls; another user cannot prune | Reproduced and fixed: [stale](../bugs/checkpoints/first-version-is-never-stale.md), [hold](../bugs/checkpoints/readers-hold-stalls-it.md), [prune](../bugs/checkpoints/servers-folder-cannot-be-pruned.md) |
+| `Reader(folder)` ignores a roll-back on another cluster | Reproduced, and now stated. It gives the later save's rows until the job saves again. A replaced cluster and [an experiment beside a live job](../bugs/torch/roll-back-elsewhere-deletes-a-save.md) make the same calls and leave the same mark, and a reader has no cluster. To heed the mark, or to raise, would let an experiment disturb production's evaluators |
 | `_MAY_NOT_WRITE` matches an error's text | Read and left. Both texts come from the same build and no locale changes them, so only a path that contains one could mislead it |
 | A killed restore holds its checkpoint for a day | Stated limit. That is what lets it be repeated |
 | A killed server leaves multipart uploads | Stated limit, not tried. The S3 library has no call that lists them, and the guide asks for a lifecycle rule |

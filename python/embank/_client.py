@@ -37,7 +37,7 @@ from embank._errors import Denied, Error, HostMissing, TableNotFound
 from embank._generations import AnnouncedLoad
 from embank._harms import Harms
 from embank._imports import Import
-from embank._job import Job, Seat, Updates
+from embank._job import Departure, Job, Seat, Updates
 from embank._moment import Moment
 from embank._restores import Restores
 from embank._saves import Save
@@ -112,6 +112,7 @@ class Client:
         self._connecting = threading.Lock()
         self._closed = False
         self._jobs: dict[str, Job] = {}  # By the names of their tables.
+        self._undrained: dict[str, Departure] = {}  # By table, until a save, a resume or the next job.
         self._seats: list[Seat] = []  # Its latest ones in jobs that have had other trainers.
         self._named: dict[str, dict[str, Any]] = {}  # For each table, the settings that callers have given.
         self._harms = Harms()
@@ -164,7 +165,7 @@ class Client:
         Opening a table again on the same client gives the same cache.
 
         Args:
-            name: Up to 128 letters, digits, `_`, `-` and `.`, not beginning with the last two.
+            name: Up to 128 bytes of letters, digits, `_`, `-` and `.`, not beginning with the last two.
             dim: The floats in a row. Needed for a new table.
             optimizer: What the shards do with a gradient. By default `RowwiseAdagrad` with
                 `lr=0.125 / sqrt(dim)`, which suits click models with ten or more ids in a sample.
@@ -231,7 +232,7 @@ class Client:
         retention: Retention | None,
         storage: Storage | None,
     ) -> Table:
-        must_exist = info is not None
+        must_exist, asked = info is not None, optimizer
         lr, named = (
             None,
             {
@@ -265,10 +266,13 @@ class Client:
             must_exist=must_exist,
             listing=self._listing(),
         )
-        table = Table(self, opened.info(), lr, {key: it for key, it in named.items() if it is not None})
+        applied = {key: it for key, it in named.items() if it is not None and key != "optimizer"}
+        table = Table(self, opened.info(), lr, applied)
         table._opened = opened
         if wanted and lr is not None:
             _tuning.tune(table, wanted)
+        if asked:  # Only now, since `tune` may refuse it.
+            _tuning.note_named(table, asked)
         return table
 
     def job(
@@ -341,6 +345,7 @@ class Client:
             job._declare(first_step)
             job._connection.open_steps += [job._step]
             self._jobs |= by_table
+            self._forget_departures(by_table)
             job._note_seat()
             job._native.is_confirmed = True  # No signal handler runs between this and the return.
         except BaseException as error:
@@ -350,7 +355,7 @@ class Client:
 
     def tables(self) -> list[TableInfo]:
         """Return the settings of the cluster's tables."""
-        return self._connect().tables()
+        return self._connect().tables(must_be_current=False)
 
     def status(self) -> dict[str, Any]:
         """Return what `embank status --json` prints."""
@@ -705,6 +710,10 @@ class Client:
             return self._connect().find_table(name, self._listing())
         except TableNotFound:
             return None
+
+    def _forget_departures(self, names: Iterable[str]) -> None:
+        for name in names:
+            self._undrained.pop(name, None)
 
     def _forget(self, job: Job) -> None:
         self._jobs = {table: other for table, other in self._jobs.items() if other is not job}

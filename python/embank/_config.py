@@ -174,8 +174,9 @@ class Retention:
     `StalenessWarning`. The report is cautious: the rows that expired may all have been others.
 
     Each shard keeps an equal share of `max_rows`. When it has more, it removes the excess and a sixteenth of
-    its share, in order of idle time divided by occurrences. Updates wait only once a shard is over its share
-    by half, or by 65,536 rows if that is more. A limit that is added later takes a few seconds to start.
+    its share, in order of idle time divided by occurrences. For a row with 64 occurrences or more, steps that
+    were slower than the latest count as no slower. Updates wait only once a shard is over its share by half,
+    or by 65,536 rows if that is more. A limit that is added later takes a few seconds to start.
 
     A row's version keeps rising through removals. `version % 2**36` is the number of steps that its present
     row has taken, and 0 for an id without a row.

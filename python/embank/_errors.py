@@ -137,7 +137,9 @@ class JobEnded(Refused):
     - A synchronous host was cut off in the middle of a step for so long that a shard forgot it, so it cannot
       know whether the step was applied. If it had sent that shard gradients, it gets `UpdatesLost` first.
     - A server stayed `Full`, or a table without slack had a step that was too large for one round. See
-      `StalenessWarning` for that limit.
+      `StalenessWarning` for that limit. If such tables alone pass it, on the `f32` or `int8` wire, none of
+      this host's gradients for that step is applied: its last trainer's `step` raises, and `UpdatesLost`
+      counts what the others had handed over. Otherwise the step is applied, and a later call raises.
     """
 
     job: str
@@ -243,7 +245,8 @@ class UpdatesLost(Error):
     """Updates that `update` or `step` had accepted will never be acknowledged, or may have lost their rows.
 
     Each is reported once, to one call, in whichever thread. A `flush`, `drain` or `close` that is waiting at
-    that time raises too, with counts of 0. One that begins later does not.
+    that time raises too, with counts of 0. One that begins later does not. A `lookup` that would lack them
+    also raises once with counts of 0, unless it is allowed to lag, as in a job of several hosts with slack.
 
     A push does not record which trainer made each update, so all trainers of a host are told of all its
     refused updates. If `close` raises this because the agent is paused, the agent still delivers the updates

@@ -3,7 +3,7 @@
 import operator
 from collections.abc import Callable, Iterable, Sequence
 from types import TracebackType
-from typing import TYPE_CHECKING, NamedTuple, NoReturn
+from typing import TYPE_CHECKING, ClassVar, NamedTuple, NoReturn
 
 from numpy.typing import ArrayLike
 
@@ -32,6 +32,16 @@ class Seat(NamedTuple):
     trainer: int
 
 
+class Departure(NamedTuple):
+    """A host's place in a synchronous job that it has left while the others may hold gradients."""
+
+    job: str
+    host: int
+    hosts: int
+    must_close: bool
+    """Whether a save raises if they have not. In a job with terms, they may have gone on without it."""
+
+
 class Job:
     """One trainer's part in a job, made by `Client.job`. Use it in a `with` block, which closes it.
 
@@ -53,6 +63,8 @@ class Job:
         term: The term that this host is in, or `None` if the job has declared none and never regrouped.
         host_timeout: For how many seconds a silent host is waited for, or `None` until the client's timeout.
     """
+
+    _on_seat: ClassVar[list[Callable[["Job"], None]]] = []  # Called after each declaration and regrouping.
 
     def __init__(
         self,
@@ -195,6 +207,8 @@ class Job:
         if self.hosts * self.trainers > 1 or self.term is not None:
             client, term = self.tables[0].client, None if self.term is None else int(self.term)
             client._seats = [*client._seats[-999:], Seat(self.name, term, int(self.host), int(self.trainer))]
+        for hear in self._on_seat:
+            hear(self)
 
     def close(self) -> None:
         """Leave the job and flush. Its tables go back to the client's own cache. Closing again does nothing.
@@ -274,11 +288,18 @@ class Job:
             raise Error(f"the job {self.name!r} is closed")
 
     def _close(self, cause: BaseException | None) -> None:
-        self._is_closed = True
+        was_open, self._is_closed = not self._is_closed, True
         try:
             self._connection.close_job(self._step, cause)
         finally:
             self._client._forget(self)
+            if was_open and not (self._client.closed or self._connection.native.is_forked()):
+                self._note_departure()
+
+    def _note_departure(self) -> None:
+        if self.synchronous and self.hosts > 1 and self._drained_at != self.next_step:
+            departure = Departure(self.name, self.host, self.hosts, must_close=self.term is None)
+            self._client._undrained |= {table.name: departure for table in self.tables}
 
 
 def _check_number(name: str, value: int, *, bits: int) -> None:

@@ -51,14 +51,25 @@ class Save:
 
 def saves(url: Url) -> list[Save]:
     """Return the saves under `url` that are complete, oldest first. There are none if it does not exist."""
+    return [save for save, _ in _listed(url)]
+
+
+def latest_with_rows(url: Url) -> Save | None:
+    """Return the save that a roll-back takes. One that a job has gone behind is the last resort."""
+    found = [(not is_abandoned, it.id, it) for it, is_abandoned in _listed(url) if it.checkpoint]
+    return max(found)[2] if found else None
+
+
+def _listed(url: Url) -> list[tuple[Save, bool]]:
+    """Return each save, and whether it is abandoned."""
     files = _native.Files(url := _native.absolute_url(os.fspath(url)))
     names, found = files.names(), []
     for number in [OLD_NUMBER] * (OLD_FILE in names) + complete(names):
         with suppress(FileMissing):  # A later save has just removed it.
             manifest = old_manifest(files, url) if number == OLD_NUMBER else read_manifest(files, url, number)
-            is_useless = f"abandoned-{manifest.get('token')}" in names and not manifest["has_rows"]
-            if not (manifest.get("is_called_off") or is_useless):
-                found.append(describe(url, number, manifest))
+            is_abandoned = f"abandoned-{manifest.get('token')}" in names
+            if not (manifest.get("is_called_off") or (is_abandoned and not manifest["has_rows"])):
+                found.append((describe(url, number, manifest), is_abandoned))
     return found
 
 

@@ -129,6 +129,7 @@ class Table:
 
         Raises:
             Unavailable: A shard that holds some of the rows did not answer within the timeout.
+            UpdatesLost: The rows would lack updates that were refused. The call can be repeated.
         """
         wanted = [(self, ids)]
         values, found = self._client._restores.following(

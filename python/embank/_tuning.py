@@ -26,21 +26,30 @@ def can_become(stored: Optimizer, wanted: Optimizer) -> bool:
     return isinstance(wanted, type(stored)) and replace(wanted, lr=stored.lr, **tunable(stored)) == stored
 
 
+def is_tuned(stored: Optimizer, wanted: Optimizer) -> bool:
+    with np.errstate(over="ignore"):
+        return all(np.float32(it) == np.float32(getattr(stored, key)) for key, it in given(wanted).items())
+
+
+def note_named(table: "Table", wanted: Optimizer) -> None:
+    """What was named earlier and is left out now stays named, if the table still has it."""
+    earlier, stored = table._named.get("optimizer"), tunable(table.info.optimizer)
+    kept = {
+        key: it
+        for key, it in (given(earlier) if isinstance(earlier, type(wanted)) else {}).items()
+        if is_left_out(wanted, key) and np.float32(it) == np.float32(stored[key])
+    }
+    table._named["optimizer"] = replace(wanted, **kept)
+
+
 def tune(table: "Table", wanted: Optimizer) -> None:
     """Other workers of the table get `StalenessChanged`, so this spares a job that is training it."""
-
-    def is_done(stored: Optimizer) -> bool:
-        with np.errstate(over="ignore"):
-            return all(
-                np.float32(it) == np.float32(getattr(stored, key)) for key, it in given(wanted).items()
-            )
-
     before, client = table.info.optimizer, table.client
-    if is_done(before):
+    if is_tuned(before, wanted):
         return
     native = client._connect()
     if table.job or not _generations.await_other_jobs(
-        table, lambda: is_done(native.find_table(table.name, None).optimizer)
+        table, lambda: is_tuned(native.find_table(table.name, None).optimizer, wanted)
     ):
         raise ValueError(
             f"the table {table.name!r} has {tunable(before)}, which cannot become {given(wanted)} while a "

@@ -16,7 +16,7 @@ from numpy.typing import ArrayLike, NDArray
 from embank import _native
 from embank._batch import Values, as_ids
 from embank._checkpoints import Url
-from embank._saves import Save, saves
+from embank._saves import Save, latest_with_rows
 from embank._versions import from_tensor, publish
 
 __all__ = ["Reader", "publish"]
@@ -189,5 +189,5 @@ def _has(url: str, stem: str) -> bool:
 def _find_rows(url: str) -> tuple[str, int | None]:
     """Where the rows of `url`'s latest save are, unless it has versions or an export too, or no save."""
     is_served = _has(url, r"index|version-\d+")
-    with_rows = [] if is_served else [it for it in saves(url) if it.checkpoint]
-    return with_rows[-1]._rows() if with_rows else (url, None)
+    latest = None if is_served else latest_with_rows(url)
+    return latest._rows() if latest else (url, None)

@@ -61,8 +61,8 @@ def test_hexadecimal_offsets_give_the_order(client, tmp_path, pattern):
     assert (client.table("ads").read(np.arange(176))[0] == values).all()
 
 
-def import_by_place(client, folder, names):
-    values = np.arange(16 * len(names), dtype="f")[:, None]
+def import_by_place(client, folder, names, rows=16):
+    values = np.arange(rows * len(names), dtype="f")[:, None]
     for name, part in zip(names, np.split(values, len(names)), strict=True):
         save_file({"weights": part}, folder / f"{name}.safetensors")
     client.import_table("ads", folder, ids=False, optimizer=embank.Sgd(0.1), overwrite=True)
@@ -82,10 +82,41 @@ def test_common_names_give_the_order(client, tmp_path_factory):
         lambda i: f"node{i // 4}-rank{i}",
         lambda i: f"rank{i // 4}part{i % 4}",
         lambda i: f"up-to-{16 * i + 15}",
+        lambda i: f"rank{i}-rows-{16 * i + 1}-{16 * i + 16}",
+        lambda i: f"rank{i // 2}-rows-{i % 2 * 16}-{i % 2 * 16 + 16}",
         lambda i: f"xa{chr(97 + i)}",
     ):
         import_by_place(client, tmp_path_factory.mktemp("parts"), list(map(name, range(12))))
     import_by_place(client, tmp_path_factory.mktemp("parts"), ["part-0-4c1e-b123", "part-1-49f0-a456"])
+
+
+@pytest.mark.parametrize(
+    "names", ["part-0-9366 part-1-1102", "part-0-4e97 part-1-4a15", "part-0-pid31207 part-1-pid4810"]
+)
+def test_a_hash_or_process_id_is_not_taken_for_a_count_with_gaps(client, tmp_path, names):
+    import_by_place(client, tmp_path, names.split(), rows=5000)
+
+
+@pytest.mark.parametrize("names", ["part-0-1000rows part-1-1000rows", "rank0_1000x64 rank1_1000x64"])
+def test_a_count_and_a_size_are_not_taken_for_a_range(client, tmp_path, names):
+    import_by_place(client, tmp_path, names.split(), rows=1000)
+
+
+def test_a_total_is_not_taken_for_the_range_of_a_last_row(client, tmp_path):
+    values = np.arange(201, dtype="f")[:, None]
+    for rank, (first, end) in enumerate([(0, 100), (100, 200), (200, 201)]):
+        name = f"rank{rank}-rows-{first}-{end}-total-201.safetensors"
+        save_file({"weights": values[first:end]}, tmp_path / name)
+    client.import_table("ads", tmp_path, ids=False, optimizer=embank.Sgd(0.1))
+    assert (client.table("ads").read(np.arange(201))[0] == values).all()
+
+
+def test_a_small_last_part_hides_no_gap(client, tmp_path):
+    for rank, (first, end) in enumerate([(0, 1000), (2000, 3000), (3000, 3005)]):
+        rows = {"weights": np.ones((end - first, 1), "f")}
+        save_file(rows, tmp_path / f"rank{rank}-rows-{first}-{end}.safetensors")
+    with pytest.raises(ValueError, match="rename them part-0"):
+        client.import_table("ads", tmp_path, ids=False, optimizer=embank.Sgd(0.1))
 
 
 @pytest.mark.parametrize(
@@ -100,6 +131,16 @@ def test_common_names_give_the_order(client, tmp_path_factory):
         "rank2-rows-0-16 rank0-rows-16-32 rank1-rows-32-48",
         "worker1-part-0 worker0-part-1",
         "rank2part0 rank0part1 rank1part2",
+        "worker2f0 worker0f1 worker1f2",
+        "rank0-rows-32-48 rank1-rows-0-16 rank2-rows-48-64",
+        "rank0-rows-32-48 rank1-rows-16-32 rank2-rows-48-64",
+        "rank0-rows-0-16 rank1-rows-32-48 rank2-rows-48-64",
+        "rank0-32-48 rank1-0-16 rank2-48-64",
+        "part-0-to-15 part-1-to-47",
+        "rank0-rows-0-16 rank1-rows-70-86 rank2-rows-86-102",
+        "rank0-rows-32-48 rank1-rows-48-64",
+        "rank0-rows-0-16 rank1-rows-16-32 rank2-rows-30-46",
+        "rank0-part3 rank1-part0 rank2-part1",
         "rank2-gpu-b-rows-0-16 rank0-gpu-a-rows-16-32 rank1-big-rows-32-48",
         " ".join(f"rows-0x{it << 16:08x}" for it in range(11)),
     ],

@@ -65,3 +65,49 @@ def test_old_disks_serve_the_rows_from_before_a_load_that_they_missed(tmp_path, 
         assert step() == {4}
         cluster.run("restore", tmp_path / "saved", "--table", "ads", "--overwrite")
         assert step() == {4}
+
+
+@pytest.mark.parametrize("change", ["storage", "dim", "nothing"])
+def test_a_copy_that_missed_a_change_of_shape_keeps_its_rows_for_salvage(tmp_path, change):
+    with Cluster(tmp_path / "cluster", servers=3, shards=1) as cluster:
+        with embank.connect(cluster.address, timeout=60) as client:
+            for name in ["ads", "other"]:
+                client.table(name, dim=2, **SETTINGS).update(IDS, -ONES)
+        cluster.run("checkpoint", tmp_path / "saved")
+        (old := cluster.holders()[1]).stop()
+        cluster.wait_until_redundant()
+        if change == "dim":
+            with embank.connect(cluster.address, timeout=60) as client:
+                client.import_table("ads", np.ones((5, 3), np.float32), overwrite=True, **SETTINGS)
+        else:
+            flags = ["--storage", "int16"] if change == "storage" else []
+            cluster.run("restore", tmp_path / "saved", "--table", "ads", "--overwrite", *flags)
+        holders = cluster.holders()
+        gone = ",".join(str(cluster.id_of(server)) for server in holders)
+        for server in holders:
+            assert not list(server.data.glob("orphan-*"))
+            server.destroy()
+        old.start()
+        holders[0].start()
+
+        def accept_loss():
+            return run_embank("accept-loss", cluster.address, 0, "--without", gone).stdout
+
+        said = wait_until(accept_loss, "the loss is accepted")
+        assert "from the copy on server" in said
+        assert ('"ads"' in said) == (change != "nothing") and '"other"' not in said, said
+        cluster.wait_until_redundant()
+        with embank.connect(cluster.address, timeout=60) as client:
+            assert client.table_stats("other")[0] == len(IDS)
+            assert client.table_stats("ads")[0] == (len(IDS) if change == "nothing" else 0)
+        orphans = list(old.data.glob("orphan-*"))
+        assert len(orphans) == (change != "nothing")
+        if orphans:
+            assert "orphan-0" in said
+            cluster.run("restore", tmp_path / "saved", "--overwrite")
+            cluster.kill_all()
+            cluster.start_all()
+            assert "missing" not in run_embank("salvage", orphans[0], tmp_path / "rescued").stdout
+            cluster.run("import", "rescued", tmp_path / "rescued" / "ads", "--optimizer", "sgd", "--lr", 1)
+            with embank.connect(cluster.address, timeout=60) as client:
+                assert (client.table("rescued").read(IDS)[0] == ONES).all()

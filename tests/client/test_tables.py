@@ -285,3 +285,8 @@ def test_tables_without_ids_may_have_empty_slices_for_outputs(client, name, size
         buffer = np.zeros((sum(sizes), 4), np.float32)
         fill(wanted, out=np.split(buffer, np.cumsum(sizes)[:-1]))
         assert (buffer >= 1).all()
+
+
+def test_a_name_that_is_too_long_is_told_that_the_limit_is_in_bytes(client):
+    with pytest.raises(ValueError, match="1 to 128 bytes"):
+        client.table("表" * 50, dim=2)

@@ -1,5 +1,6 @@
 """A coordinator that shares a disk with its servers starts, and stores a drop, when no byte is free."""
 
+import itertools
 import os
 import shutil
 import signal
@@ -122,6 +123,43 @@ def test_a_map_with_one_spare_grows_on_a_full_disk(tmp_path: Path) -> None:
                 fill(disk)
                 client.table(f"t{number}", dim=1)
             assert len(client.tables()) == 100
+
+
+@in_own_process("unshare", "--map-root-user", "--mount")
+def test_tables_and_their_settings_leave_the_map_room_for_drops_and_restarts(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path / "cluster", servers=1, shards=1, coordinator_flags=STEADY)
+    disk, names = cluster.coordinators[0].data, list[str]()
+    disk.mkdir(parents=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=2m", "small", disk], check=True)
+
+    def fits(name: str, retention: embank.Retention | None = None) -> bool:
+        def answer() -> str | None:
+            fill(disk)
+            try:
+                hasty.table(name, dim=1, retention=retention)
+            except embank.Unavailable as error:
+                return "full" if "no space left" in str(error).lower() else None
+            return "made"
+
+        return wait_until(answer, "the coordinator answers") == "made"
+
+    with cluster:
+        with embank.connect(cluster.address, timeout=5) as hasty:
+            # The short names take what the long ones have left.
+            for width in 128, 1:
+                names += itertools.takewhile(fits, (f"{number:x>{width}}" for number in range(2000)))
+            retention = embank.Retention(ttl=600, max_rows=1 << 60)
+            assert not all(fits(name, retention) for name in names)
+        cluster.kill_all()
+        fill(disk)
+        cluster.start_all()
+        with embank.connect(cluster.address) as client:
+            for name in names[:10]:
+                fill(disk)
+                client.drop_table(name)
+            (disk / "clutter").unlink()
+            for number in range(50):
+                client.table(f"{number:y>128}", dim=1)
 
 
 @in_own_process("unshare", "--map-root-user", "--mount")

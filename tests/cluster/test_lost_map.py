@@ -3,7 +3,9 @@
 import contextlib
 import shutil
 import signal
+import threading
 import time
+from concurrent import futures
 from functools import partial
 from pathlib import Path
 
@@ -13,6 +15,8 @@ import pytest
 import embank
 from harness import NO_CACHE, Cluster, Etcd, Load, Node, free_port, run_embank, wait_until
 from harness.disk import FaultyDisk
+from harness.process import PATIENCE_S
+from harness.wire_tap import WireTap
 
 
 def open_table(client: embank.Client, name: str) -> embank.Table:
@@ -59,6 +63,87 @@ def refusal(cluster: Cluster, command: str, *args: object) -> str:
 def assert_no_table_can_be_created(cluster: Cluster, name: str) -> None:
     with embank.connect(cluster.address, timeout=1.0) as client, pytest.raises(embank.Unavailable):
         open_table(client, name)
+
+
+@pytest.mark.parametrize("mishap", ["old tables", "no map"])
+def test_an_early_client_lists_no_tables_of_a_doubtful_map_and_goes_on(tmp_path: Path, mishap: str) -> None:
+    with Cluster(tmp_path, servers=2, shards=2) as cluster:
+        backup = None if mishap == "no map" else back_up_map(cluster)
+        write(cluster.address, ads=222)
+        cut_power_and_restore_map(cluster, backup)
+        with embank.connect(cluster.address, timeout=PATIENCE_S) as early:
+            with pytest.raises(embank.Unavailable), embank.connect(cluster.address, timeout=1.0) as hasty:
+                hasty.tables()
+            for server in cluster.servers:
+                server.start()
+            wait_for_advice(cluster)
+            cluster.run("rewrite-map")
+            assert [it.name for it in early.tables()] == ["ads"]
+            assert early.table("ads").read([7])[0].item() == 222
+
+
+@pytest.mark.parametrize("mishap", ["old tables", "no map"])
+def test_the_command_lists_no_tables_of_a_doubtful_map(tmp_path: Path, mishap: str) -> None:
+    with Cluster(tmp_path, servers=2, shards=2) as cluster:
+        backup = None if mishap == "no map" else back_up_map(cluster)
+        write(cluster.address, ads=222)
+        cut_power_and_restore_map(cluster, backup)
+        assert run_embank("tables", "list", cluster.address, "--timeout", 2).returncode != 0
+
+
+def test_a_lost_map_is_not_listed_from_the_copy_of_a_server_that_was_away(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=3, shards=2) as cluster:
+        (away := cluster.servers[0]).kill()
+        cluster.wait_until_redundant()
+        write(cluster.address, ads=222)
+        cut_power_and_restore_map(cluster, None)
+        away.spawn()
+        wait_for_advice(cluster)
+        with pytest.raises(embank.Unavailable), embank.connect(cluster.address, timeout=2.0) as client:
+            client.tables()
+
+
+def test_a_lost_map_is_listed_from_the_copy_of_servers_that_serve_on(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=2, shards=2) as cluster:
+        write(cluster.address, ads=222)
+        cluster.wait_until_redundant()
+        (coordinator,) = cluster.coordinators
+        coordinator.kill()
+        shutil.rmtree(coordinator.data)
+        coordinator.start()
+        wait_for_advice(cluster)
+        assert "ads" in cluster.run("tables list")
+
+
+def test_a_listing_that_stalls_while_the_map_is_rewritten_has_the_tables(tmp_path: Path) -> None:
+    may_stall, has_stalled, is_rewritten = threading.Event(), threading.Event(), threading.Event()
+
+    def passes(_: bytes) -> bool:
+        if may_stall.is_set() and tap.connections() >= second_call:
+            has_stalled.set()
+            is_rewritten.wait()
+        return True
+
+    with Cluster(tmp_path, servers=2, shards=2) as cluster:
+        write(cluster.address, ads=222)
+        cut_power_and_restore_map(cluster, None)
+        with (
+            WireTap(cluster.address, passes) as tap,
+            embank.connect(tap.address, timeout=4 * PATIENCE_S) as early,
+            futures.ThreadPoolExecutor() as pool,
+        ):
+            second_call = tap.connections() + 2
+            may_stall.set()
+            listing = pool.submit(early.tables)
+            try:
+                assert has_stalled.wait(PATIENCE_S)
+                for server in cluster.servers:
+                    server.start()
+                wait_for_advice(cluster)
+                cluster.run("rewrite-map")
+            finally:
+                is_rewritten.set()
+            assert [it.name for it in listing.result()] == ["ads"]
 
 
 @pytest.mark.parametrize("mishap", ["old tables", "old epochs too", "no map"])
@@ -672,3 +757,68 @@ def test_after_a_rewrite_from_an_old_map_no_running_servers_id_is_given_out_agai
         start(empty, "server", "--coordinator", address, "--machine", "two")
         wait_until((empty / "identity").exists, "the new server has an id", 20)
         assert (empty / "identity").read_bytes() != (new / "identity").read_bytes()
+
+
+@pytest.mark.parametrize("is_replaced", [True, False], ids=["replaced", "map lost"])
+def test_a_trainer_tells_a_replaced_cluster_from_an_outage(tmp_path: Path, is_replaced: bool) -> None:
+    with Cluster(tmp_path, 2, 2) as cluster:
+        write(cluster.address, ads=1)
+        with embank.connect(cluster.address, timeout=5) as client:
+            table = open_table(client, "ads")
+            table.read([7])
+            if is_replaced:
+                cluster.kill_all()
+                for node in cluster.servers + cluster.coordinators:
+                    shutil.rmtree(node.data)
+                cluster.start_all()
+            else:
+                cut_power_and_restore_map(cluster, None)
+
+            def has_noticed() -> bool:
+                with pytest.raises((embank.ClusterReplaced, embank.Unavailable)) as told:
+                    table.read([7])
+                return told.type is embank.ClusterReplaced or (
+                    not is_replaced and "another cluster" in str(told.value)
+                )
+
+            wait_until(has_noticed, "the trainer hears from the coordinator")
+            with pytest.raises(embank.ClusterReplaced if is_replaced else embank.Unavailable):
+                table.lookup([8])
+
+
+def close_quietly(client: embank.Client) -> None:
+    with contextlib.suppress(embank.Error):
+        client.close()
+
+
+def test_a_drain_waits_for_a_late_host_though_another_cluster_has_the_address(tmp_path: Path) -> None:
+    with Cluster(tmp_path / "old", 2, 2) as old, contextlib.ExitStack() as stack:
+        new = Cluster(tmp_path / "new", 0, 2)
+        new.address, new.coordinators = old.address, old.coordinators
+        stack.callback(new.kill_all)
+        clients = [embank.connect(old.address, timeout=50) for _ in range(2)]
+        for client in clients:
+            stack.callback(close_quietly, client)
+        tables = [it.table("ads", dim=1, optimizer=embank.Adagrad(1.0)) for it in clients]
+        jobs = [it.job("run", [tables[host]], host=host, hosts=2) for host, it in enumerate(clients)]
+        for table in tables:
+            table.read(range(100))
+        old.coordinators[0].kill()
+        shutil.rmtree(old.coordinators[0].data)
+        for server in old.servers:
+            server.pause()
+        new.new_server()
+        new.new_server()
+        new.start_all()
+        for server in old.servers:
+            server.resume()
+        time.sleep(4)  # The hosts hear of the new cluster, and show no sign of it.
+        for table, job in zip(tables, jobs, strict=True):
+            table.lookup([7])
+            job.step([(table, [7], np.ones((1, 1), np.float32))])
+        with futures.ThreadPoolExecutor(1) as pool:
+            early = pool.submit(jobs[0].drain)
+            with pytest.raises(futures.TimeoutError):
+                early.result(3)
+            jobs[1].drain()
+            early.result()

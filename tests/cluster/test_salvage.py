@@ -1,4 +1,4 @@
-"""`embank salvage`, on the files that a lone server has left."""
+"""`embank salvage`, on the files that servers have left."""
 
 import shutil
 import subprocess
@@ -10,7 +10,7 @@ import pytest
 from safetensors.numpy import load_file
 
 import embank
-from harness import NO_CACHE, Cluster, wait_until
+from harness import NO_CACHE, Cluster, run_embank, wait_until
 from harness.process import PATIENCE_S
 
 ROWS, DIM = 40_000, 256
@@ -18,16 +18,26 @@ IDS = np.arange(ROWS)
 OPTIMIZER = embank.RowwiseAdagrad(lr=0.1)
 
 
+def unflushed_gradients() -> np.ndarray:
+    return np.random.default_rng(1).random((ROWS, DIM), np.float32)
+
+
 @pytest.fixture(scope="module")
 def left(tmp_path_factory: pytest.TempPathFactory) -> tuple[Path, np.ndarray]:
     """A killed server's folder, with rows in extents and later updates in the logs, and the rows' values."""
-    cluster = Cluster(tmp_path_factory.mktemp("left"), servers=1, shards=2)
+    # With so long a log, only the planned stop flushes it. So the kill never meets a flush that is half done.
+    flags = ["--log-share", 10, "--handover-timeout", 100]
+    cluster = Cluster(tmp_path_factory.mktemp("left"), servers=1, shards=2, server_flags=flags)
     [server], rng = cluster.servers, np.random.default_rng(0)
     with cluster, embank.connect(cluster.address, cache=NO_CACHE, timeout=PATIENCE_S) as client:
         table = client.table("t", dim=DIM, optimizer=OPTIMIZER)
-        while len(list(server.data.glob("shard-*/manifest"))) < 2:
+        for _ in range(8):
             table.update(IDS, rng.random((ROWS, DIM), np.float32))
             table.flush()
+        assert server.stop() == 0 and not list(server.data.glob("shard-*/log-000000000000"))
+        server.start()
+        table.update(IDS, unflushed_gradients())
+        table.flush()
         table.update(IDS[:100], np.ones((100, DIM), np.float32))
         table.flush()
         values = table.read(IDS)[0]
@@ -48,11 +58,16 @@ def test_every_row_that_damage_has_spared_comes_out_exactly(left, tmp_path: Path
     for shard in "01":
         folder = shutil.copytree(data / f"shard-{shard}", tmp_path / f"orphan-{shard}")
         victim = min(folder.glob("log-*" if harm == "log" else "extent-*"))
+        at = 5_000_000
+        if shard == "1" and harm == "log":  # A record from before the flush would not be missed.
+            logs = {it: it.read_bytes() for it in folder.glob("log-*")}
+            rows = map(np.ndarray.tobytes, unflushed_gradients())
+            victim, at = next((it, logs[it].find(row)) for row in rows for it in logs if row in logs[it])
         if shard == "1" and harm == "extent":
             victim.unlink()
         elif shard == "1" and harm != "none":
             content = bytearray(victim.read_bytes())
-            content[5_000_000] ^= 1
+            content[at] ^= 1
             victim.write_bytes(content)
         done = salvage(folder, tmp_path / shard)
         assert done.returncode == 0, done.stderr
@@ -110,3 +125,52 @@ def test_a_copy_that_came_by_a_move_is_salvaged(tmp_path: Path) -> None:
     assert done.returncode == 0, done.stderr
     [rows] = map(load_file, (tmp_path / "out" / "t").iterdir())
     assert len(rows["ids"]) > 250 and (rows["weights"] == 2).all()
+
+
+def test_two_damaged_copies_together_give_every_row_its_latest_value(tmp_path: Path) -> None:
+    def train(ids: np.ndarray) -> None:
+        table.update(ids, rng.random((len(ids), DIM), np.float32))
+        table.flush()
+
+    def has_outlived(logs: list[Path]) -> bool:
+        train(IDS[-5000:])
+        return not any(it.exists() for it in logs)
+
+    rng, victims = np.random.default_rng(0), IDS[[0, ROWS // 2]]
+    with Cluster(tmp_path / "cluster", servers=2, shards=1, server_flags=["--max-replay", 1]) as cluster:
+        with embank.connect(cluster.address, cache=NO_CACHE, timeout=PATIENCE_S) as client:
+            table = client.table("t", dim=DIM, optimizer=OPTIMIZER)
+            train(IDS)
+            logs = [log for it in cluster.servers for log in it.data.glob("shard-0/log-*")]
+            wait_until(lambda: has_outlived(logs), "only extents have the rows")
+            train(victims + 1)  # Only the log has this, and only one copy what it starts from.
+            table.delete(victims + 2)
+            values = table.read(IDS)[0]
+        cluster.kill_all()
+        for server, row in zip(cluster.servers, map(np.ndarray.tobytes, values[victims]), strict=True):
+            extents = [it for it in server.data.glob("shard-0/extent-*") if row in it.read_bytes()]
+            assert extents
+            for extent in extents:
+                extent.write_bytes(extent.read_bytes().replace(row, b"????" + row[4:]))
+        for node in cluster.coordinators + cluster.servers:
+            node.start()
+        wait_until(lambda: all("is damaged" in it.log.read_text() for it in cluster.servers), "both know")
+        wait_until(lambda: cluster.status()["shards"][0]["state"] == "lost", "the operator is told")
+        cluster.run("accept-loss", 0)
+        cluster.wait_until_redundant()
+
+        first, second = (it.data / "orphan-0" for it in cluster.servers)
+        done = run_embank("salvage", first, tmp_path / "out", "--with", second)
+        assert f"t: {ROWS - 2} rows" in done.stdout, done.stderr
+        assert f"in {first}, " in done.stdout and f"in {second}, " in done.stdout
+        with embank.connect(cluster.address, cache=NO_CACHE, timeout=PATIENCE_S) as client:
+            for file in map(load_file, (tmp_path / "out" / "t").iterdir()):
+                client.table("t").overwrite(file["ids"], file["weights"])
+            client.table("t").flush()
+            assert (client.table("t").read(IDS)[0] == values).all()
+
+
+def test_copies_of_different_shards_are_not_merged(left, tmp_path: Path) -> None:
+    first, second = (shutil.copytree(left[0] / f"shard-{it}", tmp_path / it) for it in "01")
+    done = run_embank("salvage", first, tmp_path / "out", "--with", second)
+    assert done.returncode == 1 and "cannot salvage" in done.stderr and not (tmp_path / "out").exists()

@@ -122,7 +122,11 @@ def test_the_log_before_its_damage_counts_where_a_flush_has_not_saved_the_rows(t
     assert logged and not logged - rows
 
 
-def test_no_update_is_replayed_on_a_row_that_a_lost_record_has_deleted(tmp_path):
+def salvaged_past_a_damaged_record(tmp_path, deleted, adds_rows=False, tries=3):
+    """Saves rows at 100, adds 1, and damages the next record. Returns their salvaged values by folder.
+
+    If it `adds_rows`, as many new ones are set to 101 before that record, and their values are returned too.
+    """
     ids, mark = np.arange(BATCH), np.random.default_rng(0).random((1, DIM), dtype=np.float32)
     shard = tmp_path / "orphan-0"
 
@@ -144,15 +148,49 @@ def test_no_update_is_replayed_on_a_row_that_a_lost_record_has_deleted(tmp_path)
         while first_log.exists():  # Until a flush has ended.
             add(ids + next(others), 1)
         add(ids, 1)
+        if adds_rows:
+            add(ids + 100 * BATCH, 101)
         table.overwrite([10**9], mark)
         table.flush()
-        table.delete(ids)
+        if deleted:
+            table.delete(list(deleted))
         before = manifest()
         while manifest() == before:
             add(ids + next(others), 1)
         cluster.kill_all()
     for log in live.rename(shard).glob("log-*"):
         log.write_bytes(log.read_bytes().replace(mark.tobytes()[:32], b"junk" * 8))
-    assert "t: " in run_embank("salvage", shard, tmp_path / "out").stdout
-    for part in map(load_file, tmp_path.glob("out/t/*.safetensors")):
-        assert set(part["weights"][part["ids"] < BATCH, 0]) <= {100, 101}
+    said = run_embank("salvage", shard, tmp_path / "out").stdout
+    assert "t: " in said
+    values = {
+        folder.name: [
+            value
+            for it in map(load_file, folder.iterdir())
+            for value in it["weights"][np.isin(it["ids"] // BATCH, [0, 100]), 0]
+        ]
+        for folder in tmp_path.glob("out/*")
+    }
+    for folder in list(tmp_path.iterdir()):
+        shutil.rmtree(folder)
+    assert set(values.get("t", [])) <= {100, 101}
+    if "the log " not in said and tries > 1:  # The flush ended before the kill.
+        return salvaged_past_a_damaged_record(tmp_path, deleted, adds_rows, tries - 1)
+    return values
+
+
+def test_no_update_is_replayed_on_a_row_that_a_lost_record_has_deleted(tmp_path):
+    assert set(salvaged_past_a_damaged_record(tmp_path, deleted=range(BATCH)).get("t", [])) <= {100, 101}
+
+
+def test_the_sound_log_counts_for_an_older_table_that_has_lost_no_rows_since(tmp_path):
+    assert salvaged_past_a_damaged_record(tmp_path, deleted=[]) == {"t": [101] * BATCH}
+
+
+def test_an_older_tables_rows_that_only_the_sound_log_has_come_out(tmp_path):
+    """In the test above, the flush may have saved the update too."""
+    assert salvaged_past_a_damaged_record(tmp_path, deleted=[], adds_rows=True) == {"t": [101] * 2 * BATCH}
+
+
+def test_the_sound_log_is_still_written_for_a_table_that_has_lost_rows_since(tmp_path):
+    values = salvaged_past_a_damaged_record(tmp_path, deleted=[10**9])
+    assert values.get("t@unverified", values.get("t")) == [101] * BATCH

@@ -1,6 +1,7 @@
 """Workers may give a new table its retention, and cannot remove rows that were trained or imported."""
 
 import contextlib
+import tarfile
 import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -14,8 +15,9 @@ import torch.distributed as dist
 import embank
 import embank.torch
 from embank import Retention
-from harness import Cluster
+from harness import Cluster, Node, free_port, wait_until
 from harness.certificates import Authority
+from harness.etcd import Etcd
 from harness.process import PATIENCE_S
 
 IDS, ONES = np.arange(100), np.ones((100, 4), np.float32)
@@ -105,6 +107,71 @@ def test_nor_one_of_its_own_that_the_operator_has_repeated(clients: Clients) -> 
     for client in reversed(clients):
         client.table("repeated", dim=4, retention=Retention(ttl=600))
     assert_kept(clients[1], "repeated", [Retention()])
+
+
+def test_nor_if_the_operator_has_repeated_it_for_many_tables(clients: Clients) -> None:
+    for client in reversed(clients):
+        client.table_many({"one-of-many": {"dim": 4, "retention": Retention(ttl=600)}})
+    assert_kept(clients[1], "one-of-many", [Retention()])
+
+
+def test_the_operators_repeat_is_not_confirmed_while_it_cannot_be_stored(tmp_path: Path) -> None:
+    env, retention = {"EMBANK_TOKEN": "operator", "EMBANK_WORKER_TOKEN": "worker"}, Retention(ttl=600)
+
+    def name_retention(token: str, table: str, timeout: float = PATIENCE_S) -> None:
+        with embank.connect(cluster.address, token=token, timeout=timeout) as client:
+            client.table(table, dim=4, retention=retention)
+
+    with Etcd(tmp_path / "etcd") as etcd, Cluster(tmp_path, 1, 1, etcd=etcd, env=env) as cluster:
+        name_retention("worker", "workers")
+        name_retention("operator", "operators")
+        etcd.kill()
+        wait_until(lambda: cluster.status()["trouble"], "the coordinator misses etcd")
+        for token, table in ("worker", "workers"), ("worker", "operators"), ("operator", "operators"):
+            name_retention(token, table)
+        with pytest.raises(embank.Unavailable):
+            name_retention("operator", "workers", timeout=5)
+        etcd.start()
+        name_retention("operator", "workers")
+        with embank.connect(cluster.address, token="worker", timeout=PATIENCE_S) as worker:
+            assert_kept(worker, "workers", [Retention()])
+
+
+def test_a_table_whose_owner_was_not_recorded_is_the_operators(tmp_path: Path) -> None:
+    with tarfile.open(Path(__file__).with_name("earlier") / "9d726184.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    flags = "--data", tmp_path / "cluster", "--listen", f"127.0.0.1:{free_port()}"
+    env = {"EMBANK_TOKEN": "operator", "EMBANK_WORKER_TOKEN": "worker"}
+    with (
+        Node(tmp_path / "cluster", ["up", *flags, "--servers", 2, "--shards", 2], env) as up,
+        embank.connect(up.address, token="worker", timeout=PATIENCE_S) as worker,
+    ):
+        assert_kept(worker, "expiring", [Retention(), Retention(ttl=86401), Retention(ttl=1)])
+        assert_kept(worker, "evicting", [Retention(), Retention(max_rows=1001), Retention(max_rows=1)])
+        train(worker.table("new", dim=4, retention=Retention(ttl=600)))
+        for name in "expiring", "new":
+            worker.table(name, retention=Retention(ttl=86400))
+
+
+def test_only_the_operator_ends_a_retention_by_replacing_its_table(clients: Clients) -> None:
+    operator, worker = clients
+
+    def convert(client: embank.Client, device: str = "cpu") -> None:
+        model = torch.nn.ModuleDict({"replaced": torch.nn.Embedding(100, 4, device=device)})
+        embank.torch.convert(model, client, optimizer=embank.Sgd(1.0), if_exists="replace")
+
+    def overwrite(client: embank.Client) -> None:
+        client.import_table("replaced", ONES, optimizer=embank.Sgd(1.0), overwrite=True)
+
+    for replace in overwrite, lambda it: convert(it, "meta"), convert:
+        operator.table("replaced", dim=4, retention=Retention(max_rows=10))
+        with pytest.raises(embank.Denied):
+            replace(worker)
+        assert retention_of(worker, "replaced") == Retention(max_rows=10)
+        replace(operator)  # The old limit would evict most of the new rows.
+        assert retention_of(worker, "replaced") == Retention()
+    for retention in Retention(ttl=600), Retention(ttl=7200):  # A new experiment's, as after any `convert`.
+        worker.table("replaced", retention=retention)
 
 
 def test_a_worker_limits_an_operators_table_only_while_it_is_empty(clients: Clients) -> None:

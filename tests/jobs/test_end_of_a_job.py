@@ -125,7 +125,8 @@ def test_a_pending_signal_does_not_take_the_place_of_a_loss(connect, name):
     table.lookup(IDS)
     table.update(IDS, ONES)
     connect().drop_table(name)
-    table.update([10**6], ONES[:1])
+    with suppress(embank.TableDropped):  # The client may have heard of the drop already.
+        table.update([10**6], ONES[:1])
     before = signal.signal(signal.SIGUSR1, lambda *_: sys.exit(0))
     # No Python code runs between these, so the signal is pending when the flush fails.
     calls = partial(ctypes.CDLL(None)["raise"], signal.SIGUSR1), partial(table.client._connect().flush)

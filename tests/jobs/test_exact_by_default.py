@@ -1,12 +1,13 @@
 """Jobs that are promised to be exact are so with all other settings at their defaults."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import numpy as np
 import pytest
 
 import embank
-from harness import Cluster
+from harness import Cluster, wait_until
 
 IDS = np.arange(50)
 
@@ -67,3 +68,32 @@ def test_no_lookup_lacks_a_step_that_a_full_server_has_refused(tmp_path):
         ends = [pool.submit(train, host) for host in range(2)]
         assert all(isinstance(it.exception(), embank.UpdatesLost) for it in ends)
     assert all(rows == list(range(0, 2 * len(rows), 2)) for rows in seen)
+
+
+@pytest.mark.parametrize(("has_job", "bounds"), [(True, {"slack": 0}), (True, {}), (False, {})])
+def test_a_solo_lookup_raises_for_each_refused_step_and_leaves_it_to_be_counted(tmp_path, has_job, bounds):
+    ids, ones = np.arange(2000), np.ones((2000, 64), np.float32)
+    settings = {"dim": 64, "optimizer": embank.Sgd(1.0), "init": embank.Zeros()}
+    with Cluster(tmp_path, 2, 1, server_flags=["--memory", "16MiB", "--min-in-memory", 1]) as cluster:
+        with suppress(embank.UpdatesLost), embank.connect(cluster.address) as client:
+            filler = client.table("filler", **settings)
+            for first in range(0, 80_000, len(ids)):
+                filler.update(ids + first, ones)
+                filler.flush()
+        with embank.connect(cluster.address, cache=embank.CacheConfig(flush_interval=1)) as client:
+            table = client.table("ads", **settings, staleness=embank.Staleness(**bounds))
+            other = client.table("users", **settings)
+            step = client.job("run", [table, other]).step if has_job else client.update_many
+            for refused in len(ids), 2 * len(ids):
+                table.lookup(ids)
+                step([(table, ids, -ones)])
+                wait_until(lambda refused=refused: table.stats().updates_refused == refused, "it is refused")
+                other.lookup(ids)
+                with pytest.raises(embank.UpdatesLost) as told:
+                    table.lookup(ids)
+                assert isinstance(told.value.reason, embank.Full)
+                assert (told.value.refused, told.value.unknown) == (0, 0)
+                assert not table.lookup(ids).any()
+                with pytest.raises(embank.UpdatesLost) as counted:
+                    step([(table, ids, -ones)])
+                assert counted.value.refused == len(ids)

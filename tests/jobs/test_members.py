@@ -4,13 +4,15 @@ import random
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
+from functools import partial
 
+import numpy as np
 import pytest
 from trainers import IDS, ONES, Trainer, agent_of, declare_job, step
 
 import embank
-from harness import Cluster, Etcd
+from harness import Cluster, Etcd, wait_until
 
 pytestmark = pytest.mark.filterwarnings("error::embank.StalenessWarning")
 
@@ -378,3 +380,58 @@ def test_an_exact_jobs_first_drain_in_a_term_waits_for_the_other_hosts(join):
         slow.job.regroup(term=2, host=1, hosts=2, first_step=1)
         slow.job.drain()
         assert found.result() == {2}
+
+
+def test_an_exact_jobs_first_drain_does_not_pair_with_another_hosts_step(join):
+    draining, stepping = (
+        join(host=host, hosts=2, term=1, host_timeout=5, settings=EXACT) for host in range(2)
+    )
+    step(stepping)
+    # The shards refuse whichever part comes later, and the other host then misses that one.
+    with pytest.raises((embank.JobEnded, embank.HostMissing)):
+        draining.job.drain()
+    with suppress(embank.UpdatesLost):
+        stepping.job.close()
+
+
+def test_an_exact_job_stays_exact_after_drains_before_its_first_step(join):
+    def train(table):
+        table.prefetch(IDS, steps_ahead=1)
+        table.job.drain()
+        table.job.drain()
+        assert table.job.next_step == 1
+        for _ in range(4):
+            rows = table.lookup(IDS)
+            table.prefetch(IDS, steps_ahead=1)
+            table.job.step([(table, IDS, -rows - ONES)])
+        table.job.drain()
+        return counts(table)
+
+    tables = [join(host=host, hosts=2, term=1, settings=EXACT) for host in range(2)]
+    assert together(*(partial(train, it) for it in tables)) == [{80}, {80}]
+
+
+# In rounds, a row of 2 floats would cost more than in a solo job, and one of 16 less.
+@pytest.mark.parametrize("dim", [2, 16])
+def test_new_bounds_after_a_solo_job_has_regrouped_keep_the_caches_count_of_bytes(connect, name, dim):
+    clients, settings = [connect(), connect()], HELD | {"dim": dim}
+    solo = declare_job(clients[0], name, settings=settings)
+    solo.job.regroup(term=1, host=0, hosts=2, first_step=0)
+    tables = [solo, declare_job(clients[1], name, settings=settings, term=1, host=1, hosts=2)]
+
+    def train():
+        for _ in range(5):
+            for table in tables:
+                table.lookup(IDS)
+            for table in tables:
+                table.job.step([(table, IDS, -np.ones((len(IDS), dim), np.float32))])
+
+    train()
+    wait_until(lambda: solo.stats().cached_rows, "rows are kept")
+    for client in clients:
+        client.table(name, staleness=embank.Staleness(read_bound=8, write_bound=12, adaptive=False))
+    train()
+    together(*(table.job.drain for table in tables))
+    assert counts(solo) == {20}
+    regroup([[table] for table in tables], term=2, first_step=10)
+    wait_until(lambda: solo.stats().bytes == 0, "the emptied cache counts no bytes")

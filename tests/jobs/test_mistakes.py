@@ -352,9 +352,15 @@ def test_a_free_running_job_of_over_64_hosts_is_warned(join, hosts, synchronous,
 
 
 @pytest.mark.parametrize("slack", [None, 0])
-def test_a_step_too_large_for_a_round_brings_a_warning_or_if_exact_an_error_and_is_saved(join, slack):
-    settings = {"dim": 1024, "staleness": embank.Staleness(slack, write_bound=4, adaptive=False)}
-    tables = [join(host=host, hosts=2, settings=settings) for host in range(2)]
+def test_a_step_too_large_for_a_round_brings_a_warning_or_if_exact_an_error_and_is_saved(
+    connect, name, slack
+):
+    """The large table has leases, or its step would be refused. The job's other table has this `slack`."""
+    leased, other = (embank.Staleness(it, write_bound=4, adaptive=False) for it in (None, slack))
+    tables = [open_table(connect(), name, dim=1024, staleness=leased) for _ in range(2)]
+    for host, table in enumerate(tables):
+        both = [table, open_table(table.client, f"{name}-other", staleness=other)]
+        table.client.job(name, both, host=host, hosts=2)
     ids = np.arange(20_000)  # 20 MB for each shard.
     tables[0].job.step([(tables[0], ids, -np.ones((len(ids), 1024), np.float32))])
     tables[1].job.step()

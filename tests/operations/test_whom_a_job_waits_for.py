@@ -155,10 +155,18 @@ def test_a_server_with_a_slow_disk_is_named_and_not_its_partners(tmp_path):
     # With a third server, its shards would move away before the last screen.
     cluster = Cluster(tmp_path, servers=2)
     disk = FaultyDisk(cluster.servers[1], slow_sync_ms=DELAY_MS)
-    with cluster, training(cluster), ThreadPoolExecutor(1) as background:
-        slow = cluster.id_of(cluster.servers[1])
+    is_slow, steps = threading.Event(), [0] * HOSTS
+
+    def load(host: int) -> None:
+        # A screen shows means, and its first figures can be a second old. So the quick steps in it are fixed.
+        steps[host] += 1
+        assert steps[host] <= 3 or is_slow.wait(60)
+
+    with cluster, training(cluster, load=load), ThreadPoolExecutor(1) as background:
         disk.slow_down()
+        is_slow.set()
         first_screen = background.submit(top, cluster)
+        slow = cluster.id_of(cluster.servers[1])
         # Workers report once a second, so their next reports still count quick steps from before.
         cluster.run("top", "--once", "--interval", 2)
         step_wait_ms = top(cluster)[0]

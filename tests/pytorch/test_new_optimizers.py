@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 from copy import deepcopy
 from functools import partial
+from threading import Event
 
 import pytest
 import torch
@@ -225,6 +226,44 @@ def test_so_does_an_optimizer_whose_state_was_cleared(client, steps, is_replaced
     assert_as_in_pytorch(client, script)
 
 
+@pytest.mark.parametrize(
+    "actions",
+    [
+        "restart clear",
+        "restart replace",
+        "reload clear",
+        "clear restart",
+        "clear reload restart",
+        "clear reload undo",
+        "clear restart undo",
+        "restart clear undo",
+    ],
+)
+def test_a_load_or_a_save_does_not_change_what_a_clearing_does(client, tmp_path, actions):
+    def optimizer_of(model):
+        return Optimizer(model, dense=torch.optim.Adam(model[1].parameters(), 0.01))
+
+    train(model := make(client), optimizer := optimizer_of(model))
+    expected = train(model, optimizer if "undo" in actions else optimizer_of(model))
+    train(model := make(client, if_exists="replace"), optimizer := optimizer_of(model))
+    kept = deepcopy(list(optimizer.state.values()))
+    with embank.connect(client.address) as restarted:
+        for action in actions.split():
+            if action == "clear":
+                optimizer.state.clear()
+            elif action == "replace":
+                optimizer.state = defaultdict(dict)
+            elif action == "undo":
+                optimizer.state.update(zip(model[1].parameters(), kept, strict=True))
+            elif action == "reload":
+                optimizer.load_state_dict(optimizer.state_dict())
+            else:
+                save(tmp_path, {"model": model, "optimizer": optimizer})
+                optimizer = optimizer_of(model := make(restarted, if_exists="keep"))
+                resume(tmp_path, {"model": model, "optimizer": optimizer}, tables="roll back")
+        torch.testing.assert_close(train(model, optimizer), expected)
+
+
 def test_a_separate_dense_optimizer_whose_state_was_cleared_moves_no_weight(client):
     dense, sparse = torch.optim.Adam((model := make(client)).parameters()), Optimizer(model)
     dense.register_step_post_hook(lambda *_: sparse.step())
@@ -233,6 +272,100 @@ def test_a_separate_dense_optimizer_whose_state_was_cleared_moves_no_weight(clie
     with pytest.raises(RowsMismatch, match="cleared Adam"):
         train(model, dense)
     assert torch.equal(model(IDS), before)
+
+
+class Wrapper(torch.optim.Optimizer):
+    """Passes everything on, as Accelerate's does."""
+
+    def __init__(self, optimizer):
+        self.optimizer, self.step = optimizer, optimizer.step
+        self.state_dict, self.load_state_dict = optimizer.state_dict, optimizer.load_state_dict
+
+    state = property(lambda self: self.optimizer.state)
+    param_groups = property(lambda self: self.optimizer.param_groups)
+
+
+@pytest.mark.parametrize(
+    ("actions", "is_refused"),
+    [
+        ("step restart clear", True),
+        ("step reload clear", True),
+        ("step clear restart", True),
+        ("step clear reload", True),
+        ("step clear head", True),
+        ("step restart clear head", True),
+        ("step restart", False),
+        ("step restart head", False),
+        ("step restart clear undo", False),
+        ("step clear restart undo", False),
+        ("step clear undo head", False),
+        ("step restart clear renew", False),
+        ("step clear head renew", False),
+        ("step clear renew restart", False),
+        ("step save clear head resume", False),
+        ("save step resume", False),
+        ("save step resume clear", False),
+        ("step forget save step resume", False),
+        ("step drop_head", False),
+        ("step blank_head", False),
+        ("step drop_head head", False),
+        ("step drop_head restart", False),
+        ("step restart drop_head", False),
+        ("step reload blank_head", False),
+        ("step drop_head clear", True),
+        ("step blank_all", True),
+        ("step restart blank_all", True),
+        ("step save forget wrap resume", False),
+        ("step save forget wrap resume drop_head", False),
+        ("step save forget wrap resume clear", True),
+    ],
+)
+def test_nor_does_it_after_a_load_a_save_or_a_step_without_rows(client, tmp_path, actions, is_refused):
+    def start(client):
+        model = make(client, if_exists="keep")
+        return {"model": model, "dense": torch.optim.Adam(model.parameters()), "rows": Optimizer(model)}
+
+    def step(has_rows=True):
+        model = state["model"]
+        model.zero_grad()
+        (model(IDS) if has_rows else model[1](torch.ones(4))).sum().backward()
+        state["dense"].step()
+        state["rows"].step()
+
+    with embank.connect(client.address) as restarted, embank.connect(client.address) as first:
+        state = start(first)
+        for action in actions.split():
+            if action in ("step", "head"):
+                step(has_rows=action == "step")
+            elif action == "clear":
+                kept = [state["dense"].state[it] for it in state["model"][1].parameters()]
+                state["dense"].state.clear()
+            elif action == "drop_head":
+                for it in state["model"][1].parameters():
+                    del state["dense"].state[it]
+            elif action in ("blank_head", "blank_all"):
+                part = state["model"][1] if action == "blank_head" else state["model"]
+                state["dense"].state.update({it: {} for it in part.parameters()})
+            elif action == "undo":
+                state["dense"].state.update(zip(state["model"][1].parameters(), kept, strict=True))
+            elif action == "wrap":
+                state["dense"] = Wrapper(state["dense"])
+            elif action == "renew":
+                state["rows"] = Optimizer(state["model"])
+            elif action == "reload":
+                for it in state["dense"], state["rows"]:
+                    it.load_state_dict(it.state_dict())
+            if action in ("save", "restart"):
+                save(tmp_path, state)
+            if action in ("restart", "forget"):
+                first.close()
+                state = start(restarted)
+            if action in ("resume", "restart"):
+                resume(tmp_path, state, tables="roll back")
+        before = state["model"](IDS).detach()
+        with pytest.raises(RowsMismatch, match="cleared Adam") if is_refused else nullcontext():
+            step()
+        assert torch.equal(state["model"](IDS), before) == is_refused
 
 
 def test_a_job_that_resumes_between_two_stages_goes_on_as_the_one_that_did_not_crash(client, tmp_path):
@@ -289,3 +422,105 @@ def test_a_dense_optimizers_state_does_not_pass_for_the_rows(client, restarts, i
     with pytest.raises(RowsMismatch, match="lacks the rows' Adagrad state"):
         train(*both)
     assert torch.equal(both[0](IDS), expected)
+
+
+@pytest.mark.parametrize(
+    ("steps_before", "between"), [(0, None), (1, None), (1, "step"), (1, "reset"), (1, "overwrite")]
+)
+def test_a_state_dict_from_before_the_other_hosts_half_of_a_step_loads(client, steps_before, between):
+    is_named = Event()
+
+    def host(number, model):
+        (table := model[0].table).client.job("run", [table], host=number, hosts=2)
+        train(model, optimizer := Optimizer(model), steps=steps_before)
+        optimizer.drain()
+        earlier = optimizer.state_dict()
+        optimizer.zero_grad()
+        model(IDS).square().mean().backward()
+        assert number == 0 or is_named.wait(120)
+        optimizer.step()
+        state = deepcopy(optimizer.state_dict())
+        is_named.set()
+        table.job._native.settle()
+        return optimizer, earlier if between == "step" else state
+
+    connect = partial(embank.connect, client.address, cache=embank.CacheConfig(wire="f32"))
+    with connect() as first, connect() as second, ThreadPoolExecutor(2) as pool:
+        models = [make(it, if_exists="keep", staleness=embank.Staleness(slack=0)) for it in (first, second)]
+        (optimizer, state), (other, _) = pool.map(host, range(2), models)
+        if between == "reset":
+            models[0][0].table.reset_state()
+        elif between == "overwrite":
+            models[0][0].table.overwrite([0], torch.ones(1, 4).numpy())
+        optimizer.load_state_dict(state)
+        if between:
+            with pytest.raises(RowsMismatch, match="does not hold"):
+                train(models[0], optimizer, steps=1)
+        else:
+            list(pool.map(partial(train, steps=1), models, (optimizer, other)))
+            list(pool.map(Optimizer.drain, (optimizer, other)))
+        list(pool.map(lambda it: it[0].table.job.close(), models))
+        if not between:
+            dense = torch.optim.Adagrad((plain := make())[0].parameters(), 0.1)
+            found = models[0](IDS).detach()
+            torch.testing.assert_close(found, train(plain, dense, steps=steps_before + 2))
+
+
+def test_a_drained_state_dict_does_not_fit_what_another_worker_has_trained_since(client):
+    def host(number, model):
+        (table := model[0].table).client.job("run", [table], host=number, hosts=2)
+        train(model, optimizer := Optimizer(model), steps=1)
+        optimizer.drain()
+        return optimizer
+
+    with (
+        embank.connect(client.address) as first,
+        embank.connect(client.address) as second,
+        ThreadPoolExecutor(2) as pool,
+    ):
+        models = [make(it, if_exists="keep") for it in (first, second)]
+        optimizer, _ = pool.map(host, range(2), models)
+        state, table = optimizer.state_dict(), client.table(models[0][0].table.name)
+        table.update(IDS.numpy(), torch.ones(8, 4).numpy())
+        table.flush()
+        optimizer.load_state_dict(state)
+        with pytest.raises(RowsMismatch):
+            train(models[0], optimizer, steps=1)
+        list(pool.map(lambda it: it[0].table.job.close(), models))
+
+
+def test_another_tables_entry_does_not_hide_that_one_was_dropped(client):
+    model = nn.ModuleList([nn.Embedding(8, 4), nn.Embedding(8, 4), nn.Linear(4, 1)])
+    ads, users, head = convert(model, client, optimizer=embank.Adam(0.1))
+    dense, rows = torch.optim.Adam(model.parameters()), Optimizer(model)
+
+    def step():
+        model.zero_grad()
+        head(ads(IDS) + users(IDS)).sum().backward()
+        dense.step()
+        rows.step()
+
+    step()
+    for weight in ads.weight, *head.parameters():
+        del dense.state[weight]
+    with pytest.raises(RowsMismatch):
+        step()
+
+
+def test_a_frozen_tables_dropped_entry_does_not_count_against_the_others(client):
+    model = nn.ModuleList([nn.Embedding(8, 4), nn.Embedding(8, 4), nn.Linear(4, 1)])
+    ads, users, head = convert(model, client, optimizer=embank.Adam(0.1))
+    dense, rows = torch.optim.Adam(model.parameters()), Optimizer(model)
+
+    def step():
+        model.zero_grad()
+        head(ads(IDS) + users(IDS)).sum().backward()
+        dense.step()
+        rows.step()
+        return users(IDS).detach()
+
+    before = step()
+    ads.requires_grad_(False)
+    for weight in ads.weight, *head.parameters():
+        del dense.state[weight]
+    assert not torch.equal(step(), before)

@@ -1,6 +1,8 @@
 """`prefetch` gives the batches that its loader would, and leaves that loader within a trainer's reach."""
 
 import pickle
+from array import array
+from collections import deque
 from dataclasses import dataclass
 from types import SimpleNamespace
 
@@ -117,6 +119,88 @@ def test_batches_may_share_what_does_not_change(model):
             )
 
     assert [it[0].item() for it in prefetch(loader(), model)] == [0, 1, 2, 3, 4]
+
+
+def test_a_batch_may_fill_its_caches_and_get_equal_numbers(model):
+    def loader():
+        for number in range(5):
+            yield (batch := SimpleNamespace(cache=None, size=1000 + number, weight=float("nan")))
+            batch.cache, batch.size = number, 1000 + number
+
+    assert [it.size for it in prefetch(loader(), model)] == [*range(1000, 1005)]
+
+
+class Books:
+    __slots__ = "by_file", "last", "recent"
+
+    def __init__(self):
+        self.by_file, self.last, self.recent = array("q", [0]), [], deque(maxlen=2)
+
+    def note(self, number):
+        self.by_file[0] += 1
+        self.last = [number]
+        self.recent.append(torch.tensor([number]))
+
+
+class Source(Books):
+    __slots__ = "ids", "refer"
+
+    def __iter__(self):
+        for number in range(5):
+            self.ids = torch.tensor([number])
+            yield (batch := SimpleNamespace(ids=self.ids, source=self.refer(self), is_done=False))
+            batch.is_done = True
+            self.note(number)
+
+
+@pytest.mark.parametrize("kind", ["nothing", "the loader", "its books", "a dictionary"])
+def test_a_loader_may_keep_books_that_its_new_batches_refer_to(model, kind):
+    loader, books = Source(), Books()
+    counts = {"by_file": loader.by_file, "recent": loader.recent}
+    loader.refer = {
+        "nothing": lambda _: None,
+        "the loader": lambda it: it,
+        "its books": lambda _: books.note(0) or books,
+        "a dictionary": lambda _: counts,
+    }[kind]
+    assert [it.ids.item() for it in prefetch(loader, model)] == [*range(5)]
+
+
+@pytest.mark.parametrize("kind", ["slices", "equal values", "the loop"])
+def test_a_large_tensor_may_be_written_where_no_waiting_batch_changes(model, kind):
+    whole, seen = torch.zeros(5, 100_000), []
+    take = {"slices": lambda at: whole[at].fill_(1), "equal values": lambda _: whole.fill_(1)}
+    for batch in prefetch((deque([take.get(kind, lambda _: whole)(at)]) for at in range(5)), model):
+        seen.append(batch[0].add_(kind == "the loop").max().item())
+    for batch in prefetch(([take.get(kind, lambda _: whole)(at)] for at in range(5)), model):
+        seen.append(batch[0].add_(kind == "the loop").max().item())
+    assert seen == ([*range(1, 11)] if kind == "the loop" else [1] * 10)
+
+
+def test_a_loader_may_note_a_number_in_a_batch_that_it_replays(model):
+    def loader():
+        stored = [{"ids": torch.tensor([number]), "replays": 0} for number in range(2)]
+        for batch in stored * 3:
+            batch["replays"] += 1
+            yield batch
+
+    assert [it["ids"].item() for it in prefetch(loader(), model)] == [0, 1] * 3
+
+
+def test_the_training_loop_may_add_a_key_to_an_earlier_batch_that_comes_again(model):
+    seen = []
+    for batch in prefetch([{"ids": torch.tensor([number])} for number in range(2)] * 3, model):
+        if seen:
+            seen[-1]["note"] = len(seen)
+        seen.append(batch)
+    assert [it["ids"].item() for it in seen] == [0, 1] * 3
+
+
+def test_the_training_loop_may_count_and_resize_in_a_batch_that_comes_again(model):
+    for batch in prefetch([{"uses": 0, "bytes": bytearray()}] * 5, model):
+        batch["uses"] += 1
+        batch["bytes"].append(0)
+    assert batch == {"uses": 5, "bytes": bytes(5)}
 
 
 def test_the_training_loop_may_change_a_batch_that_comes_again(model):

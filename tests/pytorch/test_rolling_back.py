@@ -2,6 +2,7 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from copy import deepcopy
 from functools import partial
 
@@ -185,3 +186,55 @@ def test_an_attempt_that_has_resumed_and_not_stepped_is_shut_out_by_the_next(tmp
             with pytest.raises(embank.TableDropped), survivor:
                 step()
         assert client.table("t").read([7])[0][0, 0] == -1
+
+
+@pytest.mark.parametrize("setting", ["eps", "weight_decay"])
+@pytest.mark.parametrize("earlier_trial", [{}, {"eps": 0.25, "weight_decay": 0.25}])
+def test_a_roll_back_keeps_a_setting_that_was_named_after_convert(client, tmp_path, setting, earlier_trial):
+    train(model := make(client), Optimizer(model), 0, range(1))
+    save(tmp_path, {"model": model})
+    with embank.connect(client.address) as trial:
+        trial.table("users", optimizer=embank.Adagrad(0.1, **earlier_trial))
+    with embank.connect(client.address) as restarted:
+        model = make(restarted)
+        restarted.table("users", optimizer=(rule := embank.Adagrad(0.1, **{setting: 0.5})))
+        resume(tmp_path, {"model": model}, tables="roll back")
+        assert restarted.table("users").optimizer == rule
+        train(model, Optimizer(model), 0, range(1))
+
+
+@pytest.mark.parametrize("refused", [0.5, -1.0])
+@pytest.mark.parametrize("named", [{}, {"weight_decay": 0.25}])
+def test_a_roll_back_does_not_apply_a_setting_that_was_refused(client, tmp_path, refused, named):
+    save(tmp_path, state := {"model": make(client)})
+    table = client.table("users", optimizer=(rule := embank.Adagrad(0.1, **named)))
+    with client.job("j", [table]) if refused > 0 else nullcontext(), pytest.raises(ValueError):
+        client.table("users", optimizer=embank.Adagrad(0.1, weight_decay=refused))
+    resume(tmp_path, state, tables="roll back")
+    assert client.table("users").optimizer == rule
+
+
+@pytest.mark.parametrize("is_undone", [False, True])
+def test_a_named_setting_stays_named_when_it_is_left_out_while_the_table_has_it(client, tmp_path, is_undone):
+    save(tmp_path, state := {"model": make(client)})
+    client.table("users", optimizer=embank.Adagrad(0.1, weight_decay=0.5))
+    if is_undone:
+        with embank.connect(client.address) as other:
+            other.table("users", optimizer=embank.Adagrad(0.1, weight_decay=0.0))
+    before = client.table("users", optimizer=embank.Adagrad(0.1, eps=0.25)).optimizer
+    assert before == embank.Adagrad(0.1, eps=0.25, weight_decay=0 if is_undone else 0.5)
+    for _ in range(2):
+        resume(tmp_path, state, tables="roll back")
+        assert client.table("users").optimizer == before
+
+
+def test_a_roll_back_names_no_setting_for_the_script(client, tmp_path):
+    make(client)
+    for eps in 0.25, 0.5:
+        with embank.connect(client.address) as other:
+            other.table("users", optimizer=embank.Adagrad(0.1, eps=eps))
+        save(tmp_path / str(eps), state := {"model": make(client)})
+    client.table("users", optimizer=embank.Adagrad(0.1, weight_decay=0.5))
+    for eps in 0.25, 0.5:
+        resume(tmp_path / str(eps), state, tables="roll back")
+        assert client.table("users").optimizer == embank.Adagrad(0.1, eps=eps, weight_decay=0.5)

@@ -61,6 +61,6 @@ def test_each_rank_gets_its_own_state_and_another_number_of_ranks_gets_none(clie
     saved = resume(folder, {it: state[it] for it in ("model", "average", "settings")}, tables="roll back")
     assert state["model"][1].running_mean.item() == state["average"].state["weights"][0] == 0
     assert saved["step"] == 3 and [it["line"] for it in saved.by_rank["place"]] == [0, 10]
-    for ask in saved.__getitem__, saved.get:
+    for ask in saved.__getitem__, saved.get, saved.setdefault, saved.pop, lambda it: saved.pop(it, 0):
         with pytest.raises(ValueError, match="its own 'place'"):
             ask("place")

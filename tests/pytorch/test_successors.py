@@ -9,7 +9,7 @@ import torch
 from counters import IDS, counters, program
 
 import embank
-from embank.torch import _attempts, _save_writer, resume, save
+from embank.torch import _attempts, _resume, _save_writer, resume, save
 
 pytestmark = pytest.mark.filterwarnings("ignore:staleness may have hurt")
 
@@ -224,22 +224,31 @@ def test_a_job_that_was_paused_before_its_prune_spares_its_successors_save(
 
 
 @pytest.fixture
-def join(client, tmp_path):
+def stand_by(client, tmp_path):
+    def stand_by(resumes=True):
+        process = Process(counters(stack.enter_context(embank.connect(client.address)), "a"), tmp_path)
+        if resumes:
+            process.resume()
+        return process
+
+    with ExitStack() as stack:
+        yield stand_by
+
+
+@pytest.fixture
+def join(stand_by):
     """Starts a host of the job "j", which resumes and takes a step."""
 
-    def join(host, term=None):
-        process = Process(counters(own := stack.enter_context(embank.connect(client.address)), "a"), tmp_path)
-        process.resume()
-        table = process.model["a"].table
-        process.job = own.job(
+    def join(host, term=None, process=None):
+        table = (process := process or stand_by()).model["a"].table
+        process.job = table.client.job(
             "j", [table], host=host, hosts=1 if term else 2, term=term, synchronous=bool(term)
         )
         process.job.step([(table, IDS.numpy(), [[1.0]] * len(IDS))])
         table.flush()
         return process
 
-    with ExitStack() as stack:
-        yield join
+    return join
 
 
 @pytest.mark.parametrize("has_saved", [False, True])
@@ -346,3 +355,96 @@ def test_a_restart_may_count_its_terms_anew(join, tmp_path):
     absent.job.regroup(term=3, host=0, hosts=1, first_step=100)
     absent.save(3, tables=False)
     assert steps(tmp_path) == [3]
+
+
+def regroup(host, term):
+    host.job.regroup(term=term, host=0, hosts=1, first_step=host.job.next_step)
+
+
+def check_is_succeeded(old, new):
+    new.save(100, tables=False)
+    for _ in range(2):
+        with pytest.raises(embank.Conflict, match="taken this job's place"):
+            old.save(2, tables=False)
+    assert steps(old.folder) == [100]
+    new.save(101, tables=False)
+
+
+def test_a_job_that_has_never_resumed_or_saved_has_successors_too(start):
+    (old := start()).train()
+    (new := start()).resume()
+    new.train()
+    check_is_succeeded(old, new)
+    old.resume()
+    old.save(102)
+
+
+@pytest.mark.parametrize("resumes", [True, False])
+@pytest.mark.parametrize("past", ["never saved", "saved", "saved and resumed"])
+def test_a_program_that_began_amid_a_hosts_term_succeeds_it_in_a_lower_one(join, stand_by, past, resumes):
+    old = join(0, term=70)
+    if past != "never saved":
+        old.save(1, tables=False)
+    if "resumed" in past:
+        old.resume("keep going")
+    check_is_succeeded(old, join(0, 30, stand_by(resumes)))
+
+
+def test_so_does_one_that_has_left_that_term(join):
+    (survivor := join(0, term=70)).save(1, tables=False)
+    regroup(survivor, 30)
+    old = join(0, term=1)
+    regroup(old, 70)
+    check_is_succeeded(old, survivor)
+
+
+def test_and_one_on_another_cluster(join, tmp_path):
+    (old := join(0, term=70)).save(1)
+    with embank.local() as other:
+        (new := Process(counters(other, "a"), tmp_path)).resume("roll back")
+        join(0, 30, new).save(100)
+    with pytest.raises(embank.Conflict, match="taken this job's place"):
+        old.save(2)
+    assert steps(tmp_path) == [100]
+
+
+@pytest.mark.parametrize("is_one_process", [False, True])
+def test_a_newcomer_saves_in_a_term_that_an_earlier_run_had(join, stand_by, tmp_path, is_one_process):
+    (first := join(0, term=3)).save(1, tables=False)
+    first.job.close()
+    first.resume()
+    (host := join(0, 1, first if is_one_process else None)).save(2, tables=False)
+    newcomer = stand_by()
+    regroup(host, 2)
+    host.save(3, tables=False)
+    join(0, 3, newcomer).save(4, tables=False)
+    assert steps(tmp_path) == [4]
+
+
+def test_a_host_that_enters_a_stale_term_late_does_not_shut_out_the_live_one(join, tmp_path):
+    old, live = join(0, term=1), join(0, term=3)
+    regroup(old, 2)
+    old.save(2, tables=False)
+    check_is_succeeded(old, live)
+
+
+def test_a_job_that_resumes_amid_its_own_background_save_is_not_its_own_rival(start, tmp_path, monkeypatch):
+    def finish(*arguments):
+        assert is_awaited.wait(60)
+        return real(*arguments)
+
+    def await_save(url, **options):
+        is_awaited.set()
+        _save_writer.await_background_save(url, **options)
+
+    job, real, is_awaited = start(), _save_writer.SaveFolder.finish, Event()
+    monkeypatch.setattr(_attempts, "_ATTEMPTS", job.attempts)
+    job.resume()
+    job.train()
+    monkeypatch.setattr(_save_writer.SaveFolder, "finish", finish)
+    monkeypatch.setattr(_resume, "await_background_save", await_save)
+    job.save(1, wait=False)
+    assert job.resume("roll back")["step"] == 1
+    job.train()
+    job.save(2)
+    assert steps(tmp_path) == [2]

@@ -40,10 +40,10 @@ class Model:
         return number
 
     def restart_publisher(self, latest):
-        """Its process knows nothing of another name for the folder."""
+        """Neither its process nor the cluster knows the folder's new place. A link leads readers there."""
         self.url.mkdir(exist_ok=True)
-        (link := self.url.with_name(f"{self.url.name}-again")).symlink_to(self.url)
-        self.url, self.latest = link, latest
+        self.url.symlink_to(moved := self.url.rename(self.url.with_name(f"{self.url.name}-again")))
+        self.url, self.latest = moved, latest
 
     def number_of(self, version):
         """Only a version whose number was used twice may go by its time."""

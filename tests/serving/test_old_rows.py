@@ -2,15 +2,17 @@
 
 import os
 import shutil
+import subprocess
+import sys
 import time
 
 import pytest
-from published import IDS, await_version, connect, look_up, readers
+from published import IDS, await_version, connect, look_up, readers, tensor
 from tritonclient.grpc import InferenceServerException
 
 import embank
 from embank.serving import Reader
-from harness import wait_until
+from harness import Cluster, Etcd, wait_until
 
 
 def parameter(answer, name):
@@ -121,6 +123,78 @@ def test_a_publisher_counts_on_in_an_emptied_url(model, tmp_path):
         assert model.check_answer(look_up(connect(node))) == 2
         with pytest.raises(InferenceServerException, match="NOT_FOUND"):
             look_up(connect(node), version=1)
+
+
+def publish_in_a_new_process(cluster, url):
+    program = (
+        "import sys, embank.serving\n"
+        "print(embank.serving.publish(sys.argv[2], [embank.connect(sys.argv[1], timeout=120).table('ads')]))"
+    )
+    return int(subprocess.check_output([sys.executable, "-c", program, cluster.address, url]))
+
+
+def test_a_restarted_reader_does_not_take_a_number_from_before_the_url_was_emptied(model, cluster, tmp_path):
+    assert [publish_in_a_new_process(cluster, model.url) for _ in range(2)] == [1, 2]
+    shutil.rmtree(model.url)
+    cluster.kill_all()
+    cluster.start_all()
+    number = publish_in_a_new_process(cluster, model.url)
+    with readers(tmp_path, model.url, 1) as [node]:
+        await_version(caller := connect(node), number)
+        assert caller.infer("dense", []).get_response().model_version == str(number)
+        with pytest.raises(InferenceServerException, match="NOT_FOUND"):
+            caller.infer("rows", [tensor("ads", IDS)], "1")
+    assert publish_in_a_new_process(cluster, model.url) == number + 1
+    assert publish_in_a_new_process(cluster, model.url.with_name("other")) == 1
+
+
+def test_no_number_returns_when_a_copy_from_before_the_url_was_emptied_is_put_back(model, cluster, tmp_path):
+    numbers = [publish_in_a_new_process(cluster, model.url)]
+    copy = shutil.copytree(model.url, tmp_path / "copy")
+    numbers.append(publish_in_a_new_process(cluster, model.url))
+    for is_put_back in False, True, False:
+        shutil.rmtree(model.url)
+        if is_put_back:
+            shutil.copytree(copy, model.url)
+        numbers.append(publish_in_a_new_process(cluster, model.url))
+        assert Reader(model.url).versions == numbers[-1:]
+    assert numbers == sorted(set(numbers))
+
+
+def test_no_number_returns_by_another_path_to_an_emptied_folder(model, cluster):
+    (run := model.url.with_name("run")).mkdir(parents=True)
+    (link := run.with_name("link")).symlink_to(run.parent)
+    folder, numbers = run.with_name("versions"), []
+    for path in run / ".." / "versions", link / "versions", folder:
+        shutil.rmtree(folder, ignore_errors=True)
+        numbers += [publish_in_a_new_process(cluster, path) for _ in range(2)]
+        assert numbers[-1] == numbers[-2] + 1
+    link.unlink()
+    link.symlink_to(run)
+    moved = publish_in_a_new_process(cluster, link / "versions")
+    assert numbers[0] == 1 and numbers == sorted(set(numbers)) and moved > numbers[3]
+
+
+def test_a_version_is_published_while_etcd_is_full_and_the_next_reserves_its_number(tmp_path):
+    etcd, url = Etcd(tmp_path / "etcd"), tmp_path / "served"
+    etcd._command.append(f"--quota-backend-bytes={4 << 20}")
+    with etcd, Cluster(tmp_path / "cluster", servers=1, shards=1, etcd=etcd) as cluster:
+        with embank.connect(cluster.address, timeout=120) as client:
+            client.table("ads", 2).overwrite([7], [[1.0, 1.0]])
+        wait_until(
+            lambda: b"space" in etcd.ctl("put", "other", stdin=b"x" * 500_000, check=False).stderr,
+            "it is full",
+        )
+        assert publish_in_a_new_process(cluster, url) == 1
+
+        etcd.kill()
+        etcd._command.pop()
+        etcd.start().ctl("alarm", "disarm")
+        with embank.connect(cluster.address, timeout=120) as client:
+            client.table("other", 2)  # The map can change again, for which a version waits only 10 s.
+        assert publish_in_a_new_process(cluster, url) == 2
+        shutil.rmtree(url)
+        assert publish_in_a_new_process(cluster, url) > 2
 
 
 def test_a_first_version_is_stale_after_a_day(model):

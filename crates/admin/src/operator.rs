@@ -10,7 +10,7 @@ use embank_wire::status::Status;
 use embank_wire::{ClusterId, ServerId, TableInfo};
 
 use crate::Result;
-use crate::transfers::{Transfers, totals, unexpected};
+use crate::transfers::{Transfers, read_catalog, totals, unexpected};
 
 /// Inspects and manages a cluster. Calls block, and any number of threads may share one.
 pub struct Operator {
@@ -33,6 +33,12 @@ impl Operator {
         Ok(Self { control: Arc::new(self.control.interrupted_by(interrupted)?) })
     }
 
+    /// Another operator of the same cluster, whose calls each take at most so long.
+    pub fn with_timeout(&self, timeout: std::time::Duration) -> Result<Self> {
+        let timeout = timeout.min(self.control.options().timeout);
+        Ok(Self { control: Arc::new(self.control.with_timeout(timeout)?) })
+    }
+
     /// Prepares for checkpoints, restores, exports and imports, which may draw a progress bar.
     pub fn transfers(&self, show_progress: bool) -> Result<Transfers> {
         Transfers::new(self.control.clone(), show_progress)
@@ -49,6 +55,11 @@ impl Operator {
             Answer::Workers(sum) => Ok(*sum),
             other => Err(unexpected(other)),
         }
+    }
+
+    /// All tables, hidden ones too. It waits while the map may be an old or a lost one.
+    pub fn tables(&self) -> Result<Vec<TableInfo>> {
+        self.control.tables(false)
     }
 
     /// The table called `name`.
@@ -142,6 +153,23 @@ impl Operator {
             Answer::LossAccepted(loss) => Ok(loss),
             other => Err(unexpected(other)),
         }
+    }
+
+    /// The tables that have taken another's place without its shape or by an import. A copy of a shard that has missed
+    /// that may be unable to serve its rows.
+    pub fn replaced_tables(&self) -> Result<Vec<TableInfo>> {
+        let mut tables = read_catalog(&self.control)?.tables;
+        tables.retain(|table| table.imported_over.is_some() && !table.loading);
+        Ok(tables)
+    }
+
+    /// Those of the `tables` of which `shard` has no row.
+    pub fn empty_on<'a>(&self, shard: ShardId, tables: &'a [TableInfo]) -> Result<Vec<&'a TableInfo>> {
+        let (cluster, ids) = (self.control.cluster()?, tables.iter().map(|table| table.id).collect());
+        let answer =
+            self.control.call_primary(shard, ServerCall::TableStats { cluster, shard, tables: ids })?;
+        let stats = totals(vec![answer], tables.len())?;
+        Ok(tables.iter().zip(stats).filter(|(_, stats)| stats.rows == 0).map(|(table, _)| table).collect())
     }
 
     /// Writes the servers' map back into a store that has lost it, or has an older one, and returns whether that was

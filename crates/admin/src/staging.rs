@@ -51,7 +51,7 @@ impl Staged {
 
 impl Transfers {
     /// Adds empty hidden `tables`, and ends earlier loads of their names. But it waits for a restore that has other
-    /// tables too, since nobody would load those.
+    /// tables too, since nobody would load those. An import that may not `overwrite` waits for any restore of them.
     pub(crate) fn stage(&self, tables: &[TableInfo], overwrite: bool, loader: Loader) -> Result<Staged> {
         for table in tables {
             TableInfo::check_name(&table.name)?;
@@ -63,8 +63,9 @@ impl Transfers {
         }
         let token = format!("{:016x}", embank_link::random::<u64>());
         let is_wanted = |table: &TableInfo| name_to_be(table).is_some_and(|name| names.contains(name));
+        let may_take_over = overwrite || loader != Loader::Import;
         let has_precedence = |theirs: &[&TableInfo]| {
-            theirs.iter().any(|it| is_wanted(it)) && !theirs.iter().all(|it| is_wanted(it))
+            theirs.iter().any(|it| is_wanted(it)) && !(may_take_over && theirs.iter().all(|it| is_wanted(it)))
         };
         let is_staged = |catalog: &Catalog| {
             catalog.tables.iter().filter(|it| has_token(it, &token)).count() == tables.len()
@@ -88,7 +89,7 @@ impl Transfers {
             if is_staged(&catalog) {
                 break catalog;
             }
-            tracing::warn!("waiting for the end of a restore of these tables and others");
+            tracing::warn!("waiting for the end of a restore of these tables");
             self.await_restores(|_, theirs| has_precedence(theirs))?;
         };
         let history = staged.history;
@@ -158,6 +159,8 @@ impl Transfers {
                     .filter(|old| loader != Loader::Import && layout(old) == layout(table));
                 (table.loading, table.heartbeats, table.cursor_id) =
                     (false, 0, old.map(TableInfo::id_in_cursors));
+                // A converted model gets its retention afterwards, from any worker.
+                table.is_operators = (!table.is_imported).then_some(false);
                 // Its trainers go on, and do not say it again.
                 table.padding = replaced.get(&table.name).and_then(|old| old.padding).or(table.padding);
                 let first = replaced.get(&table.name).map(TableInfo::first_of_line);

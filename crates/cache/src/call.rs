@@ -29,7 +29,7 @@ pub enum Call {
     /// the step once all of its trainers have. A table's first step waits for a shard to name its generation.
     Step(Vec<Gradients>),
     /// Hands over all [empty steps](crate::Group::steps_to_drain) that end a synchronous job's leases, as one:
-    /// [`Outcome::Accepted`]. All trainers must do so in the same step.
+    /// [`Outcome::Accepted`]. All trainers must do so in the same step. A job without leases takes one step.
     Drain,
     /// Sends what is held of a table, gives these rows the "gradients" as their values, and waits until that is
     /// acknowledged. Each row counts as an update. Once begun, it goes on even if it is cancelled.
@@ -80,6 +80,9 @@ pub enum Control {
     UndateStep(Vec<Handle>),
     /// Tells of gradients for these `tables` that miss their step, by a `number` of the trainer's choice.
     Aside { tables: Vec<Handle>, number: u64, news: Aside },
+    /// Says that the trainer's gradients for these tables have the date of its next step, and keep it until they are
+    /// stepped or discarded themselves.
+    KeepDate(Vec<Handle>),
 }
 
 /// What has become of gradients that a trainer keeps apart from those of its next step.
@@ -91,6 +94,8 @@ pub enum Aside {
     PutBack,
     /// They can reach no step any more.
     Dropped,
+    /// The next step has other gradients for their rows. It takes over their date if expiry still waits for that.
+    MayBeBack,
 }
 
 impl From<Control> for Call {

@@ -4,7 +4,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use embank_rows::{Batch, ShardId, TypicalGradient, number};
+use embank_rows::{Batch, ShardId, TableId, TypicalGradient, number};
 use embank_wire::{Claim, Error, Full, Generation, History, Lost, Time};
 
 use crate::arena::{PackRows, Values};
@@ -96,18 +96,30 @@ pub(crate) struct JointStep {
     pub prepare: Vec<(u64, Weak<PackRows>)>,
     /// For the shards to check that all hosts agree on it.
     pub steps_to_drain: u32,
-    /// Whether it stands for that many empty steps.
+    /// Whether it stands for that many empty steps, and at least one.
     pub is_drain: bool,
     /// From the first [call](Order::Date) that may date it, to the first one that a later step may need.
     pub calls: Range<Ticket>,
     /// Earlier calls that date gradients which a trainer still keeps, of tables that are not in this step.
     pub kept_calls: Vec<RangeInclusive<Ticket>>,
+    pub lingering: LingeringCalls,
     /// The claims that change with it, in order of handle.
     pub claims: Vec<(Handle, Claim)>,
     /// Only a synchronous job of several hosts has any. The group settles the others' by itself.
     pub objection: Objection,
     /// Where an objection is possible, the first lane that learns how the step ends fixes that for all.
     pub heard_verdict: OnceLock<StepVerdict>,
+}
+
+/// The calls that date gradients which were kept for so long that they hold back only their own tables.
+#[derive(Debug, Default)]
+pub(crate) struct LingeringCalls {
+    /// All that a later step may name.
+    pub calls: Vec<RangeInclusive<Ticket>>,
+    /// For each table whose gradients are still kept, the first.
+    pub kept: Vec<(TableId, Ticket)>,
+    /// Those of the gradients that this step may have.
+    pub stepped: Vec<(TableId, Ticket)>,
 }
 
 /// Whether a step's gradients count.
@@ -157,7 +169,7 @@ pub(crate) struct TableGradients {
 impl JointStep {
     /// By how much it raises the step's number.
     pub fn steps(&self) -> u64 {
-        if self.is_drain { self.steps_to_drain.into() } else { 1 }
+        if self.is_drain { self.steps_to_drain.max(1).into() } else { 1 }
     }
 
     /// Its verdict, once that is known.
@@ -228,6 +240,8 @@ pub(crate) enum Report {
     Dropped(Handle),
     /// The shard says that the table's bounds are no longer those of this revision.
     BoundsChanged(Handle, u64),
+    /// The shard says that the table's `ttl` is now this.
+    Ttl(Handle, Option<Duration>),
     /// The shard says that this history is over.
     HistoryOver(History),
     /// The open round waits for other hosts. With `None`, the round that was last said to wait is over.

@@ -278,7 +278,7 @@ pub(crate) struct Table {
     pub salt: embank_rows::ShardSalt,
     /// A solo host pushes a row once it holds so many steps of it.
     pub most_held_steps: u16,
-    /// What one of its rows costs the cache.
+    /// What one of its rows costs the cache. It is fixed when the table gets its handle.
     pub row_bytes: u32,
     /// Seeds the rounding of its gradients on this host.
     pub noise: u64,
@@ -316,6 +316,13 @@ impl Table {
             noise: mix(Init::default_seed(&info.name) ^ mix(host)),
             info,
         }
+    }
+
+    /// The same table under new bounds, or in a new term.
+    ///
+    /// Rows that are in use outlast either change, and must be freed at the cost at which they were added.
+    pub fn revised(&self, info: TableInfo, config: &HostConfig) -> Self {
+        Self { row_bytes: self.row_bytes, ..Self::new(self.handle, info, self.history, config) }
     }
 
     /// Whether a solo host can keep its copies where the shard's rows are. If not, it reads a row again after each step.

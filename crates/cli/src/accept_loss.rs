@@ -1,13 +1,19 @@
 //! `embank accept-loss`.
 
+use std::time::Duration;
+
 use anyhow::Result;
+use embank_admin::Operator;
 use embank_rows::ShardId;
 use embank_wire::control::AcceptedLoss;
 use embank_wire::status::ShardCondition;
-use embank_wire::{Error, ServerId};
+use embank_wire::{Error, ServerId, TableInfo};
 
 use crate::flags::ClusterArgs;
 use crate::print_line;
+
+/// How long it waits for a shard to serve, so as to count its rows.
+const COUNT_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Restart a lost shard from its best remaining copy, giving up acknowledged updates
 ///
@@ -54,11 +60,20 @@ pub(crate) fn run(args: Args) -> Result<()> {
             .find(|it| it.id == shard)
             .map_or(ShardCondition::Lost, |it| it.state))
     };
-    let (mut has_accepted, mut passed_over) = (false, Vec::new());
+    let (mut has_accepted, mut passed_over, mut from_copies) = (false, Vec::new(), Vec::new());
     for shard in args.shards.into_iter().map(ShardId) {
         match operator.accept_loss(shard, args.without.iter().copied().map(ServerId).collect()) {
             Ok(loss) => {
+                let has_copy = loss.copy.is_some();
                 print_line(format_args!("shard {shard} starts again, in a new history, {}", describe(loss)));
+                if has_copy {
+                    from_copies.push(shard);
+                    print_line(format_args!(
+                        "  if that copy missed a restore or import that changed a table's storage, dim, optimizer or \
+                         init, the table's old rows do not serve: the server keeps them in orphan-{shard}, or in \
+                         orphan-{shard}.2 and so on if that name is taken"
+                    ));
+                }
                 has_accepted = true;
             }
             // An earlier run of this very command may have got past it.
@@ -68,11 +83,43 @@ pub(crate) fn run(args: Args) -> Result<()> {
             Err(error) => return Err(error.into()),
         }
     }
+    if !from_copies.is_empty()
+        && let Err(why) = name_emptied_tables(&operator, &from_copies)
+    {
+        print_line(format_args!(
+            "cannot tell whether a table lacks its rows, so check `embank tables`: {why}"
+        ));
+    }
     for (shard, refusal) in passed_over {
         if !has_accepted || matches!(state_of(shard)?, ShardCondition::Waiting | ShardCondition::Lost) {
             return Err(refusal.into());
         }
         print_line(format_args!("shard {shard} is serving, and was left as it is"));
+    }
+    Ok(())
+}
+
+/// Names the tables whose old rows these `shards` may have set aside. Once one shard does not answer, it waits for no other.
+fn name_emptied_tables(operator: &Operator, shards: &[ShardId]) -> Result<()> {
+    let operator = operator.with_timeout(COUNT_TIMEOUT)?;
+    let (replaced, mut may_wait) = (operator.replaced_tables()?, true);
+    let names =
+        |tables: Vec<&TableInfo>| Vec::from_iter(tables.iter().map(|it| format!("{:?}", it.name))).join(", ");
+    for &shard in shards.iter().filter(|_| !replaced.is_empty()) {
+        match may_wait.then(|| operator.empty_on(shard, &replaced)) {
+            Some(Ok(empty)) if empty.is_empty() => {}
+            Some(Ok(empty)) => print_line(format_args!(
+                "shard {shard} has NO ROWS of {}: restore a checkpoint, or salvage any that its copy had from its orphan",
+                names(empty)
+            )),
+            _ => {
+                may_wait = false;
+                print_line(format_args!(
+                    "shard {shard} has not been counted: once it serves, check that it has its rows of {}",
+                    names(replaced.iter().collect())
+                ));
+            }
+        }
     }
     Ok(())
 }

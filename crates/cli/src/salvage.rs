@@ -13,22 +13,27 @@ use crate::print_line;
 /// and optimizer's state in safetensors files, which `embank import` takes.
 ///
 /// It reads past damaged extents, and names them. The rows that they held may then be missing, lack updates, or be
-/// back after a removal. All others are exact. If the log is damaged, rows lack the updates from there on.
-/// If that was during a flush, the tables that it names lack all since the flush before.
+/// back after a removal. All others are exact. If the log is damaged, rows lack the updates from the first record that no copy has.
+/// A table that may have lost rows after that comes out twice: as it was last flushed, and with the log as `NAME@unverified`.
 /// It changes nothing in the folder, which may be read-only.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
-  embank salvage /data/orphan-7 ./rescued")]
+  embank salvage /data/orphan-7 ./rescued
+  embank salvage /data/orphan-7 ./rescued --with /mnt/other/orphan-7")]
 pub(crate) struct Args {
     /// A server's `orphan-N`, or a copy of a `shard-N` in another place
     folder: PathBuf,
     /// Where to write: a folder, or s3://BUCKET/PREFIX
     url: String,
+    /// Another server's copy of the same shard. Each row then comes from whichever has it sound
+    #[arg(long, value_name = "FOLDER")]
+    with: Option<PathBuf>,
 }
 
-pub(crate) fn run(Args { folder, url }: Args) -> Result<()> {
-    let Salvaged { tables, damage } = embank_admin::salvage(&folder, &Location::open(&url)?)?;
+pub(crate) fn run(Args { folder, url, with }: Args) -> Result<()> {
+    let folders = Vec::from_iter([folder].into_iter().chain(with));
+    let Salvaged { tables, damage } = embank_admin::salvage(&folders, &Location::open(&url)?)?;
     tables.iter().for_each(|(name, rows)| print_line(format!("{name}: {rows} rows")));
     damage.iter().for_each(|what| print_line(format!("some rows may be missing or outdated: {what}")));
     Ok(())

@@ -47,7 +47,7 @@ struct OneTable {
 pub(crate) fn run(args: Args) -> Result<()> {
     let (text, json) = match args.action {
         Action::List(cluster) => {
-            let tables = cluster.operator()?.status()?.tables;
+            let tables = cluster.operator()?.tables()?;
             let titles = ["NAME", "DIM", "READ BOUND", "WRITE BOUND", "OPTIMIZER"];
             (columns(titles, tables.iter().map(row)), json!(tables))
         }

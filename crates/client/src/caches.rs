@@ -180,6 +180,9 @@ impl Caches {
         let (key, mut state) = ((info.id, routes.history), self.state.lock());
         if state.is_closed {
             return Err(Error::Closed);
+        } else if state.routes.addresses.is_empty() && state.tables.is_empty() && state.jobs.is_empty() {
+            // Those may be of the blank cluster that a coordinator makes up when it has lost its map.
+            state.routes = routes.clone();
         } else if routes.cluster != state.routes.cluster {
             return Err(Cause::ClusterReplaced.into());
         } else if routes.revision > state.routes.revision {
@@ -409,7 +412,13 @@ impl Caches {
         for (session, table) in routes {
             let delivered =
                 session.call(&Operation::Control(Control::Deliver(table)), &mut [], self.timeout());
-            if let Err(Error::Unavailable(_) | Error::HostMissing(_) | Error::Interrupted) = delivered {
+            if let Err(
+                Error::Unavailable(_)
+                | Error::Refused(Cause::ClusterReplaced)
+                | Error::HostMissing(_)
+                | Error::Interrupted,
+            ) = delivered
+            {
                 return;
             }
         }

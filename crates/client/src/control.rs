@@ -15,9 +15,11 @@ use embank_rows::{RowId, ShardId, TableId, TableSpec};
 use embank_wire::control::{
     Answer, Call, CatalogOutline, DeletionId, DeletionTicket, Listing, ServerAnswer, ServerCall,
 };
-use embank_wire::status::Status;
+use embank_wire::status::{ShardCondition, Status};
 use embank_wire::timings::{COORDINATOR_TIMEOUT, DENIAL_GRACE, SERVER_TIMEOUT};
-use embank_wire::{Cause, ClusterId, History, Outage, Retention, Role, Routes, Staleness, TableInfo};
+use embank_wire::{
+    Cause, ClusterId, History, Outage, Retention, Role, Routes, ServerId, Staleness, TableInfo,
+};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -104,9 +106,44 @@ impl ControlClient {
         }
     }
 
-    /// Which cluster this is. It asks a coordinator only if it knows no routes.
+    /// All tables, hidden ones too. It waits while the map may be an old one, or blank because it was lost.
+    /// A coordinator that has lost its store answers from a copy that servers vouch for, unless the list `must_be_current`.
+    pub fn tables(&self, must_be_current: bool) -> Result<Vec<TableInfo>> {
+        self.retry(None, async |attempt| {
+            if !must_be_current {
+                let status = self.try_status_unless_behind(attempt).await?;
+                if status.trouble.is_some() && is_vouched_for(&status) {
+                    return Ok(status.tables);
+                }
+            }
+            // No table has this name, and a coordinator says so only of a stored map that servers have confirmed.
+            match self.try_coordinators(&Call::FindTable { name: String::new() }, attempt).await {
+                Err(Error::Refused(Cause::TableNotFound { .. })) => {}
+                Err(error) => return Err(error),
+                Ok(other) => return Err(unexpected(other)),
+            }
+            // An earlier status may be of a map that has been repaired since.
+            match self.try_status_unless_behind(attempt).await? {
+                status if status.initialized => Ok(status.tables),
+                _ => Err(Error::unavailable("the coordinator's map is blank")),
+            }
+        })
+    }
+
+    async fn try_status_unless_behind(&self, so_far: &Attempts) -> Result<Status> {
+        match self.try_coordinators(&Call::Status, so_far).await? {
+            Answer::Status(status) if status.trouble.as_deref() == Some(Status::IS_BEHIND) => {
+                Err(Error::unavailable(Status::IS_BEHIND))
+            }
+            Answer::Status(status) => Ok(*status),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// Which cluster this is. It asks a coordinator only if it knows no routes that lead anywhere.
     pub fn cluster(&self) -> Result<embank_wire::ClusterId> {
-        let known = self.known_routes.lock().as_ref().map(|routes| routes.cluster);
+        let known =
+            self.known_routes.lock().as_ref().filter(|it| !it.addresses.is_empty()).map(|it| it.cluster);
         known.map_or_else(|| Ok(self.routes()?.cluster), Ok)
     }
 
@@ -529,6 +566,12 @@ fn doubt(answer: &Answer) -> Option<(u64, Option<&str>)> {
         Answer::Status(status) => status.trouble.as_deref().map(|why| (status.revision, Some(why))),
         _ => None,
     }
+}
+
+/// Whether some shard serves as the coordinator's map says, and its holders report. They would have passed on a newer map.
+fn is_vouched_for(status: &Status) -> bool {
+    let reports = |id: &ServerId| status.servers.iter().any(|it| it.id == *id && it.usage.is_some());
+    status.shards.iter().any(|it| it.state < ShardCondition::Waiting && it.in_sync.iter().all(reports))
 }
 
 pub(crate) fn new_runtime() -> Result<Runtime> {

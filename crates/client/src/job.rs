@@ -1,6 +1,6 @@
 //! One trainer's part in a declared job.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use embank_cache::{Control, Handle, HostConfig, JobSpec, Objection, Term, check_dense_step};
@@ -32,8 +32,8 @@ struct Progress {
     /// The handover that was last dated, and all tables that any has been dated for.
     dated: Option<u64>,
     dated_tables: BTreeSet<Handle>,
-    /// The tables that share that handover's date, and whether each still has its gradients.
-    sharing_date: BTreeMap<Handle, bool>,
+    /// The tables that share that handover's date. The cache has been told of the first, but need not know the others.
+    sharing_date: BTreeSet<Handle>,
     earlier_terms: BTreeSet<u64>,
 }
 
@@ -49,7 +49,7 @@ impl Job {
                 handovers: 0,
                 dated: None,
                 dated_tables: BTreeSet::new(),
-                sharing_date: BTreeMap::new(),
+                sharing_date: BTreeSet::new(),
                 earlier_terms: BTreeSet::new(),
                 spec,
             }),
@@ -105,7 +105,7 @@ impl Job {
         let mut progress = self.progress.lock();
         let handover = Some(progress.handovers);
         if progress.dated == handover && handles.iter().all(|it| progress.dated_tables.contains(it)) {
-            progress.sharing_date.extend(handles.iter().map(|&it| (it, true)));
+            progress.sharing_date.extend(&handles);
             return Ok(());
         }
         drop(progress);
@@ -118,25 +118,17 @@ impl Job {
         if std::mem::replace(&mut progress.dated, handover) != handover {
             progress.sharing_date.clear();
         }
-        progress.sharing_date.extend(handles.iter().map(|&it| (it, true)));
+        progress.sharing_date.extend(&handles);
         progress.dated_tables.extend(handles);
         Ok(())
     }
 
-    /// Says that this trainer has discarded its gradients for these `tables`. A date stands while any table shares it.
+    /// Says that this trainer has no gradients for these `tables` any more. The other tables keep their dates.
     pub fn undate_step(&self, tables: &[&Table]) -> Result<()> {
-        let mut handles =
+        let handles =
             tables.iter().map(|table| Ok(self.caches.route(table.key)?.1)).collect::<Result<Vec<_>>>()?;
-        let mut progress = self.progress.lock();
-        for handle in handles.extract_if(.., |it| progress.sharing_date.contains_key(it)).collect::<Vec<_>>()
-        {
-            progress.sharing_date.insert(handle, false);
-        }
-        if !progress.sharing_date.values().any(|&has_gradients| has_gradients) {
-            handles.extend(std::mem::take(&mut progress.sharing_date).into_keys());
-            progress.dated = None;
-        }
-        drop(progress);
+        self.keep_dates_of_others(handles.iter().copied())?;
+        self.progress.lock().dated = None;
         let operation = Operation::Control(Control::UndateStep(handles));
         self.session.call(&operation, &mut [], self.caches.timeout()).map(drop)
     }
@@ -167,6 +159,7 @@ impl Job {
         if let Some(place) = routed.tables.iter().position(is_elsewhere) {
             return not_in_job(&updates[place]);
         }
+        self.keep_dates_of_others(routed.tables.iter().map(|it| it.1))?;
         self.caches.note_drained(&self.name, false);
         let stepped = self.session.call(&Operation::Step(objection), &mut operands, self.caches.timeout());
         let mut progress = self.progress.lock();
@@ -183,6 +176,32 @@ impl Job {
             Err(_) => {}
         }
         stepped.map(drop)
+    }
+
+    /// Tells the cache of the tables that share the next step's date and outlast the `ended` ones, as those of another
+    /// optimizer do. Each then has a date of its own, until it is stepped or discarded.
+    fn keep_dates_of_others(&self, ended: impl Iterator<Item = Handle>) -> Result<()> {
+        let progress = self.progress.lock();
+        if progress.dated != Some(progress.handovers) {
+            return Ok(());
+        }
+        let mut others = Vec::from_iter(progress.sharing_date.iter().copied());
+        drop(progress);
+        let mut ended = Vec::from_iter(ended);
+        ended.sort_unstable();
+        others.retain(|table| ended.binary_search(table).is_err());
+        if others.is_empty() {
+            return Ok(());
+        }
+        match self.session.call(
+            &Operation::Control(Control::KeepDate(others)),
+            &mut [],
+            self.caches.timeout(),
+        ) {
+            Err(error @ (Error::Unavailable(_) | Error::Interrupted)) => Err(error),
+            // The step raises any other error, with the losses that go with it.
+            _ => Ok(()),
+        }
     }
 
     /// Whether this trainer's latest step is void, since some trainer has objected to it. None of its gradients then
@@ -217,9 +236,8 @@ impl Job {
         };
         // Without leases, it is the last step's round that waits for the other hosts. A new term has had none.
         let JobSpec { hosts, term, first_step, .. } = self.spec();
-        if steps == 0 && hosts > 1 && term.is_some() && self.next_step() == first_step {
-            self.step_with(&[], Objection::None)?;
-        }
+        let must_meet = hosts > 1 && term.is_some() && self.next_step() == first_step;
+        let steps = steps.max(must_meet.into());
         if steps == 0 || self.progress.lock().is_drained {
             return self.settle();
         }
@@ -231,7 +249,10 @@ impl Job {
         let (mut timeout, mut pending) = (self.caches.timeout() / 50, u64::MAX);
         loop {
             let settled = self.session.call(&Operation::Control(Control::Settle), &mut [], timeout);
-            let Err(Error::Unavailable(_)) = settled else { return settled.map(drop) };
+            // Both only say that the time is up.
+            let Err(Error::Unavailable(_) | Error::Refused(Cause::ClusterReplaced)) = settled else {
+                return settled.map(drop);
+            };
             let Ok(Answer::AllCounts(all)) = call(Operation::AllCounts) else { return settled.map(drop) };
             let still_pending = all.iter().map(|it| it.table.updates_pending()).sum();
             if still_pending >= pending {

@@ -171,11 +171,8 @@ impl LockedDir {
         // In place, and the old file becomes the spare, since whatever fills the disk would take any room that was freed.
         let through_spare = || {
             let _ = std::fs::remove_file(&draft);
-            let [spare, other] = &self.spares_largest_first();
-            // Two files take turns, so the smaller limits the growth. This one gives the next half of what it has over it.
-            let (own, next) = (length(spare), length(other).max(length(&path)));
-            let room = own.min(next.max(own.midpoint(next) / BLOCK_BYTES * BLOCK_BYTES));
-            write(File::options().write(true).open(spare)?, &fit(room as usize))?;
+            let [spare, _] = &self.spares_largest_first();
+            write(File::options().write(true).open(spare)?, &fit(self.held_bytes(name) as usize))?;
             if renameat_with(CWD, spare, CWD, &path, RenameFlags::EXCHANGE).is_err() {
                 std::fs::rename(spare, &path)?;
             }
@@ -194,13 +191,30 @@ impl LockedDir {
         };
         written.with_context(|| format!("cannot write {path:?}"))?;
         if self.has_spare {
-            // A full disk stops this on the way, so the spare that is used next comes first.
-            let _ = self
-                .spares_largest_first()
-                .iter()
-                .try_for_each(|it| grow(it, contents.len() as u64 + GROWTH_BYTES));
+            let _ = self.grow_spares(contents.len() as u64 + GROWTH_BYTES);
         }
         Ok(())
+    }
+
+    /// Holds room for [`Self::replace_twice`] to store so many `bytes` again and again. Returns false if the disk is too full.
+    pub(crate) fn hold_room_twice(&self, name: &str, bytes: usize) -> bool {
+        let needed = 2 * (bytes + sealed(b"").len()) as u64;
+        let is_held = || self.held_bytes(name) >= needed;
+        // Some file systems cannot hold room at all.
+        is_held() || !self.grow_spares(needed).is_err_and(|it| embank_store::is_full(&it)) || is_held()
+    }
+
+    /// How large the file called `name` can be on a full disk.
+    fn held_bytes(&self, name: &str) -> u64 {
+        let [spare, other] = &self.spares_largest_first();
+        // Two files take turns, so the smaller limits the growth. This one gives the next half of what it has over it.
+        let (own, next) = (length(spare), length(other).max(length(&self.path.join(name))));
+        own.min(next.max(own.midpoint(next) / BLOCK_BYTES * BLOCK_BYTES))
+    }
+
+    /// A full disk stops this on the way, so the spare that is used next comes first.
+    fn grow_spares(&self, bytes: u64) -> io::Result<()> {
+        self.spares_largest_first().iter().try_for_each(|it| grow(it, bytes))
     }
 
     fn spares_largest_first(&self) -> [PathBuf; 2] {

@@ -25,6 +25,8 @@ const RESERVED_BYTES: usize = 96 << 10;
 const MAX_SETTINGS_BYTES: usize = 256;
 /// New tables leave this much more, so that those that exist can still be renamed or given other settings.
 const SETTINGS_BYTES: usize = 32 << 10;
+/// Beyond this the URL with the oldest reservation is forgotten, until its next version.
+const MAX_PUBLISHED_URLS: usize = 256;
 
 /// A change to the map that does not follow from the servers' reports.
 #[derive(Clone, Debug, PartialEq)]
@@ -54,6 +56,8 @@ pub enum Change {
     Forget { server: ServerId },
     /// Restarts a shard that has no eligible primary from its best remaining copy, in a new history.
     AcceptLoss { shard: ShardId },
+    /// Raises a URL's entry in [`ClusterMap::reserved_versions`].
+    ReserveVersions { url: u32, up_to: u64 },
 }
 
 /// Whether `change` only opens a table as it is. Every trainer does that with every table, so it must cost little.
@@ -64,15 +68,8 @@ pub(crate) fn is_plain_opening(map: &ClusterMap, change: &Change) -> bool {
             table.spec == *spec
                 && staleness.is_none_or(|it| it == table.staleness)
                 && retention.is_none_or(|it| it == table.retention)
-                && !(*by_operator && takes_over(table, *retention))
+                && !(*by_operator && retention.is_some() && table.has_workers_limits())
         })
-}
-
-/// Whether an operator who names this `retention` makes limits its own that workers could have lifted.
-fn takes_over(table: &TableInfo, retention: Option<Retention>) -> bool {
-    !table.is_operators
-        && !table.is_imported
-        && retention.is_some_and(|it| it.removes_more_than(&Retention::default()))
 }
 
 /// Makes `change` in `map`, which is a copy of `before`.
@@ -118,6 +115,14 @@ pub(crate) fn apply(
         Change::AcceptLoss { shard } => {
             check_lost(map, monitor, *shard)?;
             accept_loss(map, monitor, *shard)?;
+            Ok(())
+        }
+        &Change::ReserveVersions { url, up_to } => {
+            if up_to > map.last_reserved_version(url) {
+                map.reserved_versions.retain(|it| it.0 != url);
+                map.reserved_versions.insert(0, (url, up_to));
+                map.reserved_versions.truncate(MAX_PUBLISHED_URLS);
+            }
             Ok(())
         }
     };
@@ -189,7 +194,9 @@ fn open_table(
             (table.staleness, table.revision) = (staleness, revision);
         }
         table.retention = retention.unwrap_or(table.retention);
-        table.is_operators |= by_operator && takes_over(&before, retention);
+        if by_operator && retention.is_some() && table.has_workers_limits() {
+            table.is_operators = Some(true);
+        }
         if *table == before {
             return Ok(());
         }
@@ -205,7 +212,7 @@ fn open_table(
             retention: retention.unwrap_or_default(),
             starts_with_short_leases: staleness.is_some_and(|it| !it.adaptive)
                 && retention.is_some_and(|it| it.max_rows.is_some()),
-            is_operators: by_operator,
+            is_operators: Some(by_operator),
             ..TableInfo::new(catalog.last_table, name.to_owned(), *spec)
         });
     }
@@ -463,7 +470,7 @@ mod tests {
             branch_history: None,
             heartbeats: 0,
             imported_over: None,
-            is_operators: false,
+            is_operators: None,
             padding: Some(u64::MAX),
         };
         assert!(stored(&(vec![table],)).len() <= MAX_SETTINGS_BYTES * 3 / 4);

@@ -4,10 +4,10 @@
 //! never keep the new copy out. So their room is reported as free, and they go before the disk is full.
 //!
 //! A loss starts from them only if no running server has better rows, and if they prove sound when all of them are
-//! read.
+//! read. Damaged files are kept in the same way, but with no `tip`: they are only for a salvage.
 
 use embank_rows::ShardId;
-use embank_wire::ServerId;
+use embank_wire::{Epoch, ServerId};
 
 use crate::map::{ClusterMap, Position};
 use crate::report::{ReplicaReport, RowsHeld};
@@ -17,8 +17,10 @@ use crate::report::{ReplicaReport, RowsHeld};
 pub struct FormerRows {
     /// Their shard.
     pub shard: ShardId,
-    /// Where their log ends, unless the run that left them could not note that.
+    /// Where their log ends, unless they are damaged or the run that left them could not note that.
     pub tip: Option<Position>,
+    /// Without a `tip`: an epoch that their log is known to have reached. A loss from before that cannot be about them.
+    pub reached: Epoch,
 }
 
 impl FormerRows {
@@ -30,7 +32,10 @@ impl FormerRows {
         map: Option<&ClusterMap>,
         is_room_needed: bool,
     ) -> bool {
-        if copy.is_some_and(|copy| copy.rows == RowsHeld::Ready && copy.tip.index.0 > 0) {
+        let is_ready = copy.is_some_and(|copy| copy.rows == RowsHeld::Ready && copy.tip.index.0 > 0);
+        // Damaged files may give way to a log from its first entry on, and such a copy is ready long before it is whole.
+        let placement = map.and_then(|map| map.shards.get(self.shard.0 as usize));
+        if is_ready && (self.tip.is_some() || placement.is_some_and(|it| it.fully_replicated)) {
             return true;
         }
         // The saved map may lack the choice of these rows, and no new one arrives before this run has a map.
@@ -44,9 +49,9 @@ impl FormerRows {
 
     /// Whether they may have what an accepted loss went on without. Then they are set aside, and never deleted.
     pub fn were_given_up(&self, map: &ClusterMap) -> bool {
-        map.given_up
-            .get(&self.shard)
-            .is_some_and(|given_up| self.tip.is_none_or(|tip| given_up.includes(tip)))
+        map.given_up.get(&self.shard).is_some_and(|given_up| {
+            self.tip.map_or(self.reached < given_up.before, |tip| given_up.includes(tip))
+        })
     }
 
     /// The server whose former rows the shard is yet to start from.

@@ -40,6 +40,7 @@ impl Intent {
             Change::Init { .. }
             | Change::SetPaddings(_)
             | Change::ReplaceCatalog(_)
+            | Change::ReserveVersions { .. }
             | Change::AcceptLoss { .. } => None,
         }
     }

@@ -25,6 +25,8 @@ pub struct Twin {
     heartbeats: u64,
     #[serde(default)]
     padding: Option<u64>,
+    #[serde(default)]
+    is_operators: Option<bool>,
 }
 
 impl Twin {
@@ -54,7 +56,7 @@ impl Twin {
                 branch_history: None,
                 heartbeats,
                 imported_over: None,
-                is_operators: false,
+                is_operators,
                 padding,
             } = *table
             else {
@@ -76,6 +78,7 @@ impl Twin {
                 salt,
                 heartbeats,
                 padding,
+                is_operators,
             })
         };
         let twins = Vec::from_iter(catalog.tables.iter().filter_map(twin));
@@ -108,7 +111,7 @@ impl Twin {
                 branch_history: None,
                 heartbeats: twin.heartbeats,
                 imported_over: None,
-                is_operators: false,
+                is_operators: twin.is_operators,
                 padding: twin.padding,
             })
         };

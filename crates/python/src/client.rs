@@ -134,8 +134,9 @@ impl Client {
         }
     }
 
-    fn tables<'py>(&self, py: Python<'py>) -> PyResult<Vec<Bound<'py, PyAny>>> {
-        let tables = self.operate(py, |operator| operator.status())?.tables;
+    fn tables<'py>(&self, py: Python<'py>, must_be_current: bool) -> PyResult<Vec<Bound<'py, PyAny>>> {
+        let client = self.0.get()?;
+        let tables = detached(py, || client.control().tables(must_be_current))?;
         tables.iter().filter(|table| !table.is_hidden()).map(|table| config::info(py, table)).collect()
     }
 
@@ -157,6 +158,16 @@ impl Client {
 
     fn is_trained(&self, py: Python<'_>, name: &str) -> PyResult<bool> {
         self.operate(py, |operator| operator.is_trained(name))
+    }
+
+    /// The cluster's id and the position of each shard's log. No node is awaited for more than `seconds`.
+    fn log_positions(&self, py: Python<'_>, seconds: f64) -> PyResult<(u64, Vec<u64>)> {
+        let patience = std::time::Duration::from_secs_f64(seconds);
+        self.operate(py, |operator| {
+            let transfers = operator.with_timeout(patience)?.transfers(false)?;
+            let positions = transfers.marks(&[])?.into_iter().map(|(position, _)| position.0);
+            Ok((transfers.cluster().0, positions.collect()))
+        })
     }
 
     /// For each table its moment, those before its latest roundings, if it had any, and the branch and count of updates of the save from which only training has moved it.

@@ -123,8 +123,14 @@ pub(crate) fn set_date_aside(py: Python<'_>, tables: Vec<Py<Table>>, number: u64
 }
 
 #[pyfunction]
-pub(crate) fn put_date_back(py: Python<'_>, tables: Vec<Py<Table>>, number: u64) -> PyResult<()> {
-    tell_of_aside(py, &tables, number, embank_client::Aside::PutBack)
+pub(crate) fn put_date_back(
+    py: Python<'_>,
+    tables: Vec<Py<Table>>,
+    number: u64,
+    is_sure: bool,
+) -> PyResult<()> {
+    let news = if is_sure { embank_client::Aside::PutBack } else { embank_client::Aside::MayBeBack };
+    tell_of_aside(py, &tables, number, news)
 }
 
 #[pyfunction]

@@ -98,6 +98,10 @@ impl Updates {
         Ok(Self(Unforked::new(others.map(|it| it.with(py, it.floats().to_vec())).collect())))
     }
 
+    fn has_table(&self, py: Python<'_>, name: &str) -> PyResult<bool> {
+        Ok(self.0.get()?.iter().any(|it| it.named.table.get().1.name.bind(py) == name))
+    }
+
     /// Enters each table under its name among the `trained`, and raises its number of `updates`. Returns those that are
     /// due for a check.
     fn count<'py>(

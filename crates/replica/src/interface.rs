@@ -115,8 +115,14 @@ pub enum Output {
     SetAside,
     /// The same, for rows that are too old to catch up and whose log ends here. They are needed until a copy is whole.
     Supersede(Position),
+    /// The same, if the files [have remains](embank_store::Disk::has_remains) of rows. Only a salvage can use those, so
+    /// they never take the place of files that were superseded earlier.
+    SupersedeRemains,
     /// Drop the replica, set its files aside, and open a new one on those that it superseded.
     GoBack,
+    /// Keep a copy of the files for an operator, and go on with them. The shard waits at this revision of its catalog
+    /// until you [say how that went](crate::Replica::note_copy_aside).
+    CopyAside(u64),
 }
 
 /// Counts since the replica started, and its present backlogs.

@@ -68,6 +68,16 @@ enum Role {
     Primary(Box<Primary>, Box<WorkerService>),
 }
 
+/// How far an [`Output::CopyAside`] has got.
+#[derive(Clone, Copy)]
+enum CopyAside {
+    Asked,
+    Failed { retry_at: Time },
+    Kept { revision: u64 },
+}
+
+const COPY_ASIDE_RETRY_DELAY: std::time::Duration = std::time::Duration::from_secs(5);
+
 /// What a replica has in every role.
 struct Core {
     me: Member,
@@ -87,6 +97,7 @@ struct Core {
     /// What accepted losses went on without, and whether our files have been set aside for it.
     given_up: Option<GivenUp>,
     is_set_aside: bool,
+    copy_aside: Option<CopyAside>,
     /// See [`ReplicaReport::former`].
     former: Option<Position>,
     /// The files could not be read, so the log only seems to be empty.
@@ -128,6 +139,7 @@ impl Replica {
             granted_lease: None,
             given_up: None,
             is_set_aside: false,
+            copy_aside: None,
             former: None,
             was_damaged: found.damage.is_some(),
             is_current: false,
@@ -217,6 +229,16 @@ impl Replica {
     /// Notes where the log ends of the rows that are kept after an [`Output::Supersede`], or that none are.
     pub fn note_former(&mut self, tip: Option<Position>) {
         self.core.former = tip;
+    }
+
+    /// Answers the [`Output::CopyAside`] of that `revision`. One that has failed is repeated for as long as it is needed.
+    pub fn note_copy_aside(&mut self, revision: u64, is_kept: bool) {
+        let core = &mut self.core;
+        core.copy_aside = Some(match is_kept {
+            true => CopyAside::Kept { revision },
+            false => CopyAside::Failed { retry_at: core.now + COPY_ASIDE_RETRY_DELAY },
+        });
+        core.wake_by(core.now);
     }
 
     /// Takes a worker's request. Nothing is read before the next [`Self::advance`], which is needed only if there is
@@ -587,9 +609,13 @@ impl Core {
     fn start_after(&mut self, base: Position) {
         // Its latest entries belong in the old files.
         self.log.write(&mut self.out);
-        if !self.set_aside_if_given_up() && self.has_rows() && self.log.tip().0 > 0 {
-            self.out.push(Output::Supersede(self.log.outline.tip));
+        if !self.set_aside_if_given_up() {
+            self.out.push(match self.has_rows() && self.log.tip().0 > 0 {
+                true => Output::Supersede(self.log.outline.tip),
+                false => Output::SupersedeRemains,
+            });
         }
+        self.was_damaged = false;
         self.log.reset(base, &mut self.out);
         self.state.restart(&self.log, &mut self.out);
     }
@@ -613,6 +639,21 @@ impl Core {
             self.out.push(Output::SetAside);
         }
         is_due
+    }
+
+    /// Has the files copied for an operator while the shard's catalog is at `revision`. Returns whether that is done.
+    fn copy_aside(&mut self, revision: u64) -> bool {
+        match self.copy_aside {
+            Some(CopyAside::Kept { revision: kept }) if kept == revision => return true,
+            Some(CopyAside::Asked) => {}
+            Some(CopyAside::Failed { retry_at }) if self.now < retry_at => self.wake_by(retry_at),
+            _ => {
+                self.log.write(&mut self.out);
+                self.out.push(Output::CopyAside(revision));
+                self.copy_aside = Some(CopyAside::Asked);
+            }
+        }
+        false
     }
 
     fn flush(&mut self) {

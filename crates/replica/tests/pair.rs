@@ -13,8 +13,8 @@ use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec};
 use embank_shard::{Loader, LogEntry};
 use embank_store::{Command, Completion, Disk, DiskConfig, Fetch, Fs, SimFs};
 use embank_wire::{
-    ClusterId, History, Landmark, Push, PushedRow, PushedRowsBuilder, Read, Refusal, RemovalCause, ReplyBody,
-    Request, RequestBody, RequestId, Sequence, ServerId, Shape, TableInfo, Time, WriterId,
+    ClusterId, Full, History, Landmark, Push, PushedRow, PushedRowsBuilder, Read, Refusal, RemovalCause,
+    ReplyBody, Request, RequestBody, RequestId, Sequence, ServerId, Shape, TableInfo, Time, WriterId,
 };
 
 const TABLE: TableId = TableId(1);
@@ -34,6 +34,8 @@ struct Pair {
     /// When the primary sent rows, or more of the log than a mark of the time, whether or not they arrived.
     sendings: Vec<Time>,
     backup_bug: Option<Bug>,
+    /// The backup gets only the turns that the test gives it.
+    is_backup_slow: bool,
     /// The replica whose disk takes the log but is slow to take or give rows, and the commands that wait.
     slow_to_save: Option<(usize, Vec<Command>)>,
     /// The reads of cold rows under way, each with its end and its replica.
@@ -91,6 +93,7 @@ impl Pair {
             unread: Vec::new(),
             sendings: Vec::new(),
             backup_bug: None,
+            is_backup_slow: false,
             slow_to_save: None,
             fetches: Vec::new(),
             map: ClusterMap::new(ClusterId(1), ClusterSettings::new(1, 2)),
@@ -132,7 +135,7 @@ impl Pair {
 
     /// Runs until nothing more happens at this moment.
     fn settle(&mut self) {
-        while self.turn(0) | embank_planted::with(self.backup_bug, || self.turn(1)) {}
+        while self.turn(0) | embank_planted::with(self.backup_bug, || !self.is_backup_slow && self.turn(1)) {}
     }
 
     fn turn(&mut self, at: usize) -> bool {
@@ -164,7 +167,7 @@ impl Pair {
                     _ => self.run_on_disk(at, command),
                 },
                 Output::Fetch(fetch) => self.fetches.push((self.now + FETCH_TIME, at, fetch)),
-                Output::Submitted(_, Ok(())) | Output::Supersede(_) => {}
+                Output::Submitted(_, Ok(())) | Output::Supersede(_) | Output::SupersedeRemains => {}
                 other => panic!("{other:?}"),
             }
         }
@@ -976,6 +979,40 @@ fn a_backup_that_is_catching_up_is_sent_no_more_rows_than_will_fit() {
     let taken = pair.replicas[1].0.memory_bytes();
     assert_eq!(pair.replicas[1].0.report().rows, RowsHeld::Ready);
     assert!(refused > Some(100) && taken < budget + 50_000, "{refused:?}: {taken} of {budget}");
+}
+
+#[test]
+fn a_backup_that_falls_behind_is_sent_no_more_rows_than_will_fit() {
+    const BUDGET: u64 = 16 << 20;
+    let config = ReplicaConfig { min_in_memory: 1.0, ..ReplicaConfig::default() };
+    let mut pair = Pair::with_config(config.clone(), ["one", "other"], 0);
+    let (disk, found) = Disk::open(pair.replicas[1].1.fs_mut().clone(), DiskConfig::default()).unwrap();
+    let one_entry_a_turn = ReplicaConfig { uncommitted_bytes: 1, ..config };
+    pair.replicas[1] = (Replica::new(shard_settings(), member(1), one_entry_a_turn, found, pair.now), disk);
+    pair.replicas[1].0.set_memory_share(MemoryShare { rows_bytes: BUDGET, queue_bytes: usize::MAX });
+    pair.obey(&pair.map.clone());
+    pair.wait(Duration::from_secs(1));
+
+    let writers = Vec::from_iter((0..60).map(|_| pair.open()));
+    pair.is_backup_slow = true;
+    for (writer, first) in writers.into_iter().zip((0..).step_by(10_000)) {
+        let mut rows = builder(TABLE);
+        (first..first + 10_000)
+            .for_each(|id| rows.add(PushedRow { id: RowId(id), updates: 1, occurrences: 1 }, &[1.0], 0));
+        let push = Push { writer, sequence: Sequence(1), rows: rows.finish(), ..Push::default() };
+        assert_eq!(pair.ask(RequestBody::Push(push, Default::default())), None);
+    }
+    for _ in 0..100 {
+        pair.wait(Duration::from_millis(50));
+        pair.turn(1);
+    }
+    pair.is_backup_slow = false;
+    pair.wait(Duration::from_secs(1));
+
+    let taken = pair.replicas[1].0.memory_bytes();
+    assert!((BUDGET * 3 / 4..BUDGET + (1 << 20)).contains(&taken), "{taken} of {BUDGET}");
+    assert_eq!(pair.answers.len(), 60);
+    assert_eq!(refusal(pair.answers.pop()), Some(Refusal::Full(Full::Memory(ServerId(1)))));
 }
 
 /// What a worker is told after its pair was resumed from a snapshot of both machines' memory, which was taken `age` ago

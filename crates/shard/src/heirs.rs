@@ -3,7 +3,7 @@
 //! A shard makes one if it has missed the load that replaced a table, as after an accepted loss. Release 0.3 restored
 //! every table by a closed heir, from which it removed the rows that had changed. Its logs are still replayed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use embank_rows::{RowId, TableId};
 use embank_wire::transfer::Origin;
@@ -13,24 +13,46 @@ use crate::shard::Shard;
 use crate::table::{ApplyContext, PushStats};
 
 impl Shard {
-    /// What a primary logs to follow the `cluster`'s catalog. It gives up a replaced table's rows only if it has the new ones.
+    /// What a primary logs to follow the `cluster`'s catalog. A table whose load it has missed inherits the replaced one's
+    /// rows if it can. If not, the change [strands](Self::would_strand_rows) them.
     pub fn change_to(&self, cluster: &Catalog) -> CatalogChange {
         let mut change = CatalogChange::between(&self.catalog, cluster);
-        let dropped = change.dropped.iter().filter_map(|&id| self.catalog.table(id));
-        let replaced =
-            BTreeMap::from_iter(dropped.filter(|it| !it.loading).map(|it| (it.first_of_line(), it)));
-        let shape = |table: &TableInfo| (table.spec.fixed_part(), table.shard_salt());
+        let replaced = self.replaced_by_missed_loads(&change);
         change.changed.retain_mut(|listed| {
             let ours = self.catalog.table(listed.id);
-            let kept = replaced.get(&listed.first_of_line()).filter(|old| shape(old) == shape(listed));
-            let kept = kept.filter(|_| {
-                !listed.loading && ours.is_none_or(|it| !self.tables[&it.id].push_stats.is_filled)
-            });
+            let kept = replaced.get(&listed.id).filter(|old| can_inherit(listed, old));
             listed.inherits =
                 ours.and_then(|it| it.inherits).or(kept.map(|it| it.rows_id())).or(listed.inherits);
             ours != Some(listed)
         });
         change
+    }
+
+    /// Whether `change` drops rows for those of a load that this shard has missed. They may be the last ones anywhere.
+    pub fn would_strand_rows(&self, change: &CatalogChange) -> bool {
+        let replaced = self.replaced_by_missed_loads(change);
+        let has_rows = |old: &TableInfo| self.tables[&old.id].row_count() > 0;
+        let dropped = change.dropped.iter().filter_map(|&id| self.catalog.table(id));
+        let names = BTreeSet::from_iter(dropped.filter(|it| has_rows(it)).map(|it| &it.name));
+        change.changed.iter().any(|new| match replaced.get(&new.id) {
+            Some(old) => !can_inherit(new, old) && has_rows(old),
+            // Release 0.3 did not note what a load replaced. A drop may have come between, so no rows are handed down.
+            None => new.is_imported && self.has_missed_load(new) && names.contains(&new.name),
+        })
+    }
+
+    /// The tables that `change` replaces by one which this shard has not loaded to its end, by that one's id.
+    fn replaced_by_missed_loads(&self, change: &CatalogChange) -> BTreeMap<TableId, &TableInfo> {
+        let dropped = change.dropped.iter().filter_map(|&id| self.catalog.table(id));
+        let replaced =
+            BTreeMap::from_iter(dropped.filter(|it| !it.loading).map(|it| (it.first_of_line(), it)));
+        let missed = change.changed.iter().filter(|it| self.has_missed_load(it));
+        missed.filter_map(|it| Some((it.id, *replaced.get(&it.first_of_line())?))).collect()
+    }
+
+    fn has_missed_load(&self, new: &TableInfo) -> bool {
+        let is_filled = self.catalog.table(new.id).is_some() && self.tables[&new.id].push_stats.is_filled;
+        !new.loading && !is_filled
     }
 
     /// Applies a removal of changed rows. It counts as part of the closing, so that one which comes late spares
@@ -64,4 +86,8 @@ impl Shard {
         self.snapshots.hand_down(table.id);
         Some((table.id, heir.id))
     }
+}
+
+fn can_inherit(new: &TableInfo, old: &TableInfo) -> bool {
+    new.spec.fixed_part() == old.spec.fixed_part() && new.shard_salt() == old.shard_salt()
 }

@@ -110,9 +110,9 @@ pub struct TableInfo {
     /// The id with which its trainers pad. Readers of its files give zeros for it, unless it has a row.
     #[serde(default)]
     pub padding: Option<u64>,
-    /// Whether the operator's token has opened it first, or has named limits for it. Workers may then change those less.
+    /// Whether the operator's token has opened it first, or has named limits for it. Release 0.3 did not record it.
     #[serde(default)]
-    pub is_operators: bool,
+    pub is_operators: Option<bool>,
 }
 
 impl TableInfo {
@@ -136,9 +136,19 @@ impl TableInfo {
             branch_history: None,
             heartbeats: 0,
             imported_over: None,
-            is_operators: false,
+            is_operators: None,
             padding: None,
         }
+    }
+
+    /// Whether its limits are known not to be the operator's. Only then may workers lift them.
+    pub fn is_workers(&self) -> bool {
+        self.is_operators == Some(false) && !self.is_imported
+    }
+
+    /// Whether it has limits that workers may lift. An operator who names them makes them its own.
+    pub fn has_workers_limits(&self) -> bool {
+        self.is_workers() && self.retention.removes_more_than(&Retention::default())
     }
 
     /// What extents call its rows.
@@ -194,7 +204,7 @@ impl TableInfo {
             return Ok(());
         }
         Err(Invalid(format!(
-            "a table's name must be 1 to {MAX_BYTES} letters, digits, '_', '-' and '.', not beginning with the last two"
+            "a table's name must be 1 to {MAX_BYTES} bytes of letters, digits, '_', '-' and '.', not beginning with the last two"
         )))
     }
 }

@@ -37,6 +37,12 @@ pub struct Status {
     pub updates_abandoned: u64,
 }
 
+impl Status {
+    /// The [`Self::trouble`] of a coordinator that knows its map to be out of date.
+    pub const IS_BEHIND: &str =
+        "a server has seen a newer map: if this lasts, the store has gone back in time";
+}
+
 /// One server.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ServerStatus {

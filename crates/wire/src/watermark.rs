@@ -11,7 +11,7 @@ use embank_rows::TableId;
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::LogIndex;
-use crate::table_map::TableSet;
+use crate::table_map::{TableMap, TableSet};
 
 /// How far a writer's host has delivered its updates. A primary keeps the latest, in memory only.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +32,9 @@ pub struct Progress {
     pub resting: TableSet,
     /// Whether it is in a synchronous job, and may have held gradients when its latest round closed.
     pub is_undrained: bool,
+    /// Watermarks that count only for their own tables, besides the shared one. They date gradients that a trainer has
+    /// kept for longer than another table's `ttl`.
+    pub kept: TableMap<LogIndex>,
 }
 
 impl Progress {
@@ -40,11 +43,22 @@ impl Progress {
 
     /// The watermark, if the host trains `table`.
     pub fn watermark_of(&self, table: TableId) -> Option<LogIndex> {
-        self.trained.contains(table).then_some(self.watermark)
+        self.trained
+            .contains(table)
+            .then(|| self.watermark.min(self.kept.get(table).unwrap_or(self.watermark)))
+    }
+
+    /// The lowest watermark, if the host trains any table.
+    pub fn lowest_watermark(&self) -> Option<LogIndex> {
+        (!self.trained.is_empty())
+            .then(|| self.kept.runs().map(|(_, own)| own).fold(self.watermark, LogIndex::min))
     }
 
     /// The most that its lists take in a frame.
     pub fn max_bytes(&self) -> usize {
-        self.trained.max_bytes() + self.resting.max_bytes() + self.name.as_ref().map_or(0, |name| name.len())
+        self.trained.max_bytes()
+            + self.resting.max_bytes()
+            + self.kept.max_bytes()
+            + self.name.as_ref().map_or(0, |name| name.len())
     }
 }

@@ -19,7 +19,7 @@ For scorers that name numbers, a reader that has seen a number on two versions r
 
 ## What it cost
 
-A scorer that names a bare number is still misled by a reader that started after the URL was emptied. Neither the request nor the URL then shows it.
+A scorer that names a bare number is still misled by a reader that started after the URL was emptied, unless the publisher or [the cluster](restarted-publisher-reuses-a-number.md) remembers it.
 
 ## The test
 

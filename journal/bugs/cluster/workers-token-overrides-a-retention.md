@@ -18,7 +18,7 @@ The catalog notes that the operator's token has made a table, or named its limit
 
 ## What it cost
 
-One more field of a table. Tables from 0.3 lack it until the operator names their limits, which is an upgrade step. Workers can still limit an untrained table that they or `convert` made, since a model is loaded before it gets its retention.
+One more field of a table. Tables from 0.3 lack it, and [count as the operator's](upgrade-left-retentions-to-workers.md). Workers can still limit an untrained table that they or `convert` made, since a model is loaded before it gets its retention.
 
 ## The test
 

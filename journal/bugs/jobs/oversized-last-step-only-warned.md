@@ -8,7 +8,7 @@
 
 **Fix.** The cache keeps the reason for each of its trainers until a call has raised it. A drain raises it, and so does a close unless another exception is on its way up.
 
-**Limit.** The step is still not exact, which remains a known issue. Hosts whose own shares fit hear nothing of a last step.
+**Limit.** The step is still not exact, unless it is [refused](oversized-exact-step-was-applied.md). Hosts whose own shares fit hear nothing of a last step.
 
 **Test.** `test_an_exact_job_raises_once_if_its_last_step_is_oversized` in `tests/jobs/test_oversized_steps.py`.
 

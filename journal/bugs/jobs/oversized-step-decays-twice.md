@@ -10,6 +10,6 @@
 
 **Cost.** One position for each synchronous writer, in memory and in a shard's header. A write from outside the job between a round and its excess makes that row miss one decay.
 
-**What stays.** The excess still takes an optimizer step of its own, as any early push under a lease does, and it still warns. A job with an exact table still ends with an error. One step on the whole sum would need a round of several log entries that commit and apply as one. That was not built.
+**What stays.** The excess still takes an optimizer step of its own, as any early push under a lease does, and it still warns. A job with an exact table still ends with an error, [before the step where its size is known](oversized-exact-step-was-applied.md). One step on the whole sum would need a round of several log entries that commit and apply as one. That was not built.
 
 **Test.** `test_a_step_that_is_too_large_for_its_round_decays_each_row_once` in `tests/jobs/test_decay_under_leases.py`.

@@ -10,6 +10,6 @@
 
 **Cost.** A few more calls to the cache for each gradient that misses its step. Expiry waits for it until a step finds it gone, or older than the shortest `ttl`.
 
-**Limit.** A copy in an ordinary tensor, which only a small table allows, keeps its date only until the next step.
+**Limit.** Sums, and copies in ordinary tensors, needed [another fix](sum-and-plain-copy-lost-their-dates.md).
 
 **Test.** `test_a_copy_of_a_gradient_keeps_its_date_over_further_passes_and_steps` in `tests/pytorch/test_expiry_before_a_step.py`.

@@ -6,6 +6,12 @@ Open. **Found by** a model that read [the mending of two copies](../../design/tw
 
 **The cause.** A holder that cannot read a block at its start loads no rows. Mending needs both holders' indexes, which are only in memory.
 
-**Why it is open.** No fix was built. A holder would have to load part of a shard without knowing which ids it lacks, and merge it with another part at another position of the log. That is a new kind of recovery, whose mistakes would be wrong rows.
+**The attempt.** The merge that a restart would need is built, as `Salvager`: each row's newest copy from either holder, and a replay from the earlier header.
+It is exact if every row is sound in one copy, and no lost block held tombstones.
+
+**Why it is open.** A server cannot check either condition, since a block's ids and its kind are written only in that block.
+With one random block taken from each of two small copies, the merge gave a wrong shard in 58 of 465 runs, with no error.
+So servers do not use it, and [`embank salvage --with`](two-copies-could-not-be-salvaged-together.md) does.
+Rebuilding the block from the partner's rows until its checksum holds would be a proof. That was not built: it needs the ids and their order, which a lost sector takes with it.
 
 **The test.** `test_two_copies_with_different_bad_pages_survive_a_restart` in `tests/cluster/test_rows_on_disk.py` is expected to fail.

@@ -18,7 +18,7 @@ Such a log counts only for tables whose whole life it has. Others come out as th
 
 ## What it cost
 
-The earlier bug is open again for tables older than the last whole flush. Nothing on the disk tells a new row from one whose copy has gone.
+The earlier bug was open again for tables older than the last whole flush, [until manifests told of removals](salvage-drops-the-log-of-older-tables.md).
 
 ## The test
 

@@ -8,7 +8,7 @@
 
 **Fix.** A save lists the terms that its program has left or resumed from, and a host in one of those yields. Otherwise only a host's present term is compared.
 
-**Still open.** If neither knows the other's term, the numbers decide, and can be wrong both ways. Nothing records the true order: that needs the cluster to number the terms, or `regroup` to read the folder. The cases are `woken_job_replaces_its_successors_save.py` and `sound_hosts_save_is_refused.py`.
+**Since replaced in part** by [the order of the logs](higher-term-passed-for-a-later-one.md).
 
 **Cost.** Up to about 1,000 numbers in a save's first file.
 

@@ -63,7 +63,11 @@ class Watch:
             self.calls.append(request)
 
     def stop(self) -> bool:
-        """Says whether the calls were just those that were expected."""
+        """Says whether the calls were just those that were expected.
+
+        The garbage collector may call this in the middle of a lookup. So it takes no lock, and lookups allow
+        for a watch that goes, or a call that leaves its group, at any time.
+        """
         self._watchers.pop(self._owner, None)
         was_right = sum(it.taken for it in self.groups) == len(self.calls)
         return all([it.end() for it in self.groups]) and was_right
@@ -81,7 +85,7 @@ WATCHERS = _Watchers()
 
 def are_expected(keys: Set[int], with_grad: bool) -> bool:
     """Whether calls of all these modules are waiting in one group."""
-    groups = (group for it in WATCHERS.by_id.values() for group in it.groups)
+    groups = (group for it in [*WATCHERS.by_id.values()] for group in it.groups)
     return any(keys <= it.keys and not it.taken and with_grad >= it.is_for_training for it in groups)
 
 
@@ -135,6 +139,8 @@ class Group:
 
     def _fetch(self) -> None:
         pairs = [it for it in zip(self._modules, self._calls, strict=True) if it[1].group is self]
+        if not pairs:
+            return
         banks = [bank for module, _ in pairs for bank in module._banks]
         rows = tuple(fetch(banks, [it for _, call in pairs for it in call.packs], self.is_for_training))
         self._fetched_in, end = self._state(), 0  # type: ignore[assignment]
@@ -178,14 +184,17 @@ class Calls(threading.local):
 
     def is_ready_for(self, asked: Asked, training: bool) -> Call | None:
         for call in self.ready:
-            if call.group and call.group.is_for_training == training and call.is_for(asked):
+            if (group := call.group) and group.is_for_training == training and call.is_for(asked):
                 return call
         return None
 
     def take(self, asked: Asked, training: bool) -> Call | None:
         """The call that was made for these ids ahead of time."""
         if found := self.is_ready_for(asked, training):
-            self.ready.remove(found)
+            try:  # noqa: SIM105 (that takes a microsecond)
+                self.ready.remove(found)
+            except ValueError:  # Its group has just ended.
+                pass
             return found
         if training and self._expected:
             with self._lock:

@@ -132,9 +132,8 @@ def save(
         cut = Cut(banks, ranks, drain=drain if tables else None, holds=tables and not wait)
         if tables and drain:
             cut.start_job_afresh(banks, ranks)
-        writer = SaveWriter(
-            Saver.of(banks, url), client, cut, has_rows=tables, tables_url=tables_url, keep=keep
-        )
+        saver = Saver.of(banks, url, ranks.is_first)
+        writer = SaveWriter(saver, client, cut, has_rows=tables, tables_url=tables_url, keep=keep)
         if wait:
             if tables and ranks.size == 1 and is_in_step_with_others(tables_of(banks)):
                 stack.enter_context(_save_lock.leaving_together(url, client._options["timeout"]))

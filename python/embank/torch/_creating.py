@@ -54,6 +54,9 @@ def create_tables(
     """
     used = {}
     listed, overwrite = {it.name: it for it in client.tables()}, if_exists == "replace"
+    if not overwrite and any(it.name not in listed for it in weights):
+        # A table that appears from here on is new, so no earlier run has trained it.
+        listed = {it.name: it for it in client._connect().tables(must_be_current=True)}
 
     def info_of(it: NewTable) -> TableInfo:
         dim = it.parameter.shape[1]
@@ -73,7 +76,8 @@ def create_tables(
             # Another worker is making them too, or our token is a worker's and can make only empty tables.
             for it in group:
                 _create_alone(client, info_of(it), it.parameter, overwrite)
-        for it in group:
+            listed |= _find_loaded(client, {it.name for it in group if not overwrite})
+        for it in (it for it in group if overwrite or it.name not in listed):
             record_by_name(client, it.name).was_made_here = True
     for it in [] if overwrite else [it for it in weights if it.name in listed]:
         # Like any other call that opens a table, this refuses an `init` of the caller's that is not its own.
@@ -116,7 +120,12 @@ def _create_alone(client: Client, info: TableInfo, weight: torch.Tensor, overwri
     if weight.is_meta:
         if exists and overwrite:
             client.drop_table(info.name)
-        client.table(info.name, info.dim, optimizer=info.optimizer, init=info.init, storage=info.storage)
+        try:
+            client.table(info.name, info.dim, optimizer=info.optimizer, init=info.init, storage=info.storage)
+        except embank.TableMismatch:
+            # The caller checks a table that was loaded meanwhile as it does one that it had listed.
+            if overwrite or not _find_loaded(client, {info.name}):
+                raise
     elif overwrite or not exists:
         try:
             _import(client, info, weight, overwrite)
@@ -125,6 +134,12 @@ def _create_alone(client: Client, info: TableInfo, weight: torch.Tensor, overwri
                 f"cannot move the weights of {info.name!r} to the cluster: {error}. The workers' token can "
                 'convert a module that has none, as one made with device="meta".'
             ) from None
+
+
+def _find_loaded(client: Client, names: set[str]) -> dict[str, TableInfo]:
+    """Those that a restore or a plain import has made, and not a worker that converts at the same time."""
+    loaded = {it["name"] for it in client.status()["tables"] if it["is_imported"]} & names if names else ()
+    return {name: info for name in loaded if (info := client._existing(name))}
 
 
 def _import(client: Client, info: TableInfo, weight: torch.Tensor, overwrite: bool) -> None:

@@ -20,6 +20,7 @@ from torch._guards import CompileContext
 from torch.optim import Optimizer
 from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
 
+from embank.torch import _emptied
 from embank.torch._bank import Bank
 from embank.torch._clearing import WATCHING
 from embank.torch._errors import LEAVE_IT_OUT, WeightError
@@ -198,6 +199,8 @@ def _take_for_the_rows(
     sources = {
         it.source.bank: gradient_of(it) for it in tables_in(dense.param_groups) if it.source.bank not in own
     }
+    if sources:
+        _emptied.before_step(dense)
     by_optimizer: dict[Any, list[Any]] = {}
     for bank, source in sources.items():
         pushed, bank.pushed = pushed_before.pop(bank, None) or bank.pushed, None

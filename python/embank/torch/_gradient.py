@@ -21,7 +21,7 @@ from embank import Batch, _packed
 from embank._batch import Values
 from embank._packed import Packed
 from embank.torch import _device
-from embank.torch._dates import Date, oldest
+from embank.torch._dates import Date, joined
 from embank.torch._errors import LEAVE_IT_OUT, WeightError
 from embank.torch._hollow import Hollow
 from embank.torch._tracing import is_in_backward
@@ -67,8 +67,8 @@ class Sparse:
     """
 
     stage = Stage.FRESH
-    date: Date | None = None
-    """That of its oldest term."""
+    dates: tuple[Date, ...] = ()
+    """Those of the passes that it was computed from."""
     is_placeholder = False
     """Whether this rank has used none of the rows, and has a gradient only because other ranks may."""
     is_reduced = False
@@ -191,17 +191,19 @@ class Sparse:
         bank = self.bank
         if not bank.is_small or (self.packed.batches()[0].distinct >= bank.height).any():
             raise too_large(what, bank)
-        bank.dates.of_plain_copies = oldest([bank.dates.of_plain_copies, self.date])
+        if dates := joined(self.dates):
+            is_used = self.values.ne(0).any(1).cpu().numpy()
+            bank.dates.note_copy(dates, self.packed.batches()[0].distinct[is_used])
         whole = self.values.new_full(bank.shape, self.fill).index_copy_(0, self._ids(), self.values)
         return whole.to(like.source_dtype())
 
     def store(self, whole: Tensor) -> None:
+        self.bank.dates.note_matrix()
         in_use = whole.ne(0).any(1).index_fill_(0, self._ids(), True).nonzero().view(-1)
         self.set(
             Packed.of(self.bank.packer, [Batch(in_use.cpu().numpy())]), whole[in_use].to(self.values.dtype)
         )
         self.fill, self.largest = 0, None
-        self.date = oldest([self.date, self.bank.dates.of_plain_copies])
         paddings = [it.padding_idx for it in self.bank.modules if it.padding_idx is not None]
         if not self.bank.trains_padding and whole[paddings].any():
             self.bank.trains_padding = True
@@ -222,7 +224,7 @@ class Sparse:
         self.is_unscaled, self.reduction = is_unscaled, reduction
         self.found_inf, self.largest = found_inf, largest
         self.is_in_doubt = any(it.is_in_doubt for it in terms)
-        self.date = oldest(it.date for it in terms)
+        self.dates = joined(date for it in terms for date in it.dates)
         return self
 
     def follow_scaler(self) -> None:
@@ -289,7 +291,7 @@ class Rows(Hollow):
         old, source.fill = source.terms[0][1][:0], 0
         source.set(source.bank.no_ids, old.copy() if source.is_in_cache else old.clone())
         source.largest, source.found_inf, source.is_unscaled = None, None, False
-        source.stage, source.is_in_doubt, source.date = Stage.FRESH, False, None
+        source.stage, source.is_in_doubt, source.dates = Stage.FRESH, False, ()
         return self
 
     def _set_data(self, value: Tensor) -> None:

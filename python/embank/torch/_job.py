@@ -6,6 +6,7 @@ counts each rank's calls of ``step()``.
 
 from __future__ import annotations
 
+import re
 import uuid
 import warnings
 from collections import Counter
@@ -203,6 +204,11 @@ class _Offer(NamedTuple):
     cache: tuple[object, frozenset[str]]
     """Equal for ranks that can share a cache: where they are, and their tables' names."""
     first_step: int
+
+
+def is_optimizers(name: str) -> bool:
+    """By the whole form of a job's name, since a user's may have the prefix too."""
+    return bool(re.fullmatch(OPTIMIZERS_PREFIX + "[0-9a-f]{16}/[0-9a-f]{8}", name))
 
 
 def _jobs_of_optimizers(tables: Sequence[Table]) -> list[Job]:

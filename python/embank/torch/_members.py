@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import hashlib
+import re
 import uuid
 from collections.abc import Callable, Sequence
 from typing import Any, TypeVar
@@ -214,6 +215,11 @@ def _note_terms(client: Client, terms: list[int]) -> None:
     if (known := terms_trained(client))[-1:] != terms:
         new = set(terms)
         _TERMS[client] = [*(it for it in known if it not in new), *terms][-_TERMS_KEPT:]
+
+
+def is_torchfts(name: str) -> bool:
+    """By the whole form of a job's name, since a user's may have the prefix too."""
+    return bool(re.fullmatch(TORCHFT_PREFIX + "[0-9a-f]{16}", name))
 
 
 def members_of(job: Job | None) -> Members | None:

@@ -102,6 +102,14 @@ def is_trained_on(table: Table, saved: str) -> bool:
     return saved != UNKNOWN and table.client.moments([table.name])[0].follows(Moment.parse(saved))
 
 
+def has_only_taken_updates(saved: str, now: str) -> bool:
+    """Whether no row was overwritten or deleted between these moments, and no state reset."""
+    if UNKNOWN in (saved, now):
+        return False
+    earlier, later = Moment.parse(saved), Moment.parse(now)
+    return later.follows(earlier) and later._edits == earlier._edits
+
+
 def is_untrained(client: Client, name: str, now: str) -> bool:
     """Whether no row has taken a step. Those from before the table counted its steps count too."""
     if now == UNKNOWN or _migration.is_old(now) or (moment := Moment.parse(now)).steps:

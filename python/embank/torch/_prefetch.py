@@ -2,13 +2,15 @@
 
 from __future__ import annotations
 
-import dis
 import sys
+import warnings
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
+from copy import copy
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import repeat
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, NoReturn, TypeVar
 from weakref import ref
 
 from torch import nn
@@ -19,6 +21,7 @@ from embank import Job
 from embank.torch._calls import MAX_BATCHES_AHEAD, Group, Watch, announce, new_calls
 from embank.torch._guess import Guesser
 from embank.torch._lookup import Call
+from embank.torch._streams import hides_stream, is_stream
 from embank.torch._table_module import TableModule, job_of, table_modules
 from embank.torch._untouched import Untouched
 
@@ -47,7 +50,8 @@ def prefetch(
 
     A loop that stops early leaves the loader ``depth`` steps ahead. If that is an iterator, such as a file or
     a generator, a second loop over the result then raises ``RuntimeError``. To go on where the first
-    stopped, keep one ``iter()`` of the result. After a rewind, call this again.
+    stopped, keep one ``iter()`` of the result. After a rewind, call this again. A loader that keeps such a
+    stream behind its ``__iter__`` is not read ahead, with a warning, unless you pass ``iter(loader)``.
 
     Ids are found inside any tuples, lists, dictionaries and dataclasses, and among the features of a
     ``KeyedJaggedTensor``. Under ``torch.compile``, all tables share one exchange with each server only if
@@ -99,6 +103,7 @@ def _wrap(loader: Iterable[T], prefetcher: _Prefetcher[T]) -> Iterable[T]:
 
     # The settings are on the class, because Lightning makes a loader of that class again with its sampler.
     members: dict[str, Any] = {"__iter__": iterate, "__reduce_ex__": reduce, "__del__": delete}
+    members["__copy__"] = getattr(plain, "__copy__", _copy_of_view)
     if not hasattr(loader, "loader"):
         members["loader"] = loader
     wrapped: Iterable[T] = _view_as(type(plain.__name__, (plain,), members), loader)
@@ -112,8 +117,32 @@ def _view_as(kind: type, loader: object) -> Any:
     return view
 
 
+def _copy_of_view(original: Any) -> Any:
+    """Takes no settings. A loader's own code sets attributes too, so that runs on the original."""
+    kind = type(original)
+    members = {
+        "__getattribute__": lambda _, name: getattr(original, name),
+        "__iter__": lambda _: iter(original),
+        "__len__": lambda _: len(original),
+        "__setattr__": lambda _, name, _value: _refuse_on_a_copy(name),
+        "__delattr__": lambda _, name: _refuse_on_a_copy(name),
+        "__del__": lambda _: None,
+        "__new__": lambda _, *args, **kwargs: kind(*args, **kwargs),  # What Lightning makes again is no copy.
+    }
+    return _view_as(type(kind.__name__, (kind,), members), original)
+
+
+def _refuse_on_a_copy(name: str) -> NoReturn:
+    raise RuntimeError(
+        f"a copy of a prefetch shares the original's loader, so changing `{name}` would change both. "
+        "Make or copy a second loader, change that, and call prefetch() on it."
+    )
+
+
 class Prefetching(Generic[T]):
     """Like the loader that it wraps, it has a length and can be iterated once for each epoch."""
+
+    _shares_its_loader = False
 
     def __init__(self, loader: Iterable[T], prefetcher: _Prefetcher[T]) -> None:
         self.loader, self._loops = loader, _Loops(prefetcher)
@@ -124,11 +153,43 @@ class Prefetching(Generic[T]):
     def __len__(self) -> int:
         return len(self.loader)  # type: ignore[arg-type]
 
+    def __copy__(self) -> Prefetching[T]:
+        """Shares the loader, whose own copy might lack the read-ahead, or close a file that both use."""
+        twin = object.__new__(type(self))
+        vars(twin).update(vars(self), _shares_its_loader=True)
+        return twin
+
     def __getattr__(self, name: str) -> Any:
         """Trainers look for a loader's ``sampler`` or ``set_epoch``, and pass it by if it has none."""
-        if name.startswith("_") or name == "loader":
+        if _is_wrappers(name):
             raise AttributeError(name)
         return getattr(self.loader, name)
+
+    def __setattr__(self, name: str, value: Any) -> None:
+        """A setting such as ``epoch`` is the loader's. Only a label that a list cannot take stays here."""
+        if name == "loader" and self._shares_its_loader and value is not self.loader:
+            self._shares_its_loader, self._loops = False, copy(self._loops)
+        if not _is_wrappers(name):
+            if self._shares_its_loader:
+                _refuse_on_a_copy(name)
+            try:
+                return setattr(self.loader, name, value)
+            except AttributeError:
+                if hasattr(self.loader, name):
+                    raise
+        super().__setattr__(name, value)
+
+    def __delattr__(self, name: str) -> None:
+        if name in vars(self):
+            super().__delattr__(name)
+        elif self._shares_its_loader:
+            _refuse_on_a_copy(name)
+        else:
+            delattr(self.loader, name)
+
+
+def _is_wrappers(attribute: str) -> bool:
+    return attribute in ("loader", "_loops", "_shares_its_loader") or attribute.startswith("__")
 
 
 class _Loops(Generic[T]):
@@ -147,11 +208,10 @@ class _Loops(Generic[T]):
         is_reset = isinstance(batches, _BaseDataLoaderIter) and not batches._num_yielded
         if self._last and self._last[0]() is batches and not is_reset:
             self._last[1].refuse_new_loop()
-        # A loader may be its own iterator, and `iter` of that could rewind it, or lead back here.
-        epoch = self._prefetcher.iterate(map(next, repeat(batches)), loader)
-        if isinstance(epoch, _Epoch) and _is_stream(kind, batches is loader):
+        epoch = self._prefetcher.iterate(batches, loader, kind)
+        if isinstance(epoch, _Epoch) and is_stream(kind, batches is loader):
             self._stream = batches, epoch
-        elif isinstance(epoch, _Epoch) and _is_stream(type(batches), True):
+        elif isinstance(epoch, _Epoch) and is_stream(type(batches), True):
             self._last = _weak_if_possible(batches), epoch.lead
         return epoch
 
@@ -179,13 +239,6 @@ def _weak_if_possible(value: object) -> Callable[[], object]:
         return lambda: value
 
 
-def _is_stream(kind: type, is_own_iterator: bool) -> bool:
-    """Whether ``__iter__`` does nothing but return an iterator that exists, as ``return self`` does."""
-    if (code := getattr(getattr(kind, "__iter__", None), "__code__", None)) is None:
-        return is_own_iterator
-    return all(it.opname.startswith(("RESUME", "LOAD_", "RETURN_VALUE")) for it in dis.get_instructions(code))
-
-
 class _Prefetcher(Generic[T]):
     def __init__(
         self,
@@ -198,8 +251,11 @@ class _Prefetcher(Generic[T]):
         self._batches_ahead = min(depth * batches_per_step, MAX_BATCHES_AHEAD)
         self._batches_per_step = batches_per_step
 
-    def iterate(self, batches: Iterator[T], loader: object) -> Iterator[T]:
-        return _Epoch(self, batches, loader) if self._batches_ahead else batches
+    def iterate(self, batches: Iterator[T], loader: object, kind: type) -> Iterator[T]:
+        # A loader may be its own iterator, and `iter` of that could rewind it, or lead back here.
+        taken = map(next, repeat(batches))
+        is_shared = partial(hides_stream, loader, kind, batches)
+        return _Epoch(self, taken, loader, is_shared) if self._batches_ahead else taken
 
     def _find_ids(self, batches: Iterable[_Ahead[T]], place: _Place) -> None:
         """Batches that were taken before the first step have to wait for what that shows."""
@@ -249,14 +305,15 @@ class _Prefetcher(Generic[T]):
         try:
             yield ahead.batch
         finally:
-            was_right, place.training = watch.stop(), watch.in_train_mode
-            if place.job is None and place.training:  # TorchRec's tables declare theirs in its first batch.
-                place.job, place.step = job_of(self._modules), -1
-            if groups and not any(it.taken for it in groups):  # Another wrapper may be looking ahead too.
-                for module, call in zip(ahead.modules, ahead.calls, strict=True):
-                    module._calls.expect(call)
-            if not (was_right or self._inputs):
-                self._guesser.learn(ahead.batch, watch.calls)
+            was_right = watch.stop()  # Nothing else belongs here: the garbage collector may run it.
+        place.training = watch.in_train_mode
+        if place.job is None and place.training:  # TorchRec's tables declare theirs in its first batch.
+            place.job, place.step = job_of(self._modules), -1
+        if groups and not any(it.taken for it in groups):  # Another wrapper may be looking ahead too.
+            for module, call in zip(ahead.modules, ahead.calls, strict=True):
+                module._calls.expect(call)
+        if not (was_right or self._inputs):
+            self._guesser.learn(ahead.batch, watch.calls)
         # What the training loop has done to a part that later batches have too, it would do without us.
         for it in sharing:
             it.is_untouched = Untouched(it.batch)
@@ -267,8 +324,12 @@ class _Epoch(Generic[T]):
 
     _is_closed = False
 
-    def __init__(self, prefetcher: _Prefetcher[T], batches: Iterator[T], loader: object) -> None:
-        self._prefetcher, self._batches = prefetcher, batches
+    def __init__(
+        self, prefetcher: _Prefetcher[T], batches: Iterator[T], loader: object, is_shared: Callable[[], bool]
+    ) -> None:
+        self._prefetcher, self._batches, self._most_ahead = prefetcher, batches, prefetcher._batches_ahead
+        self._is_shared: Callable[[], bool] | None = is_shared
+        """Whether later passes read the same stream. The first batch may open that, so this waits."""
         self.lead = _Lead()
         self._ahead: deque[_Ahead[T]] = deque()
         self._place = _Place({it._key: it for it in prefetcher._modules})
@@ -294,7 +355,7 @@ class _Epoch(Generic[T]):
     def _next(self) -> T:
         prefetcher, ahead, place = self._prefetcher, self._ahead, self._place
         next(self._in_use, None)
-        while len(ahead) <= prefetcher._batches_ahead and not self._raised and self._ending is None:
+        while len(ahead) <= self._most_ahead and not self._raised and self._ending is None:
             self._take()
         if not ahead:
             raise self._raised.pop()
@@ -313,7 +374,7 @@ class _Epoch(Generic[T]):
 
     def close(self) -> None:
         """Ends the pass early, as for a generator."""
-        self._is_closed = True
+        self._is_closed, self._is_shared = True, None
         self._in_use, self._batches, self._raised, self._ending = iter(()), iter(()), [], None
         self._ahead.clear()
 
@@ -321,11 +382,23 @@ class _Epoch(Generic[T]):
         outer = self._loader_at_its_end()
         try:
             batch = next(self._batches)
+        except StopIteration as end:  # Its traceback would keep this pass alive after a `break`.
+            return self._raised.append(StopIteration(*end.args))
         except Exception as error:
             return self._raised.append(error)
         self._ahead.append(_Ahead(batch, Untouched(batch)))
         if (ending := self._loader_at_its_end()) is not None and ending is not outer:
             ending.end_of_dataloader, self._ending = False, ending
+        is_shared, self._is_shared = self._is_shared, None
+        if is_shared and is_shared():
+            self._most_ahead = 0
+            warnings.warn(
+                "prefetch does not read ahead in this loader: it keeps an open file, an iterator or a queue, "
+                "so a loop that stopped early would lose batches. To read ahead, call "
+                "`prefetch(iter(loader), ...)` for each pass.",
+                RuntimeWarning,
+                stacklevel=4,
+            )
 
     def _loader_at_its_end(self) -> Any:
         """Accelerate cuts off padding and ends an accumulation by this flag, so it waits for its batch."""

@@ -20,8 +20,8 @@ from torch import nn
 import embank
 from embank import Save, _native
 from embank._saves import own_tables
-from embank.torch import _migration, _per_rank, _sharded
-from embank.torch._attempts import begin_attempt
+from embank.torch import _emptied, _migration, _per_rank, _sharded
+from embank.torch._attempts import begin_attempt, look_on_joining
 from embank.torch._bank import Bank
 from embank.torch._checkpoint import banks_in, check_is_mapping, find_banks, models_in, without_guests
 from embank.torch._cut import between_jobs, tables_of
@@ -37,11 +37,14 @@ from embank.torch._save_writer import await_background_save
 from embank.torch._saved import Saved
 from embank.torch._state_dict import Visit, visiting
 from embank.torch._table_checkpoint import RollBack, find_checkpoint, go_on_from
+from embank.torch._table_module import live_modules
 
 # An agent whose trainers have died delivers their steps in much less, unless the cluster is in trouble.
 _AGENT_PATIENCE_S = 3.0
 
 _ACCEPT = "resume inside `with embank.torch.accept_current_rows():`."
+
+embank.Job._on_seat.append(lambda job: look_on_joining(job, lambda url: SaveFolder(url).notes_so_far()))
 
 
 def resume(
@@ -114,13 +117,17 @@ def resume(
     _sharded.refuse_unsupported(models_in(targets))
     refuse_first_rank_alone(banks_in(models_in(targets)), ranks, "resume()")
     with ranks.in_step():
+        ranks.on_first(lambda: await_background_save(url, to_end=True))
         if isinstance(folder, Save):
             ranks.on_first(lambda: SaveFolder(url).check_is_not_replaced(folder))
-        attempt = ranks.on_first(lambda: SaveFolder(url).latest_attempt().successor())
+        back_to = number if tables == "roll back" else None
+        attempt = ranks.on_first(lambda: SaveFolder(url).latest_attempt(back_to).successor())
         assert attempt is not None
         cluster = _cluster_if_it_matters(url, targets, ranks)
         if (found := ranks.on_first(lambda: _read_save(url, number, tables == "roll back", cluster))) is None:
-            begin_attempt(url, attempt)
+            begin_attempt(
+                url, attempt, _possible_clients(targets) if ranks.is_first else [], reads=ranks.is_first
+            )
             return None
         number, contents = found
         saved = torch.load(io.BytesIO(contents), map_location="cpu", weights_only=True)
@@ -134,8 +141,14 @@ def resume(
         else:
             plain.steps_ahead = resuming.keep_going(skips=tables == "skip ahead")
         run_at(resuming.client, url).last_save = number
-        begin_attempt(url, attempt)
+        begin_attempt(url, attempt, [resuming.client] if ranks.is_first else [], reads=ranks.is_first)
         return plain
+
+
+def _possible_clients(targets: Mapping[str, Any]) -> list[embank.Client]:
+    """Which model an object holds shows only in its state dict, which it may lack if there is no save."""
+    banks = banks_in(models_in(targets))[:1] or [bank for it in live_modules() for bank in it._banks]
+    return [it.client for it in banks if not it.client.closed]
 
 
 def _cluster_if_it_matters(url: str, targets: Mapping[str, Any], ranks: Ranks) -> int | None:
@@ -149,7 +162,6 @@ def _cluster_if_it_matters(url: str, targets: Mapping[str, Any], ranks: Ranks) -
 def _read_save(
     url: str, number: int | None, needs_rows: bool, cluster: int | None
 ) -> tuple[int, bytes] | None:
-    await_background_save(url, to_end=True)
     found = (folder := SaveFolder(url)).read(number, needs_rows, cluster)
     if found is None and needs_rows and folder.read(number, False, cluster):
         raise RowsMismatch(
@@ -284,11 +296,15 @@ class _Resuming:
                 visit.wants_rows = False
                 is_lax = not visit.is_strict and isinstance(self._targets[key], nn.Module)
                 self._targets[key].load_state_dict(self._states[key], **({"strict": False} if is_lax else {}))
+                if isinstance(target := self._targets[key], torch.optim.Optimizer):
+                    _emptied.after_resume(target)
                 self._wanting_rows += [key] * visit.wants_rows
                 self._check_loaded()
 
     def _finish(self) -> None:
         """An object that copied or set rows in its load, as to keep the best model, loads again now."""
+        for bank in self._banks():
+            bank.client._forget_departures(bank.names)
         for bank in self._visit.banks:
             bank.saved.awaited = bank.saved.check = None
         self._visit.moment_of = None

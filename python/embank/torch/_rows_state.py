@@ -17,7 +17,7 @@ import torch
 from torch.optim.optimizer import register_optimizer_step_post_hook
 
 from embank import Job, Sgd, Table
-from embank.torch import _migration
+from embank.torch import _emptied, _migration
 from embank.torch._bank import Bank
 from embank.torch._dense import tables_in
 from embank.torch._earlier_run import pool_marks, refuse_earlier_runs_rows
@@ -28,6 +28,7 @@ from embank.torch._moments import (
     UNKNOWN,
     TableRecord,
     describe,
+    has_only_taken_updates,
     is_at,
     is_trained_on,
     is_untrained,
@@ -42,8 +43,10 @@ if TYPE_CHECKING:
 
 # A table's label in a state dict is its name, one of these words and its moment.
 _TRAINED, _UNTRAINED, _TO_BE_RESET = "trained", "untrained", "reset"
+# Trained, and the dense state has been emptied since. Only the next step shows whether that is put back.
+_CLEARED = "cleared"
 
-# An attribute of the dense optimizers that step beside tables: whether their last step left any state.
+# An attribute of the dense optimizers that step beside tables: whether their last step or load left a state.
 _HAD_STATE = "_embank_had_state"
 
 _STATES_OF_DENSE: WeakKeyDictionary[object, dict[Bank, object]] = WeakKeyDictionary()
@@ -69,6 +72,10 @@ class RowsState:
         """The tables for which a state from before the first step was loaded."""
         self._holders: WeakSet[object] | None = None
         """The separate dense optimizers that have stepped beside this one."""
+        self._loaded_as: dict[Table, str] = {}
+        """The words of the last load's labels, until one of those optimizers has stepped."""
+        self._fresh_labels: list[tuple[str, tuple[Job, int]]] = []
+        """Those that it has made between two steps of several hosts, with the job and its next step."""
         self._holders_state: object = dense.state if dense is not None and self._states else None
         """The latest dense optimizer's ``state``, which a load replaces."""
         self._has_begun = self._was_loaded = False
@@ -115,18 +122,39 @@ class RowsState:
         self._refuse_dense_state_alone(dense, banks)
         is_cleared = _was_cleared(dense)
         if self._holders is None:
+            stale = [it for it in _with_state(banks) if self._was_loaded_and_emptied(it, dense)]
+        else:
+            is_new = dense not in self._holders
+            is_blank = (is_cleared or is_new) and not _has_state(dense)
+            stale = _with_state(banks) if is_blank or (_emptied.has_restarted(dense) and not is_new) else []
+        if stale and not self._was_accepting:
+            raise RowsMismatch(
+                f"a new or cleared {type(dense).__name__} holds the table {stale[0].name!r}, whose "
+                f"{_rule(stale[0])} state belongs to the earlier embank.torch.Optimizer. To start "
+                "afresh, make a new one of those too. To keep that state, make the dense optimizer from "
+                "embank.torch.dense_parameters(model)."
+            )
+        if self._holders is None:
             _warn_of_dense_state(dense, banks)
-            self._holders = WeakSet([dense])
-        elif is_cleared or dense not in self._holders:
-            tables = _with_state(banks)
-            if tables and not (self._was_accepting or _has_state(dense)):
-                raise RowsMismatch(
-                    f"a new or cleared {type(dense).__name__} holds the table {tables[0].name!r}, whose "
-                    f"{_rule(tables[0])} state belongs to the earlier embank.torch.Optimizer. To start "
-                    "afresh, make a new one of those too. To keep that state, make the dense optimizer from "
-                    "embank.torch.dense_parameters(model)."
-                )
-            self._holders.add(dense)
+            self._holders, self._loaded_as = WeakSet(), {}
+        self._holders.add(dense)
+        _emptied.forget_restart(dense)
+
+    def _was_loaded_and_emptied(self, table: Table, dense: torch.optim.Optimizer) -> bool:
+        kind = self._loaded_as.get(table)
+        if kind == _CLEARED and not _emptied.has_entries(dense):
+            return True
+        return kind in (_TRAINED, _CLEARED) and _emptied.was_emptied(dense)
+
+    def _with_emptied_holder(self) -> set[Table]:
+        """The tables for which a separate dense optimizer's next step would be refused."""
+        if self._dense is not None or self._was_accepting:
+            return set()
+        pairs = ((table, dense) for it in self._banks if (dense := it.holder()) for table in it.tables)
+        if self._holders is None:
+            return {table for table, dense in pairs if self._was_loaded_and_emptied(table, dense)}
+        known = ((table, dense) for table, dense in pairs if dense in self._holders)
+        return {table for table, dense in known if _emptied.was_emptied(dense) or _was_cleared(dense)}
 
     def state_dict(self, optimizer: Optimizer) -> dict[str, Any]:
         for hook in optimizer._optimizer_state_dict_pre_hooks.values():
@@ -159,7 +187,7 @@ class RowsState:
             place = first_table_in(state.pop("param_groups"))
             optimizer.dense.load_state_dict(state | {"param_groups": others} if others else state)
             optimizer._adopt(optimizer.dense)
-            vars(optimizer.dense)[_HAD_STATE] = False
+            vars(optimizer.dense)[_HAD_STATE] = _emptied.has_entries(optimizer.dense)
             if others:  # A scheduler's saved state goes by places.
                 optimizer._groups.first_table = place
         by_name, labels = {it["table"].partition(" ")[0]: it for it in saved}, {}
@@ -174,28 +202,53 @@ class RowsState:
     def _labels(self, tables: Sequence[Table]) -> list[str]:
         """With a key of their own, ``torch.distributed.checkpoint`` would refuse earlier files."""
         to_reset = {it.name for it in self._inherited(filter(_was_trained, self._banks))}
-        labels = []
+        is_cleared = self._dense is not None and _HAD_STATE in vars(self._dense) and _was_cleared(self._dense)
+        labels, emptied = [], self._with_emptied_holder()
         for table, moment in zip(tables, moments_to_save(tables), strict=True):
+            step = None
             if table.name in to_reset | self._to_reset:
                 kind = _TO_BE_RESET
             elif table in self._awaited and not self._is_known_to_fit(table):
                 kind, moment = self._awaited[table]
             else:
                 is_blank = isinstance(table.optimizer, Sgd) or is_untrained(table.client, table.name, moment)
-                kind = _UNTRAINED if is_blank else _TRAINED
+                kind, step = _UNTRAINED if is_blank else _TRAINED, _joint_step(table)
+            if kind == _TRAINED and (is_cleared or table in emptied):
+                kind = _CLEARED
             labels.append(f"{table.name} {kind} {moment}")
+            if step:
+                self._fresh_labels.append((labels[-1], step))
+        self._fresh_labels = [it for it in self._fresh_labels if _is_next(*it[1])]
         return labels
+
+    def _is_fresh(self, table: Table, label: str, moment: str) -> bool:
+        """Whether only the rest of this trainer's last step has reached the table since it made the label.
+
+        A label of the step before may have the same text, so this goes by identity, which copies keep.
+        """
+        step = _joint_step(table)
+        is_ours = any(it is label and made_at == step for it, made_at in self._fresh_labels)
+        return is_ours and has_only_taken_updates(moment, *moments_of([table]))
 
     def _await(self, labels: dict[Table, str]) -> None:
         self._states.clear()
         self._was_loaded = True
-        self._awaited, self._found, self._to_reset = {}, {}, set()
+        self._awaited, self._found, self._to_reset, self._loaded_as = {}, {}, set(), {}
         self._goes_on, self._has_begun, self._holders = True, False, None
         stepped = {name for it in self._banks if _was_trained(it) for name in it.names}
+        fresh = set()
         for table, label in () if is_accepting() else labels.items():
             kind, _, moment = (_migration.upgrade_label(label) or label).partition(" ")[2].partition(" ")
             if isinstance(table.optimizer, Sgd):
                 continue
+            if self._is_fresh(table, label, moment):
+                fresh.add(table)
+                kind = _TRAINED if kind == _UNTRAINED and table.name in stepped else kind
+            self._loaded_as[table] = kind
+            if kind == _CLEARED:
+                kind = _TRAINED
+                if self._dense is not None:
+                    vars(self._dense)[_HAD_STATE] = True
             is_resumed = current_visit() or record_of(table).has_resumed(moment)
             if kind == _TO_BE_RESET or (kind == _UNTRAINED and table.name in stepped and not is_resumed):
                 self._to_reset.add(table.name)
@@ -207,9 +260,8 @@ class RowsState:
                 self._states[bank] = bank.saved.state = bank.saved.state or object()
                 bank.saved.has_had_gradient = True
         # Other workers may step before this one does, so what fits now is not asked about again.
-        self._found = {
-            it: record_of(it).resumed for it in self._awaited.keys() - self._misfits(self._awaited)
-        }
+        misfits = self._misfits([it for it in self._awaited if it not in fresh])
+        self._found = {it: record_of(it).resumed for it in self._awaited.keys() - misfits}
 
     def _refuse_earlier_runs_rows(self) -> None:
         if self._of_earlier_run:
@@ -359,6 +411,21 @@ class RowsState:
             )
 
 
+def _joint_step(table: Table) -> tuple[Job, int] | None:
+    """The table's job and its next step, if other hosts take part in each step and none without this one.
+
+    After a drain, nothing of theirs is on its way.
+    """
+    job = table.job
+    if job and job.synchronous and job.hosts > 1 and not (members_of(job) or current_visit()):
+        return (job, job.next_step) if job._drained_at != job.next_step else None
+    return None
+
+
+def _is_next(job: Job, step: int) -> bool:
+    return not job.closed and job.next_step == step
+
+
 def _is_known_trained(bank: Bank) -> bool:
     is_anothers = all(record_of(it).is_own is False for it in bank.tables)
     return not is_anothers and (bank.saved.has_had_gradient or bank.saved.has_stale_state)
@@ -414,7 +481,8 @@ def _was_cleared(dense: torch.optim.Optimizer) -> bool:
 @torch.compiler.disable  # type: ignore[untyped-decorator]
 def _after_any_step(optimizer: torch.optim.Optimizer, *_args: Any) -> None:
     if _HAD_STATE in vars(optimizer):
-        vars(optimizer)[_HAD_STATE] = any(isinstance(it, dict) and it for it in optimizer.state.values())
+        vars(optimizer)[_HAD_STATE] = _emptied.has_entries(optimizer)
+    _emptied.after_step(optimizer)
 
 
 register_optimizer_step_post_hook(_after_any_step)

@@ -71,8 +71,14 @@ class SaveFolder:
             number += 1
         return number
 
-    def latest_attempt(self) -> Attempt:
-        return Attempt.latest(self._notes(), self._files.names())
+    def latest_attempt(self, back_to: int | None = None) -> Attempt:
+        """A roll-back to the save ``back_to`` has found all from there on, since they count again."""
+        return Attempt.latest(self._notes(back_to=back_to), self._files.names())
+
+    def notes_so_far(self) -> list[dict[str, Any]]:
+        """Those of the saves that are under way too."""
+        names = self._files.names()
+        return [*map(self._first_file, numbers(names, "begun").difference(complete(names))), *self._notes()]
 
     def refuse_if_succeeded(self, number: int, saver: Saver, *, is_finished: bool = False) -> bool:
         """Whoever begins a save after this gets a higher ``number``, which this one cannot replace.
@@ -102,7 +108,7 @@ class SaveFolder:
     def is_predecessors(self, number: int, saver: Saver) -> bool:
         return saver.succeeds(self._first_file(number))
 
-    def _notes(self, below: float = math.inf) -> list[dict[str, Any]]:
+    def _notes(self, below: float = math.inf, back_to: int | None = None) -> list[dict[str, Any]]:
         """The first files of the finished saves, latest first. Any other takes nobody's place."""
         notes, names = [], self._files.names()
         for number in (it for it in reversed(complete(names)) if it < below):
@@ -111,10 +117,10 @@ class SaveFolder:
                 has_rows, stands = note.get("has_rows", True), _abandoned(note["token"], None) not in names
                 if has_rows or stands:
                     notes.append(note)
-                if has_rows and stands:  # It has replaced all before it.
+                if has_rows and stands and (back_to is None or number <= back_to):  # It replaced the rest.
                     break
             elif file_name(number, "json") not in self._files.names():
-                return self._notes(below)  # A save that the listing lacks has replaced it.
+                return self._notes(below, back_to)  # A save that the listing lacks has replaced it.
         return notes
 
     def new_tag(self, number: int) -> int:

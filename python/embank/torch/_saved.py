@@ -22,13 +22,14 @@ class Saved(dict[str, Any]):
     def __init__(self, values: dict[str, Any], by_rank: dict[str, list[Any]]) -> None:
         super().__init__(values)
         self.by_rank, self.steps_ahead = by_rank, 0
+        self._without_rank = by_rank.keys() - values.keys()
 
     def __bool__(self) -> bool:
         """A save with no plain values must not pass for no save in ``if saved:``."""
         return True
 
     def __missing__(self, key: str) -> Any:
-        if key not in self.by_rank:
+        if key not in self._without_rank:
             raise KeyError(key)
         raise ValueError(
             f"each of {len(self.by_rank[key])} ranks saved its own {key!r}, and this job has another number "
@@ -37,4 +38,13 @@ class Saved(dict[str, Any]):
 
     def get(self, key: str, default: Any = None) -> Any:
         """As for any dictionary, but a value that has no rank to go to does not pass for a missing one."""
-        return self[key] if key in self or key in self.by_rank else default
+        return self[key] if key in self or key in self._without_rank else default
+
+    def pop(self, key: str, /, *default: Any) -> Any:
+        """As for any dictionary, but it raises where :meth:`get` does."""
+        self.get(key)
+        return super().pop(key, *default)
+
+    def setdefault(self, key: str, default: Any = None, /) -> Any:
+        """As for any dictionary, but it raises where :meth:`get` does."""
+        return super().setdefault(key, self.get(key, default))

@@ -24,7 +24,7 @@ from embank import (
     _checkpoints,
     _native,
 )
-from embank._tuning import given, tunable
+from embank._tuning import given, is_tuned, tunable
 from embank.torch._bank import Bank
 from embank.torch._cut import Cut, between_jobs, tables_of
 from embank.torch._earlier_run import refuse_on_all_ranks
@@ -332,13 +332,10 @@ def _named_changes(table: Table, now: TableInfo, saved: TableInfo) -> dict[str, 
             )
     keys = named.keys() & {"staleness", "retention", "storage"}
     changes = {key: getattr(now, key) for key in keys if getattr(now, key) != getattr(saved, key)}
-    tuned = (
-        {key: getattr(table.optimizer, key) for key in given(named["optimizer"])}
-        if "optimizer" in named
-        else {}
-    )
-    if (optimizer := replace(saved.optimizer, **tuned)) != saved.optimizer:
-        changes["optimizer"] = optimizer
+    if "optimizer" in named and not is_tuned(saved.optimizer, named["optimizer"]):
+        # What was left out stays so, or it would count as named from now on.
+        left_out = {key: getattr(type(saved.optimizer), key) for key in tunable(saved.optimizer)}
+        changes["optimizer"] = replace(saved.optimizer, **left_out | given(named["optimizer"]))
     return changes
 
 

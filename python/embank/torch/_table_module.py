@@ -237,8 +237,8 @@ class TableModule(nn.Module):
         call = calls.take(asked, training)
         if call is None or (self.padding_idx is not None and call.padding != self._padding()):
             [call] = new_calls([(self, asked, None)])
-        if call.group:
-            call.group.serve(call)
+        if group := call.group:
+            group.serve(call)
         if not call.rows:
             self._fetch(call, training)
         calls.remember(call, self.training, has_graph)

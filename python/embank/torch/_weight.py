@@ -208,7 +208,7 @@ def cannot_write(bank: Bank) -> WeightError:
 def _on_gradient(owner: Callable[[], Any], gradient: Tensor) -> Tensor:
     note_gradient(owner().source.bank)
     rows = as_rows(owner(), gradient)
-    rows.source.date = rows.source.date or rows.source.bank.dates.new()
+    rows.source.dates = rows.source.dates or (rows.source.bank.dates.new(),)
     return rows
 
 

@@ -6,14 +6,16 @@ import os
 import warnings
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
+from dataclasses import replace
 from functools import partial
 from typing import Any, Literal
 
 from torch import nn
 
 import embank.torch
-from embank import Client, Job, Save, Staleness, Table
+from embank import Client, Job, Save, Staleness, Table, TableInfo
 from embank._config import Init, Storage
+from embank._tuning import can_become, tunable
 from embank.torch._cut import between_jobs
 from embank.torch._earlier_run import refuse_on_all_ranks
 from embank.torch._errors import RowsMismatch, WeightError, is_accepting
@@ -404,11 +406,20 @@ def _inside(folder: str | os.PathLike[str]) -> str:
     return f"{os.fspath(folder).rstrip('/')}/embank"
 
 
+def _up_to_date(opened: TableInfo, now: TableInfo) -> TableInfo:
+    """A handle's settings date from its opening. Takes all that can change from the table as it is now."""
+    tuned = tunable(now.optimizer) if can_become(opened.optimizer, now.optimizer) else {}
+    optimizer = replace(opened.optimizer, **tuned)
+    return replace(opened, optimizer=optimizer, staleness=now.staleness, retention=now.retention)
+
+
 def _import(client: Client, pieces: dict[Table, Iterator[_moving.Piece]], ranks: Ranks) -> None:
     imports, receipts = list[Any](), list[Any]()
 
     def begin() -> str:
-        imports.append(undo.enter_context(client.begin_import([it.info for it in pieces], overwrite=True)))
+        now = {it.name: it for it in client.tables()}
+        infos = [_up_to_date(it.info, now.get(it.name, it.info)) for it in pieces]
+        imports.append(undo.enter_context(client.begin_import(infos, overwrite=True)))
         return str(imports[0].ticket)
 
     def send() -> None:

@@ -78,7 +78,7 @@ pub fn catalog() -> Catalog {
         branch_history: None,
         heartbeats: 0,
         imported_over: None,
-        is_operators: false,
+        is_operators: None,
         padding: None,
     });
     Catalog { revision: 1, last_table: TableId(4), tables: tables.collect(), ..Catalog::default() }

@@ -20,6 +20,6 @@ impl FormerCopy {
         let commands = queued.iter().filter(is_for_log).cloned().chain([Command::Sync { ticket: 0 }]);
         let (mut disk, _) = Disk::open(files, DiskConfig::default()).expect("this disk works");
         disk.run_batch(commands).expect("this disk works");
-        Self { rows: FormerRows { shard, tip: Some(tip) }, files: disk.into_fs() }
+        Self { rows: FormerRows { shard, tip: Some(tip), reached: tip.epoch }, files: disk.into_fs() }
     }
 }

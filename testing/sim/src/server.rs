@@ -601,7 +601,8 @@ impl Hosted {
                     self.replica.note_former(Some(tip));
                 }
                 // Nothing in a simulated cluster would read those files again.
-                Output::SetAside | Output::Supersede(_) => {}
+                Output::SetAside | Output::Supersede(_) | Output::SupersedeRemains => {}
+                Output::CopyAside(revision) => self.replica.note_copy_aside(revision, true),
                 Output::GoBack => return false,
                 Output::Retire => {
                     env.trace(format_args!("server {me} deletes shard {shard}"));

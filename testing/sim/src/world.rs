@@ -250,7 +250,7 @@ fn first_map(plan: &Plan) -> ClusterMap {
         branch_history: None,
         heartbeats: 0,
         imported_over: None,
-        is_operators: false,
+        is_operators: None,
         padding: None,
     });
     let tables = Vec::from_iter(tables);

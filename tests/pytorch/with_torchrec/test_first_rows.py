@@ -1,5 +1,7 @@
 """A model starts from the rows that its script asks for, or is told otherwise."""
 
+from dataclasses import replace
+
 import pytest
 import torch
 import torch.distributed as dist
@@ -48,6 +50,29 @@ def test_rows_that_an_earlier_program_imported_are_warned_of(alone, client):
     Job(Rows(client, is_large)).rows.import_from(Model(device=torch.device("cpu")))
     with pytest.warns(RuntimeWarning, match="filled or trained before"):
         Job(Rows(client, is_large)).train(1)
+
+
+def test_an_import_keeps_a_retention_that_was_set_after_the_model_was_built(alone, client):
+    rows, retention = Job(Rows(client, is_large)).rows, embank.Retention(ttl=86400)
+    for table in rows.tables:
+        client.table(table.name, retention=retention)
+    rows.import_from(Model(device=torch.device("cpu")))
+    assert {client.table(it.name).info.retention for it in rows.tables} == {retention}
+
+
+@pytest.mark.parametrize("setting", ["staleness", "eps", "weight_decay"])
+def test_an_import_keeps_the_other_later_settings_too(alone, client, setting):
+    rule = torch.optim.Adagrad if setting == "eps" else torch.optim.SGD
+    rows, bounds = Job(Rows(client, is_large), rule).rows, embank.Staleness(read_bound=0, write_bound=1)
+    at_first = client.tables()
+    for it in at_first:
+        if setting == "staleness":
+            client.table(it.name, staleness=bounds)
+        else:
+            client.table(it.name, optimizer=replace(it.optimizer, **{setting: 0.25}))
+    changed = client.tables()
+    rows.import_from(Model(device=torch.device("cpu")), optimizer_state=False)
+    assert client.tables() == changed != at_first
 
 
 def test_a_load_of_the_models_own_entries_does_not_vouch_for_earlier_rows(alone, client):

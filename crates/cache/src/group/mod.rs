@@ -9,10 +9,12 @@ mod by_table;
 mod dates;
 mod fetches;
 mod generations;
+mod lingering;
 mod packer;
 mod planted_bugs;
 mod reading;
 mod room;
+mod share;
 mod stepping;
 mod steps;
 mod tables;
@@ -69,6 +71,8 @@ pub struct Group {
     inexact: BTreeMap<Rank, Error>,
     /// Other shards may say so after a trainer has been told.
     was_inexact: bool,
+    /// Whether a round has failed since the host's latest drain began, which may then have met no other host.
+    is_drain_broken: bool,
     /// Which trainers know of which tables that their rows are gone.
     told_of_end: BTreeSet<(Rank, Handle)>,
     out: Orders,
@@ -113,6 +117,7 @@ impl Group {
             undone: None,
             inexact: BTreeMap::new(),
             was_inexact: false,
+            is_drain_broken: false,
             told_of_end: BTreeSet::new(),
             out: Orders::default(),
             has_news: false,
@@ -266,6 +271,7 @@ impl Group {
                 self.tables.lose(table, lost);
                 self.has_news = true;
             }
+            Report::Ttl(table, ttl) => self.dates.handle_ttl(table, ttl),
             Report::Dropped(table) => self.drop_table(table),
             Report::BoundsChanged(table, revision) => {
                 if self.tables.change_bounds(table, revision) {
@@ -292,7 +298,10 @@ impl Group {
             }
             Report::Reached => self.absences.reached_at = now,
             Report::Full(full) => self.steps.handle_full(shard, full),
-            Report::Broken(why) => self.end_job(now, why),
+            Report::Broken(why) => {
+                self.is_drain_broken |= self.steps.is_drain;
+                self.end_job(now, why);
+            }
             Report::Inexact(why) => self.end_inexact_job(now, why),
         }
     }
@@ -378,7 +387,7 @@ impl Group {
                 return self.hand_over(now, rank, *began, gradients, progress, (*consent, *objection, false));
             }
             Call::Drain => {
-                let terms = (*consent, Objection::None, self.steps_to_drain() > Some(0));
+                let terms = (*consent, Objection::None, self.steps_to_drain().is_some());
                 return self.hand_over(now, rank, *began, &mut Vec::new(), progress, terms);
             }
             Call::Overwrite(rows) => ready!(self.overwrite(now, rank, rows, progress, earlier_reports))?,
@@ -412,6 +421,7 @@ impl Group {
                 if let Some(table) = opened {
                     self.note_dropped_copies(handle);
                     self.generations.open(handle);
+                    self.dates.open(&table);
                     self.out.send(Order::Open(table));
                     self.abandon_fetches(handle);
                 }
@@ -460,6 +470,8 @@ impl Group {
                 self.tables.check_flushed(rank, &self.tables.handles(), earlier_reports)?;
                 if let Some(reason) = self.undone.as_ref().or(self.inexact.get(&rank)) {
                     return Poll::Ready(Err(reason.clone()));
+                } else if self.is_drain_broken {
+                    self.steps.check_open()?;
                 }
             }
             Control::Abandon { table, successor, is_intended } => {
@@ -473,7 +485,10 @@ impl Group {
                 self.dates.date_next_step(now, rank, &tables.collect::<Result<Vec<_>>>()?, &mut self.out);
             }
             Control::UndateStep(tables) => self.dates.discard(rank, tables, &mut self.out),
-            Control::Aside { tables, number, news } => self.dates.handle_aside(rank, tables, *number, *news),
+            Control::KeepDate(tables) => self.dates.keep(rank, tables),
+            Control::Aside { tables, number, news } => {
+                self.dates.handle_aside(now, rank, tables, *number, *news)
+            }
             Control::Verdict => return self.await_verdict(rank, progress).map(Ok),
             Control::History(history) => self.handle_history(*history),
             Control::LeaveRounds => {
@@ -534,6 +549,7 @@ impl Group {
 
     fn end_history(&mut self, reason: Error) {
         let Some(tables) = self.tables.end_history(&reason) else { return };
+        tables.iter().for_each(|&table| self.dates.handle_ttl(table, None));
         self.out.send(Order::EndHistory);
         tables.iter().for_each(|&table| self.abandon_fetches(table));
         if self.config.job.is_some() {
@@ -545,6 +561,7 @@ impl Group {
 
     fn drop_table(&mut self, table: Handle) {
         if self.tables.drop_table(table) {
+            self.dates.handle_ttl(table, None);
             self.out.send(Order::Forget(table));
             self.abandon_fetches(table);
             self.forget_batches(&[table]);

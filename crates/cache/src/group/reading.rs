@@ -62,13 +62,11 @@ impl Group {
         if wants_versions {
             ready!(self.await_commit(sources));
         }
-        // An exact table's rows must have every step that was accepted. A loss has ended the job.
-        if self.config.mode() == Mode::Synchronous && self.steps.check_open().is_err() {
-            for &(table, _) in batches {
-                if self.tables.get(table)?.longest_lease == 0 {
-                    self.tables.check_no_loss(rank, table)?;
-                }
+        if let Err(lost) = self.check_no_loss(rank, batches) {
+            if self.config.job.is_some() {
+                self.undo_lookup(rank, sources);
             }
+            return Poll::Ready(Err(lost));
         }
         self.end_fetching(rank, sources);
         if self.fetches.is_empty() && self.config.job.is_some() {
@@ -82,6 +80,23 @@ impl Group {
         }
         batches.iter().for_each(|(table, batch)| self.tables.count_lookup(*table, batch, now - began));
         Poll::Ready(Ok(Outcome::Rows(rows)))
+    }
+
+    /// Fails a lookup that promises every update which was accepted, and would lack one.
+    fn check_no_loss(&mut self, rank: Rank, batches: &Wanted) -> Result<()> {
+        let mut checked = Ok(());
+        for &(table, _) in batches {
+            let shows_every_update = match self.config.mode() {
+                Mode::Solo => true,
+                Mode::Synchronous => self.tables.get(table)?.longest_lease == 0,
+                Mode::FreeRunning => false,
+            };
+            // One error stands for all of the call's tables.
+            if shows_every_update {
+                checked = checked.and(self.tables.check_no_loss(rank, table));
+            }
+        }
+        checked
     }
 
     pub(super) fn read(

@@ -73,6 +73,9 @@ impl Group {
                 return Poll::Pending;
             }
         }
+        if self.steps.lacks_one() {
+            self.check_share(now, batches, objection)?;
+        }
         if !consent() {
             return Poll::Ready(Err(Error::Interrupted));
         }

@@ -27,7 +27,8 @@ pub(super) struct Steps {
     /// The tables that have gradients in it so far, as a list and by handle.
     stepped: Vec<Handle>,
     tables: ByTable<Option<Stepped>>,
-    objection: Objection,
+    /// The strongest that any trainer has handed over with it.
+    pub objection: Objection,
     /// Whether what has been handed over is a drain.
     pub is_drain: bool,
     /// Whether a step has been taken since the term began, and since the last drain.
@@ -108,6 +109,17 @@ impl Steps {
     /// The tables that any trainer has handed gradients over for.
     pub fn tables(&self) -> impl Iterator<Item = Handle> {
         self.stepped.iter().copied()
+    }
+
+    /// The packs of those gradients.
+    pub fn packs(&self) -> impl Iterator<Item = &Arc<Pack>> {
+        self.trainers.iter().flat_map(|it| &it.handed_over).flatten().map(|part| &part.pack)
+    }
+
+    /// Empties what has been handed over, and returns how many updates each table had.
+    pub fn discard_gradients(&mut self) -> Vec<(Handle, u64)> {
+        self.trainers.iter_mut().flat_map(|it| &mut it.handed_over).for_each(Vec::clear);
+        self.stepped.drain(..).filter_map(|table| Some((table, self.tables[table].take()?.updates))).collect()
     }
 
     pub fn has_handovers(&self) -> bool {

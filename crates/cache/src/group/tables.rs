@@ -25,8 +25,8 @@ pub(super) struct Tables {
     steps_to_drain: u32,
     /// How often a trainer has been told of a table's losses.
     reports: u64,
-    /// The trainers for which [`Self::check_no_loss`] has failed.
-    forewarned: BTreeSet<Rank>,
+    /// The trainers for which [`Self::check_no_loss`] has failed since a table's latest loss.
+    forewarned: BTreeSet<(Rank, Handle)>,
     /// See [`Stats::rows_moved`].
     pub rows_moved: Vec<u64>,
 }
@@ -63,7 +63,10 @@ impl Tables {
         }
         let same = self.all.iter().position(|it| it.table.info.id == info.id && it.table.history == history);
         let handle = Handle(same.unwrap_or(self.all.len()) as u32);
-        let mut table = Table::new(handle, info.clone(), history, config);
+        let mut table = match same {
+            Some(place) => self.all[place].table.revised(info.clone(), config),
+            None => Table::new(handle, info.clone(), history, config),
+        };
         if same.is_some() && config.mode() == Mode::Synchronous {
             // If only the drain makes it exact, the shards do not know that, and would send rows ahead that lack a step.
             table.reads_ahead &= table.longest_lease == 0;
@@ -106,9 +109,7 @@ impl Tables {
     /// Returns the tables as a host trains them that joins the job with this `config`.
     pub fn begin_term(&mut self, config: &HostConfig) -> Vec<Arc<Table>> {
         for OpenTable { table, .. } in &mut self.all {
-            let new = Table::new(table.handle, table.info.clone(), table.history, config);
-            // The lanes count on a row's cost staying the same, and none needs more in a later term.
-            *table = Arc::new(Table { row_bytes: table.row_bytes, ..new });
+            *table = Arc::new(table.revised(table.info.clone(), config));
         }
         self.steps_to_drain = self.all.iter().map(|it| it.table.longest_lease).max().unwrap_or(0);
         self.all.iter().map(|it| it.table.clone()).collect()
@@ -231,17 +232,18 @@ impl Tables {
         open.stats.updates_unknown += lost.unknown;
         self.pending -= lost.refused + lost.unknown;
         open.untold.iter_mut().for_each(|untold| *untold = Some(combine(untold.take(), lost.clone())));
+        self.forewarned.retain(|&(_, table)| table != handle);
     }
 
     pub fn count_overtaken(&mut self, handle: Handle, updates: u64) {
         self.all[handle.0 as usize].stats.updates_overtaken += updates;
     }
 
-    /// Fails, once for each trainer, if a table has an untold loss. The next step, flush or close still counts that.
+    /// Fails once for each trainer and untold loss of a table. The next step, flush or close still counts that loss.
     pub fn check_no_loss(&mut self, rank: Rank, table: Handle) -> Result<()> {
         let untold = self.all[table.0 as usize].untold[rank.0 as usize].clone();
         untold
-            .filter(|_| self.forewarned.insert(rank))
+            .filter(|_| self.forewarned.insert((rank, table)))
             .map_or(Ok(()), |lost| Err(Lost { refused: 0, unknown: 0, ..lost }.into()))
     }
 

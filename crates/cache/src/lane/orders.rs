@@ -193,8 +193,8 @@ impl Lane {
         let Common { tables, directory, reports, config, .. } = &mut self.common;
         let is_new = table.handle.0 == tables.count();
         tables.open(table, config.mode());
-        directory.set_row_bytes(table.handle, table.row_bytes);
         if is_new {
+            directory.add_table(table.row_bytes);
             reports.add_table();
         } else if tables[table.handle].latest_revision > table.info.revision {
             reports.add_for_lane(Report::BoundsChanged(table.handle, table.info.revision));

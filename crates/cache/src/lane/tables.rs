@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut, RangeInclusive};
 use std::sync::Arc;
+use std::time::Duration;
 
 use embank_rows::{TableId, TypicalGradient};
 use embank_wire::{Fingerprint, Generation, OpenTables, Shape, TableSet};
@@ -38,6 +39,8 @@ pub(crate) struct Known {
     /// Whether a shard has said that it was dropped, and the latest revision of its bounds that any has named.
     pub is_dropped: bool,
     pub latest_revision: u64,
+    /// The `ttl` that the group knows of. It can change while the table is open.
+    pub ttl: Option<Duration>,
     /// The highest generation that the group has been told of.
     pub announced: Option<Generation>,
     /// The latest learning rate, and under the compact format what the gradients of its last step were like.
@@ -97,6 +100,7 @@ impl Tables {
             is_trained: earlier.is_some_and(|it| it.is_trained),
             is_dropped: earlier.is_some_and(|it| it.is_dropped),
             latest_revision: earlier.map_or(0, |it| it.latest_revision),
+            ttl: earlier.map_or(table.info.retention.time_to_live(), |it| it.ttl),
             announced: earlier.and_then(|it| it.announced),
             lr: earlier.map_or(table.spec().optimizer.lr(), |it| it.lr),
             typical: earlier.map(|it| it.typical.clone()).unwrap_or_default(),

@@ -239,6 +239,7 @@ pub(crate) fn settle(lane: &mut Common, shard: &mut Shard, Receipt { runs, entri
     for PushedRun { handle, updates, date, .. } in runs {
         let lost = match fate {
             Fate::Acknowledged => {
+                let date = date.map(|date| shard.watermark.earliest(lane.tables[handle].id, date));
                 let verdict = date.map_or(Verdict::InTime, |date| shard.news.judge(handle, date, lane.now));
                 if verdict != Verdict::InTime {
                     lane.reports.add(shard.id, Report::Overtaken(handle, updates));
@@ -324,8 +325,12 @@ fn share_of_round(lane: &Common, shard: &Shard, round: Round<'_>) -> Room {
     Room::share_of_round(lane.job().hosts, parts, round.rates.unwrap_or(&Rates::default()))
 }
 
-/// Rows that do not fit in their round take a step of their own, which an exact job cannot allow.
+/// Rows that do not fit in their round take a step of their own, which an exact job of several hosts cannot allow.
 fn report_excess(lane: &mut Common, shard: &Shard, table: Handle) {
+    // With no other host's gradients to miss, a row takes one step either way.
+    if lane.job().hosts == 1 {
+        return;
+    }
     lane.reports.counts(table).oversized_rounds.add(1);
     shard.count_unrepeatable(lane, table);
     if lane.tables.summary().has_exact {

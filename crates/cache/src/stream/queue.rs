@@ -158,13 +158,13 @@ impl Queue {
     }
 
     /// A shard stages the parts of a round and queues plain pushes, so one kind waits until the other is acknowledged.
-    /// No `window` applies to parts, whose round would never close without all of them.
+    /// No `window` applies to the parts of a synchronous round, which would never close without all of them.
     pub fn may_send_next(&self, window: Option<usize>) -> bool {
         self.pushes.get(self.sent).is_some_and(|next| {
             let is_like_the_first = next.tag.is_some() == self.pushes[0].tag.is_some();
             is_like_the_first
                 && next.awaits <= self.settled
-                && (next.tag.is_some() || window.is_none_or(|window| self.sent < window))
+                && (next.is_synchronous() || window.is_none_or(|window| self.sent < window))
         })
     }
 }

@@ -450,3 +450,25 @@ fn an_idle_trainer_keeps_its_watermark_up_to_date_on_every_shard_with_32_reads_i
     assert!(rig.sent.iter().all(|it| matches!(it, RequestBody::Read(read) if read.writer.is_some())));
     assert_eq!(rig.sent.len(), 32 * SHARDS as usize);
 }
+
+#[test]
+fn a_shard_that_gets_no_rows_hears_of_steps_before_any_ttl_is_known() {
+    let mut rig = Rig::new(SGD, fixed(1000, 64), &[CacheConfig::default()]);
+    let elsewhere = batch((8..).find(|&id| shard_of(RowId(id)) != shard_of(ROW)));
+    let train = |rig: &mut Rig| {
+        for _ in 0..15 {
+            rig.step(0, &elsewhere);
+            rig.flush(0);
+            rig.wait(MOMENT);
+        }
+    };
+    train(&mut rig);
+    rig.tick();
+    train(&mut rig);
+    assert_eq!(rig.watermark(), rig.position());
+
+    rig.wait(10 * MOMENT);
+    let last = rig.position();
+    rig.pass(5);
+    assert_eq!(rig.watermark(), last, "an idle host keeps its slow heartbeat");
+}

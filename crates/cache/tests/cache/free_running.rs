@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use embank_cache::{CacheConfig, Call, Gradients};
 use embank_rows::{Format, RowId};
-use embank_wire::{MAX_ROUND_ENTRY_BYTES, Push, RequestBody};
+use embank_wire::{MAX_ROUND_ENTRY_BYTES, Push, Refusal, RequestBody};
 
 use crate::rig::{Rig, SHARDS, TABLE, batch, fixed, tally};
 
@@ -90,4 +90,28 @@ fn nor_behind_rows_that_are_each_larger_than_a_share() {
     rig.holds_pushes = false;
     rig.settle();
     assert!((0..50).all(|id| rig.truth(RowId(id)).0[0] == 3.0));
+}
+
+#[test]
+fn parts_do_not_multiply_on_a_slow_link_while_their_shard_refuses_them() {
+    const STEPS: usize = 5;
+    for refusal in [Refusal::Busy, Refusal::NotPrimary] {
+        let mut rig = holding();
+        rig.holds_pushes = true;
+        for _ in 0..STEPS {
+            rig.call(0, Call::Step(Vec::new())).unwrap().unwrap();
+        }
+        (rig.holds_pushes, rig.refusal) = (false, Some(refusal));
+        for _ in 0..200 {
+            let packet = rig.network.pop_front().unwrap();
+            // One shard's refusals come further apart than a host ever pauses.
+            rig.now = rig.now + Duration::from_millis(if packet.shard.0 == 0 { 70 } else { 0 });
+            rig.collect();
+            rig.deliver(packet);
+            assert!(rig.network.len() <= 3 * STEPS * SHARDS as usize, "{} on the way", rig.network.len());
+        }
+        rig.refusal = None;
+        rig.wait(INTERVAL);
+        assert!(has_all_arrived(&rig));
+    }
 }

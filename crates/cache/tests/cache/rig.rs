@@ -147,7 +147,7 @@ impl Rig {
             branch_history: None,
             heartbeats: 0,
             imported_over: None,
-            is_operators: false,
+            is_operators: None,
             padding: None,
         };
         let catalog =

@@ -125,8 +125,11 @@ impl Version {
     }
 
     /// Writes its manifest, unless another version has the number. Returns whether it did.
-    pub fn commit(&self, location: &Location) -> Result<bool> {
+    ///
+    /// It calls `once_taken` before that, when [`Self::last_number`] already counts this version.
+    pub fn commit(&self, location: &Location, once_taken: impl FnOnce() -> Result<()>) -> Result<bool> {
         location.publish(&taken_name(self.number), Default::default())?;
+        once_taken()?;
         location.publish(&Self::name(self.number), self.text().into())
     }
 

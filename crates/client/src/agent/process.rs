@@ -105,6 +105,7 @@ pub fn serve(name: String) -> io::Result<()> {
     let watched = agent.clone();
     std::thread::Builder::new().name("embank-sign".into()).spawn(move || {
         loop {
+            watched.sign.wait_until_raised();
             std::thread::sleep(SIGN_CHECK_INTERVAL);
             let host = watched.host.lock().as_ref().map(|it| it.0.clone());
             watched.sign.lower_if(|| host.is_some_and(|it| it.has_delivered_all()));

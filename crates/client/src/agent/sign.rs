@@ -7,7 +7,7 @@ use std::os::unix::net::UnixListener;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 
 use super::discovery::listen;
 
@@ -16,6 +16,7 @@ pub(super) const SUFFIX: &str = "-s";
 #[derive(Default)]
 pub(super) struct Sign {
     socket: Mutex<Option<Arc<Option<UnixListener>>>>,
+    raised: Condvar,
     is_in_use: AtomicBool,
 }
 
@@ -27,9 +28,15 @@ impl Sign {
         match &*sign {
             Some(raised) => Ok(raised.clone()),
             None => {
+                self.raised.notify_one();
                 Ok(sign.insert(Arc::new(listen(&format!("{agent}-{}{SUFFIX}", std::process::id()))?)).clone())
             }
         }
+    }
+
+    /// Sleeps for as long as the sign is down.
+    pub fn wait_until_raised(&self) {
+        self.raised.wait_while(&mut self.socket.lock(), |sign| sign.is_none());
     }
 
     /// A busy cache is not asked.

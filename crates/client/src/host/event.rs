@@ -10,6 +10,8 @@ pub(crate) enum Event {
     Routes(Routes),
     /// Why no coordinator is being followed, or `None` once one is.
     Coordinator(Option<String>),
+    /// A coordinator has sent the routes of another cluster, which has servers.
+    Replaced,
     /// The server at this address says that it is not the primary of these shards.
     NotPrimary(String, BTreeSet<ShardId>),
 }

@@ -83,7 +83,13 @@ impl Watch {
                     self.tell(Event::Routes(routes)).await;
                     self.tell(Event::Coordinator(None)).await;
                 }
-                Answer::Routes(_) => return Err(with.trouble("it now belongs to another cluster")),
+                Answer::Routes(routes) => {
+                    // A coordinator that has lost its map has another id too, but no shard is on a server.
+                    if !routes.addresses.is_empty() {
+                        self.tell(Event::Replaced).await;
+                    }
+                    return Err(with.trouble("it now belongs to another cluster"));
+                }
                 Answer::Alive => self.failures = 0,
                 other => return Err(with.trouble(&format!("it answered {other:?}"))),
             }

@@ -33,7 +33,12 @@ pub(super) async fn run(
             () = shared.stop_router.notified() => return report_last_losses(&shared, &coordinators).await,
         };
         match event {
-            Event::Coordinator(trouble) => shared.state.lock().coordinator_trouble = trouble,
+            Event::Coordinator(trouble) => {
+                let mut state = shared.state.lock();
+                state.is_replaced &= trouble.is_some();
+                state.coordinator_trouble = trouble;
+            }
+            Event::Replaced => shared.state.lock().is_replaced = true,
             Event::Routes(told) if told.revision > routes.revision => routes = publish(&shared, told),
             Event::NotPrimary(address, shards) if !routes.successors.is_empty() => {
                 let (mut next, mut has_changed) = (Routes::clone(&routes), false);

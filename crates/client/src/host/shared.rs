@@ -47,6 +47,8 @@ pub(super) struct State {
     /// For each shard, why it cannot be reached, if it cannot.
     pub link_trouble: Vec<Option<String>>,
     pub coordinator_trouble: Option<String>,
+    /// Whether another cluster's coordinator has answered, and none of ours since.
+    pub is_replaced: bool,
     pub routes: Option<Routes>,
     /// When a shard last said that a table is closed.
     pub heard_closed: Option<std::time::Instant>,
@@ -164,6 +166,8 @@ impl Shared {
             self.pass_on(&mut state);
             return Err(if is_interrupted {
                 Error::Interrupted
+            } else if state.is_replaced && !awaited.shards.is_empty() {
+                Cause::ClusterReplaced.into()
             } else if state.heard_closed.is_some_and(|at| at.elapsed() < timeout) {
                 timed_out(timeout, Outage { detail: embank_wire::Refusal::Closed.to_string(), ..awaited })
             } else {
@@ -196,6 +200,7 @@ impl State {
             group,
             link_trouble: vec![Some("not dialled yet".into()); shards as usize],
             coordinator_trouble: None,
+            is_replaced: false,
             routes: None,
             heard_closed: None,
             is_stopped: false,

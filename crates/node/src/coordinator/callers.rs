@@ -93,7 +93,7 @@ pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link, 
                     Error::unavailable("no server runs at that address").into()
                 }
             }
-            Call::ListTables => Answer::Listing(list_tables(coordinator).await),
+            Call::ListTables => Answer::Listing(list_tables(coordinator, link.access).await),
             Call::Workers => Answer::Workers(Box::new(coordinator.workers.sum(&coordinator.map()))),
             call => {
                 if call.access() == Access::Operator {
@@ -153,7 +153,7 @@ async fn find_table(coordinator: &Coordinator, name: String) -> Result<Answer, E
     }
 }
 
-async fn list_tables(coordinator: &Coordinator) -> Listing {
+async fn list_tables(coordinator: &Coordinator, access: Access) -> Listing {
     let is_read = refresh(coordinator).await;
     let mut placement = coordinator.placement.lock();
     let (is_sure, map) =
@@ -162,6 +162,8 @@ async fn list_tables(coordinator: &Coordinator) -> Listing {
     let is_settled = is_sure && map.intents.is_empty() && !map.retention_change.is_pending;
     let mut tables =
         Vec::from_iter(map.catalog.tables.iter().filter(|it| is_settled && !it.loading).cloned());
+    // For an operator to name such limits is a change.
+    tables.retain(|it| access != Access::Operator || !it.has_workers_limits());
     tables.sort_by(|a, b| a.name.cmp(&b.name));
     Listing { tables, routes: map.routes() }
 }
@@ -230,7 +232,7 @@ async fn change(
 ) -> Result<Answer, Error> {
     match call {
         Call::OpenTable { ref name, staleness, retention, .. } => {
-            let old = opened_as_it_stands(coordinator, &call);
+            let old = opened_as_it_stands(coordinator, &call, is_operator);
             let (is_old, map) = match old {
                 Some(map) => (true, map),
                 None => {
@@ -272,6 +274,16 @@ async fn change(
         Call::Catalog => {
             coordinator.placement.lock().check_confirmed()?;
             Ok(Answer::Catalog(coordinator.jobs.read().await?.catalog.clone()))
+        }
+        Call::ReserveVersions { url, up_to } => {
+            coordinator.placement.lock().check_confirmed()?;
+            let reserved = coordinator.jobs.read().await?.last_reserved_version(url);
+            if up_to <= reserved {
+                return Ok(Answer::Reserved(reserved));
+            }
+            coordinator.placement.lock().check_not_behind()?;
+            let map = coordinator.jobs.change(asked, planner(call, is_operator)).await?;
+            Ok(map.map_or(Answer::AskAgain, |map| Answer::Reserved(map.last_reserved_version(url))))
         }
         Call::DropTable { .. } => {
             if coordinator.jobs.change(asked, planner(call, is_operator)).await?.is_none() {
@@ -420,11 +432,12 @@ async fn await_servers(
 }
 
 /// While etcd is out of reach, workers can still start on the tables that they left.
-fn opened_as_it_stands(coordinator: &Coordinator, call: &Call) -> Option<Arc<ClusterMap>> {
+fn opened_as_it_stands(coordinator: &Coordinator, call: &Call, is_operator: bool) -> Option<Arc<ClusterMap>> {
     let has_trouble = coordinator.trouble.lock().is_some() || !coordinator.is_current();
     let mut placement = coordinator.placement.lock();
     let map = placement.map().clone();
-    let change = planner(call.clone(), false)(&map).filter(|_| has_trouble && !placement.is_behind())?;
+    let change =
+        planner(call.clone(), is_operator)(&map).filter(|_| has_trouble && !placement.is_behind())?;
     placement.confirm_unchanged(host::now(), &change).then_some(map)
 }
 
@@ -443,6 +456,7 @@ fn planner(call: Call, by_operator: bool) -> impl Fn(&ClusterMap) -> Option<Chan
             Some(Change::DropTable { name: table.name.clone() })
         }
         Call::SetPaddings { paddings } => Some(Change::SetPaddings(paddings)),
+        Call::ReserveVersions { url, up_to } => Some(Change::ReserveVersions { url, up_to }),
         Call::SetSpec { name, spec } => Some(Change::SetSpec { name, spec }),
         Call::Init { cluster } => Some(Change::Init { cluster }),
         Call::Drain { server, drained } => Some(Change::Drain { server, drained }),

@@ -65,12 +65,15 @@ impl Value {
 
 impl Stored {
     pub fn encode(&self) -> Result<Vec<u8>> {
-        let mut map = ClusterMap::clone(&self.map);
-        let twins = Twin::take_from(&mut map.catalog);
-        let bytes = seal(WHOLE, &Whole { map, last_server: self.last_server, twins });
+        let bytes = seal_whole(&self.map, self.last_server);
         let size = bytes.len() - WHOLE.len() - size_of::<u32>();
         ensure!(size <= MAX_MAP_BYTES, "the map would take {size} bytes, over the limit of {MAX_MAP_BYTES}");
         Ok(bytes)
+    }
+
+    /// How many bytes [`Self::encode`] would give.
+    pub fn size_of(map: &ClusterMap, last_server: ServerId) -> usize {
+        seal_whole(map, last_server).len()
     }
 
     /// As a change to `base`, unless that is another cluster's.
@@ -106,6 +109,12 @@ impl Change {
         let base = Some(base).filter(|it| it.checksum == self.base_checksum)?;
         Some(Stored { map: self.change.apply_to(&base.map)?.into(), last_server: self.last_server })
     }
+}
+
+fn seal_whole(map: &ClusterMap, last_server: ServerId) -> Vec<u8> {
+    let mut map = map.clone();
+    let twins = Twin::take_from(&mut map.catalog);
+    seal(WHOLE, &Whole { map, last_server, twins })
 }
 
 fn seal(magic: &[u8], value: &impl Serialize) -> Vec<u8> {

@@ -21,6 +21,13 @@ const SHARDS_PER_SERVER: u32 = 4;
 const DEFAULT_SERVERS: u32 = 2;
 const MAX_DEFAULT_SHARDS: u32 = 4096;
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// On a full disk, tables leave the map this much room for a drop's intent, a failover or a restart.
+const RESERVED_BYTES: usize = 2 << 10;
+const RESERVED_BYTES_PER_SHARD: usize = 128;
+/// Half of what a folder holds for the map's growth.
+const MAX_RESERVED_BYTES: usize = 32 << 10;
+/// New tables leave this much more, since a `max_rows` for an old one is a way to free the disk.
+const SETTINGS_BYTES: usize = 1 << 10;
 
 /// The register, and the last value seen in it.
 pub(crate) struct MapStore {
@@ -128,6 +135,18 @@ impl MapStore {
     /// Stores the next map. Returns false, having read the winner's, if another change came first.
     pub fn replace(&mut self, map: ClusterMap) -> Result<bool> {
         self.swap(Stored { map: Arc::new(map), last_server: self.stored.last_server })
+    }
+
+    /// Whether a caller's change to `next` leaves the room that the map needs for other things than tables.
+    pub fn has_room_for(&mut self, next: &ClusterMap) -> bool {
+        let Stored { map, last_server } = &self.stored;
+        let size = |map: &ClusterMap| Stored::size_of(map, *last_server);
+        let reserved =
+            (RESERVED_BYTES + next.shards.len() * RESERVED_BYTES_PER_SHARD).min(MAX_RESERVED_BYTES);
+        let settings = if next.catalog.last_table > map.catalog.last_table { SETTINGS_BYTES } else { 0 };
+        next.catalog.revision == map.catalog.revision
+            || self.register.hold_room(&|| size(next) + reserved + settings)
+            || size(&ClusterMap { catalog: next.catalog.clone(), ..ClusterMap::clone(map) }) <= size(map)
     }
 
     /// Stores what is there already, to learn whether writes succeed. Returns false if another change came first.
@@ -492,7 +511,7 @@ mod tests {
             branch_history: None,
             heartbeats: 0,
             imported_over: None,
-            is_operators: false,
+            is_operators: None,
             padding: None,
             ..TableInfo::new(TableId(id), name, TableSpec::new(1, Optimizer::sgd(1.0), Init::Zeros))
         };

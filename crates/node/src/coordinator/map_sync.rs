@@ -217,6 +217,11 @@ impl MapSync {
             Some(change) => self.coordinator.placement.lock().change_asked_at(host::now(), asked, &change)?,
             None => Decision { next: None, is_made: true },
         };
+        if next.as_ref().is_some_and(|next| !self.store.has_room_for(next)) {
+            return Err(Error::unavailable(
+                "the coordinator's disk has no space left for more tables or settings: free some, or drop a table",
+            ));
+        }
         Ok(self.store_change(asked, next)?.then(|| is_made.then(|| self.store.map().clone())))
     }
 

@@ -33,6 +33,11 @@ pub(crate) trait Register: Send {
         None
     }
 
+    /// Holds room for values of so many `bytes`, if it shares its disk. Returns false if that is too full.
+    fn hold_room(&mut self, _bytes: &dyn Fn() -> usize) -> bool {
+        true
+    }
+
     /// Whether it is known to refuse writes for lack of room, although it can be read.
     fn is_full(&mut self) -> bool {
         false
@@ -88,5 +93,9 @@ impl Register for FileRegister {
         self.revision += 1;
         self.folder.replace_twice(FILE, value)?;
         Ok(Some(self.revision))
+    }
+
+    fn hold_room(&mut self, bytes: &dyn Fn() -> usize) -> bool {
+        self.folder.hold_room_twice(FILE, bytes())
     }
 }

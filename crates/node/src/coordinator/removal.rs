@@ -5,6 +5,7 @@
 //! to a table that trainers have made, until it has been trained. Only the shards know when that is.
 //!
 //! Where the operator has made a table or set its retention, workers lift no limit, and set none once it has rows.
+//! The same goes for a table of release 0.3, whose owner is not known.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -51,11 +52,11 @@ pub(super) fn tightened<'a>(map: &'a ClusterMap, call: &Call) -> Option<&'a Tabl
 /// Denies a worker's `call` that would have a table keep more rows than the operator allows.
 pub(super) fn check_not_lifted(map: &ClusterMap, call: &Call) -> Result<(), Error> {
     let Call::OpenTable { name, retention: Some(retention), .. } = call else { return Ok(()) };
-    let table = map.catalog.named(name).filter(|it| it.is_operators || it.is_imported);
+    let table = map.catalog.named(name).filter(|it| !it.is_workers());
     if table.is_some_and(|it| it.retention.removes_more_than(retention)) {
         return Err(Error::Denied(format!(
-            "the retention of the table {name:?} is the operator's: to raise or end its ttl or max_rows needs the \
-             operator's token. Leave `retention` out, or name the limits that the table has"
+            "the retention of the table {name:?} is the operator's, or dates from before embank 0.4: to raise or end \
+             its ttl or max_rows needs the operator's token. Leave `retention` out, or name the limits that it has"
         )));
     }
     Ok(())
@@ -92,7 +93,7 @@ async fn is_trained(security: &Security, map: &ClusterMap, table: TableId) -> Re
     for (shard, primary) in (0..).map(ShardId).zip(&routes.primaries) {
         let place = primary.ok_or_else(|| Error::unavailable(format!("shard {shard} has no primary")))?;
         shards_of[place as usize].push(ServerCall::IsTrained { cluster: routes.cluster, shard, table });
-        if map.catalog.table(table).is_some_and(|it| it.is_operators) {
+        if map.catalog.table(table).is_some_and(|it| !it.is_workers()) {
             shards_of[place as usize].push(ServerCall::TableStats {
                 cluster: routes.cluster,
                 shard,

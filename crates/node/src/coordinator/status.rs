@@ -328,7 +328,7 @@ impl Observable for Coordinator {
         } else if let Some(trouble) = self.write_trouble.lock().clone() {
             Err(trouble)
         } else if self.placement.lock().is_behind() {
-            Err("a server has seen a newer map: if this lasts, the store has gone back in time".into())
+            Err(Status::IS_BEHIND.into())
         } else {
             Ok(())
         }

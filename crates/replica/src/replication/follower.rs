@@ -130,6 +130,9 @@ impl Follower {
                 (Some(shared), anchor) if !is_empty || anchor.is_none_or(|anchor| anchor == shared) => {
                     if shared.index < core.log.tip() {
                         core.log.truncate(shared, &mut core.out);
+                    } else if is_empty && core.was_damaged {
+                        // Or the first entry would take the place of its files.
+                        core.start_after(shared);
                     }
                 }
                 (_, Some(anchor)) => {

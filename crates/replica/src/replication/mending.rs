@@ -79,7 +79,7 @@ impl Mender {
     fn answer(&mut self, core: &mut Core) -> Option<Message> {
         let (number, work) = &mut self.answering;
         work.take_if(|_| core.state.held() == RowsHeld::Missing);
-        let (shard, work) = (core.state.shard()?, work.as_mut()?);
+        let (shard, work) = (core.state.shard_mut()?, work.as_mut()?);
         shard.proofread(work);
         if work.findings().is_none() && !work.is_waiting() {
             core.wake_by(core.now);

@@ -76,7 +76,7 @@ pub(crate) struct Append {
     pub digest: Option<(LogIndex, u64)>,
     /// Empty but on a connection.
     pub cut_ids: Vec<CutIds>,
-    /// For a follower that does not keep up: the least memory of the primary's rows, which its own will come to. Otherwise 0.
+    /// For a follower that lags, or lately did: the least memory of the primary's rows, which its own will come to. Otherwise 0.
     pub memory_bytes: u64,
     /// A follower without rows may trim its log up to here, because writes need the room.
     pub released: LogIndex,

@@ -311,9 +311,9 @@ impl Primary {
         self.backup.as_ref().map(|backup| (backup.member.server, backup.saved))
     }
 
-    /// How far a backup that is ready has applied the log. One that is catching up is not waited for.
-    pub fn applied_by_backup(&self) -> Option<LogIndex> {
-        self.backup.as_ref().filter(|backup| backup.keeps_up()).map(|backup| backup.reached)
+    /// How much of the log the backup's spare memory allows for. One that has yet to get its rows is not waited for.
+    pub fn counted_by_backup(&self) -> Option<LogIndex> {
+        self.backup.as_ref().filter(|backup| backup.rows == RowsHeld::Ready).map(Progress::counted)
     }
 
     /// The followers that are getting anywhere have been sent the log up to here.

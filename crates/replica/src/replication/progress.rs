@@ -49,6 +49,10 @@ pub(crate) struct Progress {
     pub knows_it_is_awaited: bool,
     pub spare_bytes: u64,
     pub reached: LogIndex,
+    /// While it lags, `spare_bytes` allows for our rows up to here, since it has answered an [`Append::memory_bytes`].
+    allowed_for: LogIndex,
+    /// When an unanswered one of those was sent, and how far our rows were then.
+    memory_told: Option<(Time, LogIndex)>,
     /// Since when it has owed us any answer, and since when a higher `saved`.
     silent_since: Option<Time>,
     unsaved_since: Option<Time>,
@@ -96,6 +100,8 @@ impl Progress {
             knows_it_is_awaited: false,
             spare_bytes: u64::MAX,
             reached: LogIndex(0),
+            allowed_for: LogIndex(0),
+            memory_told: None,
             silent_since: None,
             unsaved_since: None,
             wait_timer: WaitTimer::default(),
@@ -150,6 +156,10 @@ impl Progress {
         }
         (self.rows, self.headroom, self.silent_since) = (ack.rows, ack.headroom, None);
         (self.spare_bytes, self.reached) = (ack.spare_bytes, ack.reached);
+        if let Some((_, applied)) = self.memory_told.take_if(|it| ack.stamp.is_some_and(|at| at.sent >= it.0))
+        {
+            self.allowed_for = applied;
+        }
         (self.is_flush_overdue, self.knows_it_is_awaited) = (ack.is_flush_overdue, ack.is_awaited);
         self.pauses_loads = ack.pauses_loads;
         self.has_unreadable_rows = ack.has_unreadable_rows;
@@ -243,11 +253,26 @@ impl Progress {
                 has_unreadable_rows: core.state.has_unreadable_rows(),
                 digest,
                 cut_ids: Vec::new(),
-                memory_bytes: if self.keeps_up() { 0 } else { core.least_memory_bytes() },
+                memory_bytes: self.tell_memory(core),
                 released: self.released,
             };
             self.send(Message::Append(append), core);
         }
+    }
+
+    /// The value of [`Append::memory_bytes`] for a message that is sent now.
+    fn tell_memory(&mut self, core: &Core) -> u64 {
+        if self.keeps_up() {
+            self.memory_told = None;
+        } else if let Some(applied) = core.state.applied() {
+            self.memory_told.get_or_insert((core.now, applied));
+        }
+        if self.keeps_up() && self.reached >= self.allowed_for { 0 } else { core.least_memory_bytes() }
+    }
+
+    /// How much of the log its `spare_bytes` allows for.
+    pub fn counted(&self) -> LogIndex {
+        self.reached.max(self.allowed_for)
     }
 
     /// The shortest lease that will probably be renewed in time, since a failover has to wait it out.

@@ -75,13 +75,18 @@ impl ServiceTime {
         let longest_lapse = timeout.min(LONGEST_HITCH) * 3 / 4;
         self.lapse =
             self.lapse.filter(|it| is_open && stalled <= LONGEST_HITCH && now - it.0 <= longest_lapse);
-        if let Some((since, taken)) = self.lapse.take_if(|_| is_serving) {
-            // Rows that were updated meanwhile get this time too, so it must be short.
-            self.unlogged += taken.min(BUSY_TICK) + (now - since);
+        if is_serving {
+            (self.unlogged, self.lapse) = (self.unlogged + self.withheld(now), None);
         }
         if core.state.shard().is_some_and(|shard| shard.rows_bytes() == 0) {
             self.settled += std::mem::take(&mut self.unlogged);
         }
+    }
+
+    /// The time that will count after all, if a lapse of the lease ends `now`.
+    pub fn withheld(&self, now: Time) -> Duration {
+        // Rows that were updated meanwhile get this time too, so it must be short.
+        self.lapse.map_or(Duration::ZERO, |(since, taken)| taken.min(BUSY_TICK) + (now - since))
     }
 
     /// Notes that a host has trained these `tables`, of which the `shard` may have only some.

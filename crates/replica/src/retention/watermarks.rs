@@ -17,11 +17,11 @@ use embank_planted::planted;
 use embank_rows::TableId;
 use embank_shard::Shard;
 use embank_wire::status::ExpiryLag;
-use embank_wire::{LogIndex, Progress, TableSet, WriterId};
+use embank_wire::{LogIndex, Progress, TableMap, TableSet, WriterId};
 
 /// A silent writer is waited for during one part in this many of a long `ttl`.
 const PATIENCE_PART: u32 = 8;
-/// A writer whose list of tables takes more than this counts as training all.
+/// A writer whose list of tables takes more than this counts as training all, under one watermark.
 const MAX_TRAINED_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
@@ -29,6 +29,8 @@ pub(crate) struct Watermarks {
     reports: BTreeMap<WriterId, Report>,
     /// See [`crate::retention::service_time::ServiceTime::served`].
     now: Duration,
+    /// What that will be if a lapse of the lease ends now. A writer that is heard in a lapse has not been silent for it.
+    hearing_time: Duration,
     /// A silent writer is waited for at least this long, unless the `ttl` is shorter.
     least_patience: Duration,
 }
@@ -45,11 +47,11 @@ struct Report {
 
 impl Watermarks {
     pub fn new(least_patience: Duration) -> Self {
-        Self { reports: BTreeMap::new(), now: Duration::ZERO, least_patience }
+        Self { least_patience, ..Self::default() }
     }
 
-    pub fn set_time(&mut self, served: Duration) {
-        self.now = served;
+    pub fn set_time(&mut self, served: Duration, withheld: Duration) {
+        (self.now, self.hearing_time) = (served, served + withheld);
     }
 
     /// Waits for the writers that were opened under earlier primaries. Call it once their whole log is applied.
@@ -69,11 +71,17 @@ impl Watermarks {
     pub fn hear(&mut self, writer: WriterId, mut progress: Progress) {
         if progress.serial > self.reports.get(&writer).map_or(0, |report| report.progress.serial) {
             let report = self.reports.entry(writer).or_default();
-            if (progress.calls, lowest(&progress)) != (report.progress.calls, lowest(&report.progress)) {
-                report.moved_at = self.now;
+            if (progress.calls, progress.lowest_watermark())
+                != (report.progress.calls, report.progress.lowest_watermark())
+            {
+                report.moved_at = self.hearing_time;
             }
             if progress.trained.max_bytes() > MAX_TRAINED_BYTES {
                 progress.trained = TableSet::all(());
+            }
+            if progress.kept.max_bytes() > MAX_TRAINED_BYTES {
+                progress.watermark = progress.lowest_watermark().unwrap_or_default();
+                progress.kept = TableMap::default();
             }
             let known = report.progress.name.take();
             progress.name = match progress.name.take().filter(|name| Some(name) != known.as_ref()) {
@@ -90,7 +98,7 @@ impl Watermarks {
 
     pub fn note_alive(&mut self, writer: WriterId) {
         if let Some(report) = self.reports.get_mut(&writer) {
-            report.heard_at = self.now;
+            report.heard_at = self.hearing_time;
             report.inherited_silence = Duration::ZERO;
         }
     }
@@ -129,7 +137,7 @@ impl Watermarks {
 
     /// The table whose expiry is held back the most.
     pub fn longest_lag(&self, shard: &Shard) -> Option<ExpiryLag> {
-        let lowest = self.reports.values().filter_map(|report| lowest(&report.progress)).min()?;
+        let lowest = self.reports.values().filter_map(|report| report.progress.lowest_watermark()).min()?;
         let held_back = shard.expiring_tables().iter().filter(|&&table| lowest < shard.latest_cut(table));
         let lags = held_back.filter_map(|&table| {
             let (watermark, writer) = self.slowest(shard, table)?;
@@ -174,8 +182,4 @@ impl Watermarks {
     fn silence(&self, report: &Report) -> Duration {
         self.now.saturating_sub(report.heard_at).saturating_add(report.inherited_silence)
     }
-}
-
-fn lowest(progress: &Progress) -> Option<LogIndex> {
-    (!progress.trained.is_empty()).then_some(progress.watermark)
 }

@@ -209,7 +209,7 @@ impl WorkerService {
     /// Answers what has been applied, and takes up what was held.
     pub fn advance(&mut self, primary: &mut Primary, reserve_reply: ReserveReply<'_>, core: &mut Core) {
         self.writes.time.observe(primary, core);
-        self.writes.watermarks.set_time(self.writes.time.served());
+        self.writes.watermarks.set_time(self.writes.time.served(), self.writes.time.withheld(core.now));
         self.writes.answer_applied(primary, core);
         if let Some(shard) = core.state.shard().filter(|_| primary.is_open(core)) {
             if std::mem::take(&mut self.may_have_rival) {
@@ -236,9 +236,11 @@ impl WorkerService {
             } else if shard.applied() >= self.catalog_logged.min(core.log.tip()) {
                 // Nothing is logged behind it until it is applied, so all is checked against the right tables.
                 let change = shard.change_to(&self.catalog);
-                // A table that has been loaded starts to age here, and not at the last tick.
-                self.writes.time.tick(primary, core);
-                self.catalog_logged = primary.log(&LogEntry::CatalogChange(change), core);
+                if !shard.would_strand_rows(&change) || core.copy_aside(change.from) {
+                    // A table that has been loaded starts to age here, and not at the last tick.
+                    self.writes.time.tick(primary, core);
+                    self.catalog_logged = primary.log(&LogEntry::CatalogChange(change), core);
+                }
             }
         }
         self.writes.give_up_if_stuck(core);

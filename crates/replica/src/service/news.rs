@@ -42,7 +42,7 @@ impl Recipient {
 
 /// The cuts cover every table, whichever the writer trains, so that no stale report can hide one.
 fn add_cuts(news: &mut News, shard: &Shard, progress: &Progress) {
-    let watermark = if progress.trained.is_empty() { LogIndex(0) } else { progress.watermark };
+    let watermark = progress.lowest_watermark().unwrap_or_default();
     if shard.highest_cut() <= watermark {
         news.cuts = PerTable::all(shard.highest_cut());
         let ttls_ms = shard.ttls_ms().zip(&progress.trained, |ttl_ms, trained| trained.and(ttl_ms));
@@ -52,7 +52,7 @@ fn add_cuts(news: &mut News, shard: &Shard, progress: &Progress) {
     let cuts = || shard.expiring_tables().iter().map(|&table| (table, shard.logged_cut(table)));
     news.cuts = PerTable::new(LogIndex(0), cuts().map(|(table, cut)| (table, cut.position)));
     let ttls = cuts().filter_map(|(table, cut)| {
-        let ttl = match cut.position > watermark {
+        let ttl = match cut.position > progress.watermark_of(table).unwrap_or(watermark) {
             true => shard.time_to_live(table).unwrap_or(Duration::MAX).min(cut.ttl),
             false => progress.watermark_of(table).and(shard.time_to_live(table))?,
         };

@@ -1,7 +1,8 @@
 //! The memory that logged writes may still come to, so that no write is logged whose rows would not fit.
 //!
 //! An entry that is in the log has to be applied, on both holders. So the primary counts each write at its
-//! largest from when it is logged until both have applied it, and their memory shows what it really took.
+//! largest from when it is logged until the spare memory of both allows for what it really took. A backup that keeps up
+//! shows that by applying it. One that lags is told how large the primary's rows have become.
 
 use std::collections::VecDeque;
 

@@ -258,3 +258,19 @@ fn a_host_that_the_shard_has_never_heard_from_finds_its_row_or_is_told() {
     }
     assert_eq!(outcomes.len(), 2);
 }
+
+#[test]
+fn a_host_that_is_heard_in_a_lapse_of_the_lease_is_not_taken_for_silent() {
+    for cut_tenths in 2..10 {
+        let mut cluster = Cluster::new().in_training();
+        cluster.set_retention(Some(0.6), None);
+        cluster.update(7..8, 1);
+        let holder = Holder { host: cluster.open(JobId(0), 0, 1), date: cluster.shard().applied() };
+        for calls in 0..170 {
+            cluster.is_cut = calls % 17 >= 17 - cut_tenths;
+            holder.report(&mut cluster, holder.date, calls);
+            cluster.wait(SECOND / 10);
+        }
+        assert_eq!(cluster.rows(), 1, "cuts of {cut_tenths} tenths of a second");
+    }
+}

@@ -69,34 +69,6 @@ impl Loader {
 
     /// Takes the next block of the manifest's extents, newest first.
     pub fn add_saved(&mut self, place: ExtentPlace, encoded: &Bytes) -> Result<(), Malformed> {
-        let block = self.load(place, encoded)?;
-        self.saver.extents.record_older(place.extent(), &block, encoded.len())
-    }
-
-    /// The table of a saved block, if only a replay can make that.
-    pub fn missing_table(&self, encoded: &Bytes) -> Result<Option<TableId>, Malformed> {
-        let (Block::Rows(id, _) | Block::Tombstones(id, _)) = Block::decode(encoded)? else {
-            return Ok(None);
-        };
-        Ok(Some(id).filter(|&id| !id.is_candidates() && !self.has_table(id)))
-    }
-
-    /// Whether the shard so far has the table that blocks call by this `id`.
-    pub fn has_table(&self, id: TableId) -> bool {
-        self.shard.tables.of_rows(id).is_some()
-    }
-
-    /// Its tables that an `earlier` state of the shard has too, or whose rows they have inherited from one there.
-    pub fn tables_with_rows_of(&self, earlier: &Self) -> Vec<TableId> {
-        self.shard.tables.values().filter(|it| earlier.has_table(it.rows_id)).map(|it| it.id).collect()
-    }
-
-    /// As [`Self::add_saved`], just after a replay has made the block's table. The saver is then of no use.
-    pub fn add_late(&mut self, place: ExtentPlace, encoded: &Bytes) -> Result<(), Malformed> {
-        self.load(place, encoded).map(drop)
-    }
-
-    fn load(&mut self, place: ExtentPlace, encoded: &Bytes) -> Result<Block, Malformed> {
         let (block, Shard { tables, tier, .. }) = (Block::decode(encoded)?, &mut self.shard);
         tier.is_loading = true;
         let saved = place_block(&tier.reads, place, &block, encoded);
@@ -110,7 +82,7 @@ impl Loader {
         {
             table.load_saved((rows, saved), self.tombstones.entry(*id).or_default(), self.is_memory_full)?;
         }
-        Ok(block)
+        self.saver.extents.record_older(place.extent(), &block, encoded.len())
     }
 
     /// As [`Shard::fetch`], for the rows that a block of a peer's scan may replace.
@@ -167,14 +139,14 @@ impl Loader {
     }
 }
 
-fn decode_header(header: &Bytes) -> Result<Box<ScanHeader>, Malformed> {
+pub(super) fn decode_header(header: &Bytes) -> Result<Box<ScanHeader>, Malformed> {
     match frame::deserialize(header)? {
         Block::Header(head) => Ok(head),
         _ => Err(Malformed::Content("rows came before their header")),
     }
 }
 
-fn without_rows(config: ShardConfig, head: ScanHeader) -> Result<Shard, Malformed> {
+pub(super) fn without_rows(config: ShardConfig, head: ScanHeader) -> Result<Shard, Malformed> {
     if head.catalog.tables.iter().any(|table| table.spec.check().is_err()) {
         return Err(Malformed::Content("an impossible table"));
     }

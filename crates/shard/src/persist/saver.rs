@@ -20,7 +20,8 @@ use embank_wire::LogIndex;
 
 use crate::config::SaveConfig;
 use crate::persist::extents::{Extents, place_block};
-use crate::persist::scan::{Block, Walk};
+use crate::persist::loader::decode_header;
+use crate::persist::scan::{Block, LatestRemovals, Walk};
 use crate::shard::Shard;
 use crate::table::{ShardTable, Tombstone};
 use crate::tables::Footprint;
@@ -392,6 +393,11 @@ impl Saver {
         self.drop_unneeded(shard);
         self.has_freed = std::mem::take(&mut self.will_free);
         (self.filling, self.is_manifest_due, self.found_compact) = (None, false, None);
+        if self.position < shard.applied {
+            let mut head = decode_header(&self.header).expect("it was made or loaded here");
+            head.removals = LatestRemovals::of(shard);
+            self.header = Block::Header(head).encode();
+        }
         let consistent_at = shard.applied;
         planted!(Bug::ReplaysOverNewerRows, let consistent_at = self.position);
         SaveStep::Manifest(self.list_extents(consistent_at))

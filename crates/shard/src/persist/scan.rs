@@ -42,6 +42,34 @@ pub(crate) struct ScanHeader {
     pub lineage: Lineage,
     pub trail: Trail,
     pub job_rounds: JobRounds,
+    /// Only in a manifest.
+    pub removals: LatestRemovals,
+}
+
+/// When each table last lost rows, as of a manifest's `consistent_at`. Only a [salvage](super::salvager) needs it.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct LatestRemovals {
+    /// An earlier release leaves this at 0, or passes a header on to later manifests unchanged.
+    as_of: LogIndex,
+    tables: Vec<(TableId, LogIndex)>,
+}
+
+impl LatestRemovals {
+    pub fn of(shard: &Shard) -> Self {
+        // Release 0.3's restores date their removals back to the table's closing.
+        let is_dated = |it: &PushStats| it.closed_at == LogIndex(0) || it.removed_at != it.closed_at;
+        let tables = shard.tables.values().filter(|it| is_dated(&it.push_stats));
+        Self {
+            as_of: shard.applied,
+            tables: tables.map(|it| (it.rows_id, it.push_stats.removed_at)).collect(),
+        }
+    }
+
+    /// Whether it proves that no entry `after` one and `until` another has removed rows of a table, or dropped it.
+    pub fn has_none(&self, rows_id: TableId, after: LogIndex, until: LogIndex) -> bool {
+        until <= self.as_of
+            && self.tables.iter().any(|&(id, removed_at)| id == rows_id && removed_at <= after)
+    }
 }
 
 /// How far a fuzzy scan has come.
@@ -100,6 +128,7 @@ impl Shard {
             lineage: self.lineage.clone(),
             trail,
             job_rounds: self.job_rounds.clone(),
+            removals: LatestRemovals::default(),
         };
         Block::Header(header.into()).encode()
     }

@@ -24,6 +24,10 @@ use crate::tier::fetching::FetchWait;
 const EVICTED_PART: u64 = 16;
 /// The line between the rows that go and those that stay is drawn from a sample of so many.
 const SAMPLED_ROWS: u32 = 4096;
+/// A sweep stops once it has enough victims, so the sample's error can spare the rows that it comes to last, however old.
+/// One that is to take over a quarter of the rows therefore leaves one part in this many of them to the next sweep.
+/// Candidates are not worth that.
+const DEFERRED_PART: u64 = 12;
 /// The rows that one step looks at. That takes under a millisecond.
 const SLICE_ROWS: usize = 1 << 13;
 /// About the most rows that are removed at once. A snapshot that is under way may have to hold all of them.
@@ -50,6 +54,8 @@ pub struct Sweep {
     /// The time as it was when the threshold was set. By a later one more and more rows would be beyond it.
     timeline: Timeline,
     pauses: Pauses,
+    /// How long an entry of the log has taken, over the life of half of the table's rows.
+    entry_ms: f64,
     to_evict: u64,
     /// A row expires if it was older than its `ttl` at this position.
     cut: LogIndex,
@@ -156,6 +162,7 @@ impl Shard {
             threshold: None,
             timeline: self.timeline.clone(),
             pauses: self.ages(id).pauses.clone(),
+            entry_ms: f64::MAX,
             to_evict,
             cut,
             expired: Vec::new(),
@@ -179,10 +186,16 @@ impl Shard {
             });
         }
         let ages = Ages { timeline: &sweep.timeline, pauses: &sweep.pauses, ..self.ages(sweep.table) };
-        let mut sample = Vec::from_iter(headers.iter().map(|row| uselessness(table, ages, sweep.began, row)));
+        sweep.entry_ms = entry_ms(ages, sweep.began, headers).unwrap_or(sweep.entry_ms);
+        let judge = |row| uselessness(table, ages, sweep.began, sweep.entry_ms, row);
+        let mut sample = Vec::from_iter(headers.iter().map(judge));
         sample.sort_unstable_by(|a, b| b.0.total_cmp(&a.0).then((b.1, b.2).cmp(&(a.1, a.2))));
         let (rows, to_evict) = (u64::from(table.row_count()), sweep.to_evict);
-        let last = (to_evict * sample.len() as u64).div_ceil(rows.max(1)).saturating_sub(1);
+        let sampled = sample.len() as u64;
+        let mut last = (to_evict * sampled).div_ceil(rows.max(1)).saturating_sub(1);
+        if sampled < rows && last > sampled / 4 && !sweep.table.is_candidates() {
+            last -= sampled / DEFERRED_PART;
+        }
         let threshold = sample.get(last as usize).copied().filter(|_| to_evict < rows).unwrap_or_default();
         (sweep.threshold, sweep.sample) = ((to_evict > 0).then_some(threshold), None);
         // There may be a million groups of rows on disk, which is too many to date each.
@@ -203,7 +216,7 @@ impl Shard {
         let first_ages = Ages { timeline: &sweep.timeline, pauses: &sweep.pauses, ..self.ages(sweep.table) };
         move |changed_at| {
             let rarest = RowHeader { changed_at, ..RowHeader::default() };
-            let (idle, entries, _) = uselessness(table, first_ages, sweep.began, &rarest);
+            let (idle, entries, _) = uselessness(table, first_ages, sweep.began, sweep.entry_ms, &rarest);
             has_expired(&rarest) || sweep.threshold.is_some_and(|it| (idle, entries, u64::MAX) >= it)
         }
     }
@@ -215,13 +228,14 @@ impl Shard {
         if sweep.sample.is_some() {
             return SweepState::Walking;
         }
-        let Sweep { began, threshold, .. } = *sweep;
+        let Sweep { began, threshold, entry_ms, .. } = *sweep;
         // Dating a row takes several times as long as reading it. Most are so recent that even a rare one would stay.
         let latest = latest_entry(began, self.may_go(table, sweep));
         let has_expired = self.expiry_test(sweep.table, sweep.cut);
         let first_ages = Ages { timeline: &sweep.timeline, pauses: &sweep.pauses, ..self.ages(sweep.table) };
-        let is_useless =
-            |row: &RowHeader| threshold.is_some_and(|it| uselessness(table, first_ages, began, row) >= it);
+        let is_useless = |row: &RowHeader| {
+            threshold.is_some_and(|it| uselessness(table, first_ages, began, entry_ms, row) >= it)
+        };
         let (batch_rows, mut rows_left) = (BATCH_BYTES.div_ceil(table.row_bytes()) as usize, SLICE_ROWS);
         let Sweep { cursor, expired, evicted, to_evict, .. } = sweep;
         while rows_left > 0 && !cursor.is_done() && !cursor.is_waiting() {
@@ -331,14 +345,37 @@ const LEAST_FAVOUR: u32 = 64;
 ///
 /// A host may be holding back as many updates as the row has had occurrences, up to the write bound. Dividing by that
 /// keeps a row that is in steady use from looking idle, and favours frequent rows over those that were seen once.
+///
+/// What a host holds back is steps, and one may take far longer than the rest. So a popular row is idle for no
+/// longer than the entries since its last one would have taken, at `entry_ms` each.
 #[inline]
-fn uselessness(table: &ShardTable, ages: Ages<'_>, now: LogIndex, header: &RowHeader) -> Uselessness {
+fn uselessness(
+    table: &ShardTable,
+    ages: Ages<'_>,
+    now: LogIndex,
+    entry_ms: f64,
+    header: &RowHeader,
+) -> Uselessness {
     let held =
         RowUsage::of(header).occurrences().min(table.staleness.write_bound.max(LEAST_FAVOUR) as f32).max(1.0);
+    let (entries, mut idle_ms) = (now.0.saturating_sub(changed_at(header).0), ages.idle_ms(header).1);
+    if held >= LEAST_FAVOUR as f32 && is_dated_by_the_log(header) {
+        idle_ms = idle_ms.min(entries as f64 * entry_ms);
+    }
     // The added millisecond tells apart rows whose ages are not known yet.
-    (
-        (ages.idle_ms(header).1 + 1.0) / f64::from(held),
-        now.0.saturating_sub(changed_at(header).0),
-        mix(header.id.0),
-    )
+    ((idle_ms + 1.0) / f64::from(held), entries, mix(header.id.0))
+}
+
+/// The time that an entry has taken, on average, since the middle one of these rows changed.
+fn entry_ms(ages: Ages<'_>, now: LogIndex, rows: &[RowHeader]) -> Option<f64> {
+    let mut rows = Vec::from_iter(rows.iter().filter(|row| is_dated_by_the_log(row)));
+    rows.sort_unstable_by_key(|row| changed_at(row));
+    let middle = rows.get(rows.len() / 2)?;
+    Some((ages.idle_ms(middle).1 + 1.0) / (now.0.saturating_sub(changed_at(middle).0) + 1) as f64)
+}
+
+/// A row that came from a checkpoint is older than its position says.
+#[inline]
+fn is_dated_by_the_log(header: &RowHeader) -> bool {
+    stamp_of(header).is_none() && age_when_loaded(header).is_none()
 }

@@ -53,6 +53,14 @@ impl ShardTable {
         self.rows.note_unreadable(address);
     }
 
+    pub fn copy_on_disk(&self, id: RowId) -> Option<(Address, Span)> {
+        self.rows.copy_on_disk(id).filter(|_| self.is_movable())
+    }
+
+    pub fn distrust_copy_on_disk(&mut self, id: RowId) {
+        self.rows.distrust_copy_on_disk(id);
+    }
+
     pub fn unreadable_rows(&self, at_most: usize) -> Vec<(Address, Span)> {
         self.rows.unreadable_rows(at_most)
     }

@@ -95,6 +95,29 @@ impl ShardTable {
         Ok(())
     }
 
+    /// Takes those rows of a saved `block` that are newer than its own and not void. No row may be cold.
+    pub fn keep_newest(&mut self, block: &RowBlock, tombstones: &LoadedTombstones) -> Result<(), Malformed> {
+        let recency = |header: &RowHeader| (changed_at(header), header.version);
+        for row in rows_of(block, self.spec.stored_words())?.filter(|row| !tombstones.void(row.header)) {
+            let slot = match self.rows.search(row.header.id) {
+                Some(slot) if recency(self.rows.row(slot).header) >= recency(row.header) => continue,
+                Some(slot) => slot,
+                None => self.rows.insert(row.header.id),
+            };
+            overwrite(&mut self.rows, &mut self.versions, slot, *row.header, row.floats);
+        }
+        Ok(())
+    }
+
+    /// Removes the rows that saved `tombstones` make void. No row may be cold.
+    pub fn remove_void(&mut self, tombstones: &[Tombstone]) {
+        for &Tombstone { id, removed_at } in tombstones {
+            if let Some(slot) = self.rows.search(id).filter(|&slot| self.is_older(slot, removed_at)) {
+                self.remove_row(slot);
+            }
+        }
+    }
+
     /// Notes that [`Self::load_saved`] has had all blocks.
     pub fn end_loading(&mut self) {
         self.rows.keep_cold_ids(false);

@@ -1,9 +1,14 @@
 //! A shard that saves its rows on a simulated disk while they change, go and come back, and then restarts.
 
+use bytes::Bytes;
 use embank_planted::Bug;
 use embank_rows::RowId;
-use embank_shard::{Loader, SaveConfig, SaveStep, Saver, Shard, ShardConfig};
-use embank_store::{Command, Completion, Damaged, Disk, DiskConfig, Fs, Record, Save, SimFs};
+use embank_shard::{
+    Loader, LogEntry, SalvagedRows, Salvager, SaveConfig, SaveStep, Saver, Shard, ShardConfig,
+};
+use embank_store::{
+    Command, Completion, Damaged, Disk, DiskConfig, ExtentId, Fs, Manifest, Record, Save, SimFs,
+};
 use embank_wire::{Epoch, LogIndex, Staleness, WriterId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -137,6 +142,117 @@ fn that_test_catches_a_removed_row_that_returns_and_an_entry_that_is_replayed_tw
         };
         assert!((0..20).any(|seed| !fails(seed).unwrap_or(false)), "{bug:?}");
     }
+}
+
+/// What a saver has written, as its latest manifest lists it.
+struct Files {
+    shard: Shard,
+    saver: Saver,
+    written: Vec<(ExtentId, Bytes)>,
+    manifest: Option<Manifest>,
+    listed: Vec<Bytes>,
+}
+
+impl Files {
+    fn new(rng: &mut SmallRng) -> Self {
+        let save_config = SaveConfig {
+            block_bytes: rng.random_range(1..600),
+            min_extent_bytes: rng.random_range(1..1500),
+            garbage_share: [0.1, 0.4, 5.0][rng.random_range(0..3)],
+        };
+        let shard = Shard::new(ShardConfig { hash_seed: rng.random(), ..config() });
+        let saver = Saver::new(save_config, &shard);
+        Self { shard, saver, written: Vec::new(), manifest: None, listed: Vec::new() }
+    }
+
+    fn follow(&mut self, entry: &LogEntry, rng: &mut SmallRng) {
+        self.shard.apply(self.shard.applied().next(), entry);
+        if self.saver.flush_progress().is_none() && rng.random_bool(0.05) {
+            self.saver.begin_flush(&self.shard);
+        }
+        while rng.random_bool(0.5) {
+            match self.saver.step(&mut self.shard, false) {
+                Some(SaveStep::Block(extent, block)) => self.written.push((extent, block)),
+                Some(SaveStep::Manifest(manifest)) => {
+                    self.written.retain(|it| manifest.extents.contains(&it.0));
+                    self.listed = self.written.iter().map(|it| it.1.clone()).collect();
+                    self.manifest = Some(manifest);
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+const SALVAGED_IDS: u64 = 60;
+
+/// A random log, and the files of two replicas that have saved at their own pace.
+fn two_copies(rng: &mut SmallRng) -> (Logged, [Files; 2]) {
+    let mut logged = Logged::new(config(), ADAGRAD, staleness());
+    let churn: Churn = if rng.random() { churn } else { churn_with_retention };
+    (0..rng.random_range(20..400)).for_each(|_| churn(&mut logged, rng, SALVAGED_IDS));
+    let copies = [(); 2].map(|()| {
+        let mut files = Files::new(rng);
+        logged.log.iter().for_each(|entry| files.follow(entry, rng));
+        files
+    });
+    (logged, copies)
+}
+
+fn salvage(copies: &[Files], log: &[LogEntry]) -> SalvagedRows {
+    let manifests = Vec::from_iter(copies.iter().map(|it| it.manifest.clone()));
+    let mut salvager = Salvager::new(config(), &manifests, LogIndex(log.len() as u64)).unwrap();
+    copies.iter().flat_map(|it| &it.listed).for_each(|block| salvager.add(block).unwrap());
+    log[salvager.applied().0 as usize..].iter().for_each(|entry| salvager.apply(entry).unwrap());
+    salvager.finish().unwrap()
+}
+
+#[test]
+fn a_salvage_of_two_copies_is_exact_whichever_blocks_of_rows_one_has_lost() {
+    for seed in 0..500 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let (logged, mut copies) = two_copies(rng);
+        assert_eq!(
+            salvage(&copies[..1], &logged.log).replayed.digest(),
+            logged.shard.digest(),
+            "seed {seed}"
+        );
+        let mut scan = logged.shard.scan();
+        let Some(rows) = std::iter::from_fn(|| logged.shard.next_block(&mut scan, 1)).nth(1) else {
+            continue;
+        };
+        // A block's first byte says whether it has rows or tombstones.
+        copies[seed as usize % 2].listed.retain(|block| block[0] != rows[0] || rng.random());
+        assert_eq!(salvage(&copies, &logged.log).replayed.digest(), logged.shard.digest(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_salvage_of_a_short_log_verifies_only_values_that_rows_had_at_its_end_or_later() {
+    let (mut verified, mut invented) = (0, 0);
+    for seed in 0..1000 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let (logged, copies) = two_copies(rng);
+        let Some(manifest) = copies[0].manifest.as_ref().filter(|it| it.position < it.consistent_at) else {
+            continue;
+        };
+        let end = rng.random_range(manifest.position.0..manifest.consistent_at.0);
+        let SalvagedRows { replayed, unverified, .. } = salvage(&copies[..1], &logged.log[..end as usize]);
+        for table in replayed.catalog().tables.iter().map(|it| it.id) {
+            let (mut original, mut unseen) =
+                (Shard::new(config()), Vec::from_iter((0..SALVAGED_IDS).map(RowId)));
+            for entry in &logged.log {
+                original.apply(original.applied().next(), entry);
+                if original.applied().0 >= end && original.catalog().table(table).is_some() {
+                    unseen.retain(|&id| original.inspect_row(table, id) != replayed.inspect_row(table, id));
+                }
+            }
+            assert!(unseen.is_empty() || unverified.contains(&table), "seed {seed}: {unseen:?}");
+            verified += u32::from(!unverified.contains(&table) && manifest.position.0 > 0);
+            invented += unseen.len();
+        }
+    }
+    assert!(verified > 50 && invented > 0, "{verified} tables, and {invented} rows of others");
 }
 
 const ROWS: u64 = 50_000;

@@ -45,7 +45,7 @@ fn entries() -> Vec<LogEntry> {
         branch_history: None,
         heartbeats: 0,
         imported_over: None,
-        is_operators: false,
+        is_operators: None,
         padding: None,
     }];
     let catalog =

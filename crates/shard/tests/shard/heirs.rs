@@ -86,3 +86,27 @@ fn a_shard_gives_up_a_replaced_table_only_if_it_has_the_whole_load() {
         }
     }
 }
+
+#[test]
+fn a_missed_load_of_release_0_3_strands_the_rows_of_its_namesake() {
+    let mut logged = Logged::new(config(), SGD, Staleness::default());
+    let mut rows = RowBlockBuilder::default();
+    rows.add(&RowHeader { id: RowId(7), version: Version(1), ..RowHeader::default() }, &[0; 8]);
+    logged.change_catalog(|catalog| catalog.tables[0].loading = true);
+    logged.apply(LogEntry::Load { table: TABLE, rows: rows.finish() });
+    logged.change_catalog(|catalog| catalog.tables[0].loading = false);
+    let strands = |table: &TableInfo| {
+        let mut cluster = logged.shard.catalog().clone();
+        (cluster.revision, cluster.last_table) = (cluster.revision + 1, table.id);
+        cluster.tables = vec![table.clone()];
+        logged.shard.would_strand_rows(&logged.shard.change_to(&cluster))
+    };
+    let loaded = TableInfo { id: TableId(2), is_imported: true, ..logged.shard.catalog().tables[0].clone() };
+    assert!(strands(&loaded));
+    assert!(!strands(&TableInfo { name: "other".into(), ..loaded.clone() }));
+    assert!(
+        !strands(&TableInfo { is_imported: false, ..loaded.clone() }),
+        "it was dropped and declared anew"
+    );
+    assert!(!strands(&TableInfo { inherits: Some(TABLE), ..loaded }), "an heir keeps them");
+}

@@ -274,6 +274,39 @@ fn eviction_takes_the_oldest_rare_rows_and_spares_those_whose_updates_come_in_ba
 }
 
 #[test]
+fn one_long_step_costs_no_steady_row_its_place_and_a_popular_row_that_is_out_of_use_still_goes() {
+    let (mut logged, writer) =
+        Logged::with_retention(Retention { max_rows: Some(2000), ..Retention::default() });
+    let (steady, forgotten, rare) = (0..100, 100..200, |step: u64| (step + 2) * 100..(step + 3) * 100);
+    logged.touch(writer, 100, forgotten.clone());
+    for step in 0..1800 {
+        if step % 62 == 0 {
+            logged.touch(writer, 62, steady.clone());
+        }
+        logged.touch(writer, 1, rare(step));
+        let elapsed_ms = if step == 70 { 30_000 } else { 10 };
+        logged.apply(LogEntry::Tick { elapsed_ms, idle: Default::default() });
+        logged.sweep(logged.shard.applied());
+    }
+    assert!(steady.into_iter().all(|id| logged.row(id).1 == -30.0));
+    assert_eq!(logged.stored(forgotten), [0; 0]);
+}
+
+#[test]
+fn rare_rows_go_by_their_idle_time_though_training_has_sped_up() {
+    let (mut logged, writer) =
+        Logged::with_retention(Retention { max_rows: Some(2000), ..Retention::default() });
+    logged.touch(writer, 2, 0..100);
+    logged.sweep_after(25);
+    for step in 1..22 {
+        logged.touch(writer, 1, step * 100..(step + 1) * 100);
+        logged.apply(LogEntry::Tick { elapsed_ms: 10, idle: Default::default() });
+        logged.sweep(logged.shard.applied());
+    }
+    assert_eq!(logged.stored(0..100), [0; 0]);
+}
+
+#[test]
 fn ages_and_counts_survive_two_restores() {
     let (mut logged, writer) = Logged::with_retention(Retention { min_count: Some(2), ..A_MINUTE });
     logged.touch(writer, 2, [1]);
@@ -507,4 +540,19 @@ fn a_slow_eviction_takes_the_same_rows_as_a_quick_one() {
     }
     assert_eq!(logged.stored(0..20_000).len(), 20_000);
     assert!(logged.stats().rows <= 32_000);
+}
+
+#[test]
+fn a_large_eviction_takes_the_oldest_rows_though_it_comes_to_them_last() {
+    for rows in (30_000..40_000).step_by(1000) {
+        let (mut logged, writer) = Logged::with_retention(Retention::default());
+        logged.touch(writer, 1, 0..rows);
+        logged.touch(writer, 1, 0..rows - 1000);
+        logged.set_retention(Retention { max_rows: Some(16_000), ..Retention::default() });
+        while logged.shard.is_over_limit(TABLE) {
+            logged.sweep_after(0);
+        }
+        assert_eq!(logged.stored(rows - 1000..rows).len(), 0, "of {rows} rows");
+        assert!((15_000..15_500).contains(&logged.stats().rows));
+    }
 }

@@ -2,14 +2,14 @@
 
 use embank_planted::Bug;
 use embank_shard::{FetchWait, Loader, SaveConfig, SaveStep, Saver, Shard, ShardConfig};
-use embank_store::{Command, Completion, Disk, DiskConfig, Fetch, Record, Save, SimFs};
+use embank_store::{Command, Completion, Disk, DiskConfig, Fetch, Fs, Record, Save, SimFs};
 use embank_wire::{Epoch, LogIndex};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::retention::churn_with_retention;
 use crate::scans::{churn, staleness};
-use crate::{ADAGRAD, Logged, config};
+use crate::{ADAGRAD, Logged, TABLE, config, push};
 
 const DISK: DiskConfig = DiskConfig { log_file_bytes: 1 << 20, reserve_bytes: 0 };
 
@@ -148,4 +148,73 @@ fn that_test_catches_a_row_that_is_taken_from_a_read_which_a_compaction_has_over
         std::panic::catch_unwind(|| embank_planted::with(Bug::TakesOutdatedRead, || follows_the_log(seed)))
     };
     assert!((0..100).any(|seed| fails(seed).is_err()));
+}
+
+/// Saves rows that stay in memory, spoils their extents, and proofreads. The rows become cold during that or after it.
+/// Returns whether they were found whole, whether a new copy then gets them all, and whether their extents are replaced.
+fn proofread_over_spoilt_extents(become_cold_meanwhile: bool) -> (bool, bool, bool) {
+    fn keep(tiered: &mut Tiered, step: SaveStep) {
+        match step {
+            SaveStep::Block(extent, it) => {
+                tiered.saves.push(Save { blocks: vec![(extent, it)], manifest: None })
+            }
+            SaveStep::Manifest(it) => tiered.saves.push(Save { blocks: Vec::new(), manifest: Some(it) }),
+            _ => {}
+        }
+        tiered.write(tiered.shard.applied());
+    }
+    fn spill_all(tiered: &mut Tiered) {
+        while tiered.shard.cold_rows() < 100 {
+            let step = tiered.saver.spill(&mut tiered.shard, u64::MAX, true);
+            keep(tiered, step);
+        }
+    }
+    fn answer(Tiered { shard, disk, .. }: &mut Tiered) {
+        while let Some(fetch) = shard.extent_reads().poll() {
+            disk.directory().fetch(std::slice::from_ref(&fetch), fetch.purpose(), disk.fs_mut());
+        }
+    }
+
+    let mut logged = Logged::new(config(), ADAGRAD, staleness());
+    let writer = logged.open();
+    logged.apply(push(TABLE, writer, 1, &Vec::from_iter((0..100).map(|id| (id, 1.0)))));
+    let tiered = &mut Tiered::new((config(), SaveConfig::default()));
+    logged.log.iter().for_each(|entry| _ = tiered.shard.apply(tiered.shard.applied().next(), entry));
+    tiered.saver.begin_flush(&tiered.shard);
+    while let Some(step) = tiered.saver.step(&mut tiered.shard, false) {
+        keep(tiered, step);
+    }
+    let fs = tiered.disk.fs_mut();
+    let spoilt = Vec::from_iter(fs.list().unwrap().into_iter().filter(|it| it.starts_with("extent")));
+    for name in &spoilt {
+        fs.write(name, 100, &mut [std::io::IoSlice::new(b"junk")]).unwrap();
+    }
+
+    let mut proofreading = tiered.shard.begin_proofreading(Default::default());
+    while proofreading.findings().is_none() {
+        tiered.shard.proofread(&mut proofreading);
+        if become_cold_meanwhile {
+            spill_all(tiered);
+        }
+        answer(tiered);
+    }
+    spill_all(tiered);
+    let mut scan = tiered.shard.scan();
+    for _ in 0..100 {
+        tiered.shard.next_block(&mut scan, 1 << 20);
+        answer(tiered);
+    }
+    for _ in 0..100 {
+        if let Some(step) = tiered.saver.step(&mut tiered.shard, false) {
+            keep(tiered, step);
+        }
+        answer(tiered);
+    }
+    let is_repaired = tiered.disk.fs_mut().list().unwrap().iter().all(|it| !spoilt.contains(it));
+    (proofreading.findings().unwrap().is_whole, scan.rows_left() == 0, is_repaired)
+}
+
+#[test]
+fn rows_that_a_proofreading_finds_whole_can_be_copied_after_they_have_left_memory() {
+    assert_eq!([false, true].map(proofread_over_spoilt_extents), [(true, true, true), (false, false, false)]);
 }

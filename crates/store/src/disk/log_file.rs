@@ -66,6 +66,8 @@ pub(super) struct LogFile {
     pub name: String,
     /// The index of the record before this file's first.
     base: LogIndex,
+    /// The checksum of the file's header.
+    salt: u32,
     /// One more than there are records.
     boundaries: Vec<Boundary>,
 }
@@ -115,15 +117,28 @@ impl LogFile {
             return Err(damage(format_args!("{name} has the header of another file")));
         }
         let mut file = Self::empty(&header);
-        while let Some(header) = file.parse(file.boundaries.len() - 1, &bytes[file.bytes() as usize..]) {
-            marks.committed = LogIndex(header.committed.get()).max(marks.committed);
-            marks.synced = LogIndex(header.synced.get()).max(marks.synced);
-            if header.length.get() == SEAL {
-                break;
-            }
-            file.push(&header);
-        }
+        file.parse_on(bytes, marks);
         Ok(file)
+    }
+
+    /// The next sound records in the file's `bytes` after the damage at which these end, as if they were a file.
+    ///
+    /// The record before them is taken to be of their epoch. If another log has one like that, they are what follows it.
+    pub fn after_damage(&self, bytes: &[u8]) -> Option<Self> {
+        let (last, rest) = (self.last().1.0, &bytes[self.bytes() as usize..]);
+        rest.windows(RECORD_HEADER_BYTES).zip(self.bytes()..).find_map(|(window, offset)| {
+            let header = RecordHeader::read_from_bytes(window).ok()?;
+            let base = header.index.get().checked_sub(1)?;
+            if base <= last || base - last > rest.len() as u64 || !self.is_intact(&header) {
+                return None;
+            }
+            let start =
+                Boundary { offset, chain: header.previous_checksum.get(), epoch: Epoch(header.epoch.get()) };
+            let mut piece =
+                Self { name: self.name.clone(), base: LogIndex(base), boundaries: vec![start], ..*self };
+            piece.parse_on(bytes, &mut Watermarks::default());
+            (piece.boundaries.len() > 1).then_some(piece)
+        })
     }
 
     /// Makes sure that nothing after the last record in the file's `bytes` had been synced.
@@ -180,6 +195,11 @@ impl LogFile {
 
     pub fn last(&self) -> (Epoch, LogIndex) {
         (self.end().epoch, LogIndex(self.base.0 + self.boundaries.len() as u64 - 1))
+    }
+
+    /// The epoch of one of its records, or of its base.
+    pub fn epoch_at(&self, index: LogIndex) -> Option<Epoch> {
+        Some(self.boundaries.get(index.0.checked_sub(self.base.0)? as usize)?.epoch)
     }
 
     /// The file's length up to the end of its last record.
@@ -260,7 +280,20 @@ impl LogFile {
             serial,
             name: Self::name(serial),
             base: LogIndex(header.base_index.get()),
+            salt: start.chain,
             boundaries: vec![start],
+        }
+    }
+
+    /// Takes in the records that follow its last in the file's `bytes`.
+    fn parse_on(&mut self, bytes: &[u8], marks: &mut Watermarks) {
+        while let Some(header) = self.parse(self.boundaries.len() - 1, &bytes[self.bytes() as usize..]) {
+            marks.committed = LogIndex(header.committed.get()).max(marks.committed);
+            marks.synced = LogIndex(header.synced.get()).max(marks.synced);
+            if header.length.get() == SEAL {
+                break;
+            }
+            self.push(&header);
         }
     }
 
@@ -299,7 +332,7 @@ impl LogFile {
     }
 
     fn checksum_of(&self, header: &RecordHeader) -> u32 {
-        checksum(&[&self.boundaries[0].chain.to_le_bytes(), &header.as_bytes()[size_of::<U32>()..]])
+        checksum(&[&self.salt.to_le_bytes(), &header.as_bytes()[size_of::<U32>()..]])
     }
 
     fn is_intact(&self, header: &RecordHeader) -> bool {

@@ -1,11 +1,12 @@
 //! Reads what is left of a log, and changes none of it.
 //!
-//! A replay gets every record up to the first that is missing or damaged. Each reason to doubt that this was the last is
-//! named. The log's own files cannot show that none follows them, so its end needs a witness: the `tip`, or else `unsynced`.
+//! A replay gets every record up to the first that is missing or damaged, and later ones if another copy fills the gap.
+//! Each reason to doubt that it got the last is named. The log's own files cannot show that none follows them, so its end needs
+//! a witness: the `tip`, or else `unsynced`.
 
 use std::io;
 
-use embank_wire::LogIndex;
+use embank_wire::{Epoch, LogIndex};
 
 use super::checked::is_damage;
 use super::log::serials;
@@ -17,64 +18,119 @@ use crate::Fs;
 
 const READ_BYTES: usize = 16 << 20;
 
-/// The files that a replay can use, oldest first. Each takes up where the one before left off.
-pub(super) struct LogRemains(Vec<LogFile>);
+pub(super) struct LogRemains {
+    start: LogIndex,
+    /// What a replay can use, oldest first. Each takes up where the one before left off, or else another copy's log.
+    run: Vec<LogFile>,
+    /// Sound records that come after a gap, oldest first.
+    stranded: Vec<LogFile>,
+    marks: Watermarks,
+}
 
 impl LogRemains {
-    /// Finds the records after `start`, which should reach `least_end`. What is amiss is added to `damage`.
-    pub fn open(
-        fs: &mut impl Fs,
-        (start, least_end): (LogIndex, LogIndex),
-        damage: &mut Vec<String>,
-    ) -> io::Result<Self> {
-        let (mut run, mut unreached, mut marks) = (Vec::<LogFile>::new(), Vec::new(), Watermarks::default());
+    /// Finds the records after `start`. What cannot be read is added to `damage`.
+    pub fn open(fs: &mut impl Fs, start: LogIndex, damage: &mut Vec<String>) -> io::Result<Self> {
+        let (mut run, mut stranded, mut marks) = (Vec::<LogFile>::new(), Vec::new(), Watermarks::default());
         for serial in serials(fs)? {
             let name = LogFile::name(serial);
-            let bytes = readable_start(fs, &name, damage)?;
+            let bytes = readable_bytes(fs, &name, damage)?;
             let parsed = LogFile::parse_start(serial, &bytes, &mut marks);
             let Some(file) = unless_damaged(parsed, &name, damage)? else { continue };
-            unless_damaged(file.check_end(&bytes), &name, damage)?;
-            match run.last() {
-                _ if (file.base().1..=file.last().1).contains(&start) => run = vec![file],
-                Some(before) if before.last() == file.base() => run.push(file),
-                _ if file.last().1 > start => unreached.push(name),
-                _ => {}
+            let is_corrupt = unless_damaged(file.check_end(&bytes), &name, damage)?.is_none();
+            let next = if is_corrupt { file.after_damage(&bytes) } else { None };
+            let pieces = Vec::from_iter(std::iter::successors(next, |it| it.after_damage(&bytes)));
+            for file in std::iter::once(file).chain(pieces) {
+                match run.last() {
+                    _ if (file.base().1..=file.last().1).contains(&start) => run = vec![file],
+                    Some(before) if before.last() == file.base() => run.push(file),
+                    _ if file.last().1 > start => stranded.push(file),
+                    _ => {}
+                }
             }
         }
-        let end = run.last().map_or(start, |file| file.last().1);
-        let is_witnessed = match tip::read(fs)? {
-            Some(tip) => tip <= end,
-            None => run.last().is_some_and(|file| unsynced::is_about(fs, file, marks.synced)),
+        Ok(Self { start, run, stranded, marks })
+    }
+
+    /// Goes on after a record up to which another copy has the log, if it has that one too. Returns whether it did.
+    pub fn take_up_after(&mut self, mut end: (Epoch, LogIndex)) -> bool {
+        let before = self.run.len();
+        while let Some(next) =
+            self.stranded.iter().position(|it| it.epoch_at(end.1) == Some(end.0) && it.last().1 > end.1)
+        {
+            end = self.stranded[next].last();
+            self.run.push(self.stranded.remove(next));
+        }
+        self.run.len() > before
+    }
+
+    /// The last record after a gap that the `other` log has too, if this one goes on from it to a later end.
+    pub fn fork_from(&self, other: &Self) -> Option<(Epoch, LogIndex)> {
+        let (own_end, other_end) = (self.last().map_or(self.start, |it| it.1), other.last()?);
+        let shared = |file: &LogFile, index| {
+            Some((file.epoch_at(index).filter(|&epoch| other.epoch_at(index) == Some(epoch))?, index))
         };
+        self.stranded.iter().filter(|file| file.last() > other_end).find_map(|file| {
+            (file.base().1.max(own_end).0..file.last().1.0).rev().find_map(|it| shared(file, LogIndex(it)))
+        })
+    }
+
+    /// Why the last record that a replay gets may not have been the log's last. It should reach `least_end`.
+    pub fn doubt(&self, fs: &mut impl Fs, least_end: LogIndex) -> io::Result<Option<String>> {
+        let newest = self.run.last();
+        let end = newest.map_or(self.start, |file| file.last().1);
+        let is_unreached =
+            |it: &&LogFile| it.last().1 > end && newest.is_none_or(|file| file.serial != it.serial);
+        let mut unreached = Vec::from_iter(self.stranded.iter().filter(is_unreached).map(|it| &*it.name));
+        unreached.dedup();
         if !unreached.is_empty() {
             let (lost, files) = (end.next(), unreached.join(", "));
-            damage.push(format!("the log lacks record {lost}, without which {files} cannot be used"));
-        } else if !is_witnessed || end < least_end {
-            damage.push(format!(
-                "the log may have gone on after record {end}, in a file that is missing or cut short"
-            ));
+            return Ok(Some(format!("the log lacks record {lost}, without which {files} cannot be used")));
         }
-        Ok(Self(run))
+        let is_witnessed = match tip::read(fs)? {
+            Some(tip) => tip <= end,
+            None => newest.is_some_and(|file| unsynced::is_about(fs, file, self.marks.synced)),
+        };
+        Ok((!is_witnessed || end < least_end).then(|| {
+            format!("the log may have gone on after record {end}, in a file that is missing or cut short")
+        }))
+    }
+
+    /// The last record that a replay gets, unless no file is of use.
+    pub fn last(&self) -> Option<(Epoch, LogIndex)> {
+        self.run.last().map(LogFile::last)
+    }
+
+    /// The log was committed at least this far.
+    pub fn committed(&self) -> LogIndex {
+        self.marks.committed
+    }
+
+    pub fn epoch_at(&self, index: LogIndex) -> Option<Epoch> {
+        self.run.iter().find_map(|file| file.epoch_at(index))
     }
 
     /// Some of the records `from` there on.
     pub fn read(&self, fs: &mut impl Fs, from: LogIndex) -> io::Result<Vec<Record>> {
-        let file = self.0.iter().find(|file| file.base().1 < from && from <= file.last().1);
+        let file = self.run.iter().find(|file| file.base().1 < from && from <= file.last().1);
         file.map_or(Ok(Vec::new()), |file| file.read(fs, from, READ_BYTES))
     }
 }
 
-/// A file's bytes up to its first bad sector.
-fn readable_start(fs: &mut impl Fs, name: &str, damage: &mut Vec<String>) -> io::Result<Vec<u8>> {
+/// A file's bytes, with zeros for its bad sectors.
+fn readable_bytes(fs: &mut impl Fs, name: &str, damage: &mut Vec<String>) -> io::Result<Vec<u8>> {
     if let Some(whole) = unless_damaged(fs.read(name, 0, usize::MAX), name, damage)? {
         return Ok(whole);
     }
     let mut bytes = Vec::new();
-    loop {
-        match fs.read(name, bytes.len() as u64, PAGE_BYTES as usize) {
-            Ok(page) if !page.is_empty() => bytes.extend(page),
-            Err(error) if !is_damage(&error) => return Err(error),
-            _ => return Ok(bytes),
+    for offset in (0..fs.size(name)?).step_by(PAGE_BYTES as usize) {
+        match fs.read(name, offset, PAGE_BYTES as usize) {
+            Ok(page) => {
+                bytes.resize(offset as usize, 0);
+                bytes.extend(page);
+            }
+            Err(error) if is_damage(&error) => {}
+            Err(error) => return Err(error),
         }
     }
+    Ok(bytes)
 }

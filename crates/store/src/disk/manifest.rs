@@ -13,7 +13,7 @@ use super::checked::{self, MAX_PAYLOAD_BYTES, WRAPPING_BYTES, damage};
 use super::extent::ExtentFile;
 use crate::{ExtentId, Fs};
 
-const MANIFEST: &str = "manifest";
+pub(super) const MANIFEST: &str = "manifest";
 const DRAFT: &str = "manifest.draft";
 
 /// What a replica's rows are made from. Loading the extents in order and replaying the log gives them back.

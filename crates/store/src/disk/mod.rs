@@ -34,6 +34,7 @@ use self::checked::is_damage;
 pub use self::extent::{ExtentId, ExtentPlace};
 use self::extent_set::ExtentSet;
 use self::log::DiskLog;
+use self::log_file::LogFile;
 pub use self::manifest::Manifest;
 pub use self::remains::Remains;
 pub use self::reserve::SharedReserve;
@@ -240,6 +241,13 @@ impl<F: Fs> Disk<F> {
     /// Reads cold rows from the blocks that it has loaded or written.
     pub fn directory(&self) -> ExtentDirectory {
         self.extents.directory.clone()
+    }
+
+    /// Whether [`Remains`] may find rows in files that a restart or a read has failed on: it has a manifest, or a damaged
+    /// log. A copy that was never finished has neither.
+    pub fn has_remains(&mut self) -> io::Result<bool> {
+        let is_damaged_log = |name: &str| self.log.is_none() && LogFile::serial_of(name).is_some();
+        Ok(self.fs.list()?.iter().any(|name| name == manifest::MANIFEST || is_damaged_log(name)))
     }
 
     /// Carries out one command.

@@ -33,7 +33,21 @@ impl RowStore {
         self.cold.damaged.borrow_mut().insert(self.span(address, 1).place.extent());
     }
 
-    /// The extents in which that has happened.
+    /// Where the row of `id` would be read from, if it is in memory and could leave without being written.
+    pub fn copy_on_disk(&self, id: RowId) -> Option<(Address, Span)> {
+        let home = self.homes.get(self.search_memory(id)?.0);
+        let address = home.address().filter(|_| !home.is_unsaved())?;
+        Some((address, self.span(address, 1)))
+    }
+
+    /// Has the row of `id` written anew before it leaves memory, if it is there.
+    pub fn distrust_copy_on_disk(&mut self, id: RowId) {
+        if let Some(slot) = self.search_memory(id) {
+            self.homes.mark_unsaved(slot.0);
+        }
+    }
+
+    /// The extents in which a cold row could not be read.
     pub fn damaged_extents(&self) -> BTreeSet<ExtentId> {
         self.cold.damaged.borrow().clone()
     }

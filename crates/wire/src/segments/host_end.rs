@@ -170,7 +170,8 @@ fn about(
     progress: &Progress,
 ) -> (AboutHost, AboutShard) {
     let Request { shard, cluster, history, seen, ref tables, heard, body: _ } = *request;
-    let Progress { serial, ref trained, watermark, calls, ref name, ref resting, is_undrained } = *progress;
+    let Progress { serial, ref trained, watermark, calls, ref name, ref resting, is_undrained, ref kept } =
+        *progress;
     (
         AboutHost {
             cluster,
@@ -182,7 +183,7 @@ fn about(
             resting: resting.clone(),
             is_undrained,
         },
-        AboutShard { shard, writer, seen, heard, serial, watermark, calls },
+        AboutShard { shard, writer, seen, heard, serial, watermark, calls, kept: kept.clone() },
     )
 }
 

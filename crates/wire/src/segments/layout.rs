@@ -12,7 +12,7 @@ use crate::lineage::Landmark;
 use crate::per_table::PerTable;
 use crate::push::{Author, RoundTag};
 use crate::read::OpenTables;
-use crate::table_map::TableSet;
+use crate::table_map::{TableMap, TableSet};
 use crate::worker::{News, ReadKind, ReplyBody, RequestId, Sequence, WriterId};
 
 /// One request.
@@ -60,7 +60,7 @@ pub(super) struct AboutPushes {
 }
 
 /// What is usually the same for the requests that go to one shard together.
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct AboutShard {
     pub shard: ShardId,
     pub writer: Option<WriterId>,
@@ -69,6 +69,7 @@ pub(super) struct AboutShard {
     pub serial: u64,
     pub watermark: LogIndex,
     pub calls: u64,
+    pub kept: TableMap<LogIndex>,
 }
 
 #[derive(Serialize, Deserialize)]

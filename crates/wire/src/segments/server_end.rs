@@ -70,7 +70,9 @@ impl ServerEnd {
             )?;
             requests.pushes = pushes;
         }
-        requests.shard = shard.unwrap_or(requests.shard);
+        if let Some(shard) = shard {
+            requests.shard = shard;
+        }
         let body = match body {
             Body::Open(id) => RequestBody::Open(id),
             Body::Close(writer) => RequestBody::Close(writer),
@@ -158,7 +160,7 @@ impl<'a> Requests<'a> {
     }
 
     fn progress(&self) -> Progress {
-        let (AboutShard { serial, watermark, calls, .. }, host) = (self.shard, &self.host);
+        let (&AboutShard { serial, watermark, calls, .. }, host) = (&self.shard, &self.host);
         Progress {
             serial,
             trained: host.trained.clone(),
@@ -167,6 +169,7 @@ impl<'a> Requests<'a> {
             name: host.name.clone(),
             resting: host.resting.clone(),
             is_undrained: host.is_undrained,
+            kept: self.shard.kept.clone(),
         }
     }
 

@@ -1,9 +1,13 @@
 //! The simulator is trusted because it catches these bugs. Each must fail for the reason given.
 
-use embank_planted::Bug;
-use embank_sim::Mode;
+use std::panic::catch_unwind;
 
-use crate::seeds::{assert_caught_in, assert_caught_within};
+use embank_planted::Bug;
+use embank_sim::Host::{Coordinator, Server, Worker};
+use embank_sim::{Fault, Mode, Plan, World};
+
+use crate::seeds::{assert_caught_in, map_seeds};
+use crate::staging::{SEEDS, seconds, wait};
 
 fn assert_caught(bug: Bug, reasons: &[&str]) {
     assert_caught_in(Mode::Undeclared, bug, reasons);
@@ -44,10 +48,34 @@ fn a_read_without_a_lease_is_caught() {
     assert_caught(Bug::NoLease, &["lost:"]);
 }
 
+/// Worker 0 stays with a primary that is replaced while its lease runs, and that hears nothing of it.
+fn strand_a_leased_primary(seed: u64) {
+    let mut plan = Plan::calm(seed, 3, 1);
+    // A lease is a part of this. It must outlast the forming of the next pair.
+    plan.settings.failure_timeout = seconds(10.0);
+    let mut world = World::new(plan);
+    wait(&mut world, |world| world.is_fully_replicated() && world.steps().iter().all(|&it| it > 10));
+    let (primary, backup) = (world.holders(0)[0], world.holders(0)[1]);
+    let cut = |a, b| Fault::Cut(vec![(a, b), (b, a)]);
+    world.inject(cut(Server(primary), Coordinator(0)));
+    world.inject(cut(Worker(0), Coordinator(0)));
+    wait(&mut world, |world| world.map().shards[0].forming.is_some());
+    world.inject(cut(Server(primary), Server(backup)));
+    world.inject(cut(Worker(0), Server(backup)));
+    world.run_for(seconds(3.0));
+    world.finish();
+}
+
 #[test]
 fn a_new_primary_that_does_not_wait_out_its_grant_is_caught() {
-    // Few seeds catch it, and none before these did.
-    assert_caught_within(1716..3716, Mode::Undeclared, Bug::NoLeaseWait, &["lost:"]);
+    // Random faults show it in under one seed of a thousand.
+    let is_caught = map_seeds(3 * SEEDS, |seed| {
+        strand_a_leased_primary(seed);
+        let result =
+            embank_planted::with(Bug::NoLeaseWait, || catch_unwind(|| strand_a_leased_primary(seed)));
+        result.is_err_and(|why| why.downcast_ref::<String>().is_some_and(|it| it.contains("lost:")))
+    });
+    assert!(is_caught.contains(&true));
 }
 
 #[test]

@@ -1,7 +1,8 @@
 """A trainer's path to one server drops only large packets, as with a wrong MTU. Its flush times out, and no shard moves.
 
 Cause: a host tells the coordinators only of a server to which it cannot connect (client/src/host/bad_paths.rs), and
-connecting takes small packets.
+connecting takes small packets. A probe with full ones moved shards on full links too
+(journal/design/probing-with-full-packets.md).
 Right: that server hands its shards to their backups within about 20 s, as when the path drops everything.
 
 `--control` drops nothing. The case runs in network namespaces of its own, and needs unshare, ip and nft.

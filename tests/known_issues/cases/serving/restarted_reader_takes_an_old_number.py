@@ -1,6 +1,6 @@
-"""After a URL is emptied, and its publisher and reader are both restarted, a bare number gets other rows.
+"""After a URL is emptied, and its cluster, publisher and reader are all new, a bare number gets other rows.
 
-Cause: neither the request nor the URL shows that the number was used before. `created_ms` is a safe name.
+Cause: nothing is left that shows that the number was used before. `created_ms` is a safe name.
 Right: the lookup is refused.
 """
 
@@ -21,12 +21,13 @@ import sys, embank, embank.serving
 embank.serving.publish(sys.argv[2], [embank.connect(sys.argv[1]).table("ads")], dtype="f32")
 """
 ids = triton.InferInput("ads", [1], "INT64").set_data_from_numpy(np.array([7]))
-with tempfile.TemporaryDirectory() as folder, embank.local() as client:
-    url, table, version = Path(folder, "served"), client.table("ads", 1), None
+with tempfile.TemporaryDirectory() as folder:
+    url, version = Path(folder, "served"), None
     for value in 1, 2:
         shutil.rmtree(url, ignore_errors=True)
-        table.overwrite([7], np.full((1, 1), value, np.float32))
-        subprocess.run([sys.executable, "-c", PUBLISH, client.address, url], check=True)
+        with embank.local() as client:
+            client.table("ads", 1).overwrite([7], np.full((1, 1), value, np.float32))
+            subprocess.run([sys.executable, "-c", PUBLISH, client.address, url], check=True)
         node = Node(Path(folder, "reader"), ["serve", url]).start()
         try:
             caller = triton.InferenceServerClient(node.address, channel_args=[("grpc.enable_http_proxy", 0)])

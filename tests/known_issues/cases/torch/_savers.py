@@ -1,6 +1,7 @@
 """Programs that take turns in one folder of saves."""
 
 import multiprocessing
+import os
 import tempfile
 from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
@@ -23,6 +24,12 @@ def act(address, folder, action, argument=None):
         job = table.job or table.client.job(tables=[table], **{"name": "j"} | argument)
         job.step([(table, [1], [[1.0]])])
         table.flush()
+    elif action == "join":
+        table.client.job(tables=[table], **{"name": "j"} | argument)
+    elif action == "join without the folder":
+        os.rename(folder, f"{folder}.away")
+        act(address, folder, "join", argument)
+        os.rename(f"{folder}.away", folder)
     elif action == "leave":
         table.job.close()
     else:

@@ -1,4 +1,4 @@
-"""After a loop stops early, prefetch loses its read-ahead if the loader's `__iter__` is a generator over one open stream.
+"""After a loop stops early, prefetch loses its read-ahead if the loader goes on from a position that is no iterator, file or queue.
 
 Cause: each loop gets a new iterator, and nothing shows whether that starts again or goes on.
 Right: the second loop goes on where the first stopped, or raises. `--control` keeps one iter() of the result.
@@ -12,10 +12,12 @@ import embank.torch
 
 
 class Loader:
-    stream = iter(range(20))
+    position = 0
 
     def __iter__(self):
-        yield from self.stream
+        while self.position < 20:
+            self.position += 1
+            yield self.position - 1
 
 
 with embank.local() as client:

@@ -1,7 +1,11 @@
 """A sound host gets Conflict after a colleague's save in its next job, or in an earlier but higher term.
 
+It also does if a slow starter resumes and saves in a stale term, between two of the host's own saves.
+And so does a restart in a lower term that takes an earlier save for a later one, since it never saw its token.
+
 Cause: the folder's notes do not tell it from a host that was given up for dead.
-Right: its save of step 2 is the latest. `--control` keeps the job's name, and counts the terms upwards.
+Right: its save of step 2 is the latest. `--control` keeps the job's name and counts the terms upwards, and
+the slow starter does not save.
 """
 
 import sys
@@ -18,6 +22,30 @@ CASES = {
         ("a", "save", 1),
     ],
     "a lower term": [("a", "train", {"term": 70}), ("a", "save", 1), ("b", "train", {"term": TERM})],
+    "a slow starter": [
+        ("b", "train", {"term": 50}),
+        ("b", "save", 1),
+        ("c", "resume"),
+        ("c", "train", {"term": 49}),
+        *[("c", "save", 1)] * ("--control" not in sys.argv),
+    ],
+    "the folder is away as it joins": [
+        ("a", "train", {"term": 70}),
+        ("a", "save", 1),
+        ("b", "resume"),
+        ("a", "save", 1),
+        ("b", "join without the folder", {"term": TERM}),
+        ("b", "train"),
+    ],
+    "a colleague saves before it joins": [
+        ("a", "train", {"term": 70}),
+        ("a", "save", 1),
+        ("c", "resume"),
+        ("a", "save", 1),
+        ("b", "resume"),
+        ("b", "join", {"term": TERM}),
+        ("c", "save", 1),
+    ],
 }
 
 if __name__ == "__main__":

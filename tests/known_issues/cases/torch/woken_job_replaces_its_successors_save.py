@@ -1,6 +1,7 @@
-"""A job that wakes from a pause replaces its successor's save, in four cases.
+"""A job that wakes from a pause replaces its successor's save, where their order cannot be proved.
 
-Cause: the folder's notes do not tell it from a new program, or from the successor's colleague.
+Cause: sound programs make the very same calls: a host that joins a live job or lags behind one, workers that
+share a folder, and a new run in a used one.
 Right: step 100 stays the latest. With `--control` the old job never wakes.
 """
 
@@ -14,10 +15,20 @@ def start(name, job):
 
 
 CASES = {
-    "it never resumed or saved": [("old", "train", {}), *start("new", {"name": "k"})],
     "the successor has not trained": [*start("old", {"term": 1}), ("old", "save", 1), ("new", "resume")],
     "the job's name is reused": [*start("old", free(0)), ("old", "save", 1), *start("new", free(1))],
-    "the successor's term is lower": [*start("old", {"term": 70}), *start("new", {"term": 30})],
+    "a standby's term is lower": [
+        ("new", "resume"),
+        *start("old", {"term": 70}),
+        ("new", "train", {"term": 30}),
+    ],
+    "a lower term follows an idle one": [
+        ("old", "resume"),
+        ("old", "join", {"term": 70}),
+        *start("new", {"term": 30}),
+    ],
+    "neither has resumed": [("old", "train", {}), ("new", "train", {"name": "k"})],
+    "an idle job has not resumed": [("old", "join", {}), *start("new", {"name": "k"}), ("old", "train", {})],
 }
 
 if __name__ == "__main__":

@@ -76,9 +76,9 @@ impl Directory {
         Self { entries, index: index::Index::new(), row_bytes: Vec::new(), seed }
     }
 
-    pub fn set_row_bytes(&mut self, table: Handle, bytes: u32) {
-        self.row_bytes.resize(self.row_bytes.len().max(table.0 as usize + 1), 0);
-        self.row_bytes[table.0 as usize] = bytes;
+    /// Takes the table with the next handle. What its rows cost never changes.
+    pub fn add_table(&mut self, row_bytes: u32) {
+        self.row_bytes.push(row_bytes);
     }
 
     /// What a row of this `table` costs.

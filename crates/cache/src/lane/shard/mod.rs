@@ -11,10 +11,12 @@ mod news;
 mod replies;
 mod solitude;
 mod step;
+mod table_dates;
 mod terms;
 mod watermark;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use embank_planted::planted;
 use embank_rows::{ShardId, prefetch_at};
@@ -42,6 +44,10 @@ use crate::ahead::prefetch_first;
 use crate::command::{Report, Ticket};
 use crate::config::{Handle, HostConfig, Mode};
 use crate::stream::{Question, ReadNumber, Stream};
+
+/// A shard that gets none of a step's rows hears of it this soon. It would take a longer silence for a break in
+/// training, under a `ttl` that the host has yet to hear of.
+const STEP_NOTICE: Duration = Duration::from_millis(500);
 
 pub(crate) struct Shard {
     pub id: ShardId,
@@ -205,7 +211,11 @@ impl Shard {
         self.note_closed_rounds();
         let for_expiry = self.news.trained_limits(&lane.tables).heartbeat;
         let trains_any = !lane.tables.summary().trained.is_empty();
-        self.stream.set_heartbeat(for_expiry.or(trains_any.then(|| Retention::default().heartbeat())));
+        let idle = for_expiry.or(trains_any.then(|| Retention::default().heartbeat()));
+        // Rounds reach every shard, and a host that holds updates asks for news.
+        let is_quiet = self.mode == Mode::Solo && self.is_between_steps() && !self.watermark.holds_any();
+        let owes_word = is_quiet && self.watermark.has_unreported_steps();
+        self.stream.set_heartbeat(idle.map(|it| if owes_word { it.min(STEP_NOTICE) } else { it }));
         while let Some((mut body, is_retry)) = self.stream.poll(lane.now) {
             let (seen, author) = (self.stream.seen, lane.signature.author);
             let progress = match &mut body {

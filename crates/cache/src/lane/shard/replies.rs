@@ -170,6 +170,10 @@ impl Shard {
                     lane.reports.add(self.id, Report::BoundsChanged(table, known.table.info.revision));
                 }
             }
+            if known.ttl != news.retention.time_to_live() {
+                known.ttl = news.retention.time_to_live();
+                lane.reports.add(self.id, Report::Ttl(table, known.ttl));
+            }
             if known.announced < Some(news.announced) {
                 known.announced = Some(news.announced);
                 lane.reports.add(self.id, Report::Announced(table, news.announced));

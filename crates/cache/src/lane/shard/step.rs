@@ -264,7 +264,7 @@ impl Shard {
             }
             Mode::Synchronous if stepping.step.joint.is_drain => {
                 let round = round(&stepping.step, &stepping.joint, date, false);
-                self.drain(lane, round, round.steps_to_drain);
+                self.drain(lane, round, stepping.step.joint.steps() as u32);
                 (self.prepared, stepping.goes_on_at) = (None, lane.now);
             }
             Mode::Synchronous => {

@@ -9,8 +9,10 @@ use std::ops::{RangeBounds, RangeInclusive};
 use std::time::Duration;
 
 use embank_planted::planted;
+use embank_rows::TableId;
 use embank_wire::{LogIndex, Progress, TableSet, Time};
 
+use super::table_dates::TableDates;
 use crate::command::{JointStep, Ticket};
 use crate::date::Date;
 use crate::stream::Pushes;
@@ -18,11 +20,13 @@ use crate::stream::Pushes;
 /// An overtaken update that is younger than this only brings a warning, so that a hitch ends no job.
 const HITCH: Duration = Duration::from_secs(60);
 
-/// All tables that the host trains share one watermark, so a request does not grow with their number.
+/// All tables that the host trains share one watermark, so a request does not grow with their number. Only a table
+/// whose gradient a trainer has kept for long gets one of its own.
 #[derive(Default)]
 pub(crate) struct Watermark {
     /// The dates of the trainers' calls whose steps are not finished, in order of ticket.
     calls: Vec<(Ticket, Date)>,
+    table_dates: TableDates,
     /// By number: a date, and how many rows hold updates of which the first has it. So a row's loop searches nothing.
     dates: Vec<(Date, u32)>,
     numbers: BTreeMap<Date, DateNumber>,
@@ -34,7 +38,7 @@ pub(crate) struct Watermark {
     /// What was last reported, and whether something besides the watermark has changed since.
     progress: Progress,
     has_changed: bool,
-    /// The tables that had gradients in the latest steps, and whether a request has told of those steps.
+    /// The tables that the latest calls have stepped, and whether a request has told of those calls.
     stepped: TableSet,
     are_steps_reported: bool,
     /// How many empty steps it would take to end all leases.
@@ -75,7 +79,20 @@ impl Watermark {
         if let Some(date) = date {
             self.calls.insert(self.calls.partition_point(|it| it.0 < call), (call, date));
         }
+        // Its gradients may yet be discarded, so only its step makes rows age.
+        self.count_call(&TableSet::default());
+    }
+
+    /// Has the next request show that the host is at work, and that it has stepped these `tables`.
+    fn count_call(&mut self, tables: &TableSet) {
         (self.progress.calls, self.has_changed) = (self.progress.calls + 1, true);
+        let is_first = std::mem::take(&mut self.are_steps_reported);
+        self.stepped = if is_first { tables.clone() } else { self.stepped.union(tables) };
+    }
+
+    /// Whether a table has been stepped since the last request.
+    pub fn has_unreported_steps(&self) -> bool {
+        !self.are_steps_reported && !self.stepped.is_empty()
     }
 
     /// Notes that all rounds so far are closed, in a host that `is_synchronous` or has left them.
@@ -92,8 +109,13 @@ impl Watermark {
             true => self.steps_to_drain.saturating_sub(step.steps()),
             false => step.steps_to_drain.into(),
         };
-        let is_first = std::mem::take(&mut self.are_steps_reported);
-        self.stepped = if is_first { tables.clone() } else { self.stepped.union(tables) };
+        self.count_call(tables);
+        self.table_dates.note_step(&step.lingering, self.first_date_from(step.calls.start), &self.calls);
+    }
+
+    /// When an update of a `table` may have been made that is pushed under this `date`.
+    pub fn earliest(&self, table: TableId, date: Date) -> Date {
+        self.table_dates.earliest(table, date)
     }
 
     pub fn first_date_from(&self, call: Ticket) -> Option<Date> {
@@ -159,6 +181,7 @@ impl Watermark {
     /// The next history's positions mean something else.
     pub fn end_history(&mut self) {
         self.calls.iter_mut().for_each(|it| it.1.position = LogIndex(0));
+        self.table_dates = TableDates::default();
     }
 
     /// What a request says that is sent now, by a host that has `seen` this position and has `trained` these tables.
@@ -174,11 +197,14 @@ impl Watermark {
             self.has_changed |= resting != self.progress.resting;
             self.progress.resting = resting;
         }
+        let kept = self.table_dates.watermarks(oldest);
+        self.has_changed |= kept != self.progress.kept;
         let is_new =
             self.has_changed || watermark != self.progress.watermark || *trained != self.progress.trained;
         if is_new && !trained.is_empty() {
             (self.progress.serial, self.has_changed) = (self.progress.serial + 1, false);
             (self.progress.watermark, self.progress.trained) = (watermark, trained.clone());
+            self.progress.kept = kept;
         }
         self.progress.clone()
     }

@@ -6,7 +6,7 @@
 //! marks          how far other servers' shards have got, by which their old disks are noticed
 //! room           no contents: it only holds room on the disk, for the removal of rows
 //! shard-7/       one replica's log, extents and manifest
-//! former-7/      one that was too old to catch up, until the copy in shard-7 is whole
+//! former-7/      one that was damaged or too old to catch up, until the copy in shard-7 is whole
 //! orphan-7/      one that had no identity, or that an accepted loss gave up, kept for an operator. The next is orphan-7.2
 //! orphan-7/map   the map to rescue it with, which lists its own tables
 //! ```
@@ -220,11 +220,7 @@ impl DataDir {
 
     /// The same, for any `folder` of that shard.
     pub fn retire_from(&self, folder: &Path, shard: ShardId) -> std::io::Result<PathBuf> {
-        let retired = self.path().join(format!("{RETIRED}{shard}"));
-        // The shard's last replica here may still be on its way out.
-        while retired.exists() {
-            std::thread::sleep(std::time::Duration::from_millis(10));
-        }
+        let retired = self.vacant_retired_path(shard);
         wait_for_room(|| std::fs::rename(folder, &retired))?;
         std::fs::File::open(self.path())?.sync_all()?;
         Ok(retired)
@@ -239,6 +235,26 @@ impl DataDir {
     pub fn set_former_aside(&self, shard: ShardId) -> std::io::Result<PathBuf> {
         remove_note(&self.former_path(shard))?;
         self.set_aside_from(&self.former_path(shard), shard)
+    }
+
+    /// The same, for a copy of a replica that goes on. Nothing may write to its files meanwhile.
+    pub fn copy_aside(&self, shard: ShardId) -> Result<PathBuf> {
+        // Under this name, the next start deletes what a crash leaves of it.
+        let draft = self.vacant_retired_path(shard);
+        if let Err(error) = orphan::copy_files(&self.replica_path(shard), &draft) {
+            let _ = std::fs::remove_dir_all(&draft);
+            return Err(error);
+        }
+        Ok(self.set_aside_from(&draft, shard).inspect_err(|_| drop(std::fs::remove_dir_all(&draft)))?)
+    }
+
+    fn vacant_retired_path(&self, shard: ShardId) -> PathBuf {
+        let retired = self.path().join(format!("{RETIRED}{shard}"));
+        // The shard's last replica here may still be on its way out.
+        while retired.exists() {
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        }
+        retired
     }
 
     fn set_aside_from(&self, folder: &Path, shard: ShardId) -> std::io::Result<PathBuf> {

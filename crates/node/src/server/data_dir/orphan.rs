@@ -3,6 +3,7 @@
 //! The server's own map will not do for that. A restore, an import or a drop takes tables out of the catalog, and a
 //! shard drops every table that its map lacks. So this one lists the tables that the replica's own files have.
 
+use std::fs::File;
 use std::io::IoSlice;
 use std::path::Path;
 
@@ -34,6 +35,25 @@ pub(super) fn save_map(folder: &Path, mut map: ClusterMap) -> Result<()> {
     fs.create(DRAFT)?;
     fs.write(DRAFT, 0, &mut [IoSlice::new(&sealed_twice(&encode_map(&map)))])?;
     Ok(fs.publish(DRAFT, MAP_FILE)?)
+}
+
+/// Copies a replica's files into a new folder. A finished extent never changes, so a second name for it will do.
+pub(super) fn copy_files(from: &Path, to: &Path) -> Result<()> {
+    let mut fs = RealFs::open(to)?;
+    for entry in std::fs::read_dir(from)? {
+        let entry = entry?;
+        let (name, source) = (entry.file_name().to_string_lossy().into_owned(), entry.path());
+        if name.ends_with(".draft") || !source.is_file() {
+            continue;
+        }
+        let copy = to.join(&name);
+        if !name.starts_with("extent-") || std::fs::hard_link(&source, &copy).is_err() {
+            ensure!(fs.free_bytes()? >= source.metadata()?.len() + MIN_FREE_BYTES, "the disk is full");
+            std::fs::copy(&source, &copy)?;
+        }
+        File::open(copy)?.sync_all()?;
+    }
+    Ok(File::open(to)?.sync_all()?)
 }
 
 /// The catalog that the replica has once all of its log is applied.

@@ -109,6 +109,22 @@ fn keep_unfinished(server: &Server, shard: ShardId, base: Position) -> io::Resul
     Ok(())
 }
 
+/// Returns whether it could.
+fn copy_aside(server: &Server, shard: ShardId) -> bool {
+    let why = "a replica has missed the restore or import that gave a table another shape";
+    let outcome = server.data_dir.copy_aside(shard);
+    match &outcome {
+        Ok(orphan) => {
+            tracing::error!(?orphan, "{why}: the table's old rows are set aside for `embank salvage`")
+        }
+        Err(error) => tracing::error!(
+            shard = shard.0,
+            "{why}, and waits until it can set the old rows aside. Free some disk, or drop that table: {error:#}"
+        ),
+    }
+    outcome.is_ok()
+}
+
 fn run_requests(
     server: &Server,
     hosted: &HostedReplica,
@@ -117,7 +133,8 @@ fn run_requests(
     requests: &Receiver<DiskRequest>,
 ) -> io::Result<Shutdown> {
     loop {
-        let (mut commands, mut shutdown, mut sets_aside, mut superseded) = (Vec::new(), None, false, None);
+        let (mut commands, mut shutdown, mut sets_aside, mut supersedes) = (Vec::new(), None, false, false);
+        let (mut to_copy, mut former_tip) = (None, None);
         let first = match former {
             Some(_) => requests.recv_timeout(POLL_INTERVAL).ok(),
             None => Some(requests.recv().expect("a queue ends with its last request")),
@@ -130,7 +147,11 @@ fn run_requests(
                     break;
                 }
                 DiskRequest::Supersede(tip) => {
-                    superseded = Some(tip);
+                    (supersedes, former_tip) = (true, tip);
+                    break;
+                }
+                DiskRequest::CopyAside(revision) => {
+                    to_copy = Some(revision);
                     break;
                 }
                 DiskRequest::Last(last) => shutdown = Some(last),
@@ -152,6 +173,15 @@ fn run_requests(
                 );
             }
         }
+        if let Some(revision) = to_copy {
+            let is_kept = copy_aside(server, hosted.shard);
+            hosted.drive(|replica, _| replica.note_copy_aside(revision, is_kept));
+        }
+        // This comes first, so that the orphan with the rows gets the first name, and an unfinished copy the second.
+        let is_replaced = former_tip.is_some() || matches!(shutdown, Some(Shutdown::Retire(_)));
+        let has_ended =
+            |it: &mut FormerCopy| is_replaced || (shutdown.is_none() && it.is_due(server, hosted));
+        former.take_if(has_ended).map_or(Ok(()), |former| former.end(server, hosted))?;
         if sets_aside {
             let orphan = server.data_dir.set_aside(hosted.shard)?;
             tracing::error!(
@@ -160,16 +190,14 @@ fn run_requests(
             );
             *disk = open(server, hosted.shard)?.0.listing_in(&disk.directory());
         }
-        let is_replaced = superseded.is_some() || matches!(shutdown, Some(Shutdown::Retire(_)));
-        let has_ended =
-            |it: &mut FormerCopy| is_replaced || (shutdown.is_none() && it.is_due(server, hosted));
-        former.take_if(has_ended).map_or(Ok(()), |former| former.end(server, hosted))?;
-        if superseded.is_some() && !server.capacity.is_disk_nearly_full() {
+        let is_worth_keeping =
+            supersedes && former.is_none() && (former_tip.is_some() || disk.has_remains()?);
+        if is_worth_keeping && !server.capacity.is_disk_nearly_full() {
             // Or a power cut could leave its log shorter than is noted, which counts as damage.
             disk.run(Command::Sync { ticket: 0 })?;
             server.data_dir.supersede(hosted.shard)?;
             *disk = open(server, hosted.shard)?.0.listing_in(&disk.directory());
-            *former = FormerCopy::find(server, hosted, superseded)?;
+            *former = FormerCopy::find(server, hosted, former_tip)?;
         }
         if let Some(shutdown) = shutdown {
             return Ok(shutdown);

@@ -11,8 +11,10 @@ pub(super) enum DiskRequest {
     Run(Vec<Command>),
     /// Move the files out of the way, and go on in an empty folder.
     SetAside,
-    /// The same, but only until the new folder has rows. The old log ends here.
-    Supersede(Position),
+    /// The same, but only until the new folder has rows. The old log ends here, unless the files give no rows.
+    Supersede(Option<Position>),
+    /// Keep a copy of the files, whose catalog has this revision.
+    CopyAside(u64),
     Last(Shutdown),
 }
 
@@ -59,8 +61,12 @@ impl DiskQueue {
         self.send(DiskRequest::SetAside);
     }
 
-    pub fn supersede(&mut self, tip: Position) {
+    pub fn supersede(&mut self, tip: Option<Position>) {
         self.send(DiskRequest::Supersede(tip));
+    }
+
+    pub fn copy_aside(&mut self, revision: u64) {
+        self.send(DiskRequest::CopyAside(revision));
     }
 
     pub fn stop(mut self) -> Synced {

@@ -5,7 +5,8 @@ use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
 use embank_placement::{FormerRows, Position};
-use embank_store::{Command, Completion, Disk, DiskConfig, RealFs};
+use embank_store::{Command, Completion, Disk, DiskConfig, ReadOnlyFs, RealFs, Remains};
+use embank_wire::Epoch;
 
 use super::hosted::HostedReplica;
 use crate::server::Server;
@@ -31,10 +32,14 @@ impl FormerCopy {
             tracing::warn!(%error, shard = shard.0, "cannot note where the log of a replica's old rows ends");
         }
         let tip = tip.or_else(|| server.data_dir.former_tip(shard));
+        // Only an earlier loss makes it worth reading their log. Where that cannot be done, any loss may be about them.
+        let must_read = tip.is_none() && server.map().is_none_or(|map| map.given_up.contains_key(&shard));
+        let remains = must_read.then(|| Remains::open(ReadOnlyFs(path)).ok()).flatten();
+        let reached = remains.map_or(Epoch(0), |it| it.log_end().0);
         server.capacity.count_reclaimable(0, bytes);
         hosted.drive(|replica, _| replica.note_former(tip));
         tracing::info!(shard = shard.0, bytes, "keeping a replica's old rows until the new ones are here");
-        Ok(Some(Self { rows: FormerRows { shard, tip }, bytes }))
+        Ok(Some(Self { rows: FormerRows { shard, tip, reached }, bytes }))
     }
 
     /// Whether it is time to [`Self::end`] it.

@@ -265,7 +265,9 @@ impl HostedReplica {
                     running.submitted.remove(&ticket).map(|caller| caller.send(outcome));
                 }
                 Output::SetAside => running.disk.set_aside(),
-                Output::Supersede(tip) => running.disk.supersede(tip),
+                Output::Supersede(tip) => running.disk.supersede(Some(tip)),
+                Output::SupersedeRemains => running.disk.supersede(None),
+                Output::CopyAside(revision) => running.disk.copy_aside(revision),
                 Output::Retire => ending = Some(Shutdown::Retire),
                 Output::GoBack => ending = Some(Shutdown::GoBack),
             }

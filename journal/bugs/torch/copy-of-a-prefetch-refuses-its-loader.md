@@ -1,0 +1,11 @@
+# A copy of a `prefetch` refuses its loader's own code
+
+**Open. Found by** a model that tested `prefetch`.
+
+**How it shows.** A `copy.copy` of a `DataLoader`'s `prefetch` raises if the loader's `__next__`, `__enter__` or `__call__` sets an attribute. In 0.3 it did not.
+
+**Cause.** [A copy refuses settings](prefetch-shared-or-hid-its-loader.md), and passes only `__iter__` and `__len__` of the special methods on to the original.
+
+**Tried.** Nothing. It came too late. Without the refusal, a copy's settings silently change the original's batches.
+
+**Test.** `copy_of_a_prefetch_refuses_its_loaders_own_code.py` in `tests/known_issues/cases`, expected to fail.
