@@ -8,9 +8,12 @@ PROFILE ?= release
 INSTALL ?= $(PY) -m uv pip install --quiet --compile-bytecode
 
 CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
-# An ordinary test keeps about one core busy. One that injects faults under load needs about four.
-TEST_JOBS ?= $(shell echo $$(($(CORES) < 4 ? 1 : $(CORES))))
-FAULT_JOBS ?= $(shell echo $$(($(CORES) < 8 ? 1 : $(CORES) / 4)))
+jobs_of = $(shell echo $$(($(CORES) < $(1) ? 1 : $(CORES) / $(1))))
+# An ordinary test gets two cores, and one that depends on real time four. A fault injection keeps six busy,
+# and judges how late answers are, so it gets twelve.
+TEST_JOBS ?= $(call jobs_of,2)
+TIMED_JOBS ?= $(call jobs_of,4)
+CHAOS_JOBS ?= $(call jobs_of,12)
 
 export VIRTUAL_ENV := $(CURDIR)/.venv
 export PATH := $(CURDIR)/.tools/bin:$(VIRTUAL_ENV)/bin:$(PATH)
@@ -36,8 +39,12 @@ setup: .venv/setup.installed ## Build the package, the `embank` command and the 
 demo: setup ## Train a click model for a minute on a cluster that loses a server halfway
 	$(PY) examples/demo.py
 
-test: ## Lint and run every test, and print each stage's time
+test: ## Lint and run every test, one stage after another, and print each stage's time
 	@scripts/test-everything
+
+.PHONY: stress
+stress: ## Run the same tests all at once on too few cores, which brings out races
+	@scripts/test-everything crowded
 
 # For example, to include the last two commits: make check SINCE=HEAD~2
 SINCE ?= HEAD
@@ -46,9 +53,19 @@ check: lint setup test-tools ## Lint, and run the tests of what has changed sinc
 	$(PY) scripts/test-changes $(SINCE) $(TEST_JOBS)
 
 RUST_TESTS := --workspace --exclude embank-python --exclude embank-bench-python
+# The other crates have no sockets or clocks, so their tests give the same result however busy the cores are.
+TIMED_CRATES := package(/^embank-(admin|bench|checkpoint|cli|client|link|node|serving|store)$$/)
+.PHONY: build-tests doctests rust-pure rust-timed
+build-tests: .tools/bin/cargo-nextest
+	cargo nextest run --no-run $(RUST_TESTS)
 test-rust: .tools/bin/cargo-nextest
 	cargo nextest run $(RUST_TESTS) $(ARGS)
+doctests:
 	cargo test --quiet --doc $(RUST_TESTS)
+rust-pure: .tools/bin/cargo-nextest
+	cargo nextest run $(RUST_TESTS) -E 'not $(TIMED_CRATES)'
+rust-timed: .tools/bin/cargo-nextest
+	cargo nextest run $(RUST_TESTS) -E '$(TIMED_CRATES)' --test-threads $(TIMED_JOBS)
 
 test-python test-chaos: setup planted test-tools
 test-python: ## Run the Python tests, or some: ARGS='tests/client -x'
@@ -56,15 +73,20 @@ test-python: ## Run the Python tests, or some: ARGS='tests/client -x'
 test-chaos: ## Run the short fault injections, which need cores that do nothing else
 	$(MAKE) pytest-chaos
 
-# These three test what has been built already.
+# These test what has been built already.
 CHAOS_TESTS := testing/audit/tests/test_chaos.py
+PYTEST := $(PY) -m pytest --dist worksteal --durations 20 --ignore $(CHAOS_TESTS)
+.PHONY: pytest-plain pytest-timed pytest-known
 pytest:
-	$(PY) -m pytest -n $(TEST_JOBS) --dist worksteal --durations 30 --ignore $(CHAOS_TESTS) $(ARGS)
-.PHONY: pytest-known
+	$(PYTEST) -n $(TEST_JOBS) $(ARGS)
+pytest-plain:
+	$(PYTEST) -n $(TEST_JOBS) -m 'not timed' $(ARGS)
+pytest-timed:
+	$(PYTEST) -n $(TIMED_JOBS) -m timed $(ARGS)
 pytest-known:
-	$(PY) -m pytest -n $(FAULT_JOBS) --dist worksteal tests/known_issues/run_cases.py $(ARGS)
+	$(PY) -m pytest -n $(TIMED_JOBS) --dist worksteal tests/known_issues/run_cases.py $(ARGS)
 pytest-chaos:
-	$(PY) -m pytest -n $(FAULT_JOBS) --maxschedchunk 1 --durations 0 $(CHAOS_TESTS) $(ARGS)
+	$(PY) -m pytest -n $(CHAOS_JOBS) --maxschedchunk 1 --durations 0 $(CHAOS_TESTS) $(ARGS)
 
 test-tools: .venv/torchrec.installed .tools/bin/etcd .tools/bin/nft .tools/bin/prometheus .tools/bin/cargo-nextest
 
@@ -79,7 +101,7 @@ twin: setup .venv/test.installed ## Train beside plain PyTorch through 1,000 ran
 # For example: make drills DRILLS=7. A seed takes about two minutes on four cores.
 DRILLS ?= 0-14
 drills: setup .venv/test.installed ## Cut the power under users of every kind, on disks that lose what was not synced
-	DRILL_SEEDS=$(DRILLS) $(PY) -m pytest -n $(FAULT_JOBS) --dist worksteal tests/drills -k 'not planted' $(ARGS)
+	DRILL_SEEDS=$(DRILLS) $(PY) -m pytest -n $(TIMED_JOBS) --dist worksteal tests/drills -k 'not planted' $(ARGS)
 
 # Needs `rustup target add aarch64-unknown-linux-gnu`, and Debian's qemu-user and gcc-aarch64-linux-gnu.
 .PHONY: test-arm
@@ -124,7 +146,7 @@ chaos: setup .tools/bin/etcd .tools/bin/nft ## Inject faults under load, and jud
 	$(PY) -m testing.audit chaos target/chaos $(CHAOS)
 
 chaos-planted: setup planted .tools/bin/etcd .tools/bin/nft ## See that the audit catches each deliberate bug
-	PYTHONPATH=$(CURDIR)/target/planted $(PY) -m testing.audit planted target/chaos --jobs $(FAULT_JOBS)
+	PYTHONPATH=$(CURDIR)/target/planted $(PY) -m testing.audit planted target/chaos --jobs $(TIMED_JOBS)
 
 .PHONY: docs
 docs: setup .venv/torchrec.installed ## Write docs/reference/api.md from the docstrings, and the stub of Python's counters

@@ -39,5 +39,6 @@ jobs:
           name: ${{ matrix.target }}
           path: |
             target/chaos
+            target/evidence
             testing/fuzz/artifacts
           if-no-files-found: ignore

@@ -71,29 +71,24 @@ def test_it_allows_for_the_answers_of_a_primary_that_has_died(tmp_path):
 
 @pytest.mark.parametrize("change", ["ttl", "drop", "the same min_count"])
 def test_it_holds_up_no_change_of_another_table(connect, name, change):
-    """The bug holds every attempt until 3 s after its lookup. Without it, one quick attempt will do."""
+    """The other table's change takes until 3 s after its lookup, and the bug held this one as long."""
     rival, client = connect(), connect()
 
     def has_min_count(table):
         return any(it.name == table.name and it.retention.min_count == 2 for it in client.tables())
 
-    def seconds_from_lookup(attempt):
-        admitting = embank.Retention(min_count=2)
-        theirs = rival.table(f"{name}-theirs-{attempt}", 2)
-        mine = client.table(f"{name}-{attempt}", 2, retention=admitting if "min_count" in change else None)
-        began = time.monotonic()
-        theirs.lookup(IDS)
-        with ThreadPoolExecutor(1) as pool:
-            setting = pool.submit(rival.table, theirs.name, retention=admitting)
-            assert within(PATIENCE_S, lambda: has_min_count(theirs))
-            if change == "drop":
-                client.drop_table(mine.name)
-            else:
-                client.table(
-                    mine.name, retention=embank.Retention(ttl=3600) if change == "ttl" else admitting
-                )
-            took = time.monotonic() - began
-            setting.result()
-        return took
-
-    assert any(seconds_from_lookup(attempt) < 2 for attempt in range(3)), "it waited for the other table"
+    admitting = embank.Retention(min_count=2)
+    theirs = rival.table(f"{name}-theirs", 2)
+    mine = client.table(name, 2, retention=admitting if "min_count" in change else None)
+    began = time.monotonic()
+    theirs.lookup(IDS)
+    with ThreadPoolExecutor(1) as pool:
+        setting = pool.submit(rival.table, theirs.name, retention=admitting)
+        assert within(PATIENCE_S, lambda: has_min_count(theirs))
+        if change == "drop":
+            client.drop_table(mine.name)
+        else:
+            client.table(mine.name, retention=embank.Retention(ttl=3600) if change == "ttl" else admitting)
+        took = time.monotonic() - began
+        setting.result()
+    assert took < 2, "it waited for the other table"

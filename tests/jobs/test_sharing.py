@@ -8,6 +8,7 @@ import sys
 import tempfile
 import threading
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from itertools import pairwise
@@ -105,14 +106,17 @@ def test_an_idle_agent_sleeps(join, hosts):
     tables[0].flush()
     threads = list(Path(f"/proc/{agent_of(tables[0])}/task").iterdir())
 
-    def wakeups() -> int:
+    def switches() -> Counter[str]:
+        """The kernel counts wakeups as voluntary switches, and pre-emptions as the other kind."""
         lines = (line for thread in threads for line in (thread / "status").read_text().splitlines())
-        return sum(int(line.split()[1]) for line in lines if "ctxt_switches" in line)
+        pairs = (line.split() for line in lines if "ctxt_switches" in line)
+        return sum((Counter({kind: int(count)}) for kind, count in pairs), Counter())
 
-    cpu_us, before, began = tables[0].stats().agent.cpu_us, wakeups(), time.monotonic()
+    cpu_us, before, began = tables[0].stats().agent.cpu_us, switches(), time.monotonic()
     time.sleep(3)
     # It answers the coordinator's heartbeats.
-    assert wakeups() - before < 15 * (time.monotonic() - began)
+    since = switches() - before
+    assert since.total() < 15 * (time.monotonic() - began), since
     assert (tables[0].stats().agent.cpu_us - cpu_us) / 1e6 < 0.02 * (time.monotonic() - began)
 
 

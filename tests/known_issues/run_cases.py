@@ -25,5 +25,5 @@ def test_the_behaviour_is_right(case):
         with contextlib.suppress(ProcessLookupError):
             os.killpg(child.pid, signal.SIGKILL)
     if status not in (0, 1):
-        pytest.skip("the case did not run through, and so shows nothing")
+        pytest.fail("the case hung" if status is None else f"the case did not run through: status {status}")
     assert status == 0

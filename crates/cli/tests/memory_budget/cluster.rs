@@ -97,9 +97,8 @@ impl Cluster {
         let mut command = Command::new(env!("CARGO_BIN_EXE_embank"));
         command.args(args.split(' ')).args(["--until-stdin-closes", "--data"]);
         command.arg(self.folder.path().join(self.processes.len().to_string()));
-        self.processes.push(
-            command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap(),
-        );
+        // The nodes log to the test's own output, which is shown if it fails.
+        self.processes.push(command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap());
         let stdout = self.processes.last_mut().unwrap().stdout.take().unwrap();
         BufReader::new(stdout).lines().next().unwrap().unwrap().replace("ready ", "")
     }
