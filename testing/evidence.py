@@ -15,7 +15,7 @@ from pathlib import Path
 
 import pytest
 
-KEPT_SUFFIXES = {".log", ".jsonl", ".txt"}
+KEPT_SUFFIXES = {".log", ".record", ".txt"}
 MOST_BYTES_OF_A_FILE = 64 << 20
 MOST_FAILOVERS_SHOWN = 20
 _FAILOVER = "a server is dead"

@@ -886,6 +886,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [The simulator's checker does not allow for the loss of a shard's only whole copy](testing/simulator-missed-a-stated-limit.md)
 - [A test timed out in plain PyTorch on busy cores](testing/pytorchs-threads-spun-on-busy-cores.md)
 - [A test of `salvage` met a flush that was half done](testing/salvage-test-met-a-half-done-flush.md)
+- [A test's sound caller was in line when the line jammed](testing/sound-frame-was-in-a-jammed-line.md)
 
 ## TorchRec's checkpoints
 

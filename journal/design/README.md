@@ -130,6 +130,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [scenarios-and-the-sweep](scenarios-and-the-sweep.md): checking the PyTorch layer against PyTorch itself.
 - [old-data-fixtures](old-data-fixtures.md): pinning what earlier releases stored.
 - [quick-test-run](quick-test-run.md): from 50 minutes to 11, with every check kept.
+- [a-red-run-means-a-bug](a-red-run-means-a-bug.md): stages in turn, timed tests, and the evidence of a failure.
 - [tidying-the-house](tidying-the-house.md): the server as a driver, circles of imports, shared durations, and how little dead code there was.
 - [a-newcomers-walk](a-newcomers-walk.md): the manual followed without the source, what held, and what misled.
 - [audit-runs](audit-runs.md): the audit's past runs, and their seeds.

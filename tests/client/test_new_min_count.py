@@ -80,6 +80,8 @@ def test_it_holds_up_no_change_of_another_table(connect, name, change):
     admitting = embank.Retention(min_count=2)
     theirs = rival.table(f"{name}-theirs", 2)
     mine = client.table(name, 2, retention=admitting if "min_count" in change else None)
+    # In a primary's first 3 s every new `min_count` waits, since an earlier primary may have answered for it.
+    client.table(client.table(f"{name}-first", 2).name, retention=admitting)
     began = time.monotonic()
     theirs.lookup(IDS)
     with ThreadPoolExecutor(1) as pool:

@@ -196,5 +196,6 @@ def outlive_a_lighthouse(_, address, folder):
     servers.pop().shutdown()
 
 
+@pytest.mark.timed
 def test_a_job_outlives_a_lighthouse_whose_successor_repeats_its_quorums(client, tmp_path):
     spawn(outlive_a_lighthouse, (client.address, tmp_path), 1)

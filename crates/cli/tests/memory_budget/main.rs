@@ -83,8 +83,10 @@ async fn many_large_frames_that_never_end_share_one_bound() {
     for _ in 0..24 {
         let (mut socket, bytes) =
             (tokio::net::TcpStream::connect(table.primary()).await.unwrap(), bytes.clone());
-        senders.spawn(async move { (socket.write_all(&bytes).await, std::future::pending::<()>().await) });
+        senders.spawn(async move { (socket.write_all(&bytes).await, socket) });
     }
+    // Whoever is in line when a stall begins is disconnected, so the sound caller must come after the last.
+    let _stalled = timeout(Duration::from_secs(120), senders.join_all()).await.expect("the line moves");
     sleep(A_WHILE).await;
     let pushed = timeout(Duration::from_secs(120), exchange(&mut link, &largest)).await;
     assert!(matches!(pushed.expect("a large frame gets its turn")[0], ReplyBody::Acknowledged { .. }));
