@@ -54,7 +54,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [`prefetch` missed a rewind past a header](torch/prefetch-guessed-at-rewinds.md)
 - [`prefetch` lost batches of a kept iterator of a `DataLoader`](torch/prefetch-lost-a-kept-iterators-batches.md)
 - [`prefetch` lost batches of a stream behind a generator](torch/prefetch-lost-batches-of-a-hidden-stream.md)
-- [`prefetch` misses streams in containers](torch/prefetch-misses-streams-in-containers.md) (open)
+- [`prefetch` misses streams in containers](torch/prefetch-misses-streams-in-containers.md)
 - [The rows lost the first of two gradients when a loop cleared its critic](torch/clearing-was-guessed.md)
 - [`optimizer.state.clear()` could leave the rows' state](torch/emptied-state-was-kept.md) (open in part)
 - [A gradient that is rewritten after a step misses the rows](torch/rewritten-gradient-missed-the-rows.md) (open)
@@ -66,9 +66,9 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A roll-back applied a refused setting, and undid an earlier one](torch/roll-back-applied-a-refused-setting.md)
 - [Resetting the head's state in a separate dense optimizer was refused](torch/reset-of-the-head-was-refused.md)
 - [An optimizer's own state dict was refused on several hosts](torch/state-dict-raced-the-last-step.md) (open in part)
-- [`prefetch` missed a reused batch of plain numbers or bytes](torch/prefetch-missed-reused-numbers.md) (open)
+- [`prefetch` missed a reused batch of plain numbers or bytes](torch/prefetch-missed-reused-numbers.md)
 - [`prefetch` refused or slowed sound loaders after its check of reused batches was widened](torch/prefetch-refused-a-loaders-bookkeeping.md)
-- [`prefetch` missed reused tensors in a deque or an inherited slot, and a few changes to a large one](torch/prefetch-missed-reused-tensors.md) (open)
+- [`prefetch` missed reused tensors in a deque or an inherited slot, and a few changes to a large one](torch/prefetch-missed-reused-tensors.md)
 - [A copy of a `prefetch` changed or closed the original's loader, and `.loader` changed its meaning](torch/prefetch-shared-or-hid-its-loader.md)
 - [A copy of a `prefetch` refuses its loader's own code](torch/copy-of-a-prefetch-refuses-its-loader.md)
 - [A used `prefetch` cannot be pickled](torch/used-prefetch-cannot-be-pickled.md)

@@ -82,6 +82,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [probing-with-full-packets](probing-with-full-packets.md): a check for a wrong MTU that blamed full links too.
 - [who-owns-a-folder-of-saves](who-owns-a-folder-of-saves.md): attempts and colleagues, and why no lease.
 - [prefetch-after-an-early-stop](prefetch-after-an-early-stop.md): a fix that was undone, and when not to read ahead.
+- [prefetch-is-told](prefetch-is-told.md): `after_stop`, copied batches and the saved position, with their costs.
 - [skipping-a-batch-under-in-backward](skipping-a-batch-under-in-backward.md): why nothing can raise before the push.
 - [a-cut-off-host-under-torchft](a-cut-off-host-under-torchft.md): why it still holds up its only peer.
 - [two-bugs-of-jobs-left-open](two-bugs-of-jobs-left-open.md): a decay that counts twice, and a failover that forgets a dead host.

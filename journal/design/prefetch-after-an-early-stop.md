@@ -36,3 +36,5 @@ Not reading ahead is right for every loader. So a guess that is made before read
 | Follow only paths like `self.reader.file` | Kept. It took none of 17 loaders for a stream, among them those of Accelerate, Lightning, torchdata, webdataset and Hugging Face's datasets. A first look took at most 51 ms |
 
 The proof still holds for a loader that keeps a counter, calls a consumer's `poll()`, or has its streams in a list. Nothing tells those from a loader that counts its batches or draws random numbers, so that part stays open.
+
+In 0.5 all of these guesses were [replaced by an argument](prefetch-is-told.md).

@@ -221,13 +221,6 @@ def test_a_step_that_one_table_refuses_trains_no_other(table, make_table):
     assert not any(versions_of(table))
 
 
-def test_prefetching_refuses_a_loader_that_refills_one_buffer(model):
-    buffer = torch.zeros(4, dtype=torch.int64)
-    loader = embank.torch.prefetch((buffer.fill_(n) for n in range(3)), {model[0]: lambda ids: ids})
-    with pytest.raises(RuntimeError, match="overwritten"):
-        next(iter(loader))
-
-
 @pytest.mark.filterwarnings("ignore::UserWarning", "ignore::DeprecationWarning")
 @pytest.mark.parametrize("is_model_compiled", [False, True])
 def test_compiled_autograd_is_refused_by_name(table, model, is_model_compiled):

@@ -2,15 +2,19 @@
 
 import pickle
 from array import array
-from collections import deque
+from collections import OrderedDict, UserDict, deque
+from copy import deepcopy
 from dataclasses import dataclass
-from types import SimpleNamespace
+from datetime import date
+from types import MappingProxyType, SimpleNamespace
+from typing import NamedTuple
 
 import lightning
 import numpy as np
 import pytest
 import torch
 from lightning.pytorch.utilities.data import _update_dataloader
+from torch.utils._pytree import register_pytree_node
 from torch.utils.data import DataLoader, DistributedSampler
 
 from embank.torch import Embedding, Optimizer, prefetch
@@ -77,9 +81,36 @@ def test_a_loader_keeps_its_state_and_its_attributes(model):
     assert prefetch(SimpleNamespace(sampler="its own"), model).sampler == "its own"
 
 
-@dataclass
-class Batch:
-    values: object
+@dataclass(slots=True)
+class Features:
+    ids: object
+
+
+@dataclass(slots=True)
+class Batch(Features):
+    labels: int = 0
+
+
+@dataclass(frozen=True)
+class Frozen:
+    ids: object
+
+
+class Pair(NamedTuple):
+    ids: object
+    labels: object = None
+
+
+class Opaque:
+    def __init__(self, ids):
+        self.ids = ids
+
+
+class Registered(Opaque):
+    pass
+
+
+register_pytree_node(Registered, lambda it: ([it.ids], None), lambda parts, _: Registered(*parts))
 
 
 def refill(buffer, number):
@@ -87,21 +118,84 @@ def refill(buffer, number):
     return buffer
 
 
+def put(part, value, place=0):
+    part[place] = value
+    return part
+
+
+def first(part):
+    return part[0]
+
+
+def first_id(batch):
+    return batch.ids[0]
+
+
+# For each kind: what is reused, how the loader puts a number into it, and how the loop reads that.
 REFILLED = {
-    "int32": (torch.zeros(4, dtype=torch.int32), refill),
-    "labels": (torch.zeros(4), lambda it, number: {"ids": torch.tensor([number]), "y": refill(it, number)}),
-    "images": (torch.zeros(64, 64, 64), lambda it, number: [refill(it, number)]),
-    "an object": (np.zeros(4), lambda it, number: Batch(refill(it, number))),
-    "a dictionary": ({}, lambda it, number: it.update(ids=torch.tensor([number])) or it),
-    "a list": ([0], lambda it, number: it.__setitem__(0, number) or it),
+    "int32": (torch.zeros(4, dtype=torch.int32), refill, first),
+    "labels": (torch.zeros(4), lambda it, n: {"y": [refill(it, n)]}, lambda it: it["y"][0][0]),
+    "bfloat16": (torch.zeros(4).bfloat16(), torch.Tensor.fill_, first),
+    "named tuple": (np.zeros(4), lambda it, n: Pair(refill(it, n)), first_id),
+    "inherited slot": (torch.zeros(1), lambda it, n: Batch(refill(it, n)), first_id),
+    "rebound slot": (Features(0), lambda it, n: setattr(it, "ids", [n]) or it, first_id),
+    "frozen": (Frozen(np.zeros(1)), lambda it, n: (refill(it.ids, n), it)[1], first_id),
+    "namespace": (SimpleNamespace(), lambda it, n: setattr(it, "ids", [n]) or it, first_id),
+    "registered": (torch.zeros(1), lambda it, n: Registered(refill(it, n)), first_id),
+    "list": ([0], put, first),
+    "numbers": ({}, put, first),
+    "numbers inside": ({}, lambda it, n: (n, put(it, n)), lambda it: it[1][0]),
+    "dates": ({}, lambda it, n: put(it, date(2000, 1, 1 + n)), lambda it: it[0].day - 1),
+    "UserDict": (UserDict(), put, first),
+    "OrderedDict": (OrderedDict({0: [0]}), lambda it, n: put(it, put(it[0], n)), lambda it: it[0][0]),
+    "new keys": ({}, lambda it, n: put(it, torch.ones(1), n), max),
+    "bytearray": (bytearray(1), put, max),
+    "array.array": (array("q", [0]), put, max),
+    "deque": (deque(maxlen=3), lambda it, n: [it.append(torch.tensor(n)) or it], lambda it: it[0][-1]),
+    "set": (set(), lambda it, n: [it.add(n) or it], lambda it: max(it[0])),
+    "proxy": ({}, lambda it, n: MappingProxyType(put(it, torch.tensor(n))), first),
+    "objects": (np.array([[0], None], object), lambda it, n: put(it, put(it[0], n)), lambda it: it[0][0]),
+    "record": (np.zeros(1, [("id", int)]), lambda it, n: put(it, (n,))[0], first),
+    "large array": (np.zeros(1_000_000), lambda it, n: put(it, n, 1234), np.max),
+    "large tensor": (torch.zeros(1_000_000), lambda it, n: put(it, n, 1234), torch.max),
 }
 
 
+@pytest.mark.parametrize("depth", [1, 8])
 @pytest.mark.parametrize("kind", REFILLED)
-def test_a_loader_that_refills_anything_is_refused_before_a_wrong_batch(model, kind):
-    buffer, fill = REFILLED[kind]
-    with pytest.raises(RuntimeError, match="overwritten"):
-        next(iter(prefetch((fill(buffer, number) for number in range(5)), model)))
+def test_a_loader_may_refill_anything(model, kind, depth):
+    buffer, fill, read = deepcopy(REFILLED[kind])
+    batches = prefetch((fill(buffer, number) for number in range(12)), model, depth=depth)
+    assert [int(read(it)) for it in batches] == [*range(12)]
+
+
+def test_a_batch_that_cannot_be_copied_is_refused_unless_it_is_promised_to_be_fresh(model):
+    batches = [Opaque(torch.tensor([it])) for it in range(5)]
+    with pytest.raises(RuntimeError, match=r"cannot copy a Opaque.*copy=False"):
+        next(iter(prefetch(iter(batches), model)))
+    assert list(prefetch(iter(batches), model, copy=False)) == batches
+
+
+def test_a_copy_keeps_the_shape_of_its_batch_and_leaves_the_rest_of_a_storage(model):
+    ids, learnt = torch.arange(1000)[:2], torch.ones(1, requires_grad=True)
+    batch = {"ids": ids, "again": ids, "learnt": learnt, "pair": Pair(ids.shape, "name")}
+    batch["itself"] = batch
+    [found] = prefetch(iter([batch]), model)
+    assert found["ids"] is found["again"] and found["itself"] is found and found["learnt"] is learnt
+    assert found["ids"].untyped_storage().nbytes() == 16
+    assert (type(found["pair"].ids), found["pair"].labels) == (torch.Size, "name")
+
+
+def test_a_workers_batches_leave_shared_memory_so_that_they_hold_no_file_descriptors(model):
+    loader = DataLoader(torch.arange(6), num_workers=1)
+    assert next(iter(loader)).is_shared()
+    assert [(it.item(), it.is_shared()) for it in prefetch(loader, model)] == [(n, False) for n in range(6)]
+
+
+def test_a_loop_that_changes_a_waiting_batch_of_a_list_gets_the_rows_of_its_new_ids(model):
+    expected = model(torch.arange(1, 6)).detach()
+    batches = prefetch([torch.tensor([0])] * 5, {model: lambda ids: ids})
+    assert torch.equal(torch.cat([model(ids.add_(1)) for ids in batches]), expected)
 
 
 def test_batches_may_share_what_does_not_change(model):
@@ -130,51 +224,14 @@ def test_a_batch_may_fill_its_caches_and_get_equal_numbers(model):
     assert [it.size for it in prefetch(loader(), model)] == [*range(1000, 1005)]
 
 
-class Books:
-    __slots__ = "by_file", "last", "recent"
-
-    def __init__(self):
-        self.by_file, self.last, self.recent = array("q", [0]), [], deque(maxlen=2)
-
-    def note(self, number):
-        self.by_file[0] += 1
-        self.last = [number]
-        self.recent.append(torch.tensor([number]))
-
-
-class Source(Books):
-    __slots__ = "ids", "refer"
-
-    def __iter__(self):
-        for number in range(5):
-            self.ids = torch.tensor([number])
-            yield (batch := SimpleNamespace(ids=self.ids, source=self.refer(self), is_done=False))
-            batch.is_done = True
-            self.note(number)
-
-
-@pytest.mark.parametrize("kind", ["nothing", "the loader", "its books", "a dictionary"])
-def test_a_loader_may_keep_books_that_its_new_batches_refer_to(model, kind):
-    loader, books = Source(), Books()
-    counts = {"by_file": loader.by_file, "recent": loader.recent}
-    loader.refer = {
-        "nothing": lambda _: None,
-        "the loader": lambda it: it,
-        "its books": lambda _: books.note(0) or books,
-        "a dictionary": lambda _: counts,
-    }[kind]
-    assert [it.ids.item() for it in prefetch(loader, model)] == [*range(5)]
-
-
 @pytest.mark.parametrize("kind", ["slices", "equal values", "the loop"])
 def test_a_large_tensor_may_be_written_where_no_waiting_batch_changes(model, kind):
     whole, seen = torch.zeros(5, 100_000), []
     take = {"slices": lambda at: whole[at].fill_(1), "equal values": lambda _: whole.fill_(1)}
-    for batch in prefetch((deque([take.get(kind, lambda _: whole)(at)]) for at in range(5)), model):
+    loader = ([take.get(kind, lambda _: whole)(at)] for at in range(5))
+    for batch in prefetch(loader, model, copy=kind != "the loop"):
         seen.append(batch[0].add_(kind == "the loop").max().item())
-    for batch in prefetch(([take.get(kind, lambda _: whole)(at)] for at in range(5)), model):
-        seen.append(batch[0].add_(kind == "the loop").max().item())
-    assert seen == ([*range(1, 11)] if kind == "the loop" else [1] * 10)
+    assert seen == ([*range(1, 6)] if kind == "the loop" else [1] * 5)
 
 
 def test_a_loader_may_note_a_number_in_a_batch_that_it_replays(model):
@@ -224,14 +281,3 @@ def test_a_data_loader_may_be_its_own_iterator(make_table):
     prefetching = prefetch(loader, Embedding(make_table()))
     assert [it.tolist() for it in prefetching] == [[0, 1], [2, 3], [4, 5]]
     assert prefetching.loader is loader
-
-
-def test_a_part_that_all_batches_share_does_not_hide_an_overwritten_one(make_table):
-    def batches(shared, buffer):
-        yield shared, torch.zeros(1)
-        yield shared, buffer.fill_(1)
-        yield shared, buffer.fill_(2)
-
-    model = Embedding(make_table())
-    with pytest.raises(RuntimeError, match="overwritten"):
-        list(prefetch(batches(torch.ones(1), torch.zeros(1)), model))

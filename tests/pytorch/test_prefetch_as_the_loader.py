@@ -2,16 +2,20 @@
 
 import csv
 import gc
+import io
+import pickle
 from copy import copy
 from itertools import islice
 from queue import SimpleQueue
 from types import SimpleNamespace
 from weakref import ref
 
+import lightning
 import numpy as np
 import pytest
 import torch
-from torch.utils.data import DataLoader, IterableDataset
+from torch.utils.data import ChainDataset, DataLoader, IterableDataset
+from torchdata import nodes
 
 import embank.torch
 
@@ -115,10 +119,11 @@ def test_a_second_loop_is_refused_while_batches_are_held(model, stream, is_rewou
     if is_rewound:
         file.seek(0)
         next(reader)
-    with pytest.raises(RuntimeError, match="call prefetch"):
+    with pytest.raises(RuntimeError, match="after_stop"):
         iter(batches)
     if is_rewound:
-        assert [int(it[0]) for it in embank.torch.prefetch(reader, model)] == [*range(1, 10)]
+        batches = embank.torch.prefetch(reader, model, after_stop="restart")
+        assert [int(it[0]) for it in batches] == [*range(1, 10)]
 
 
 def test_a_file_that_was_read_to_its_last_line_can_be_rewound_past_its_header(model, tmp_path):
@@ -140,7 +145,7 @@ def test_a_loader_that_rewinds_itself_may_be_left_early(model):
         def __next__(self):
             return next(self.numbers)
 
-    batches = embank.torch.prefetch(Counting(), model)
+    batches = embank.torch.prefetch(Counting(), model, after_stop="restart")
     assert [list(islice(batches, 2)) for _ in range(2)] == [[0, 1]] * 2
 
 
@@ -174,11 +179,54 @@ class Shuffled(IterableDataset):
         yield from torch.randperm(99)
 
 
-@pytest.mark.parametrize("loader", [Shuffled(), DataLoader(Shuffled()), DataLoader(range(99), shuffle=True)])
-def test_and_so_may_a_shuffled_loader(model, loader):
-    batches = embank.torch.prefetch(loader, model)
+@pytest.mark.parametrize(
+    ("loader", "after_stop"),
+    [
+        (Shuffled(), "restart"),
+        (DataLoader(Shuffled()), "restart"),
+        (DataLoader(range(99), shuffle=True), None),
+    ],
+)
+def test_and_so_may_a_shuffled_loader(model, loader, after_stop):
+    batches = embank.torch.prefetch(loader, model, after_stop=after_stop)
     next(iter(batches))
     assert sorted(map(int, batches)) == [*range(99)]
+
+
+@pytest.mark.parametrize("loader", [[0, 1, 2, 3], range(4), np.arange(4), torch.arange(4)])
+def test_and_a_sequence(model, loader):
+    batches = embank.torch.prefetch(loader, model)
+    assert [next(iter(batches)) for _ in range(2)] == [0, 0]
+
+
+def test_and_torchdatas_loader_that_rewinds_its_one_iterator(model):
+    loader = nodes.Loader(nodes.IterableWrapper(range(10)))
+    batches = embank.torch.prefetch(loader, model, after_stop="restart")
+    assert [list(islice(batches, 3)) for _ in range(2)] == [[0, 1, 2]] * 2
+
+
+def test_lightning_may_limit_the_batches_of_an_iterable_dataset(model):
+    class Module(lightning.LightningModule):
+        def training_step(self, ids, _number):
+            seen.append(ids.item())
+            return self.model(ids).sum()
+
+        def configure_optimizers(self):
+            return embank.torch.Optimizer(self)
+
+    for after_stop, source in ("restart", range(20)), ("continue", iter(range(20))):
+        seen, module = [], Module()
+        module.model = model
+        quiet = "logger", "enable_progress_bar", "enable_model_summary", "enable_checkpointing"
+        options = {"max_epochs": 2, "limit_train_batches": 3, **dict.fromkeys(quiet, False)}
+        batches = embank.torch.prefetch(DataLoader(Mapped(source)), model, after_stop=after_stop)
+        lightning.Trainer(accelerator="cpu", **options).fit(module, batches)
+        assert seen == ([0, 1, 2] * 2 if after_stop == "restart" else [*range(6)])
+
+
+def test_after_stop_takes_only_its_two_values(model):
+    with pytest.raises(ValueError, match="after_stop must be"):
+        embank.torch.prefetch([], model, after_stop="resume")
 
 
 def test_a_kept_iterator_of_a_data_loader_is_a_stream(model):
@@ -251,41 +299,109 @@ def in_another_loader(stream):
     return Delegating(in_data_loader(stream))
 
 
-@pytest.mark.parametrize(
-    "hide", [delegating, Mapped, ByHelper, Lazy, Queued, in_data_loader, as_sampler, in_another_loader]
-)
-def test_a_stream_behind_a_loader_loses_nothing_when_loops_stop_early(model, stream, hide, recwarn):
-    batches = embank.torch.prefetch(hide(stream[1]), model)
-    assert [int(it[0]) for _ in range(4) for it in islice(batches, 3)] == [*range(10)]
-    assert "iter(loader)" in str(recwarn.pop(RuntimeWarning).message)
+def chained(stream):
+    return DataLoader(ChainDataset([Mapped(stream), Mapped(())]), batch_size=None)
 
 
-@pytest.mark.filterwarnings("error")
-@pytest.mark.parametrize("kind", ["told", "logging", "indexed", "wrapped"])
-def test_other_loaders_are_still_read_ahead(model, tmp_path, kind):
-    class Logging(IterableDataset):
+class Counter:
+    def __init__(self, stream):
+        self.batches, self.position = list(stream), 0
+
+    def __iter__(self):
+        while self.position < len(self.batches):
+            self.position += 1
+            yield self.batches[self.position - 1]
+
+
+def itself(stream):
+    return stream
+
+
+HIDING = [
+    itself,
+    delegating,
+    Mapped,
+    ByHelper,
+    Lazy,
+    Queued,
+    in_data_loader,
+    in_another_loader,
+    chained,
+    Counter,
+]
+
+
+@pytest.mark.parametrize("is_wrapped_anew", [False, True])
+@pytest.mark.parametrize("hide", [*HIDING, as_sampler])
+def test_a_stream_that_is_told_to_continue_loses_nothing(model, stream, hide, is_wrapped_anew):
+    def wrap():
+        return embank.torch.prefetch(loader, model, depth=4, after_stop="continue")
+
+    loader = hide(stream[1])
+    batches = None if is_wrapped_anew else wrap()
+    seen = [int(it[0]) for _ in range(4) for it in islice(wrap() if is_wrapped_anew else batches, 3)]
+    assert seen == [*range(10)]
+
+
+@pytest.mark.parametrize("hide", HIDING)
+def test_one_that_is_not_told_refuses_a_second_loop_and_keeps_its_batches(model, hide):
+    loader = hide(map(str, range(10)))
+    next(iter(embank.torch.prefetch(loader, model)))
+    with pytest.raises(RuntimeError, match="after_stop"):
+        iter(embank.torch.prefetch(loader, model))
+    assert [int(it[0]) for it in embank.torch.prefetch(loader, model, after_stop="continue")] == [
+        *range(1, 10)
+    ]
+
+
+@pytest.mark.parametrize("depth", [1, 2, 8])
+@pytest.mark.parametrize("seed", range(5))
+def test_continuing_keeps_errors_and_the_ends_of_passes_in_their_places(model, seed, depth):
+    class Cyclic:
+        place = 0
+
         def __iter__(self):
-            for number in range(9):
-                print(number, file=log)
-                yield taken.append(number) or number
+            return self
 
-    class Indexed:
-        def __len__(self):
-            return 9
+        def __next__(self):
+            self.place = (self.place + 1) % 11
+            if not self.place:
+                raise StopIteration
+            return Records()[self.place - 1]
 
-        def __getitem__(self, number):
-            return taken.append(number) or data.seek(number)
+    def outcomes(batches):
+        for count in np.random.default_rng(seed).integers(5, size=50):
+            try:
+                yield from map(int, islice(batches, count))
+                yield "stopped"
+            except OSError as error:
+                yield repr(error)
 
-    taken = []
-    with (tmp_path / "log").open("w") as log, (tmp_path / "log").open() as data:
-        loader = {
-            "told": iter(Delegating(iter(Logging()))),
-            "logging": DataLoader(Logging()),
-            "indexed": DataLoader(Indexed()),
-            "wrapped": Delegating(DataLoader(Indexed(), shuffle=True)),
-        }[kind]
-        next(iter(embank.torch.prefetch(loader, model)))
-    assert len(taken) == 3
+    batches = embank.torch.prefetch(Cyclic(), model, depth=depth, after_stop="continue")
+    assert list(outcomes(batches)) == list(outcomes(Cyclic()))
+
+
+def test_a_built_in_iterator_that_the_program_has_dropped_is_released_by_the_next_loop(model):
+    left = ref(source := (it for it in range(9)))
+    next(iter(embank.torch.prefetch(map(int, source), model)))
+    del source
+    gc.collect()
+    iter(embank.torch.prefetch([], model))
+    assert left() is None
+
+
+def test_what_was_read_ahead_goes_with_its_loader(model):
+    loader, kept = Counter(torch.arange(9).view(9, 1)), []
+    next(
+        iter(
+            embank.torch.prefetch(
+                loader, {model: lambda it: kept.append(ref(it)) or it}, after_stop="continue"
+            )
+        )
+    )
+    del loader
+    gc.collect()
+    assert [it() for it in kept] == [None] * 3
 
 
 @pytest.mark.parametrize("name", ["epoch", "_epoch"])
@@ -312,29 +428,45 @@ def test_a_loader_that_takes_no_attributes_can_still_be_labelled(model):
 
 
 @pytest.mark.parametrize("base", [list, DataLoader])
-def test_a_copy_refuses_settings_that_would_change_the_original(model, base):
+def test_a_copy_wraps_a_copy_of_the_loader_and_so_has_its_own_settings(model, base):
     loader = type("Loader", (base,), {"__iter__": lambda self: iter([self.split])})([9])
     training = embank.torch.prefetch(loader, model)
     training.split = "first"
-    for twin in copy(training), copy(copy(training)):
-        with pytest.raises(RuntimeError, match="second loader"):
-            twin.split = "test"
-        with pytest.raises(RuntimeError, match="second loader"):
-            del twin.split
-        assert twin.loader is loader
-    training.split = "train"
-    assert [*training, *twin, *loader] == ["train"] * 3
+    twin = copy(training)
+    other = copy(twin)
+    training.split, twin.split = "train", "test"
+    assert [*training, *loader, *twin, *other] == ["train", "train", "test", "first"]
 
 
-@pytest.mark.parametrize("base", [list, DataLoader])
-def test_a_dropped_copy_closes_nothing(model, base):
-    closed = []
-    batches = embank.torch.prefetch(
-        type("Loader", (base,), {"__del__": lambda _: closed.append(1)})([9]), model
-    )
-    assert list(copy(batches)) == [9]
-    gc.collect()
-    assert (closed, list(batches)) == ([], [9])
+def test_a_copy_runs_its_loaders_own_code(model):
+    class Endless(DataLoader):
+        def __iter__(self):
+            return self
+
+        def __next__(self):
+            self.given = getattr(self, "given", 0) + 1
+            return self.given
+
+    twin = copy(embank.torch.prefetch(Endless([1]), model))
+    assert [next(twin), *islice(twin, 2)] == [1, 2, 3]
+
+
+def test_lightning_can_seed_the_workers_of_a_copy(model, monkeypatch):
+    monkeypatch.setenv("PL_SEED_WORKERS", "1")
+    twin = copy(embank.torch.prefetch(loader := DataLoader([1, 2]), model))
+    assert list(map(int, lightning.Fabric(accelerator="cpu").setup_dataloaders(twin))) == [1, 2]
+    assert loader.worker_init_fn is None
+
+
+@pytest.mark.parametrize("make", [list, DataLoader, Mapped])
+def test_a_model_that_keeps_its_used_batches_can_be_pickled(model, make):
+    model = torch.nn.Sequential(model)
+    model.batches = embank.torch.prefetch(make(list(torch.arange(5).view(5, 1))), model)
+    for ids in model.batches:
+        model(ids)
+    torch.save(model, io.BytesIO())
+    list(batches := embank.torch.prefetch(make([1, 2]), {}))
+    assert list(pickle.loads(pickle.dumps(batches))) == [1, 2]
 
 
 def test_a_copy_of_a_data_loader_runs_the_loaders_code_and_can_be_made_again(model):
@@ -352,10 +484,11 @@ def test_a_copy_of_a_data_loader_runs_the_loaders_code_and_can_be_made_again(mod
 
     twin = copy(embank.torch.prefetch(loader := Counting([7]), model))
     twin.rewind()
-    assert (list(twin), len(twin), loader.passes) == ([7], 1, 1)
+    loader.rewind()
+    assert (list(twin), len(twin), twin.passes, loader.passes) == ([7], 1, 1, 0)
     again = type(twin)([8])
     again.passes = 5
-    assert (list(again), again.passes, loader.passes) == ([8], 6, 1)
+    assert (list(again), again.passes, loader.passes) == ([8], 6, 0)
 
 
 def test_a_copy_may_be_given_a_loader_of_its_own(model):
@@ -366,12 +499,14 @@ def test_a_copy_may_be_given_a_loader_of_its_own(model):
     assert [*training, *test] == ["train", "test"]
 
 
-@pytest.mark.parametrize("make", [iter, lambda numbers: (it for it in numbers)])
-def test_a_copy_of_a_stream_loses_no_batch(model, make):
-    assert list(copy(embank.torch.prefetch(make(range(9)), model))) == [*range(9)]
-    next(iter(batches := embank.torch.prefetch(make(range(9)), model)))
-    with pytest.raises(RuntimeError, match="an earlier loop"):
-        iter(copy(batches))
+@pytest.mark.parametrize("duplicate", [copy, lambda it: pickle.loads(pickle.dumps(it))])
+@pytest.mark.parametrize("make", [iter, Counter, lambda it: in_data_loader(iter(it))])
+def test_a_copy_of_a_stream_loses_no_batch(make, duplicate):
+    assert list(duplicate(embank.torch.prefetch(make(range(9)), {}))) == [*range(9)]
+    next(iter(batches := embank.torch.prefetch(make(range(9)), {}, after_stop="continue")))
+    with pytest.raises(RuntimeError, match="which the copy lacks"):
+        iter(duplicate(batches))
+    assert list(batches) == [*range(1, 9)]
 
 
 def test_loader_is_what_was_wrapped_even_if_that_has_a_loader(model):

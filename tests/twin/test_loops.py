@@ -118,6 +118,7 @@ def test_prefetch_gives_what_a_file_does_or_raises(client, name, tmp_path, seed)
                     file.seek(0)
                     list(islice(file, int(has_header)))
             if loader is None:
+                iter(embank.torch.prefetch(reader, module, after_stop="restart"))  # It has been rewound.
                 loader = embank.torch.prefetch(reader, module, depth=pick(rng, 1, 2, 4))
             try:
                 found = outcomes(loader, count := pick(rng, 1, 3, 20))

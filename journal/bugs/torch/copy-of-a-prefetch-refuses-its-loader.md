@@ -8,4 +8,6 @@
 
 **Tried.** Nothing. It came too late. Without the refusal, a copy's settings silently change the original's batches.
 
-**Test.** `copy_of_a_prefetch_refuses_its_loaders_own_code.py` in `tests/known_issues/cases`, expected to fail.
+**Fixed in 0.5.** A copy wraps a copy of the loader, and refuses nothing: see [the design note](../../design/prefetch-is-told.md).
+
+**Test.** `test_a_copy_runs_its_loaders_own_code` in `tests/pytorch/test_prefetch_as_the_loader.py`.

@@ -12,4 +12,6 @@
 
 **Limit.** A position that is kept in any other way is not seen, and that case stays open.
 
-**Tests.** `test_a_stream_behind_a_loader_loses_nothing_when_loops_stop_early` and `test_other_loaders_are_still_read_ahead` in `tests/pytorch/test_prefetch_as_the_loader.py`.
+**Fixed in 0.5.** The caller passes `after_stop`, or the second loop raises: see [the design note](../../design/prefetch-is-told.md).
+
+**Test.** `test_a_stream_that_is_told_to_continue_loses_nothing` in `tests/pytorch/test_prefetch_as_the_loader.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** Only tensors, NumPy's arrays, lists and the entries that hold them are watched.
 
-**Open.** Two fixes were tried and [undone](prefetch-refused-a-loaders-bookkeeping.md), since each refused programs that 0.3 ran rightly. A number that the loader refills looks just like one that it notes in a batch for its own use.
+**Tried.** Two fixes were tried and [undone](prefetch-refused-a-loaders-bookkeeping.md), since each refused programs that 0.3 ran rightly. A number that the loader refills looks just like one that it notes in a batch for its own use.
 
-**Test.** `tests/known_issues/cases/torch/prefetch_misses_reused_numbers_inside_a_batch.py`, which is expected to fail.
+**Fixed in 0.5.** Each batch is copied when it is read ahead: see [the design note](../../design/prefetch-is-told.md).
+
+**Test.** `test_a_loader_may_refill_anything` in `tests/pytorch/test_prefetch.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** The check does not enter these, and reads only a sample of a large tensor.
 
-**Open.** e46126c5 compared them if they came again in a later batch, and read a large tensor whole once its `_version` had changed. That was [undone](prefetch-refused-a-loaders-bookkeeping.md). Raising on `_version` alone was ruled out: views share it, a write may change no value, and NumPy counts no writes. No fix was tried for proxies and arrays of objects, nor one for deques and inherited slots alone.
+**Tried.** e46126c5 compared them if they came again in a later batch, and read a large tensor whole once its `_version` had changed. That was [undone](prefetch-refused-a-loaders-bookkeeping.md). Raising on `_version` alone was ruled out: views share it, a write may change no value, and NumPy counts no writes. No fix was tried for proxies and arrays of objects, nor one for deques and inherited slots alone.
 
-**Test.** `tests/known_issues/cases/torch/prefetch_misses_reused_numbers_inside_a_batch.py`, which is expected to fail.
+**Fixed in 0.5.** Each batch is copied when it is read ahead: see [the design note](../../design/prefetch-is-told.md).
+
+**Test.** `test_a_loader_may_refill_anything` in `tests/pytorch/test_prefetch.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** `hides_stream` follows only attributes that the code names. It sees no container's items, local alias, `__getattr__` proxy or map-style dataset.
 
-**Not fixed.** No fix was tried. Each further form is another guess, and none finds [every position](../../design/prefetch-after-an-early-stop.md). The guide says what is not seen.
+**At first.** No fix was tried. Each further form is another guess, and none finds [every position](../../design/prefetch-after-an-early-stop.md). The guide says what is not seen.
 
-**Test.** `tests/known_issues/cases/torch/prefetch_misses_streams_in_containers.py`, which is expected to fail.
+**Fixed in 0.5.** Nothing looks for streams now. The caller passes `after_stop`, or the second loop raises: see [the design note](../../design/prefetch-is-told.md).
+
+**Test.** `test_a_stream_that_is_told_to_continue_loses_nothing` in `tests/pytorch/test_prefetch_as_the_loader.py`.

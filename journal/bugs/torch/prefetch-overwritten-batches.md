@@ -26,3 +26,5 @@ Two copies of each batch's integers and small arrays.
 Batches that share a part are looked at afresh after each step, which forgave what the loader had done to them before it. They
 are now checked first. `test_a_part_that_all_batches_share_does_not_hide_an_overwritten_one` shows it. A loop that writes to
 memory of which a waiting batch is a view raises too, since that looks just like a loader's thread that refills its buffers.
+
+In 0.5 copies replaced this check and its tests: see [the design note](../../design/prefetch-is-told.md).

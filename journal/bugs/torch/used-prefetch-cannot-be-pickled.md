@@ -8,4 +8,6 @@
 
 **Tried.** Nothing. It came too late.
 
-**Test.** `used_prefetch_cannot_be_pickled.py` in `tests/known_issues/cases`, expected to fail.
+**Fixed in 0.5.** A pickle holds only the loader and the settings: see [the design note](../../design/prefetch-is-told.md).
+
+**Test.** `test_a_model_that_keeps_its_used_batches_can_be_pickled` in `tests/pytorch/test_prefetch_as_the_loader.py`.

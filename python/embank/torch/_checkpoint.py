@@ -24,7 +24,9 @@ from embank.torch._errors import without_held_gradients
 from embank.torch._job import families_on_one_host, is_in_step_with_others, refuse_first_rank_alone
 from embank.torch._moments import moments_of
 from embank.torch._ownership import Notes
+from embank.torch._prefetch import is_loader
 from embank.torch._ranks import Ranks
+from embank.torch._read_ahead import state_dict_of
 from embank.torch._save_writer import SaveWriter, await_background_save, name_of_save, refuse_unreadable
 from embank.torch._saving import Saving
 from embank.torch._state_dict import Visit, snapshot, visiting
@@ -170,7 +172,7 @@ def _gather_dense_state(
     def collect() -> None:
         own = {key: it for key, it in state.items() if ranks.is_first or key not in on_first}
         with visiting(Visit(moment_of)):
-            given = {key: it.state_dict() if key in stateful else it for key, it in own.items()}
+            given = {key: state_dict_of(it) if key in stateful else it for key, it in own.items()}
             for key in given.keys() & stateful.keys():
                 given[key] = _sharded.map_values(_copy_if_weight, given[key])
         states.update(given)
@@ -209,8 +211,9 @@ def find_banks(state: Mapping[str, Any], ranks: Ranks) -> tuple[list[Bank], dict
     def look_inside() -> None:
         with visiting(visit):
             for key, it in state.items():
-                if hasattr(it, "state_dict") and not isinstance(it, torch.optim.Optimizer):
-                    states[key] = it.state_dict()
+                # torchdata's `nodes.Loader` ignores a load that follows a `state_dict()`.
+                if hasattr(it, "state_dict") and not (isinstance(it, torch.optim.Optimizer) or is_loader(it)):
+                    states[key] = state_dict_of(it)
         if not visit.banks:
             raise ValueError(
                 "state holds no model with an embank.torch module: give the converted model itself, as in "

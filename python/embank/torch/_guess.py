@@ -78,9 +78,8 @@ class Guesser:
         self._recipes: list[_Recipe] = []
         self._misses = 0
 
-    def guess(self, batch: Any, arrays: Mapping[int, Any] = {}) -> list[Request]:
-        """``arrays`` may have some of the batch's tensors already, by their ``id``."""
-        parts = _Parts(batch, arrays)
+    def guess(self, batch: Any) -> list[Request]:
+        parts = _Parts(batch)
         return [
             (it.module, asked, it.bags and it.offsets(parts))
             for it in self._recipes
@@ -237,8 +236,8 @@ _Places = dict[tuple[int, ...], dict[int, tuple[Path, tuple[Any, ...]]]]
 class _Parts:
     """The tensors and containers in a batch, by their paths."""
 
-    def __init__(self, batch: Any, arrays: Mapping[int, Any] = {}) -> None:
-        self._batch, self._arrays = batch, dict(arrays)
+    def __init__(self, batch: Any) -> None:
+        self._batch, self._arrays = batch, dict[int, Ids]()
         self._found: dict[Path, Any] = {(): batch}
         self._tensors: list[Tensor] = []  # So that no other takes the `id` of one.
         self._places: dict[tuple[int, bool], _Places] = {}
@@ -294,7 +293,7 @@ class _Parts:
             part = part[key]
         if not isinstance(part, Tensor) or part.dtype not in ID_TYPES:
             raise TypeError("not ids")
-        if (ids := self._arrays.get(id(part))) is None or ids.dtype is not INT64:
+        if (ids := self._arrays.get(id(part))) is None:
             ids = self._arrays[id(part)] = part.numpy(force=True).astype(INT64, copy=False)
             self._tensors.append(part)
         return ids[index] if index else ids

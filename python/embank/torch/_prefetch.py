@@ -3,27 +3,32 @@
 from __future__ import annotations
 
 import sys
-import warnings
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from copy import copy
+from copy import copy as shallow_copy
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import repeat
-from typing import Any, Generic, NoReturn, TypeVar
-from weakref import ref
+from typing import Any, Generic, Literal, TypeVar
 
 from torch import nn
 from torch.utils.data import DataLoader
-from torch.utils.data.dataloader import _BaseDataLoaderIter
 
 from embank import Job
+from embank.torch._batch_copy import copy_of
 from embank.torch._calls import MAX_BATCHES_AHEAD, Group, Watch, announce, new_calls
 from embank.torch._guess import Guesser
 from embank.torch._lookup import Call
-from embank.torch._streams import hides_stream, is_stream
+from embank.torch._read_ahead import (
+    AfterStop,
+    Held,
+    Position,
+    ReadAhead,
+    default_after_stop,
+    drop_read_ahead,
+    state_dict_of,
+)
 from embank.torch._table_module import TableModule, job_of, table_modules
-from embank.torch._untouched import Untouched
 
 T = TypeVar("T")
 M = TypeVar("M", bound=TableModule)
@@ -43,15 +48,15 @@ def prefetch(
     *,
     depth: int = 2,
     batches_per_step: int = 1,
+    after_stop: Literal["restart", "continue"] | None = None,
+    copy: bool = True,
 ) -> Iterable[T]:
-    """Yields ``loader``'s batches unchanged, having asked for the rows of the next ones.
+    """Yields ``loader``'s batches in their order, having asked for the rows of the next ones.
 
     An exception of the loader's comes in its place among the batches, and the loop may go on after it.
 
-    A loop that stops early leaves the loader ``depth`` steps ahead. If that is an iterator, such as a file or
-    a generator, a second loop over the result then raises ``RuntimeError``. To go on where the first
-    stopped, keep one ``iter()`` of the result. After a rewind, call this again. A loader that keeps such a
-    stream behind its ``__iter__`` is not read ahead, with a warning, unless you pass ``iter(loader)``.
+    If the loader has a ``state_dict()``, the result's gives the position after the last batch that your loop
+    has had. ``save`` stores that position, whether you give it the loader or the result.
 
     Ids are found inside any tuples, lists, dictionaries and dataclasses, and among the features of a
     ``KeyedJaggedTensor``. Under ``torch.compile``, all tables share one exchange with each server only if
@@ -68,6 +73,14 @@ def prefetch(
             computes. With 1, a job of several hosts reads them between the two steps.
         batches_per_step: How many batches make one ``step()``, if gradients are accumulated. A wrong
             number only costs time.
+        after_stop: What a new loop over the loader does after one has stopped early. With ``"restart"`` it
+            begins a new pass, so the batches that were read ahead are dropped. With ``"continue"`` it goes
+            on, as a file does, so they are yielded first. The default is ``"restart"`` for a sequence, a
+            map-style ``DataLoader`` and one with workers. For any other loader, that new loop raises
+            ``RuntimeError`` unless this is given.
+        copy: Whether each batch is copied when it is read ahead, so that the loader may reuse its buffers.
+            ``False`` promises that the loader never changes a batch that it has yielded. The batches of a
+            list or tuple are never copied.
 
     Example::
 
@@ -78,36 +91,61 @@ def prefetch(
         raise ValueError(f"depth must be from 0 to {_MAX_DEPTH}, not {depth}")
     if batches_per_step < 1:
         raise ValueError(f"batches_per_step must be at least 1, not {batches_per_step}")
+    if after_stop not in (None, "restart", "continue"):
+        raise ValueError(f'after_stop must be "restart" or "continue", not {after_stop!r}')
+    settings = depth, batches_per_step, after_stop, copy
     if isinstance(inputs, nn.Module):
-        return _wrap(loader, _Prefetcher[T](table_modules(inputs), {}, depth, batches_per_step))
+        return _wrap(loader, _Prefetcher[T](table_modules(inputs), {}, *settings))
     if not isinstance(inputs, Mapping) or not all(isinstance(key, TableModule) for key in inputs):
         raise TypeError("inputs must be the model, or like {model.bag: lambda batch: batch[0]}")
-    return _wrap(loader, _Prefetcher(list(inputs), inputs, depth, batches_per_step))
+    return _wrap(loader, _Prefetcher(list(inputs), inputs, *settings))
 
 
-def _wrap(loader: Iterable[T], prefetcher: _Prefetcher[T]) -> Iterable[T]:
-    if not issubclass(plain := type(loader), DataLoader):
-        return Prefetching(loader, prefetcher)
+def _wrap(loader: Iterable[T], prefetcher: _Prefetcher[T], lacks_batches: bool = False) -> Iterable[T]:
+    """``lacks_batches`` is for the copy of a loader from which batches were held."""
+    wrapped: Iterable[T]
+    if issubclass(type(loader), DataLoader):
+        wrapped = _view_as(_prefetching_subclass(loader, prefetcher), loader)
+    else:
+        wrapped = (_StatefulPrefetching if hasattr(loader, "state_dict") else Prefetching)(loader, prefetcher)
+    ReadAhead.of(loader).is_missing |= lacks_batches
+    return wrapped
 
-    loops = _Loops(prefetcher)
+
+def _prefetching_subclass(loader: Any, prefetcher: _Prefetcher[T]) -> type:
+    """The settings are on the class, since Lightning makes a loader of that class again with its sampler."""
+    plain = type(loader)
+
+    def own(self: Any) -> Any:
+        """The loader that was wrapped, unless ``self`` has been made anew."""
+        return loader if vars(self) is vars(loader) else self
 
     def iterate(self: Any) -> Iterator[T]:
-        return loops.begin(plain.__iter__(self), self, plain)
+        state_dict = partial(plain.state_dict, own(self)) if hasattr(plain, "state_dict") else None
+        return prefetcher.iterate(own(self), partial(plain.__iter__, own(self)), state_dict)
+
+    def state_dict(self: Any) -> Any:
+        return ReadAhead.of(own(self)).state(partial(plain.state_dict, own(self)))
+
+    def load_state_dict(self: Any, *args: Any, **options: Any) -> Any:
+        result = plain.load_state_dict(own(self), *args, **options)
+        drop_read_ahead(own(self))
+        return result
 
     def delete(self: Any) -> None:
-        if vars(self) is not vars(loader) and hasattr(plain, "__del__"):  # The loader cleans up for itself.
+        if own(self) is self and hasattr(plain, "__del__"):  # The loader cleans up for itself.
             plain.__del__(self)
 
-    def reduce(self: Any, _protocol: int) -> tuple[Any, ...]:
-        return _wrap, (_view_as(plain, self), prefetcher)
+    def reduce(self: Any, _protocol: int = 0) -> tuple[Any, ...]:
+        unwrapped = _view_as(plain, self) if own(self) is self else loader
+        return _wrap, (unwrapped, prefetcher, ReadAhead.of(own(self)).is_ahead())
 
-    # The settings are on the class, because Lightning makes a loader of that class again with its sampler.
     members: dict[str, Any] = {"__iter__": iterate, "__reduce_ex__": reduce, "__del__": delete}
-    members["__copy__"] = getattr(plain, "__copy__", _copy_of_view)
+    members["__copy__"] = lambda self: _wrap_a_copy(*reduce(self)[1])
+    members.update((it.__name__, it) for it in (state_dict, load_state_dict) if hasattr(plain, it.__name__))
     if not hasattr(loader, "loader"):
         members["loader"] = loader
-    wrapped: Iterable[T] = _view_as(type(plain.__name__, (plain,), members), loader)
-    return wrapped
+    return type(plain.__name__, (plain,), members)
 
 
 def _view_as(kind: type, loader: object) -> Any:
@@ -117,47 +155,35 @@ def _view_as(kind: type, loader: object) -> Any:
     return view
 
 
-def _copy_of_view(original: Any) -> Any:
-    """Takes no settings. A loader's own code sets attributes too, so that runs on the original."""
-    kind = type(original)
-    members = {
-        "__getattribute__": lambda _, name: getattr(original, name),
-        "__iter__": lambda _: iter(original),
-        "__len__": lambda _: len(original),
-        "__setattr__": lambda _, name, _value: _refuse_on_a_copy(name),
-        "__delattr__": lambda _, name: _refuse_on_a_copy(name),
-        "__del__": lambda _: None,
-        "__new__": lambda _, *args, **kwargs: kind(*args, **kwargs),  # What Lightning makes again is no copy.
-    }
-    return _view_as(type(kind.__name__, (kind,), members), original)
-
-
-def _refuse_on_a_copy(name: str) -> NoReturn:
-    raise RuntimeError(
-        f"a copy of a prefetch shares the original's loader, so changing `{name}` would change both. "
-        "Make or copy a second loader, change that, and call prefetch() on it."
-    )
+def _wrap_a_copy(loader: Iterable[T], prefetcher: _Prefetcher[T], lacks_batches: bool) -> Iterable[T]:
+    return _wrap(shallow_copy(loader), prefetcher, lacks_batches)
 
 
 class Prefetching(Generic[T]):
     """Like the loader that it wraps, it has a length and can be iterated once for each epoch."""
 
-    _shares_its_loader = False
+    _read_ahead: ReadAhead
 
     def __init__(self, loader: Iterable[T], prefetcher: _Prefetcher[T]) -> None:
-        self.loader, self._loops = loader, _Loops(prefetcher)
+        self.loader, self._prefetcher = loader, prefetcher
 
     def __iter__(self) -> Iterator[T]:
-        return self._loops.begin(iter(self.loader), self.loader, type(self.loader))
+        state_dict = getattr(self.loader, "state_dict", None)
+        return self._prefetcher.iterate(self.loader, partial(iter, self.loader), state_dict)
 
     def __len__(self) -> int:
         return len(self.loader)  # type: ignore[arg-type]
 
-    def __copy__(self) -> Prefetching[T]:
-        """Shares the loader, whose own copy might lack the read-ahead, or close a file that both use."""
-        twin = object.__new__(type(self))
-        vars(twin).update(vars(self), _shares_its_loader=True)
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _wrap, (self.loader, self._prefetcher, self._read_ahead.is_ahead()), self._labels() or None
+
+    def __copy__(self) -> Iterable[T]:
+        twin = _wrap_a_copy(self.loader, self._prefetcher, self._read_ahead.is_ahead())
+        vars(twin).update(self._labels())
         return twin
+
+    def _labels(self) -> dict[str, Any]:
+        return {name: it for name, it in vars(self).items() if not _is_wrappers(name)}
 
     def __getattr__(self, name: str) -> Any:
         """Trainers look for a loader's ``sampler`` or ``set_epoch``, and pass it by if it has none."""
@@ -167,11 +193,9 @@ class Prefetching(Generic[T]):
 
     def __setattr__(self, name: str, value: Any) -> None:
         """A setting such as ``epoch`` is the loader's. Only a label that a list cannot take stays here."""
-        if name == "loader" and self._shares_its_loader and value is not self.loader:
-            self._shares_its_loader, self._loops = False, copy(self._loops)
-        if not _is_wrappers(name):
-            if self._shares_its_loader:
-                _refuse_on_a_copy(name)
+        if name == "loader":
+            self._read_ahead = ReadAhead.of(value)
+        elif not _is_wrappers(name):
             try:
                 return setattr(self.loader, name, value)
             except AttributeError:
@@ -182,61 +206,30 @@ class Prefetching(Generic[T]):
     def __delattr__(self, name: str) -> None:
         if name in vars(self):
             super().__delattr__(name)
-        elif self._shares_its_loader:
-            _refuse_on_a_copy(name)
         else:
             delattr(self.loader, name)
 
 
+class _StatefulPrefetching(Prefetching[T]):
+    """Trainers save whatever has these two methods, so only the wrapper of such a loader may have them."""
+
+    def state_dict(self) -> Any:
+        return state_dict_of(self.loader)
+
+    def load_state_dict(self, *args: Any, **options: Any) -> Any:
+        result = self.loader.load_state_dict(*args, **options)  # type: ignore[attr-defined]
+        drop_read_ahead(self.loader)
+        return result
+
+
+def is_loader(value: object) -> bool:
+    """Such an object holds no tables, and its ``state_dict()`` may begin a pass."""
+    nodes = sys.modules.get("torchdata.nodes")
+    return isinstance(value, (DataLoader, Prefetching, nodes.Loader if nodes else ()))
+
+
 def _is_wrappers(attribute: str) -> bool:
-    return attribute in ("loader", "_loops", "_shares_its_loader") or attribute.startswith("__")
-
-
-class _Loops(Generic[T]):
-    """The loops over one loader. Each is a new pass, unless the loader has no code that could begin one."""
-
-    def __init__(self, prefetcher: _Prefetcher[T]) -> None:
-        self._prefetcher = prefetcher
-        self._stream: tuple[Iterator[T], _Epoch[T]] | None = None
-        self._last: tuple[Callable[[], object], _Lead] | None = None
-        """For any other loader, the iterator that it may hand out again. Its pass is not kept alive."""
-
-    def begin(self, batches: Iterator[T], loader: object, kind: type) -> Iterator[T]:
-        if self._stream and self._stream[0] is batches and (last := self._stream[1]).resume():
-            return last
-        # Persistent workers hand out one iterator again and again.
-        is_reset = isinstance(batches, _BaseDataLoaderIter) and not batches._num_yielded
-        if self._last and self._last[0]() is batches and not is_reset:
-            self._last[1].refuse_new_loop()
-        epoch = self._prefetcher.iterate(batches, loader, kind)
-        if isinstance(epoch, _Epoch) and is_stream(kind, batches is loader):
-            self._stream = batches, epoch
-        elif isinstance(epoch, _Epoch) and is_stream(type(batches), True):
-            self._last = _weak_if_possible(batches), epoch.lead
-        return epoch
-
-
-@dataclass
-class _Lead:
-    """Whether a pass has taken more from its loader than it has yielded."""
-
-    is_ahead: bool = False
-
-    def refuse_new_loop(self) -> None:
-        if self.is_ahead:
-            raise RuntimeError(
-                "an earlier loop over this iterator stopped after prefetch had taken more batches from it, "
-                "and prefetch cannot know whether they still come next. To go on where a loop stopped, make "
-                "`batches = iter(prefetch(...))` once, and loop over that. To start again, rewind the "
-                "iterator and call prefetch() again."
-            )
-
-
-def _weak_if_possible(value: object) -> Callable[[], object]:
-    try:
-        return ref(value)
-    except TypeError:
-        return lambda: value
+    return attribute in ("loader", "_prefetcher", "_read_ahead") or attribute.startswith("__")
 
 
 class _Prefetcher(Generic[T]):
@@ -246,16 +239,22 @@ class _Prefetcher(Generic[T]):
         inputs: Mapping[M, Callable[[T], Any]],
         depth: int,
         batches_per_step: int,
+        after_stop: AfterStop | None,
+        copies: bool,
     ) -> None:
         self._modules, self._inputs, self._guesser = modules, inputs, Guesser()
         self._batches_ahead = min(depth * batches_per_step, MAX_BATCHES_AHEAD)
-        self._batches_per_step = batches_per_step
+        self._batches_per_step, self._after_stop, self._copies = batches_per_step, after_stop, copies
 
-    def iterate(self, batches: Iterator[T], loader: object, kind: type) -> Iterator[T]:
+    def iterate(
+        self, loader: object, begin: Callable[[], Iterator[T]], state_dict: Callable[[], Any] | None
+    ) -> Iterator[T]:
+        held = ReadAhead.of(loader).begin(self._after_stop or default_after_stop(loader), state_dict)
         # A loader may be its own iterator, and `iter` of that could rewind it, or lead back here.
-        taken = map(next, repeat(batches))
-        is_shared = partial(hides_stream, loader, kind, batches)
-        return _Epoch(self, taken, loader, is_shared) if self._batches_ahead else taken
+        batches = map(next, repeat(begin()))
+        if self._batches_ahead or held.batches or held.raised:
+            return _Epoch(self, batches, loader, held, state_dict)
+        return batches
 
     def _find_ids(self, batches: Iterable[_Ahead[T]], place: _Place) -> None:
         """Batches that were taken before the first step have to wait for what that shows."""
@@ -268,7 +267,7 @@ class _Prefetcher(Generic[T]):
             ahead.is_unreadable = True  # If one of the user's functions raises, it does so once.
             inputs = ((module, select) for module, select in self._inputs.items() if module in wanted)
             given = [(module, module._ask(select(ahead.batch)), None) for module, select in inputs]
-            guessed = given or self._guesser.guess(ahead.batch, ahead.is_untouched.arrays)
+            guessed = given or self._guesser.guess(ahead.batch)
             ahead.is_unreadable = False
             if found := [it for it in guessed if it[0] in wanted]:
                 ahead.modules, ahead.calls = [it[0] for it in found], new_calls(found)
@@ -293,13 +292,7 @@ class _Prefetcher(Generic[T]):
                 announce(ahead.modules, ahead.calls, steps_ahead)
                 ahead.announced_for = wanted
 
-    def _use(self, ahead: _Ahead[T], later: Iterable[_Ahead[T]], place: _Place) -> Iterator[T]:
-        sharing = [it for it in later if it.is_untouched.shares_a_part_with(ahead.is_untouched)]
-        if not all(it.is_untouched for it in (ahead, *sharing)):
-            raise RuntimeError(
-                "the loader, or other code, has overwritten a batch before it was used. To look ahead, "
-                "prefetch needs a loader that yields new tensors, or clones of its buffers and views."
-            )
+    def _use(self, ahead: _Ahead[T], place: _Place) -> Iterator[T]:
         groups = Group.all_of(ahead.modules, ahead.calls, training=True) if ahead.announced_for else []
         watch = Watch(place, place.modules, groups, only_training=True)
         try:
@@ -314,28 +307,28 @@ class _Prefetcher(Generic[T]):
                 module._calls.expect(call)
         if not (was_right or self._inputs):
             self._guesser.learn(ahead.batch, watch.calls)
-        # What the training loop has done to a part that later batches have too, it would do without us.
-        for it in sharing:
-            it.is_untouched = Untouched(it.batch)
 
 
 class _Epoch(Generic[T]):
-    """One pass over a loader. An exception would end a generator, and lose the batches that it has taken."""
-
-    _is_closed = False
+    """One loop over a loader. An exception would end a generator, and lose the batches that it has taken."""
 
     def __init__(
-        self, prefetcher: _Prefetcher[T], batches: Iterator[T], loader: object, is_shared: Callable[[], bool]
+        self,
+        prefetcher: _Prefetcher[T],
+        batches: Iterator[T],
+        loader: object,
+        held: Held,
+        state_dict: Callable[[], Any] | None,
     ) -> None:
-        self._prefetcher, self._batches, self._most_ahead = prefetcher, batches, prefetcher._batches_ahead
-        self._is_shared: Callable[[], bool] | None = is_shared
-        """Whether later passes read the same stream. The first batch may open that, so this waits."""
-        self.lead = _Lead()
-        self._ahead: deque[_Ahead[T]] = deque()
+        self._prefetcher, self._batches, self.held, self._state_dict = prefetcher, batches, held, state_dict
+        # A list runs no code that could refill a batch, and a loop may change its batches for the next epoch.
+        self._copies = prefetcher._copies and type(loader) not in (list, tuple)
+        self._read_ahead = ReadAhead.of(loader)
+        self._read_ahead.loops.add(self)
+        for ahead in held.batches:  # An earlier loop may have had other modules.
+            ahead.calls, ahead.announced_for = [], None
         self._place = _Place({it._key: it for it in prefetcher._modules})
         self._in_use: Iterator[T] = iter(())
-        self._raised: list[Exception] = []
-        """What the loader has raised after the batches that are ahead, be it only ``StopIteration``."""
         self._accelerate = getattr(loader, "gradient_state", None)
         if self._accelerate is None and (module := sys.modules.get("accelerate.state")):
             self._accelerate = module.GradientState()  # Its loader may be inside another wrapper.
@@ -346,59 +339,49 @@ class _Epoch(Generic[T]):
         return self
 
     def __next__(self) -> T:
-        try:
-            return self._next()
-        finally:
-            has_error = any(not isinstance(it, StopIteration) for it in self._raised)
-            self.lead.is_ahead = bool(self._ahead) or has_error or (self._is_closed and self.lead.is_ahead)
-
-    def _next(self) -> T:
-        prefetcher, ahead, place = self._prefetcher, self._ahead, self._place
+        prefetcher, place, read_ahead = self._prefetcher, self._place, self._read_ahead
+        ahead, raised = self.held.batches, self.held.raised
         next(self._in_use, None)
-        while len(ahead) <= self._most_ahead and not self._raised and self._ending is None:
+        if not (ahead or raised):
+            read_ahead.yielded, self._ending = self._position(), None
+        while len(ahead) <= prefetcher._batches_ahead and not raised and self._ending is None:
             self._take()
         if not ahead:
-            raise self._raised.pop()
+            read_ahead.yielded = None
+            if isinstance(raised[0], StopIteration):
+                read_ahead.end()
+            raise raised.pop()
         prefetcher._find_ids(ahead, place)
         prefetcher._announce(ahead, place)
-        self._in_use = prefetcher._use(ahead.popleft(), ahead, place)
+        first = ahead.popleft()
+        read_ahead.yielded = first.position if ahead or raised else None
+        self._in_use = prefetcher._use(first, place)
         if self._ending is not None and not ahead:
             self._ending.end_of_dataloader, self._ending = True, None
         return next(self._in_use)
 
-    def resume(self) -> bool:
-        """For another loop over a stream, which may have been rewound. Says whether this can serve it."""
-        self.lead.refuse_new_loop()
-        self._raised.clear()
-        return not self._is_closed
-
     def close(self) -> None:
-        """Ends the pass early, as for a generator."""
-        self._is_closed, self._is_shared = True, None
-        self._in_use, self._batches, self._raised, self._ending = iter(()), iter(()), [], None
-        self._ahead.clear()
+        """Ends the loop early, as for a generator."""
+        self._read_ahead.loops.discard(self)
+        self._in_use, self._batches, self._ending = iter(()), iter(()), None
+        self.held, self._read_ahead, self._state_dict = Held(), ReadAhead(), None
+
+    def _position(self) -> Position | None:
+        return Position(self._state_dict) if self._state_dict else None
 
     def _take(self) -> None:
         outer = self._loader_at_its_end()
         try:
-            batch = next(self._batches)
-        except StopIteration as end:  # Its traceback would keep this pass alive after a `break`.
-            return self._raised.append(StopIteration(*end.args))
+            batch = copy_of(next(self._batches)) if self._copies else next(self._batches)
+        except StopIteration as end:  # Its traceback would keep this loop alive after a `break`.
+            return self.held.raised.append(StopIteration(*end.args))
         except Exception as error:
-            return self._raised.append(error)
-        self._ahead.append(_Ahead(batch, Untouched(batch)))
+            return self.held.raised.append(error)
+        finally:
+            self._read_ahead.taken = self._position()
+        self.held.batches.append(_Ahead(batch, self._read_ahead.taken))
         if (ending := self._loader_at_its_end()) is not None and ending is not outer:
             ending.end_of_dataloader, self._ending = False, ending
-        is_shared, self._is_shared = self._is_shared, None
-        if is_shared and is_shared():
-            self._most_ahead = 0
-            warnings.warn(
-                "prefetch does not read ahead in this loader: it keeps an open file, an iterator or a queue, "
-                "so a loop that stopped early would lose batches. To read ahead, call "
-                "`prefetch(iter(loader), ...)` for each pass.",
-                RuntimeWarning,
-                stacklevel=4,
-            )
 
     def _loader_at_its_end(self) -> Any:
         """Accelerate cuts off padding and ends an accumulation by this flag, so it waits for its batch."""
@@ -411,7 +394,8 @@ class _Ahead(Generic[T]):
     """A batch that has been taken from the loader early."""
 
     batch: T
-    is_untouched: Untouched
+    position: Position | None
+    """The loader's, just after it gave this batch."""
     modules: list[TableModule] = field(default_factory=list)
     calls: list[Call] = field(default_factory=list)
     """Those that it is expected to lead to, with their ``modules``."""

@@ -31,6 +31,7 @@ from embank.torch._job import family_of, open_jobs_of, refuse_first_rank_alone
 from embank.torch._moments import describe, is_at, is_trained_on, moments_of
 from embank.torch._ownership import Notes, Ownership, on_any_rank
 from embank.torch._ranks import Ranks
+from embank.torch._read_ahead import drop_read_ahead
 from embank.torch._runs import run_at
 from embank.torch._save_folder import SaveFolder
 from embank.torch._save_writer import await_background_save
@@ -296,6 +297,7 @@ class _Resuming:
                 visit.wants_rows = False
                 is_lax = not visit.is_strict and isinstance(self._targets[key], nn.Module)
                 self._targets[key].load_state_dict(self._states[key], **({"strict": False} if is_lax else {}))
+                drop_read_ahead(self._targets[key])
                 if isinstance(target := self._targets[key], torch.optim.Optimizer):
                     _emptied.after_resume(target)
                 self._wanting_rows += [key] * visit.wants_rows

@@ -16,8 +16,8 @@ from weakref import WeakKeyDictionary, WeakSet, WeakValueDictionary
 import torch
 from torchrec import KeyedJaggedTensor
 
+from embank._native import fingerprint
 from embank.torch import _device
-from embank.torch._untouched import Untouched
 
 READERS: WeakSet[Upcoming] = WeakSet()
 
@@ -64,18 +64,27 @@ class Stamp:
 
     def __init__(self, features: Any) -> None:
         self._keys, self._parts = list(features.keys()), _parts_of(features)
-        self._untouched = Untouched(self._parts)
+        self._contents = _contents_of(self._parts)
         # Nothing counts the writes to such a tensor.
         self._is_blind = features.values().is_inference() and not features.values().is_cpu
 
     def fits(self, features: Any) -> bool:
         has_parts = features.keys() == self._keys and all(map(operator.is_, _parts_of(features), self._parts))
-        return has_parts and not self._is_blind and bool(self._untouched)
+        return has_parts and not self._is_blind and _contents_of(self._parts) == self._contents
 
 
 def _parts_of(features: Any) -> list[Any]:
     inverse = features.inverse_indices_or_none()
-    return [features.values(), features.lengths(), features.weights_or_none(), inverse]
+    return [features.values(), features.lengths(), features.weights_or_none(), inverse and inverse[1]]
+
+
+def _contents_of(parts: list[Any]) -> object:
+    """Changes when the tensors do. Reading one on a GPU would wait for it, so its writes are counted."""
+    tensors = [it for it in parts if it is not None]
+    on_cpu = [it.detach() for it in tensors if it.is_cpu]
+    arrays = [(it.view(torch.float16) if it.dtype == torch.bfloat16 else it).numpy() for it in on_cpu]
+    writes = [it._version for it in tensors if not (it.is_cpu or it.is_inference())]
+    return [it.shape for it in tensors], fingerprint(arrays), writes
 
 
 def _copy(features: Any) -> Any:

@@ -150,6 +150,24 @@ def test_embanks_own_collection_takes_a_real_jagged_tensor(client):
         assert_close(ours(features).values(), plain(features).values())
 
 
+def test_a_loader_may_refill_one_batch_of_torchrec():
+    def loader():
+        for number in range(6):
+            for tensor in features.values(), features.weights(), batch.labels:
+                tensor.fill_(number)
+            yield batch
+
+    lengths = torch.tensor([1, 2])
+    features = torchrec.KeyedJaggedTensor(["a", "b"], torch.arange(3), torch.ones(3), lengths)
+    features.to_dict()  # It keeps these views of its ids.
+    batch = Batch(torch.zeros(1, 2), features, torch.zeros(1))
+    for number, found in enumerate(prefetch(loader(), {})):
+        second = found.sparse_features.to_dict()["b"]
+        assert [*second.values(), *second.weights(), *found.labels] == [number] * 5
+        assert found.sparse_features.length_per_key_or_none() == [1, 2]
+    assert number == 5
+
+
 def test_the_scoreboards_all_to_all_trains_as_sharded_torchrec_does(tmp_path):
     job = small_job(tmp_path, "clicks", hosts=2, ranks=2)
     real, *ours = logits_of(
