@@ -544,6 +544,7 @@ class Client:
         ids: ArrayLike | str | Literal[False] | None = None,
         state: Mapping[str, ArrayLike] | Literal[False] | None = None,
         tensor: str | None = None,
+        parts: Url | Iterable[Url] | None = None,
         optimizer: Optimizer | None = None,
         init: Init | None = None,
         storage: Storage | None = None,
@@ -553,15 +554,14 @@ class Client:
     ) -> int:
         """Make a table from weights, and return how many rows it has. Open it with `table(name)`.
 
-        A file's matrix may be float32, float16 or bfloat16. In a folder each file is a part, and a gap in the
-        parts' numbers is an error. Without ids, the rows are numbered through the files in order. An export
-        has the table's settings and checksums. One that was made for serving has no optimizer state, and its
-        deltas are not imported.
+        It reads one file, the files of an index, or the `parts` that you list. A file's matrix may be
+        float32, float16 or bfloat16. An export has the table's settings and checksums. One that was made for
+        serving has no optimizer state, and its deltas are not imported.
 
         Args:
             name: The new table's name.
-            source: The URL of an export, of a `.safetensors` file or of a folder of such parts. Or a matrix,
-                such as the `weight` of an `nn.Embedding`.
+            source: The URL of an export, of a `.safetensors` file, of a folder with Hugging Face's index,
+                or of the folder of the `parts`. Or a matrix, such as the `weight` of an `nn.Embedding`.
             ids: One for each row of a matrix, or the name of a file's tensor of ids, or `False` for 0, 1, 2
                 and so on. That is the default too, unless a file has a tensor `ids`. If another of its
                 tensors could hold the ids, you have to say which you mean.
@@ -570,6 +570,9 @@ class Client:
                 one the optimizer starts afresh.
             tensor: Which tensor of a file holds the weights. By default `weights`, or the only matrix
                 if no other tensor is larger or of its shape.
+            parts: The files to read from a folder with no index, such as `"part-{00..63}.safetensors"` or a
+                list of names. Rows without ids are numbered through the files in this order, unless PyTorch
+                has noted each file's first row in its header. Wildcards are refused.
             optimizer: How the table will be trained. Needed unless the source is an export.
             init: The values of all other rows. By default as in the export, or as for `table`.
             storage: As for `table`. By default as in the export, or `"f32"`.
@@ -577,12 +580,14 @@ class Client:
         """
         if _imports.is_url(source):
             choice, settings = (
-                _imports.choose_tensors(tensor, ids, state),
+                _imports.choose_tensors(parts, tensor, ids, state),
                 (optimizer, init, storage, overwrite),
             )
             rows = self._transfers(progress).import_files(name, os.fspath(source), choice, settings)
             self._note_replaced([name])
             return rows
+        if parts is not None:
+            raise ValueError("`parts` is for files: give the URL of their folder, and not a matrix")
         weights = as_weights(source)
         if optimizer is None:
             raise ValueError("name an optimizer: the weights do not say how they are trained")

@@ -2,7 +2,7 @@
 
 import operator
 import os
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence, Set
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from types import TracebackType
@@ -21,6 +21,7 @@ if TYPE_CHECKING:
     from embank._client import Client
 
 RowIds = ArrayLike | str | Literal[False] | None
+Parts = Url | Iterable[Url] | None
 State = Mapping[str, ArrayLike] | Literal[False] | None
 
 
@@ -62,20 +63,21 @@ class Import:
         ids: RowIds = None,
         state: State = None,
         tensor: str | None = None,
+        parts: Parts = None,
         part: tuple[int, int] = (0, 1),
     ) -> None:
         """Add rows to the table `name`. Each id may come only once, from all processes together.
 
         Rows wait until there are enough for one shard, in up to 256 MiB, so calls of any size will do.
-        `source`, `ids`, `state` and `tensor` are as for `Client.import_table`. With `part=(rank, ranks)`
-        it reads only that share of the files.
+        `source`, `ids`, `state`, `tensor` and `parts` are as for `Client.import_table`. With
+        `part=(rank, ranks)` it reads only that share of the files.
         """
         if is_url(source):
-            choice = choose_tensors(tensor, ids, state)
+            choice = choose_tensors(parts, tensor, ids, state)
             self._native.add_files(self._find(name)[0], os.fspath(source), choice, as_part(part))
             self._parts.add((name, *as_part(part)))
-        elif as_part(part) != (0, 1):
-            raise ValueError("`part` is for files; of a matrix, give each process its own rows")
+        elif as_part(part) != (0, 1) or parts is not None:
+            raise ValueError("`parts` or `part` is for files; of a matrix, give each process its own rows")
         else:
             self._native.add([self._matrix(name, source, ids, state)])
 
@@ -164,12 +166,17 @@ def is_url(source: object) -> TypeGuard[Url]:
     return isinstance(source, str | os.PathLike)
 
 
-def choose_tensors(tensor: str | None, ids: RowIds, state: State) -> "_native._Choice":
+def choose_tensors(parts: Parts, tensor: str | None, ids: RowIds, state: State) -> "_native._Choice":
     if not (ids is None or ids is False or isinstance(ids, str)):
         raise ValueError("ids go with a matrix; a file has its own, so give the name of their tensor")
     if not (state is None or state is False):
         raise ValueError("a state goes with a matrix; a file has its own, in tensors such as 'state.sum'")
-    return tensor, ids if isinstance(ids, str) else None, ids is False, state is False
+    if isinstance(parts, str | os.PathLike):
+        parts = [parts]
+    elif isinstance(parts, Set):
+        raise TypeError("parts must be in the order of their rows, which a set is not")
+    names = None if parts is None else list(map(os.fspath, parts))
+    return names, tensor, ids if isinstance(ids, str) else None, ids is False, state is False
 
 
 def as_row_ids(ids: Any) -> Any:

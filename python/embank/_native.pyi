@@ -104,7 +104,7 @@ class Table:
     def delete(self, batch: Batch) -> None: ...
     def stats(self, recent: bool = False) -> str: ...
 
-_Choice = tuple[str | None, str | None, bool, bool]
+_Choice = tuple[list[str] | None, str | None, str | None, bool, bool]
 _State = dict[str, NDArray[np.float32]]
 _Matrix = tuple[int, NDArray[np.uint64] | int, NDArray[np.float32], _State]
 

@@ -1,4 +1,4 @@
-"""Every file of a folder and every byte of a file is imported, or named."""
+"""Every byte of a file and every rank's share is imported, or the import is refused."""
 
 import json
 
@@ -8,8 +8,7 @@ from safetensors.numpy import save, save_file
 from trained import IDS, train
 
 import embank
-from harness import NO_CACHE, run_embank
-from harness.faulty_s3 import FaultyS3
+from harness import NO_CACHE
 
 WEIGHTS = np.ones((10, 4), np.float32)
 
@@ -39,56 +38,6 @@ def write(folder, *names, ending=".safetensors"):
         (folder / f"{name}{ending}").write_bytes(part(number))
 
 
-@pytest.mark.parametrize(
-    "stray", ["host-b/part-1.safetensors", "last.safetensors.gz", "part-1.bin", "part-1"]
-)
-def test_a_file_that_may_be_a_part_is_refused(imported, tmp_path, stray):
-    write(tmp_path, "part-0.safetensors", stray, ending="")
-    with pytest.raises(ValueError, match=stray):
-        imported(tmp_path)
-
-
-def test_so_is_one_under_a_longer_prefix_on_s3(imported, monkeypatch):
-    with FaultyS3() as s3:
-        for name, value in s3.env.items():
-            monkeypatch.setenv(name, value)
-        s3.objects = {"in/part-0.safetensors": part(0), "in/host-b/part-1.safetensors": part(1)}
-        with pytest.raises(ValueError, match="host-b"):
-            imported("s3://models/in")
-        s3.shutdown()
-
-
-def test_capitals_count_and_other_files_are_named(client, name, tmp_path):
-    write(tmp_path, "part-0.safetensors", "part-1.SAFETENSORS", "_SUCCESS", "README.md", "old.pt", ending="")
-    (tmp_path / "circle").symlink_to(".")
-    done = run_embank("import", client.address, name, tmp_path, "--optimizer", "sgd", "--lr", 1)
-    assert client.table_stats(name)[0] == 20 and '["old.pt"]' in done.stderr
-
-
-def test_a_part_that_is_a_dangling_link_is_missed(imported, tmp_path):
-    write(tmp_path, "part-0", "part-1")
-    (tmp_path / "part-2.safetensors").symlink_to("gone")
-    with pytest.raises(embank.FileMissing, match="part-2"):
-        imported(tmp_path)
-
-
-@pytest.mark.parametrize(
-    "names",
-    [
-        ["part-0", "part-1", "part-2"],
-        ["part-00000-3fa2c1", "part-00001-9be01c", "part-00002-77d0aa", "part-00003-c41e52"],
-        [f"rank{rank}-part{part}" for rank in range(2) for part in range(3)],
-        ["from-0", "from-10", "from-20", "from-30"],
-    ],
-)
-def test_a_gap_in_the_numbers_is_found(imported, tmp_path, names):
-    write(tmp_path, names[0], *names[2:])
-    with pytest.raises(ValueError, match=f"{names[2]}.* follows"):
-        imported(tmp_path)
-    write(tmp_path, *names)
-    assert imported(tmp_path) == 10 * len(names)
-
-
 def test_a_file_that_is_longer_than_its_header_says_is_damaged(imported, tmp_path):
     (tmp_path / "joined.safetensors").write_bytes(part(0) + part(1))
     with pytest.raises(embank.FileDamaged, match="longer than its header"):
@@ -110,8 +59,10 @@ def test_a_models_shards_are_not_joined_and_its_index_finds_the_tensor(imported,
     for (tensor, file), rows in zip(files.items(), [10, 7], strict=True):
         save_file({tensor: WEIGHTS[:rows]}, tmp_path / file)
     (tmp_path / "model.safetensors.index.json").write_text(json.dumps({"weight_map": files}))
-    with pytest.raises(ValueError, match="not parts of one table"):
+    with pytest.raises(ValueError, match="name one with --tensor"):
         imported(tmp_path, ids=False)
+    with pytest.raises(ValueError, match="not parts of one table"):
+        imported(tmp_path, ids=False, parts=list(files.values()))
     assert imported(tmp_path, tensor="items") == 7
     assert imported(tmp_path / files["users"], overwrite=True) == 10
 
@@ -135,7 +86,12 @@ def test_finish_misses_the_receipt_of_a_rank_whose_rows_are_not_sent(client, nam
     importing = client.begin_import([table])
     other, receipts = client.join_import(importing.ticket), []
     write(tmp_path, "part-0", "part-1")
-    importing.add(name, tmp_path, part=(0, 2 if second == "has not begun its part" else 1))
+    importing.add(
+        name,
+        tmp_path,
+        parts="part-{0..1}.safetensors",
+        part=(0, 2 if second == "has not begun its part" else 1),
+    )
     if second == "has added more since":
         other.add(name, WEIGHTS, ids=range(200, 210))
         receipts.append(other.flush())

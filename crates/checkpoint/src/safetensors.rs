@@ -17,6 +17,8 @@ const METADATA: &str = "__metadata__";
 pub struct Tensors {
     /// Each tensor's type and shape.
     pub by_name: BTreeMap<String, Tensor>,
+    /// The writer's own notes, as an object of strings, or null.
+    pub metadata: serde_json::Value,
     /// Where in the file their data starts.
     data_start: u64,
 }
@@ -37,8 +39,9 @@ impl Tensors {
         let not_safetensors = |why| format!("its header is not that of a safetensors file ({why})");
         let mut fields: BTreeMap<String, serde_json::Value> =
             serde_json::from_slice(header).map_err(not_safetensors)?;
-        fields.remove(METADATA);
-        let mut tensors = Self { data_start: LENGTH_BYTES + header.len() as u64, ..Self::default() };
+        let metadata = fields.remove(METADATA).unwrap_or_default();
+        let mut tensors =
+            Self { data_start: LENGTH_BYTES + header.len() as u64, metadata, ..Self::default() };
         for (name, field) in fields {
             let tensor: Tensor = serde_json::from_value(field).map_err(not_safetensors)?;
             let [start, end] = tensor.data_offsets;

@@ -8,7 +8,7 @@ use serde_json::json;
 
 use crate::checkpoint::TransferArgs;
 
-/// Make a table from a safetensors file, a folder of such parts, or an export
+/// Make a table from a safetensors file, a list of such parts, or an export
 ///
 /// A file with no tensor that could hold ids gives rows 0, 1, 2 and so on, as in an nn.Embedding. The optimizer's state
 /// comes from tensors such as `state.sum`, which `embank export --state` writes. Without them it starts afresh.
@@ -16,8 +16,13 @@ use crate::checkpoint::TransferArgs;
 #[command(after_help = "\
 Examples:
   embank import 127.0.0.1:7400 ads ./serving/ads
-  embank import 127.0.0.1:7400 items model.safetensors --tensor items.weight --optimizer adagrad --lr 0.01")]
+  embank import 127.0.0.1:7400 items model.safetensors --tensor items.weight --optimizer adagrad --lr 0.01
+  embank import 127.0.0.1:7400 users ./users --parts 'part-{0..63}.safetensors' --optimizer adagrad --lr 0.01")]
 pub(crate) struct Args {
+    /// The files to read from a folder that has no index, in the order of their rows. Quote a range such as
+    /// 'part-{0..63}.safetensors', or repeat the flag
+    #[arg(long, value_name = "NAMES")]
+    parts: Option<Vec<String>>,
     /// Which tensor holds the weights [default: `weights`, or the only matrix]
     #[arg(long, value_name = "NAME")]
     tensor: Option<String>,
@@ -59,7 +64,7 @@ pub(crate) struct Args {
     /// The new table's name
     #[arg(help_heading = None)]
     table: String,
-    /// A .safetensors file, a folder of them, or the folder of an export; any may be on S3
+    /// A .safetensors file, the folder of an export, or that of the --parts; any may be on S3
     #[arg(help_heading = None)]
     url: String,
 }
@@ -85,6 +90,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         init: None,
         storage: args.storage,
         tensor: args.tensor,
+        parts: args.parts,
         ids,
         no_state: args.no_state,
         overwrite: args.overwrite,

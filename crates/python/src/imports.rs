@@ -22,8 +22,8 @@ enum GivenIds<'py> {
     From(u64),
 }
 
-/// The names of the tensors of weights and of ids, and whether to do without ids and without state.
-pub(crate) type Choice = (Option<String>, Option<String>, bool, bool);
+/// The list of parts, the names of the tensors of weights and of ids, and whether to do without ids and without state.
+pub(crate) type Choice = (Option<Vec<String>>, Option<String>, Option<String>, bool, bool);
 
 #[pyclass(frozen, module = "embank._native")]
 pub(crate) struct Import(embank_admin::Import, Py<Transfers>);
@@ -116,7 +116,7 @@ impl Import {
     }
 }
 
-pub(crate) fn options_of((tensor, ids, no_ids, no_state): Choice) -> ImportOptions {
+pub(crate) fn options_of((parts, tensor, ids, no_ids, no_state): Choice) -> ImportOptions {
     let ids = ids.map_or(if no_ids { IdSource::Positions } else { IdSource::Usual }, IdSource::Tensor);
-    ImportOptions { tensor, ids, no_state, ..ImportOptions::default() }
+    ImportOptions { parts, tensor, ids, no_state, ..ImportOptions::default() }
 }

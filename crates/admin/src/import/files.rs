@@ -1,14 +1,11 @@
 //! Imports one safetensors file, or a folder of them: an export, the parts that [`crate::parts`] wrote, or anybody's.
 
-use std::collections::BTreeMap;
-
 use embank_checkpoint::Location;
 use embank_rows::{Init, Optimizer, Storage, TableId, TableSpec};
 use embank_wire::TableInfo;
 
 use super::listing::{Listing, is_safetensors};
-use super::numbering::find_gap;
-use super::order::proved_order;
+use super::part_list::spell_out;
 use super::weights_file::{IdSource, WeightsFile};
 use super::{Ids, Import, Matrix, chunks};
 use crate::parts::checksum_of;
@@ -28,6 +25,8 @@ pub struct ImportOptions {
     pub storage: Option<Storage>,
     /// Which tensor of a file holds the weights, if it is not `weights` or the only matrix.
     pub tensor: Option<String>,
+    /// The files to read from a folder that has no index, in order. A name may have ranges such as `{0..63}`.
+    pub parts: Option<Vec<String>>,
     /// Where a file's rows get their ids.
     pub ids: IdSource,
     // Off by default, since training goes on worse without the state. Turn it on to change the kind of optimizer.
@@ -105,19 +104,20 @@ struct Source {
 
 impl Source {
     fn open(transfers: &Transfers, url: &str, options: &ImportOptions) -> Result<Self> {
-        let (location, Listing { exported, names, checksums, may_have_gaps }) = if is_safetensors(url) {
-            let (folder, name) = url.rsplit_once('/').unwrap_or((".", url));
-            (
-                transfers.open(&format!("{folder}/"))?,
-                Listing { names: vec![name.into()], ..Listing::default() },
-            )
-        } else {
-            let location = transfers.open(url)?;
-            let listing = Listing::of_folder(&location, options.tensor.as_deref())?;
-            (location, listing)
+        let (location, Listing { exported, names, checksums }) = match &options.parts {
+            Some(parts) => (transfers.open(url)?, Listing::of_names(spell_out(parts)?)),
+            None if is_safetensors(url) => {
+                let (folder, name) = url.rsplit_once('/').unwrap_or((".", url));
+                (transfers.open(&format!("{folder}/"))?, Listing::of_names(vec![name.into()]))
+            }
+            None => {
+                let location = transfers.open(url)?;
+                let listing = Listing::of_index(&location, options.tensor.as_deref())?;
+                (location, listing)
+            }
         };
         let open = |i: usize| WeightsFile::open(&location, names[i].clone(), options);
-        let mut files = transfers.pool.run("opening", names.len(), super::THREADS, |i, _| open(i))?;
+        let files = transfers.pool.run("opening", names.len(), super::THREADS, |i, _| open(i))?;
         if let Some(other) = files.iter().find(|file| file.tensor != files[0].tensor) {
             return Err(Error::Invalid(format!(
                 "{} has the matrix {:?} and {} has {:?}, so they are not parts of one table: import one file by its \
@@ -125,13 +125,15 @@ impl Source {
                 files[0].name, files[0].tensor, other.name, other.tensor
             )));
         }
-        if may_have_gaps && let Some(why) = find_gap(files.iter().map(|file| (&*file.name, file.rows()))) {
+        if let Some(placed) = files.iter().find(|file| file.first_row.is_some())
+            && let Some(other) = files.iter().find(|file| file.first_row.is_none() && !file.has_ids())
+        {
             return Err(Error::Invalid(format!(
-                "{location} has {} parts, but {why}: add those that are missing, or rename them",
-                files.len()
+                "the header of {} says where its rows begin, and that of {} does not, so they are not parts of one table",
+                placed.name, other.name
             )));
         }
-        if let Some(bare) = files.iter().find(|file| !file.has_ids())
+        if let Some(bare) = files.iter().find(|file| !file.has_ids() && file.first_row.is_none())
             && files.len() > 1
             && !matches!(options.ids, IdSource::Positions)
         {
@@ -142,18 +144,6 @@ impl Source {
                 names[0],
                 names[names.len() - 1]
             )));
-        }
-        if may_have_gaps && matches!(options.ids, IdSource::Positions) {
-            let parts = Vec::from_iter(names.iter().zip(&files).map(|(name, file)| (&**name, file.rows())));
-            let order = proved_order(&parts).ok_or_else(|| {
-                Error::Invalid(format!(
-                    "the rows in {location} get their ids from the order of its parts, which names such as {:?} and \
-                     {:?} do not settle: rename them part-0, part-1 and so on, or give each a tensor of ids",
-                    names[0], names[1]
-                ))
-            })?;
-            let places = BTreeMap::from_iter(order.into_iter().zip(0usize..));
-            files.sort_by_key(|file| places[&*file.name]);
         }
         Ok(Self { location, exported, files, checksums })
     }
@@ -178,6 +168,7 @@ impl Source {
                 let advice = "To start the optimizer afresh, give --no-state (state=False in Python)";
                 Error::Invalid(format!("{} {why}. {advice}", file.name))
             })?;
+            first_id = file.first_row.unwrap_or(first_id);
             pieces.extend(
                 chunks(file.rows(), spec.row_floats(), READ_BYTES).map(|rows| (number, first_id, rows)),
             );

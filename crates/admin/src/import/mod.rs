@@ -5,9 +5,8 @@
 
 mod files;
 mod listing;
-mod numbering;
-mod order;
 mod outbox;
+mod part_list;
 mod weights_file;
 
 use std::collections::BTreeMap;

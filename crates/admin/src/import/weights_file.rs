@@ -20,7 +20,7 @@ pub enum IdSource {
     Usual,
     /// From the tensor of this name.
     Tensor(String),
-    /// From their positions: 0, 1, 2 and so on.
+    /// From their positions in the table: 0, 1, 2 and so on.
     Positions,
 }
 
@@ -29,6 +29,8 @@ pub(crate) struct WeightsFile {
     pub name: String,
     /// What it calls the weights.
     pub tensor: String,
+    /// Where its rows begin in the whole table, if it is a shard that PyTorch wrote.
+    pub first_row: Option<u64>,
     tensors: Tensors,
     weights: Tensor,
     ids: Option<Tensor>,
@@ -60,6 +62,7 @@ impl WeightsFile {
         Ok(Self {
             weights: tensors.by_name[weights].clone(),
             tensor: weights.into(),
+            first_row: find_first_row(&tensors, weights).map_err(invalid)?,
             ids,
             name,
             tensors,
@@ -164,6 +167,26 @@ fn find_weights<'a>(tensors: &'a Tensors, named: Option<&'a str>) -> Result<&'a 
         return Err(format!("has no float32, float16 or bfloat16 matrix {chosen:?}; it has {matrices:?}"));
     }
     Ok(chosen)
+}
+
+/// The row offset that `torch.distributed.checkpoint` notes in the header of a shard of the tensor `weights`.
+fn find_first_row(tensors: &Tensors, weights: &str) -> Result<Option<u64>, String> {
+    const KEY: &str = "DCP_SHARDING_INFO";
+    #[derive(serde::Deserialize)]
+    struct Place {
+        saved_offsets: Vec<u64>,
+    }
+    let Some(text) = tensors.metadata.get(KEY).and_then(|it| it.as_str()) else { return Ok(None) };
+    let places: BTreeMap<String, Place> =
+        serde_json::from_str(text).map_err(|why| format!("has a {KEY} that cannot be read ({why})"))?;
+    match places.get(weights).map(|it| &it.saved_offsets[..]) {
+        None => Ok(None),
+        Some(&[row, 0]) if i64::try_from(row).is_ok() => Ok(Some(row)),
+        Some(offsets) => Err(format!(
+            "holds a shard of {weights:?} at {offsets:?}, and only shards of whole rows can be imported: join them \
+             first, as with PyTorch's enable_consolidation=True"
+        )),
+    }
 }
 
 /// A tensor of floats, one for each row of `weights`, that begins as ids would: with whole numbers, not all 0 or 1.
