@@ -103,7 +103,7 @@ def score(reader: str, last_version: Any, results: Any) -> None:
             if (newest := dense.get_response()).model_version == version:
                 continue
             # Naming the version is what makes the rows belong to these dense weights.
-            rows = client.infer("rows", inputs, str(newest.parameters["created_ms"].int64_param))
+            rows = client.infer("rows", inputs, newest.model_version)
         except triton.InferenceServerException as error:
             if error.status() in ("StatusCode.UNAVAILABLE", "StatusCode.NOT_FOUND"):
                 continue  # There is no version yet, or we were too slow for that one.
@@ -114,7 +114,7 @@ def score(reader: str, last_version: Any, results: Any) -> None:
         logits = hidden @ weights["tower.2.weight"][0] + weights["tower.2.bias"]
         version, step = newest.model_version, newest.parameters["step"].int64_param
         loss = np.mean(np.logaddexp(0, logits) - labels * logits)
-        print(f"version {version:>3}, of step {step:6,}: log loss {loss:.4f}", flush=True)
+        print(f"version {version}, of step {step:6,}: log loss {loss:.4f}", flush=True)
     results.put(logits)
 
 

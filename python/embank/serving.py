@@ -124,10 +124,7 @@ class Reader:
 
     @property
     def versions(self) -> list[int]:
-        """The one or two versions that it answers for, oldest first. An export or a save has none.
-
-        One whose number it has seen on another, as in an emptied URL, goes by its time in milliseconds.
-        """
+        """The one or two versions that it answers for, oldest first. An export or a save has none."""
         return self._reader.versions()
 
     def lookup(self, ids: ArrayLike, *, table: str | None = None, version: int | None = None) -> Values:

@@ -172,26 +172,17 @@ def write_parts(folder, numbers, name="part-{}.safetensors", ids=True):
 def test_ranks_share_the_reading_of_a_folder_whose_rows_are_numbered_through_its_files(client, tmp_path):
     write_parts(tmp_path, range(12), ids=False)
     (tmp_path / "._part-0.safetensors").write_bytes(b"what macOS leaves")
+    parts = "part-{0..11}.safetensors"
     with client.begin_import([info()]) as importing:
         with pytest.raises(ValueError, match="ids=False"):
-            importing.add("ads", tmp_path)
+            importing.add("ads", tmp_path, parts=parts)
         ranks = [client.join_import(importing.ticket) for _ in range(5)]
         for number, rank in enumerate(ranks):
-            rank.add("ads", tmp_path, ids=False, part=(number, 5))
+            rank.add("ads", tmp_path, parts=parts, ids=False, part=(number, 5))
         assert [rank.flush().rows["ads"] for rank in ranks] == [6, 6, 4, 4, 4]
         importing.finish(rank.flush() for rank in ranks)
     weights, state = client.read_rows("ads", range(24))
     assert weights[:, 0].tolist() == state["sum"].tolist() == [row // 2 for row in range(24)]
-
-
-@pytest.mark.parametrize(
-    ("numbers", "name", "why"),
-    [([0, 1, 3], "part-{}.safetensors", "follows"), ([1, 2], "model-{:05}-of-00003.safetensors", "one of 3")],
-)
-def test_a_folder_that_lacks_a_part_is_refused(client, tmp_path, numbers, name, why):
-    write_parts(tmp_path, numbers, name)
-    with pytest.raises(ValueError, match=why):
-        client.import_table("ads", tmp_path, optimizer=ADAGRAD)
 
 
 def test_the_state_of_another_optimizer_is_left_out_only_on_request(client, tmp_path):

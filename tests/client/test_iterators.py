@@ -34,4 +34,5 @@ def test_a_read_that_follows_a_restore_still_has_its_iterators_ids(new_table, na
 
 
 def test_a_version_takes_its_tables_from_an_iterator(new_table, tmp_path):
-    assert embank.serving.publish(tmp_path, iter([new_table()])) == 1
+    number = embank.serving.publish(tmp_path, iter([new_table()]))
+    assert embank.serving.Reader(tmp_path).versions == [number]

@@ -57,6 +57,10 @@ def rows_in(reader):
     return {name: reader.lookup(IDS, table=name).tobytes() for name in reader.tables}
 
 
+def numbers_in(url):
+    return sorted(int(it.stem.removeprefix("version-")) for it in url.glob("version-*.json"))
+
+
 def hold_back_writing(patch):
     """No version is written in the background until the event that this returns is set."""
     gate = threading.Event()
@@ -84,7 +88,7 @@ def publish_while_training(url, kind, table, rank):
         job.optimizer.drain()
         assert publish(url, job.model, wait=False, skip_if_busy=True) is publishing
         gate.set()
-        assert publishing.result() == version
+        assert [publishing.result()] == numbers_in(url)[version - 1 :]
         reader = Reader(url)
         assert rows_in(reader) == rows != job.rows()
         dense = {name.removeprefix("module."): it for name, it in reader.dense().items()}
@@ -106,16 +110,16 @@ def test_a_roll_back_is_one_more_version_and_an_evaluator_reads_any_save(client,
         job.train(1)
         saved.append((embank.torch.save(tmp_path / "run", state, keep=2), job.rows()))
     job.train(10)
-    assert publish(url, job.model, dtype="f32") == 1
+    assert [publish(url, job.model, dtype="f32")] == numbers_in(url)
     reader = Reader(url)
     assert rows_in(reader) == job.rows() != saved[1][1] == rows_in(Reader(tmp_path / "run"))
     assert [rows_in(Reader(save, ids=IDS)) for save, _ in saved] == [rows for _, rows in saved]
 
     embank.torch.resume(saved[0][0], state, tables="roll back")
-    assert publish(url, job.model, dtype="f32") == 2 and reader.refresh()
+    assert [publish(url, job.model, dtype="f32")] == numbers_in(url)[1:] and reader.refresh()
     assert rows_in(reader) == saved[0][1] and reader.rows == Reader(saved[0][0]).rows
     job.train(1)
-    assert publish(url, job.model, dtype="f32") == 3 and reader.refresh()
+    assert [publish(url, job.model, dtype="f32")] == numbers_in(url)[2:] and reader.refresh()
     assert rows_in(reader) == job.rows()
     first, third = (
         sum(it.stat().st_size for it in url.glob(f"files/0000000{number}-*")) for number in (1, 3)
@@ -126,7 +130,7 @@ def test_a_roll_back_is_one_more_version_and_an_evaluator_reads_any_save(client,
 def test_a_version_that_fails_leaves_the_job_and_the_last_version_as_they_were(client, tmp_path):
     job = Job(client.table("ads", 8))
     job.train(1)
-    assert publish(tmp_path, job.model, wait=False, drain=False).result() == 1
+    assert [publish(tmp_path, job.model, wait=False, drain=False).result()] == numbers_in(tmp_path)
     job.inner.register_buffer("odd", torch.ones(1, dtype=torch.complex64))
     with pytest.raises(TypeError, match="odd"):
         publish(tmp_path, job.model, wait=False)
@@ -134,7 +138,9 @@ def test_a_version_that_fails_leaves_the_job_and_the_last_version_as_they_were(c
     with pytest.raises(embank.FileError):
         publish(next(tmp_path.glob("*.json")), job.model, wait=False).result()
     job.train(1)
-    assert publish(tmp_path, job.model) == 2 and Reader(tmp_path).dense()["odd"].tolist() == [1]
+    assert [publish(tmp_path, job.model)] == numbers_in(tmp_path)[1:] and Reader(tmp_path).dense()[
+        "odd"
+    ].tolist() == [1]
 
 
 def test_a_lone_trainers_step_goes_on_after_it_has_resumed(client, tmp_path):
@@ -303,7 +309,7 @@ def test_without_a_coordinator_a_background_version_fails_and_the_job_goes_on(tm
         with pytest.raises(embank.Unavailable):
             publishing.result()
         cluster.coordinators[0].start()
-        assert publish(tmp_path / "served", job.model) == 1
+        assert [publish(tmp_path / "served", job.model)] == numbers_in(tmp_path / "served")
 
 
 def test_a_background_version_fails_sooner_than_slow_the_job_to_its_stores_pace(tmp_path, monkeypatch):
@@ -356,5 +362,5 @@ def test_a_free_running_workers_waiting_version_outlasts_a_failover(tmp_path, mo
         model(torch.arange(9)).sum().backward()
         optimizer.step()
         store.fault = fail_over
-        assert publish("s3://models/ads", model) == 1 and once.locked()
+        assert [publish("s3://models/ads", model)] == Reader("s3://models/ads").versions and once.locked()
     store.shutdown()

@@ -15,6 +15,7 @@ from ranks import spawn
 from torch import nn
 
 import embank
+import embank.serving
 import embank.torch
 from harness import wait_until
 
@@ -198,7 +199,8 @@ def try_what_cannot_work(_, address, lighthouse, folder):
         embank.torch.save(folder / "run", state, tables=False)
         with pytest.raises(ValueError, match="drain=False"):
             embank.torch.publish(folder / "served", model)
-        assert embank.torch.publish(folder / "served", model, drain=False, wait=False).result() == 1
+        number = embank.torch.publish(folder / "served", model, drain=False, wait=False).result()
+        assert embank.serving.Reader(folder / "served").versions == [number]
         for _ in range(2):
             embank.torch.resume(folder / "run", state, tables="skip ahead")
             optimizer.zero_grad()

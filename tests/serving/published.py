@@ -1,8 +1,6 @@
 """A model of two tables that remembers what each of its versions must hold, and readers to serve it."""
 
 import contextlib
-import json
-from pathlib import Path
 
 import numpy as np
 import tritonclient.grpc as triton
@@ -19,7 +17,15 @@ class Model:
     def __init__(self, client, url):
         self.client, self.url, self.rng, self.rows = client, url, np.random.default_rng(0), {}
         self.tables = [client.table(name, dim, optimizer=embank.Sgd(lr=1.0)) for name, dim in DIMS.items()]
-        self.latest, self.by_time = 0, {}
+        self.latest = 0
+
+    def __getitem__(self, place):
+        """The number of its first version is `model[1]`."""
+        return list(self.rows)[place - 1]
+
+    def place_of(self, number):
+        self.rows_of(number)
+        return list(self.rows).index(int(number)) + 1
 
     def train(self, share=0.05):
         for table in self.tables:
@@ -29,39 +35,29 @@ class Model:
 
     def publish(self, share=0.05, **options):
         self.train(share)
-        number = self.latest + 1
-        self.rows[number] = {table.name: table.read(IDS)[0] for table in self.tables}
-        options = {"dtype": "f32", "step": 10 * number} | options
-        dense = {"bias": np.full((2, 3), number, np.float32)}
-        assert embank.serving.publish(self.url, self.tables, dense, **options) == number
-        self.latest = number
-        if (manifest := Path(self.url) / f"version-{number:08}.json").exists():
-            self.by_time[int(json.loads(manifest.read_text())["created"] * 1e3)] = number
+        place, rows = len(self.rows) + 1, {table.name: table.read(IDS)[0] for table in self.tables}
+        options = {"dtype": "f32", "step": 10 * place} | options
+        dense = {"bias": np.full((2, 3), place, np.float32)}
+        number = embank.serving.publish(self.url, self.tables, dense, **options)
+        assert number > self.latest
+        self.latest, self.rows[number] = number, rows
         return number
 
-    def restart_publisher(self, latest):
-        """Neither its process nor the cluster knows the folder's new place. A link leads readers there."""
-        self.url.mkdir(exist_ok=True)
-        self.url.symlink_to(moved := self.url.rename(self.url.with_name(f"{self.url.name}-again")))
-        self.url, self.latest = moved, latest
-
-    def number_of(self, version):
-        """Only a version whose number was used twice may go by its time."""
-        number = self.by_time.get(version)
-        return number if list(self.by_time.values()).count(number) > 1 else version
+    def rows_of(self, number):
+        """A reader may answer with a version just before `publish` has returned its number."""
+        return wait_until(lambda: self.rows.get(int(number)), f"version {number} has been published")
 
     def check(self, reader):
         assert reader.versions
         for version in reader.versions:
-            number = self.number_of(version)
-            assert (reader.dense(version)["bias"] == number).all()
-            for name, rows in self.rows[number].items():
+            assert (reader.dense(version)["bias"] == self.place_of(version)).all()
+            for name, rows in self.rows[version].items():
                 assert reader.lookup(IDS, table=name, version=version).tobytes() == rows.tobytes()
 
     def check_answer(self, answer, places=slice(None)):
         """Returns the answer's version."""
-        version = self.number_of(int(answer.get_response().model_version))
-        for name, rows in self.rows[version].items():
+        version = int(answer.get_response().model_version)
+        for name, rows in self.rows_of(version).items():
             assert answer.as_numpy(name).tobytes() == rows[places].tobytes(), (
                 f"not the rows of version {version}"
             )

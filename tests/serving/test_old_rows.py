@@ -4,15 +4,17 @@ import os
 import shutil
 import subprocess
 import sys
+import threading
 import time
 
 import pytest
-from published import IDS, await_version, connect, look_up, readers, tensor
+from published import DIMS, IDS, Model, await_version, connect, look_up, readers, tensor
 from tritonclient.grpc import InferenceServerException
 
 import embank
 from embank.serving import Reader
-from harness import Cluster, Etcd, wait_until
+from harness import NO_CACHE, Cluster, wait_until
+from harness.faulty_s3 import FaultyS3
 
 
 def parameter(answer, name):
@@ -24,29 +26,24 @@ def backdate(paths, *hours):
         os.utime(path, (then := time.time() - 3600 * ago, then))
 
 
-def test_a_scorer_does_not_get_the_rows_of_another_version_1(model, tmp_path):
+def test_a_scorer_does_not_get_the_rows_of_an_emptied_urls_next_version(model, tmp_path):
     model.publish()
     with readers(tmp_path, model.url, 2) as nodes:
-        await_version(caller := connect(nodes[0]), 1)
-        old, reader = caller.infer("dense", []), Reader(model.url)
+        await_version(caller := connect(nodes[0]), model[1])
+        old, reader = caller.infer("dense", []).get_response().model_version, Reader(model.url)
         shutil.rmtree(model.url)
-        model.restart_publisher(0)
-        model.publish(share=1)
+        await_version(caller, model.publish(share=1))
 
-        assert reader.refresh()
-        with pytest.raises(ValueError, match="not held"):
-            reader.lookup(IDS, table="ads", version=1)
-        [name] = reader.versions
-        await_version(caller, name)
-        with pytest.raises(InferenceServerException, match="NOT_FOUND"):
-            look_up(caller, version=old.get_response().model_version)
-        assert caller.infer("dense", [], "1").get_response().model_version == str(name)
-        assert (look_up(caller, version=name).as_numpy("ads") == model.rows[1]["ads"]).all()
+        assert reader.refresh() and reader.versions == [model[1], model[2]]
+        model.check(reader)
+        assert model.check_answer(look_up(caller, version=old)) == model[1]
+        assert model.check_answer(look_up(caller)) == model[2]
 
     with readers(tmp_path, model.url, 1) as [node]:  # It has never seen the other.
-        assert (look_up(connect(node), version=name).as_numpy("ads") == model.rows[1]["ads"]).all()
+        answer = look_up(connect(node), version=model[2])
+        assert model.check_answer(answer) == model[2] == parameter(answer, "created_ms")
         with pytest.raises(InferenceServerException, match="NOT_FOUND"):
-            look_up(connect(node), version=parameter(old, "created_ms"))
+            look_up(connect(node), version=old)
 
 
 def test_answers_say_that_the_publisher_is_silent_or_a_part_is_stuck(model, tmp_path):
@@ -54,17 +51,17 @@ def test_answers_say_that_the_publisher_is_silent_or_a_part_is_stuck(model, tmp_
     model.publish()
     backdate(model.url.glob("version-*"), 5, 4)
     with readers(tmp_path, model.url, 2) as nodes:
-        await_version(caller := connect(nodes[0]), 2)
+        await_version(caller := connect(nodes[0]), model[2])
         assert parameter(look_up(caller), "is_stale") and Reader(model.url).is_stale
         await_version(caller, model.publish())
         assert not parameter(look_up(caller), "is_stale") and not Reader(model.url).is_stale
 
         nodes[1].pause()
         model.publish(share=1)
-        max(model.url.glob("files/00000004-*.rows")).write_bytes(b"damaged")
+        max(model.url.glob(f"files/{model[4]}-*.rows")).write_bytes(b"damaged")
         nodes[1].resume()
         wait_until(lambda: parameter(caller.infer("dense", []), "is_stale"), "the other part hears of it")
-        assert model.check_answer(look_up(caller)) == 3
+        assert model.check_answer(look_up(caller)) == model[3]
 
 
 def test_a_reader_says_that_the_exporter_is_silent_or_a_delta_is_bad(model):
@@ -92,7 +89,7 @@ def test_a_time_after_the_newest_versions_is_waited_for(model, tmp_path):
         readers(tmp_path, model.url, 1) as [node],
         pytest.raises(InferenceServerException, match="UNAVAILABLE"),
     ):
-        look_up(connect(node), version=max(model.by_time) + 1)
+        look_up(connect(node), version=model.latest + 1)
 
 
 def test_a_reader_that_went_back_for_a_peer_keeps_the_numbers(model, tmp_path):
@@ -102,27 +99,13 @@ def test_a_reader_that_went_back_for_a_peer_keeps_the_numbers(model, tmp_path):
         nodes[1].pause()
         for _ in range(3):
             model.publish()
-        file = max(model.url.glob("files/00000002-*.rows"))
+        file = max(model.url.glob(f"files/{model[2]}-*.rows"))
         file.write_bytes(bytes(len(sound := file.read_bytes())))
         nodes[1].resume()
-        await_version(caller := connect(nodes[0].start()), 1)
+        await_version(caller := connect(nodes[0].start()), model[1])
         file.write_bytes(sound)
-        await_version(caller, 4)
-        assert model.check_answer(look_up(caller, version=4)) == 4
-
-
-def test_a_publisher_counts_on_in_an_emptied_url(model, tmp_path):
-    model.publish()
-    with readers(tmp_path, model.url, 2) as nodes:
-        await_version(caller := connect(nodes[0]), 1)
-        shutil.rmtree(model.url)
-        model.url = f"{model.url}/"
-        await_version(caller, model.publish())
-        assert model.check_answer(look_up(caller, version=2)) == 2
-    with readers(tmp_path, model.url, 1) as [node]:
-        assert model.check_answer(look_up(connect(node))) == 2
-        with pytest.raises(InferenceServerException, match="NOT_FOUND"):
-            look_up(connect(node), version=1)
+        await_version(caller, model[4])
+        assert model.check_answer(look_up(caller, version=model[4])) == model[4]
 
 
 def publish_in_a_new_process(cluster, url):
@@ -134,18 +117,17 @@ def publish_in_a_new_process(cluster, url):
 
 
 def test_a_restarted_reader_does_not_take_a_number_from_before_the_url_was_emptied(model, cluster, tmp_path):
-    assert [publish_in_a_new_process(cluster, model.url) for _ in range(2)] == [1, 2]
+    old = publish_in_a_new_process(cluster, model.url)
     shutil.rmtree(model.url)
-    cluster.kill_all()
-    cluster.start_all()
-    number = publish_in_a_new_process(cluster, model.url)
+    with Cluster(tmp_path / "another", servers=1, shards=1) as another:
+        with embank.connect(another.address) as client:
+            client.table("ads", 2)
+        number = publish_in_a_new_process(another, model.url)
     with readers(tmp_path, model.url, 1) as [node]:
         await_version(caller := connect(node), number)
         assert caller.infer("dense", []).get_response().model_version == str(number)
         with pytest.raises(InferenceServerException, match="NOT_FOUND"):
-            caller.infer("rows", [tensor("ads", IDS)], "1")
-    assert publish_in_a_new_process(cluster, model.url) == number + 1
-    assert publish_in_a_new_process(cluster, model.url.with_name("other")) == 1
+            caller.infer("rows", [tensor("ads", IDS)], str(old))
 
 
 def test_no_number_returns_when_a_copy_from_before_the_url_was_emptied_is_put_back(model, cluster, tmp_path):
@@ -161,40 +143,60 @@ def test_no_number_returns_when_a_copy_from_before_the_url_was_emptied_is_put_ba
     assert numbers == sorted(set(numbers))
 
 
-def test_no_number_returns_by_another_path_to_an_emptied_folder(model, cluster):
-    (run := model.url.with_name("run")).mkdir(parents=True)
-    (link := run.with_name("link")).symlink_to(run.parent)
-    folder, numbers = run.with_name("versions"), []
-    for path in run / ".." / "versions", link / "versions", folder:
-        shutil.rmtree(folder, ignore_errors=True)
-        numbers += [publish_in_a_new_process(cluster, path) for _ in range(2)]
-        assert numbers[-1] == numbers[-2] + 1
-    link.unlink()
-    link.symlink_to(run)
-    moved = publish_in_a_new_process(cluster, link / "versions")
-    assert numbers[0] == 1 and numbers == sorted(set(numbers)) and moved > numbers[3]
+def test_numbers_go_on_rising_if_the_clock_is_behind(model):
+    ahead = 2 * model.publish()
+    (model.url / f"version-{model.latest}.json").rename(model.url / f"version-{ahead}.json")
+    assert [model.publish(keep=1) for _ in range(2)] == [ahead + 1, ahead + 2]
+    model.check(Reader(model.url))
 
 
-def test_a_version_is_published_while_etcd_is_full_and_the_next_reserves_its_number(tmp_path):
-    etcd, url = Etcd(tmp_path / "etcd"), tmp_path / "served"
-    etcd._command.append(f"--quota-backend-bytes={4 << 20}")
-    with etcd, Cluster(tmp_path / "cluster", servers=1, shards=1, etcd=etcd) as cluster:
-        with embank.connect(cluster.address, timeout=120) as client:
-            client.table("ads", 2).overwrite([7], [[1.0, 1.0]])
-        wait_until(
-            lambda: b"space" in etcd.ctl("put", "other", stdin=b"x" * 500_000, check=False).stderr,
-            "it is full",
-        )
-        assert publish_in_a_new_process(cluster, url) == 1
+@pytest.mark.parametrize("rivals_versions", [1, 2])
+def test_of_two_publishers_with_one_predecessor_only_the_first_succeeds(
+    tmp_path, monkeypatch, rivals_versions
+):
+    def let_the_rival_pass(method, key, _stage):
+        if method == "PUT" and key.endswith(".taken") and once.acquire(blocking=False):
+            for _ in range(rivals_versions):
+                rival.publish(keep=1)
 
-        etcd.kill()
-        etcd._command.pop()
-        etcd.start().ctl("alarm", "disarm")
-        with embank.connect(cluster.address, timeout=120) as client:
-            client.table("other", 2)  # The map can change again, for which a version waits only 10 s.
-        assert publish_in_a_new_process(cluster, url) == 2
-        shutil.rmtree(url)
-        assert publish_in_a_new_process(cluster, url) > 2
+    with FaultyS3() as s3:
+        for name, value in s3.env.items():
+            monkeypatch.setenv(name, value)
+        with embank.local(cache=NO_CACHE) as client, embank.connect(client.address, cache=NO_CACHE) as other:
+            rival, once = Model(other, "s3://models/ads"), threading.Lock()
+            rival.publish(share=1)
+            s3.fault = let_the_rival_pass
+            with pytest.raises(embank.Conflict, match="another job"):
+                embank.serving.publish(rival.url, [client.table("ads")])
+            reader = Reader(rival.url)
+            assert reader.versions == [rival.latest]
+            rival.check(reader)
+        s3.shutdown()
+
+
+def test_a_reader_keeps_no_row_of_versions_that_a_backup_has_undone(tmp_path):
+    with Cluster(live := tmp_path / "live", servers=1, shards=1) as cluster:
+
+        def restart_after(change):
+            cluster.kill_all()
+            change()
+            cluster.start_all()
+
+        def publish(*shares):
+            with embank.connect(cluster.address, cache=NO_CACHE) as client:
+                model.tables = [client.table(name) for name in DIMS]
+                for share in shares:
+                    model.publish(share)
+
+        with embank.connect(cluster.address, cache=NO_CACHE) as client:
+            (model := Model(client, live / "served")).publish(share=1)
+        restart_after(lambda: shutil.copytree(live, tmp_path / "backup"))
+        publish(0.05)
+        reader = Reader(model.url)
+        restart_after(lambda: (shutil.rmtree(live), (tmp_path / "backup").rename(live)))
+        publish(0.01, 0.01, 0.01)
+        assert reader.refresh()
+        model.check(reader)
 
 
 def test_a_first_version_is_stale_after_a_day(model):

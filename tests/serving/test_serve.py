@@ -40,7 +40,7 @@ def calling(model, nodes):
                 if rng.random() < 0.5:
                     dense = caller.infer("dense", [])
                     named = dense.get_response().model_version
-                    assert (dense.as_numpy("bias") == int(named)).all()
+                    assert (dense.as_numpy("bias") == model.place_of(named)).all()
                 newest[number] = model.check_answer(look_up(caller, IDS[places], named), places)
                 assert named in ("", str(newest[number]))
             except InferenceServerException as error:
@@ -81,18 +81,18 @@ def test_readers_wait_for_one_that_cannot_go_on_and_no_call_fails(model, tmp_pat
     model.publish(share=1)
     with readers(tmp_path, model.url, 2) as nodes:
         for node in nodes:
-            await_version(connect(node), 1)
+            await_version(connect(node), model[1])
         with calling(model, nodes) as (await_all, errors):
             nodes[1].pause()
             model.publish()
-            [path] = model.url.glob("files/00000002-*-00005-*")
+            [path] = model.url.glob(f"files/{model[2]}-*-00005-*")
             sound = path.read_bytes()
             path.write_bytes(sound[::-1])
             nodes[1].resume()
             for _ in range(8):
                 model.publish()
             wait_until(lambda: path.name in nodes[1].log.read_text(), "the reader names the damaged file")
-            assert model.check_answer(look_up(connect(nodes[0]))) == 1 and not errors
+            assert model.check_answer(look_up(connect(nodes[0]))) == model[1] and not errors
             path.write_bytes(sound)
             await_all(model.latest)
 
@@ -103,15 +103,20 @@ def test_it_answers_for_the_last_two_versions(model, tmp_path):
         assert caller.is_server_live() and not caller.is_server_ready() and not caller.is_model_ready("rows")
         for _ in range(3):
             await_version(caller, model.publish(share=0.5))
-        wait_until(lambda: caller.get_model_metadata("rows").versions == ["2", "3"], "the first is given up")
-        assert [model.check_answer(look_up(caller, version=it)) for it in (2, 3, "")] == [2, 3, 3]
-        dense = caller.infer("dense", [], "2", request_id="mine")
+        last_two = [str(model[2]), str(model[3])]
+        wait_until(lambda: caller.get_model_metadata("rows").versions == last_two, "the first is given up")
+        assert [model.check_answer(look_up(caller, version=it)) for it in (*last_two, "")] == [
+            model[2],
+            model[3],
+            model[3],
+        ]
+        dense = caller.infer("dense", [], last_two[0], request_id="mine")
         assert dense.as_numpy("bias").tolist() == [[2] * 3] * 2
         assert (dense.get_response().id, dense.get_response().parameters["step"].int64_param) == ("mine", 20)
         outputs = caller.get_model_metadata("rows").outputs
         assert {it.name: list(it.shape) for it in outputs} == {name: [-1, dim] for name, dim in DIMS.items()}
         assert caller.is_server_ready() and caller.get_server_metadata().name == "embank"
-        for version in 1, 99:
+        for version in model[1], 99:
             with refused("NOT_FOUND", "not held"):
                 look_up(caller, version=version)
         assert nodes[0].stop() == 0
@@ -122,16 +127,17 @@ def test_the_check_catches_a_reader_that_mixes_versions_when_that_is_planted(mod
     with readers(tmp_path, model.url, 1, env=env) as [node]:
         for _ in range(2):
             await_version(connect(node), model.publish())
-        with pytest.raises(AssertionError, match="not the rows of version 1"):
-            model.check_answer(look_up(connect(node), version=1))
+        with pytest.raises(AssertionError, match=f"not the rows of version {model[1]}"):
+            model.check_answer(look_up(connect(node), version=model[1]))
 
 
 def test_a_version_too_large_to_keep_apart_takes_the_place_of_the_last(model, tmp_path):
     model.publish(share=1)
     with readers(tmp_path, model.url, 1, "--memory", "600kB") as [node]:
         caller = connect(node)
-        for share, versions in (0.01, ["1", "2"]), (1, ["3"]), (0.01, ["3", "4"]):
+        for share, places in (0.01, [1, 2]), (1, [3]), (0.01, [3, 4]):
             await_version(caller, model.publish(share))
+            versions = [str(model[it]) for it in places]
             assert caller.get_model_metadata("rows").versions == versions
             assert [str(model.check_answer(look_up(caller, version=it))) for it in versions] == versions
 
@@ -195,20 +201,22 @@ def test_bad_requests_get_clear_errors(model, tmp_path):
                 call()
         own = embank.serving.Reader(model.url, table="ads", part=(1, 2)).covers(IDS)
         assert (
-            caller.infer("rows", [tensor("ads", IDS[own])]).as_numpy("ads") == model.rows[1]["ads"][own]
+            caller.infer("rows", [tensor("ads", IDS[own])]).as_numpy("ads")
+            == model.rows[model[1]]["ads"][own]
         ).all()
 
 
 def test_a_peer_that_follows_another_model_gives_no_rows(model, tmp_path):
     model.publish()
-    embank.serving.publish(other := model.url.with_name("other"), model.tables, dtype="f32")
+    number = embank.serving.publish(other := model.url.with_name("other"), model.tables, dtype="f32")
+    (other / f"version-{number}.json").rename(other / f"version-{model[1]}.json")  # As if in the same moment.
     with readers(tmp_path, model.url, 2) as nodes:
         nodes[1].kill()
         with refused("UNAVAILABLE", f"part 1/2, at {nodes[1].address}"):
             look_up(connect(nodes[0]))
         nodes[1].args[1] = str(other)
         nodes[1].start()
-        with refused("FAILED_PRECONDITION", "version 1 is another"):
+        with refused("FAILED_PRECONDITION", f"version {model[1]} is another"):
             look_up(connect(nodes[0]))
 
 
@@ -219,7 +227,7 @@ def test_tls_and_a_token(model, tmp_path):
     flags = "--tls-ca", authority.certificate, "--tls-cert", certificate, "--tls-key", key
     with readers(tmp_path, model.url, 2, *flags, env={"EMBANK_READER_TOKEN": "sesame"}) as nodes:
         caller = connect(nodes[0], ssl=True, root_certificates=str(authority.certificate))
-        assert model.check_answer(look_up(caller, headers={"authorization": "Bearer sesame"})) == 1
+        assert model.check_answer(look_up(caller, headers={"authorization": "Bearer sesame"})) == model[1]
         assert caller.is_server_ready()
         with refused("UNAUTHENTICATED", "token is wrong"):
             look_up(caller, headers={"authorization": "Bearer barley"})

@@ -35,10 +35,13 @@ def test_a_reader_that_takes_whole_chains_again_sets_no_row_back(model, tmp_path
     for share in 1, 0.6, 0.01:
         model.publish(share)
     with readers(tmp_path, model.url, 1, *TIGHT) as [node]:
-        for path in model.url.glob("files/00000003-*.rows"):
+        for path in model.url.glob(f"files/{model[3]}-*.rows"):
             path.unlink()
         await_version(caller := connect(node), model.publish(0.01))
-        assert [model.check_answer(look_up(caller, version=it)) for it in (3, 4)] == [3, 4]
+        assert [model.check_answer(look_up(caller, version=it)) for it in (model[3], model[4])] == [
+            model[3],
+            model[4],
+        ]
 
 
 def test_a_new_table_takes_only_its_own_memory(model, tmp_path):
@@ -46,8 +49,10 @@ def test_a_new_table_takes_only_its_own_memory(model, tmp_path):
     with readers(tmp_path, model.url, 1, *TIGHT) as [node]:
         model.tables.append(model.client.table("items", 5))
         await_version(caller := connect(node), model.publish(0.01))
-        assert model.check_answer(look_up(caller, version=1)) == 1
-        assert model.check_answer(caller.infer("rows", [tensor(it, IDS) for it in (*DIMS, "items")])) == 2
+        assert model.check_answer(look_up(caller, version=model[1])) == model[1]
+        assert (
+            model.check_answer(caller.infer("rows", [tensor(it, IDS) for it in (*DIMS, "items")])) == model[2]
+        )
 
 
 def test_a_reader_spends_no_memory_on_versions_that_need_a_damaged_file(model, tmp_path):
@@ -60,7 +65,7 @@ def test_a_reader_spends_no_memory_on_versions_that_need_a_damaged_file(model, t
         wait_until(lambda: path.name in node.log.read_text(), "the reader names the damaged file")
         model.publish(share=1)
         time.sleep(2.5)  # It tries once a second.
-        assert model.check_answer(look_up(connect(node))) == 1
+        assert model.check_answer(look_up(connect(node))) == model[1]
         assert "does not fit" not in node.log.read_text()
 
 
@@ -77,8 +82,8 @@ def test_a_set_settles_on_the_last_sound_version_until_a_full_one_comes(model, t
         for it in restarted:
             nodes[it].kill()
             nodes[it].start()
-        await_version(caller := connect(nodes[0]), 1)
-        assert model.check_answer(look_up(caller)) == 1
+        await_version(caller := connect(nodes[0]), model[1])
+        assert model.check_answer(look_up(caller)) == model[1]
         await_version(caller, model.publish(full=True))
         assert model.check_answer(look_up(caller)) == model.latest
 
@@ -86,20 +91,20 @@ def test_a_set_settles_on_the_last_sound_version_until_a_full_one_comes(model, t
 def test_a_version_stays_until_all_parts_hold_a_later_one_in_common(model, tmp_path):
     model.publish(share=1)
     with readers(tmp_path, model.url, 2) as nodes:
-        await_version(caller := connect(nodes[0]), 1)
+        await_version(caller := connect(nodes[0]), model[1])
         nodes[1].pause()
-        wait_until(lambda: not caller.is_model_ready("rows", "1"), "the peer is taken for silent")
+        wait_until(lambda: not caller.is_model_ready("rows", str(model[1])), "the peer is taken for silent")
         for _ in range(4):
             model.publish()
-        wait_until(lambda: "5" in caller.get_model_metadata("rows").versions, "the other goes on")
+        wait_until(lambda: str(model[5]) in caller.get_model_metadata("rows").versions, "the other goes on")
         nodes[0].pause()
         model.publish(keep=1)
         damage(model, 0)
         for node in nodes:
             node.resume()
         time.sleep(1)  # Part 1 skips to version 6, which part 0 cannot load.
-        await_version(caller, 1)
-        assert model.check_answer(look_up(caller)) == 1
+        await_version(caller, model[1])
+        assert model.check_answer(look_up(caller)) == model[1]
 
 
 def test_a_part_that_is_far_behind_is_unavailable(model, tmp_path):
@@ -117,29 +122,31 @@ def test_a_part_that_is_far_behind_is_unavailable(model, tmp_path):
             look_up(connect(nodes[0]), version=model.latest)
 
 
-def test_a_set_follows_numbers_that_begin_again(model, tmp_path):
+def test_a_set_follows_numbers_that_fall(model, tmp_path):
     with readers(tmp_path, model.url, 2, "--versions", 8) as nodes:
         first, second = map(connect, nodes)
+        old, model.url = model.url, model.url.with_name("anew")
+        model.publish()
+        anew, model.url = model.url, old
         for _ in range(8):
             await_version(first, model.publish())
-        # Part 0 sees the new numbers well before part 1.
-        model.url, model.latest, old = model.url.with_name("anew"), 0, model.url
-        model.publish()
+        # Part 0 sees the lower number well before part 1.
+        model.url = anew
         nodes[0].kill()
         nodes[0].args[1] = str(model.url)
         nodes[0].start()
-        wait_until(lambda: not second.is_model_ready("rows", "8"), "the other notices")
+        wait_until(lambda: not second.is_model_ready("rows", str(model[9])), "the other notices")
         time.sleep(1)
         shutil.rmtree(old)
         old.symlink_to(model.url)
-        wait_until(lambda: second.is_model_ready("rows", "1"), "both hold the new version")
-        assert model.check_answer(look_up(second)) == 1
+        wait_until(lambda: second.is_model_ready("rows", str(model[1])), "both hold the new version")
+        assert model.check_answer(look_up(second)) == model[1]
 
 
 def test_expired_calls_do_not_fail_a_patient_callers(model, tmp_path):
     model.publish()
     with readers(tmp_path, model.url, 2) as nodes:
-        await_version(caller := connect(nodes[0]), 1)
+        await_version(caller := connect(nodes[0]), model[1])
         errors, inputs = queue.Queue(), [tensor("ads", np.arange(100))]
         began = time.monotonic()
         nodes[1].pause()

@@ -29,7 +29,7 @@ def test_readers_that_keep_up_fall_behind_or_start_late_agree_and_the_folder_sta
     prompt, slow, whole = Reader(model.url), Reader(model.url), size_of(model.url)
     for turn in range(2, 90):
         model.publish(share=0.001 if turn < 45 else 0.1, keep=3)
-        assert prompt.refresh() == 1 and prompt.versions == [turn - 1, turn]
+        assert prompt.refresh() == 1 and prompt.versions == [model[turn - 1], model[turn]]
         model.check(prompt)
         if turn % 11 == 0:
             assert slow.refresh() == 1 and slow.step == 10 * turn
@@ -82,11 +82,11 @@ def test_a_version_that_fails_halfway_leaves_the_held_ones_whole(model, harm):
         path.unlink()
     with pytest.raises(embank.FileError, match=path.name):
         reader.refresh()
-    assert reader.versions == [1]
+    assert reader.versions == [model[1]]
     model.check(reader)
 
     model.publish(full=harm != "remove")
-    assert reader.refresh() and reader.versions == [1, 3]
+    assert reader.refresh() and reader.versions == [model[1], model[3]]
     model.check(reader)
 
 
@@ -97,7 +97,7 @@ def test_a_reader_goes_on_through_a_restore_another_set_of_tables_and_an_emptied
 
     def follow(versions, **options):
         model.publish(**options)
-        assert reader.refresh() and list(map(model.number_of, reader.versions)) == versions
+        assert reader.refresh() and list(map(model.place_of, reader.versions)) == versions
         model.check(reader)
 
     follow([1, 2], share=0.6)
@@ -107,28 +107,17 @@ def test_a_reader_goes_on_through_a_restore_another_set_of_tables_and_an_emptied
     model.tables[1] = model.client.table("items", 5)
     follow([3, 4])
     shutil.rmtree(model.url)
-    model.restart_publisher(0)
-    follow([1])
+    follow([4, 5])
 
 
-def test_a_number_that_is_used_again_replaces_the_version_that_had_it(model):
+@pytest.mark.parametrize("is_whole_folder_older", [False, True])
+def test_the_number_of_a_lost_version_is_not_used_again(model, is_whole_folder_older):
     for share in 1, 0.1:
         model.publish(share)
-    reader = Reader(model.url)
-    for name in "version-00000002.json", "number-00000002.taken":  # As when a copy of the folder is put back.
-        (model.url / name).unlink()
-    model.restart_publisher(1)
-    assert model.publish() == 2 and reader.refresh() == 1
-    model.check(reader)
-
-
-def test_the_number_of_a_lost_version_is_not_used_again(model):
-    for share in 1, 0.1:
-        model.publish(share)
-    reader = Reader(model.url)
-    for path in model.url / "version-00000002.json", *model.url.glob("files/00000002-*"):
+    reader, marks = Reader(model.url), model.url.glob("*.taken") if is_whole_folder_older else ()
+    for path in model.url / f"version-{model[2]}.json", *model.url.glob(f"files/{model[2]}-*"), *marks:
         path.unlink()
-    assert model.publish() == 3 and reader.refresh() == 1 and reader.versions == [2, 3]
+    assert model.publish() > model[2] and reader.refresh() == 1 and reader.versions == [model[2], model[3]]
     model.check(reader)
 
 
@@ -171,13 +160,13 @@ def test_a_version_that_finds_no_room_makes_some_for_the_next(tmp_path, monkeypa
         model = Model(client, "s3://models/ads")
         for _ in range(3):
             model.publish(share=1, full=True)
-        store.objects["ads/files/00000004-0badc0de-00000-0000.rows"] = b"a killed publisher's"
+        store.objects[f"ads/files/{model.latest + 1}-0badc0de-00000-0000.rows"] = b"a killed publisher's"
         store.fault = lambda method, key, stage: (
             403 if method in ("PUT", "POST") and "files/" in key else None
         )
         with pytest.raises(embank.FileError):
             model.publish(keep=1)
-        assert all("00000003" in it for it in store.objects)
+        assert all(str(model[3]) in it for it in store.objects)
         model.check(Reader(model.url))
     store.shutdown()
 
@@ -231,7 +220,7 @@ def test_the_workers_token_is_enough_only_where_the_servers_write(tmp_path):
             with embank.connect(cluster.address, token=denied) as client, pytest.raises(embank.Denied):
                 publish(cluster.folder / "served", [client.table("ads")])
             with embank.connect(cluster.address, token=allowed) as client:
-                assert publish(cluster.folder / "served", [ads := client.table("ads")], dtype="f32") == 1
+                assert publish(cluster.folder / "served", [ads := client.table("ads")], dtype="f32")
                 assert (Reader(cluster.folder / "served").lookup(IDS) == ads.read(IDS)[0]).all()
 
 

@@ -1,35 +1,23 @@
 //! Adds a version: a file of changed rows from every shard, the dense weights, and then the manifest.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use embank_checkpoint::Location;
 use embank_checkpoint::export::version::{ChainFile, FILES, ServedTable, Version, worth_keeping};
 use embank_checkpoint::export::{Dtype, INDEX};
 use embank_checkpoint::row_file::{self, OnProgress};
-use embank_client::ControlClient;
 use embank_rows::{ShardId, TableId};
-use embank_wire::control::{Answer, Call};
 use embank_wire::transfer::{Pace, RowFile, SnapshotInfo};
-use embank_wire::{Cause, ClusterId, FileFault, frame};
-use parking_lot::Mutex;
+use embank_wire::{Cause, FileFault, frame};
 
 use crate::export::discard;
-use crate::transfers::{Transfers, unexpected};
+use crate::transfers::Transfers;
 use crate::{Error, Needed, Result, TableState};
 
 /// What a shard's file may take beyond its even share of the rows: headers, and a few more rows.
 const SLACK_BYTES: u64 = 16 << 10;
-
-/// The cluster reserves a URL's numbers in blocks of this many, so that its map does not change with every version.
-const NUMBERS_IN_BLOCK: u64 = 1_000_000;
-/// A version does not wait longer than this for a map that cannot be changed. The next one tries again.
-const RESERVE_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// The last number that this process has published to each URL. An S3 URL names other buckets at other
-/// endpoints, so it is remembered for one cluster.
-static PUBLISHED: Mutex<BTreeMap<(String, Option<ClusterId>), u64>> = Mutex::new(BTreeMap::new());
 
 /// What goes into a version besides the rows, and how it is kept.
 #[derive(Clone, Debug)]
@@ -68,15 +56,8 @@ impl Transfers {
             padding_yields_to_row: !options.paddings.contains_key(&table.name)
                 && self.padding_of(table).is_some_and(|it| it.yields_to_row),
         });
-        // Scorers may still know the numbers that an emptied location has forgotten.
-        let place = (location.path(""), location.to_string().starts_with("s3://").then_some(self.id));
-        let last_published = PUBLISHED.lock().get(&place).copied().unwrap_or(0);
         // In this order, a version that another job adds meanwhile is met as a conflict.
-        let (least_reserved, reserved) = reserve_versions(&self.control, location, 0)?;
-        let last = Version::last_number(location)?.max(last_published);
-        // A block is reserved only once the location has a number in it, so that has been lost if it has none now.
-        let number =
-            if reserved.saturating_sub(last) >= NUMBERS_IN_BLOCK { reserved } else { last }.saturating_add(1);
+        let last = Version::last_number(location)?;
         let latest = Version::list(location)?.pop().map(|(latest, _)| latest);
         if latest.is_none() && location.exists(INDEX)? {
             return Err(Error::Invalid(format!(
@@ -84,11 +65,15 @@ impl Transfers {
             )));
         }
         let before = latest.map(|it| read_if_sound(location, it)).transpose()?.flatten();
+        let created = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64();
+        // Scorers may still know the numbers that an emptied location has forgotten. The clock has passed those.
+        let number = ((created * 1e3) as u64).max(last + 1);
         let mut version = Version {
             number,
+            previous: latest,
             id: embank_link::random(),
             series: embank_link::random(),
-            created: SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64(),
+            created,
             step: options.step,
             cluster: self.id,
             history: catalog.history,
@@ -119,49 +104,16 @@ impl Transfers {
             make_room(error, number + 1);
         })?;
 
-        let reserve = || {
-            let up_to = number.checked_next_multiple_of(NUMBERS_IN_BLOCK).filter(|&it| it > least_reserved);
-            let Some(up_to) = up_to else { return Ok(()) };
-            let control = self.control.with_timeout(RESERVE_TIMEOUT.min(self.control.options().timeout))?;
-            match reserve_versions(&control, location, up_to) {
-                Ok(_) => {}
-                Err(error @ Error::Interrupted) => {
-                    location.note_interrupt(&error);
-                    discard(location, &writer.prefix);
-                    return Err(error);
-                }
-                Err(why) => tracing::warn!(
-                    "the cluster has not noted the numbers of {location}, so do not empty that before the next version: {why}"
-                ),
-            }
-            Ok(())
-        };
         // A manifest that seems to have failed may still appear.
-        if !version.commit(location, reserve).inspect_err(|error| make_room(error, number))? {
+        if !version.commit(location, last).inspect_err(|error| make_room(error, number))? {
             discard(location, &writer.prefix);
             return Err(Cause::Conflict(format!("another job is publishing to {location}")).into());
         }
-        PUBLISHED.lock().insert(place, number);
         if let Err(why) = Version::prune(location, options.keep, 0..0) {
             tracing::warn!("old versions stay in {location} for now: {why}");
         }
         Ok(version)
     }
-}
-
-/// Has the cluster remember that `location` may have had the numbers `up_to` this. It does so by the path as it is
-/// spelled, since a link may come to lead elsewhere, and by the real path. Returns the lower and the higher of what it has.
-fn reserve_versions(control: &ControlClient, location: &Location, up_to: u64) -> Result<(u64, u64)> {
-    let reserve = |path: &str| match control
-        .call(Call::ReserveVersions { url: frame::checksum(path.as_bytes()), up_to })?
-    {
-        Answer::Reserved(number) => Ok(number),
-        other => Err(unexpected(other)),
-    };
-    let spelled = reserve(&location.path(""))?;
-    let real =
-        location.real_path().filter(|it| *it != location.path("")).map_or(Ok(spelled), |it| reserve(&it))?;
-    Ok((spelled.min(real), spelled.max(real)))
 }
 
 fn read_if_sound(location: &Location, number: u64) -> Result<Option<Version>> {
@@ -178,10 +130,6 @@ fn as_base(location: &Location, mut base: Version, next: &Version) -> Result<Opt
         || !base.tables.iter().zip(&next.tables).all(|(old, new)| old.is_same_as(new))
     {
         return Ok(None);
-    }
-    // Readers may stand at a version whose manifest is lost, and nothing shows which logs that was of.
-    if base.number + 1 != next.number {
-        base.series = next.series;
     }
     let sizes = sizes(location)?;
     for chain in &mut base.shards {

@@ -25,8 +25,6 @@ const RESERVED_BYTES: usize = 96 << 10;
 const MAX_SETTINGS_BYTES: usize = 256;
 /// New tables leave this much more, so that those that exist can still be renamed or given other settings.
 const SETTINGS_BYTES: usize = 32 << 10;
-/// Beyond this the URL with the oldest reservation is forgotten, until its next version.
-const MAX_PUBLISHED_URLS: usize = 256;
 
 /// A change to the map that does not follow from the servers' reports.
 #[derive(Clone, Debug, PartialEq)]
@@ -56,8 +54,6 @@ pub enum Change {
     Forget { server: ServerId },
     /// Restarts a shard that has no eligible primary from its best remaining copy, in a new history.
     AcceptLoss { shard: ShardId },
-    /// Raises a URL's entry in [`ClusterMap::reserved_versions`].
-    ReserveVersions { url: u32, up_to: u64 },
 }
 
 /// Whether `change` only opens a table as it is. Every trainer does that with every table, so it must cost little.
@@ -115,14 +111,6 @@ pub(crate) fn apply(
         Change::AcceptLoss { shard } => {
             check_lost(map, monitor, *shard)?;
             accept_loss(map, monitor, *shard)?;
-            Ok(())
-        }
-        &Change::ReserveVersions { url, up_to } => {
-            if up_to > map.last_reserved_version(url) {
-                map.reserved_versions.retain(|it| it.0 != url);
-                map.reserved_versions.insert(0, (url, up_to));
-                map.reserved_versions.truncate(MAX_PUBLISHED_URLS);
-            }
             Ok(())
         }
     };

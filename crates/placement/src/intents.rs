@@ -40,7 +40,6 @@ impl Intent {
             Change::Init { .. }
             | Change::SetPaddings(_)
             | Change::ReplaceCatalog(_)
-            | Change::ReserveVersions { .. }
             | Change::AcceptLoss { .. } => None,
         }
     }

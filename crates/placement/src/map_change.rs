@@ -40,7 +40,6 @@ impl MapChange {
                 given_up: new.given_up.clone(),
                 intents: new.intents.clone(),
                 cold_starts: new.cold_starts.clone(),
-                reserved_versions: new.reserved_versions.clone(),
                 ..*new
             },
             servers: servers.map(|(&id, entry)| (id, entry.clone())).collect(),

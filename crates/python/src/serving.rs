@@ -108,7 +108,7 @@ impl Reader {
 
     fn versions(&self, py: Python<'_>) -> Vec<u64> {
         let Source::Versions(versions) = &self.source else { return Vec::new() };
-        py.detach(|| between_forks(Work::Lookup, || versions.held().iter().map(|it| it.name).collect()))
+        py.detach(|| between_forks(Work::Lookup, || versions.held().iter().map(|it| it.version.number).collect()))
     }
 
     fn dense<'py>(&self, py: Python<'py>, version: Option<u64>) -> PyResult<Vec<Dense<'py>>> {
@@ -225,7 +225,7 @@ impl Reader {
         };
         let held = versions.held();
         held.iter().rfind(|it| version.is_none_or(|number| it.is_called(number))).cloned().ok_or_else(|| {
-            let numbers = Vec::from_iter(held.iter().map(|it| it.name));
+            let numbers = Vec::from_iter(held.iter().map(|it| it.version.number));
             Error::Invalid(format!("version {} is not held, but {numbers:?}", version.unwrap_or_default()))
         })
     }

@@ -47,11 +47,9 @@ impl Call {
             }
             // The coordinator lets a reader open only a table that exists as it is asked for.
             Self::OpenTable { .. } => Access::Reader,
-            Self::Catalog
-            | Self::SetSpec { .. }
-            | Self::SetPaddings { .. }
-            | Self::CannotReach { .. }
-            | Self::ReserveVersions { .. } => Access::Worker,
+            Self::Catalog | Self::SetSpec { .. } | Self::SetPaddings { .. } | Self::CannotReach { .. } => {
+                Access::Worker
+            }
             _ => Access::Operator,
         }
     }

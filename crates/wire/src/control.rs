@@ -79,9 +79,6 @@ pub enum Call {
     CannotReach { cluster: ClusterId, address: String },
     /// Sets [`TableInfo::padding`] for those of these tables that still exist.
     SetPaddings { paddings: Vec<(TableId, Option<u64>)> },
-    /// Notes that versions with numbers `up_to` this may be published to the URL with this checksum: [`Answer::Reserved`].
-    /// With 0, it only asks.
-    ReserveVersions { url: u32, up_to: u64 },
 }
 
 /// From a coordinator.
@@ -124,8 +121,6 @@ pub enum Answer {
         /// Their numbers in it, and how each has left.
         hosts: Vec<(u32, Departure)>,
     },
-    /// The highest number of a version that has been reserved for the URL, or 0.
-    Reserved(u64),
 }
 
 /// How a host has left its seat at a coordinator.

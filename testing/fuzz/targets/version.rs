@@ -65,6 +65,7 @@ fn sound(files: u64) -> Vec<u8> {
     let init = Init::default_for("t");
     let version = Version {
         number: files,
+        previous: None,
         id: files,
         series: 1,
         created: 0.0,

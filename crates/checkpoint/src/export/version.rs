@@ -1,10 +1,10 @@
 //! A version: all of a model's tables and its dense weights at one step.
 //!
 //! ```text
-//! version-00000007.json                       the manifest, which is written last
-//! number-00000007.taken                       empty: it keeps the number from being used again if that is lost
-//! files/00000007-9be01c44-00003-5d1f.rows     shard 3's rows that changed, and the ids that it removed
-//! files/00000007-9be01c44-dense.safetensors
+//! version-1800000060000.json                     the manifest, which is written last
+//! number-1800000000001.taken                     empty: only one version may follow 1800000000000
+//! files/1800000060000-9be01c44-00003-5d1f.rows   shard 3's rows that changed, and the ids that it removed
+//! files/1800000060000-9be01c44-dense.safetensors
 //! ```
 //!
 //! A shard's file is a [row file](crate::row_file) of [weights alone](super::weights_block), which calls each table by
@@ -34,8 +34,12 @@ const FORMAT: u32 = 1;
 /// What one version holds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Version {
-    /// Its number in its location, from 1.
+    /// When it began, in milliseconds since 1970, or one more than the number before it if that is more. So a location
+    /// that is emptied gives no number twice. Before 0.5, versions counted from 1.
     pub number: u64,
+    /// The number of the version that was the latest when it began. Before 0.5 this was left out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub previous: Option<u64>,
     /// Drawn at random. It tells the version from one of the same number in another location.
     pub id: u64,
     /// Versions of one series have the same tables, and their positions are of the same logs.
@@ -118,24 +122,30 @@ impl Version {
         format!("version-{number:08}.json")
     }
 
-    /// The highest number that a version in `location` has had, even if its manifest is lost.
+    /// The number after which the next version has to come. A commit that was cut short counts too.
     pub fn last_number(location: &Location) -> Result<u64> {
         let listed = Self::list(location)?.pop().map_or(0, |(number, _)| number);
         Ok(taken_numbers(location)?.into_iter().fold(listed, u64::max))
     }
 
-    /// Writes its manifest, unless another version has the number. Returns whether it did.
-    ///
-    /// It calls `once_taken` before that, when [`Self::last_number`] already counts this version.
-    pub fn commit(&self, location: &Location, once_taken: impl FnOnce() -> Result<()>) -> Result<bool> {
-        location.publish(&taken_name(self.number), Default::default())?;
-        once_taken()?;
-        location.publish(&Self::name(self.number), self.text().into())
+    /// Writes its manifest, unless another version has followed the [`Self::last_number`], which was `last` when this one
+    /// began. Returns whether it did.
+    pub fn commit(&self, location: &Location, last: u64) -> Result<bool> {
+        // Rivals differ in their numbers, so they compete for a file that is named after their predecessor.
+        // A prune removes that file in time, and by then the listing shows that a rival has won.
+        let is_next = location.publish(&taken_name(last + 1), Default::default())?
+            && Self::list(location)?.pop().map(|(number, _)| number) == self.previous;
+        Ok(is_next && location.publish(&Self::name(self.number), self.text().into())?)
     }
 
-    /// When it began, in milliseconds since 1970. Unlike its number, this names no other version.
+    /// Its number, or for a version from before 0.5, when it began in milliseconds since 1970.
     pub fn created_ms(&self) -> u64 {
-        (self.created * 1e3) as u64
+        ((self.created * 1e3) as u64).max(self.number)
+    }
+
+    /// Whether it is the very next version after the one with this `number`.
+    pub fn follows(&self, number: u64) -> bool {
+        self.previous.unwrap_or(self.number.saturating_sub(1)) == number
     }
 
     /// How the paths of the files that it adds begin.

@@ -262,12 +262,6 @@ impl Location {
         format!("{}/{name}", self.url.to_string().trim_end_matches('/'))
     }
 
-    /// The `path("")` of a folder with every link and `..` followed, if that can be told.
-    pub fn real_path(&self) -> Option<String> {
-        let Url::Folder(path) = &self.url else { return None };
-        Some(format!("{}/", Url::Folder(roots::resolve(path)?).to_string().trim_end_matches('/')))
-    }
-
     /// Names can come from a manifest or over the network, so each is checked before it is used.
     fn attempt<T>(
         &self,

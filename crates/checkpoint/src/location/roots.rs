@@ -74,7 +74,7 @@ pub(super) fn contains(root: &Url, url: &Url) -> bool {
 }
 
 /// Where `path` leads, with every link followed, although its last parts may not exist yet.
-pub(super) fn resolve(path: &Path) -> Option<PathBuf> {
+fn resolve(path: &Path) -> Option<PathBuf> {
     let existing = path.ancestors().find(|part| part.symlink_metadata().is_ok())?;
     let rest = path.strip_prefix(existing).ok()?;
     let is_plain = rest.components().all(|part| matches!(part, Component::Normal(_)));

@@ -275,16 +275,6 @@ async fn change(
             coordinator.placement.lock().check_confirmed()?;
             Ok(Answer::Catalog(coordinator.jobs.read().await?.catalog.clone()))
         }
-        Call::ReserveVersions { url, up_to } => {
-            coordinator.placement.lock().check_confirmed()?;
-            let reserved = coordinator.jobs.read().await?.last_reserved_version(url);
-            if up_to <= reserved {
-                return Ok(Answer::Reserved(reserved));
-            }
-            coordinator.placement.lock().check_not_behind()?;
-            let map = coordinator.jobs.change(asked, planner(call, is_operator)).await?;
-            Ok(map.map_or(Answer::AskAgain, |map| Answer::Reserved(map.last_reserved_version(url))))
-        }
         Call::DropTable { .. } => {
             if coordinator.jobs.change(asked, planner(call, is_operator)).await?.is_none() {
                 return Ok(Answer::AskAgain);
@@ -456,7 +446,6 @@ fn planner(call: Call, by_operator: bool) -> impl Fn(&ClusterMap) -> Option<Chan
             Some(Change::DropTable { name: table.name.clone() })
         }
         Call::SetPaddings { paddings } => Some(Change::SetPaddings(paddings)),
-        Call::ReserveVersions { url, up_to } => Some(Change::ReserveVersions { url, up_to }),
         Call::SetSpec { name, spec } => Some(Change::SetSpec { name, spec }),
         Call::Init { cluster } => Some(Change::Init { cluster }),
         Call::Drain { server, drained } => Some(Change::Drain { server, drained }),

@@ -62,9 +62,6 @@ pub struct ClusterMap {
     pub intents: Vec<NotedIntent>,
     /// Where shards have lately gone on from their disks, newest first.
     pub cold_starts: Vec<ColdStart>,
-    /// The latest URLs to be published to, by their checksums, each with a number that none of its versions has passed.
-    #[serde(default)]
-    pub reserved_versions: Vec<(u32, u64)>,
 }
 
 impl ClusterMap {
@@ -88,7 +85,6 @@ impl ClusterMap {
             given_up: BTreeMap::new(),
             intents: Vec::new(),
             cold_starts: Vec::new(),
-            reserved_versions: Vec::new(),
         }
     }
 
@@ -124,11 +120,6 @@ impl ClusterMap {
     /// What the call with this `token` was answered, if it has accepted a loss.
     pub fn accepted_loss(&self, token: u64) -> Option<AcceptedLoss> {
         self.accepted_losses.iter().find(|(its, _)| token != 0 && *its == token).map(|&(_, loss)| loss)
-    }
-
-    /// The highest number of a version that has been reserved for `url`, or 0.
-    pub fn last_reserved_version(&self, url: u32) -> u64 {
-        self.reserved_versions.iter().find(|it| it.0 == url).map_or(0, |it| it.1)
     }
 
     /// The shards that were found to have gone on from old disks, until a restore or their own accepted loss.

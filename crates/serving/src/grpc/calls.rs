@@ -34,9 +34,8 @@ pub(super) const MAX_ANSWER_BYTES: usize = 1 << 30;
 /// Calls are refused while answers of this size together are being made, or wait for their callers to take them.
 pub(super) const ANSWER_ROOM_BYTES: usize = 2 * MAX_ANSWER_BYTES;
 
-/// A caller may know of a version a moment before its readers hold it. It waits this long, if that is at most so many ahead.
+/// A caller may know of a version a moment before its readers hold it. It waits this long for one that is later than theirs.
 const VERSION_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_VERSIONS_AHEAD: u64 = 8;
 const VERSION_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 pub(super) fn check_user(reader: &Reader, peer: SocketAddr, own: SocketAddr) -> Result<(), Status> {
@@ -147,11 +146,6 @@ struct Call<'a> {
 }
 
 impl Call<'_> {
-    /// Readers go by numbers among themselves, since they compare ids too.
-    fn name_of(&self, held: &HeldVersion) -> u64 {
-        if self.forwarded.is_some() { held.version.number } else { held.name }
-    }
-
     /// Whether every part has the version.
     fn is_ready(&self, model: &ModelName) -> bool {
         let everywhere = |held: Arc<HeldVersion>| {
@@ -164,7 +158,7 @@ impl Call<'_> {
         check_model(&name)?;
         // In this order, a version that comes in meanwhile is in at least one of the two.
         let ((loading, is_stuck), offered) = (self.reader.versions.progress(), self.offered());
-        let versions = offered.iter().map(|it| self.name_of(it).to_string()).collect();
+        let versions = offered.iter().map(|it| it.version.number.to_string()).collect();
         let metadata =
             ModelMetadata { name: name.clone(), versions, platform: "embank".into(), ..Default::default() };
         if self.forwarded.is_some() {
@@ -219,7 +213,7 @@ impl Call<'_> {
         version.is_empty()
             || self
                 .choose(version)
-                .is_ok_and(|it| is_meant(&it, version) && Some(it.version.number) >= newest)
+                .is_ok_and(|it| Some(it.version.number) >= newest)
     }
 
     /// With no `inputs`, it gives dense weights.
@@ -233,12 +227,6 @@ impl Call<'_> {
             return Err(Status::failed_precondition(format!(
                 "its version {} is another, from {}",
                 request.version, self.reader.config.url
-            )));
-        }
-        if inputs.is_some() && self.forwarded.is_none() && !is_meant(&held, &request.version) {
-            return Err(Status::not_found(format!(
-                "two versions have had the number {}: fetch the dense weights again, and name the model_version of that answer",
-                request.version
             )));
         }
         let (outputs, raw_outputs) = match inputs {
@@ -256,7 +244,7 @@ impl Call<'_> {
         };
         Ok(InferResponse {
             model: request.model.clone(),
-            version: self.name_of(&held).to_string(),
+            version: held.version.number.to_string(),
             id: request.id.clone(),
             parameters: BTreeMap::from_iter(facts.into_iter().filter_map(parameter)),
             outputs,
@@ -330,25 +318,19 @@ impl Call<'_> {
             .parse()
             .map_err(|_| Status::invalid_argument(format!("\"{version:.200}\" is not a version's number")))?;
         let held = self.reader.versions.held();
-        if let Some(found) = held.iter().rfind(|it| it.version.number == number || it.is_called(number)) {
+        if let Some(found) = held.iter().rfind(|it| it.is_called(number)) {
             return Ok(found.clone());
         }
-        let numbers = Vec::from_iter(held.iter().map(|it| self.name_of(it)));
+        let numbers = Vec::from_iter(held.iter().map(|it| it.version.number));
         let Some(newest) = held.last().map(|it| &it.version) else {
             return Err(Status::aborted(loading()));
         };
-        let may_come = (1..=MAX_VERSIONS_AHEAD).contains(&number.saturating_sub(newest.number))
-            || number > newest.created_ms();
+        let may_come = number > newest.created_ms();
         let why = format!(
             "version {number} is not held, but {numbers:?}: take the dense weights of the newest, and name that"
         );
         Err(Status::new(if may_come { Code::Aborted } else { Code::NotFound }, why))
     }
-}
-
-/// Whether a caller who names this `version` can mean no other than the `held` one that was chosen for it.
-fn is_meant(held: &HeldVersion, version: &str) -> bool {
-    version.parse().ok().is_none_or(|name| held.is_called(name))
 }
 
 /// For a call that does not wait for its version.

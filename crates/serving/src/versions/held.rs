@@ -16,8 +16,6 @@ use crate::rows::Layer;
 
 /// One version that a reader answers for. It gives that version's rows or an error, whatever the reader does meanwhile.
 pub struct HeldVersion {
-    /// What callers call it: its number, or its [`Version::created_ms`] if the reader has seen that number on another.
-    pub name: u64,
     /// Its manifest.
     pub version: Version,
     /// The dense weights, by name.
@@ -41,9 +39,9 @@ pub struct DenseTensor {
 }
 
 impl HeldVersion {
-    /// Whether a caller who gives this `name` can only mean this version.
+    /// Whether a caller who gives this `name` means this version.
     pub fn is_called(&self, name: u64) -> bool {
-        name == self.name || name == self.version.created_ms()
+        name == self.version.number || name == self.version.created_ms()
     }
 
     pub(crate) fn key(&self) -> super::VersionKey {

@@ -62,33 +62,6 @@ struct NewestRows {
     /// The number and the time of the manifest that was last applied whole.
     manifest: Option<(u64, SystemTime)>,
     layers: u64,
-    numbering: Numbering,
-}
-
-/// Numbers begin again in a location that is emptied or put back from a copy.
-#[derive(Default)]
-struct Numbering {
-    /// The version that has had the highest number since they last did, and when it was created.
-    highest: (VersionKey, f64),
-    /// A caller may know a number up to this as that of another version.
-    reused_up_to: u64,
-    /// Whether the reader has chosen to go back, and has yet to reach the highest again.
-    is_behind: bool,
-}
-
-impl Numbering {
-    /// What callers are to call a `version` that is being added. The reader may have chosen to go back to it.
-    fn name(&mut self, version: &Version, goes_back: bool) -> u64 {
-        let (key, (highest, created)) = ((version.number, version.id), self.highest);
-        self.is_behind = (goes_back || self.is_behind) && key.0 < highest.0 && version.created <= created;
-        if key != highest && !self.is_behind {
-            if key.0 <= highest.0 {
-                self.reused_up_to = self.reused_up_to.max(highest.0);
-            }
-            self.highest = (key, version.created);
-        }
-        if key.0 <= self.reused_up_to { version.created_ms() } else { key.0 }
-    }
 }
 
 impl Versions {
@@ -124,7 +97,7 @@ impl Versions {
     /// Adds an earlier `version`, and gives up those after it.
     pub(crate) fn go_back(&self, location: &Location, version: Version) -> Result<()> {
         let (_turn, number) = (Turn::take(&self.advancing_in, location)?, version.number);
-        self.add(location, version, true)?;
+        self.add(location, version)?;
         self.with_rows(|rows| rows.manifest = Some((number, SystemTime::UNIX_EPOCH)));
         self.has_failed.store(false, SeqCst);
         Ok(())
@@ -169,8 +142,9 @@ impl Versions {
             let numbers = Vec::from_iter(listed.iter().map(|it| it.0));
             let (passed, ahead) =
                 numbers.split_at(numbers.partition_point(|&it| Some(it) <= last.map(|it| it.0)));
-            let keeps_up = |first: &&u64| {
-                !has_failed && (!passed.is_empty() || last.is_some_and(|it| it.0 + 1 == **first))
+            let follows = |first, (last, _)| Version::read(location, first).is_ok_and(|it| it.follows(last));
+            let keeps_up = |&&first: &&u64| {
+                !has_failed && (!passed.is_empty() || last.is_some_and(|last| follows(first, last)))
             };
             let chosen = choose(ahead, ahead.first().filter(keeps_up).or(numbers.last()).copied());
             let next = listed
@@ -180,7 +154,7 @@ impl Versions {
             let Some((number, _)) = next.filter(|_| next != last) else { return Ok(false) };
             let outcome = Version::read(location, number).and_then(|version| match self.is_past(&version) {
                 true => Ok(false),
-                false => self.add(location, version, false).map(|()| true),
+                false => self.add(location, version).map(|()| true),
             });
             self.with_rows(|rows| rows.manifest = if outcome.is_ok() { next } else { last });
             self.has_failed.store(outcome.is_err(), SeqCst);
@@ -204,7 +178,7 @@ impl Versions {
         guarded(self.guard, || self.held.read().back().is_some_and(is_past))
     }
 
-    fn add(&self, location: &Location, version: Version, goes_back: bool) -> Result<()> {
+    fn add(&self, location: &Location, version: Version) -> Result<()> {
         for suspect in self.with_rows(|rows| rows.suspects.clone()) {
             if version.files().any(|it| *it == suspect) {
                 row_file::read_blocks(location, &suspect, |_, _| location.check_interrupt())?;
@@ -224,9 +198,8 @@ impl Versions {
             rows.layers += 1;
             Layer(rows.layers)
         });
-        let (number, name) =
-            (version.number, self.with_rows(|rows| rows.numbering.name(&version, goes_back)));
-        let newest = Arc::new(HeldVersion { name, version, dense, tables, layer, is_released: false.into() });
+        let number = version.number;
+        let newest = Arc::new(HeldVersion { version, dense, tables, layer, is_released: false.into() });
         guarded(self.guard, || self.held.write().push_back(newest.clone()));
         self.release(|it| it.layer < layer && it.version.number >= number);
         self.with_rows(|rows| rows.loading = None);

@@ -49,9 +49,10 @@ impl<'a> Step<'a> {
     /// Brings one shard to the version.
     pub fn take(&self, shard: usize) -> Result<()> {
         let chain = &self.version.shards[shard];
+        // Only an equal mark proves that a later position is of the same log, and not of a copy that was put back.
         let is_on_the_way = |(last, series): &(ChainFile, u64)| {
-            chain.contains(last)
-                || *series == self.version.series && chain.iter().any(|it| it.position >= last.position)
+            let goes_on = |it: &ChainFile| it.position >= last.position && it.mark == last.mark;
+            chain.contains(last) || *series == self.version.series && chain.iter().any(goes_on)
         };
         let last = self.versions.with_rows(|rows| rows.positions.get(&shard).cloned());
         let Some((last, _)) = last.filter(is_on_the_way) else { return self.apply(shard, chain, true) };
