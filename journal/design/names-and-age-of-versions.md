@@ -42,3 +42,15 @@ A dead publisher and a finished job leave the same files, so no reader can be su
 | The publisher writes a heartbeat | A job that lives but no longer publishes would pass, and each job needs another thread that writes to the store |
 | An option for the greatest age | It helps only those who already watch `created_ms` |
 | **Each answer says whether the next version is overdue by the writer's own pace, or cannot be loaded** | Chosen. The times come from the listing that readers poll anyway, so a restarted reader knows them too |
+
+## Numbers from the clock, since 0.5
+
+Each added memory (the publisher's, the cluster's, the reader's) closed one more case, and two stayed open. So the break was accepted, and the option that the first table calls complete was built.
+A number is the time in milliseconds, or the last plus one. The reader's `Numbering`, the publisher's memory and the cluster's reservations are gone.
+
+- **Rivals.** Two publishers no longer collide on a manifest's name. They compete for `number-N.taken`, where N is their predecessor's number plus one. That is the name that 0.4 would have used, so an old folder's marks still count.
+  The claim alone was not enough: a prune removes it, and a slow rival could then take it again. So a publisher that has the claim also checks that its predecessor is still the latest.
+- **`created_ms`** equals the number of a new version. A version from 0.4 still answers to its time too, since the guide of 0.4 told scorers to name it so.
+- **What it relies on.** If a URL is emptied and the next publisher's clock is behind, numbers fall, which readers follow. One is used twice only if two versions fall in the same millisecond.
+- **A wrong answer that the change uncovered.** The publisher had begun a new series when it noticed a gap in the numbers, so that readers would not build on rows of a log that a backup had undone.
+  That never covered a restarted publisher. A reader now asks the log's marks instead: it goes on from a position only if a later file has the same mark. After a failover that coincides with a merge of files, it reads one shard's chain again.

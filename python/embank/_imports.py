@@ -175,7 +175,7 @@ def choose_tensors(parts: Parts, tensor: str | None, ids: RowIds, state: State) 
         parts = [parts]
     elif isinstance(parts, Set):
         raise TypeError("parts must be in the order of their rows, which a set is not")
-    names = None if parts is None else list(map(os.fspath, parts))
+    names = None if parts is None else [os.fspath(it) for it in parts]
     return names, tensor, ids if isinstance(ids, str) else None, ids is False, state is False
 
 

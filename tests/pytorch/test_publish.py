@@ -122,7 +122,7 @@ def test_a_roll_back_is_one_more_version_and_an_evaluator_reads_any_save(client,
     assert [publish(url, job.model, dtype="f32")] == numbers_in(url)[2:] and reader.refresh()
     assert rows_in(reader) == job.rows()
     first, third = (
-        sum(it.stat().st_size for it in url.glob(f"files/0000000{number}-*")) for number in (1, 3)
+        sum(it.stat().st_size for it in url.glob(f"files/{number}-*")) for number in numbers_in(url)[::2]
     )
     assert third < first / 10
 
@@ -284,7 +284,7 @@ def skip_a_version(url, table, rank):
             assert table.job._drained_at == table.job.next_step
     finally:
         gate.set()
-    assert publishing.result() == 1
+    assert [publishing.result()] == numbers_in(url)
 
 
 def test_a_skipped_version_drains_like_any_other(make_table, tmp_path):

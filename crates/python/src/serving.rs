@@ -108,7 +108,9 @@ impl Reader {
 
     fn versions(&self, py: Python<'_>) -> Vec<u64> {
         let Source::Versions(versions) = &self.source else { return Vec::new() };
-        py.detach(|| between_forks(Work::Lookup, || versions.held().iter().map(|it| it.version.number).collect()))
+        py.detach(|| {
+            between_forks(Work::Lookup, || versions.held().iter().map(|it| it.version.number).collect())
+        })
     }
 
     fn dense<'py>(&self, py: Python<'py>, version: Option<u64>) -> PyResult<Vec<Dense<'py>>> {

@@ -210,10 +210,7 @@ impl Call<'_> {
     /// Whether a caller who asked for the newest version would get no later one. A part that lacks it is then behind.
     fn is_newest(&self, version: &str) -> bool {
         let newest = self.offered().pop().map(|it| it.version.number);
-        version.is_empty()
-            || self
-                .choose(version)
-                .is_ok_and(|it| Some(it.version.number) >= newest)
+        version.is_empty() || self.choose(version).is_ok_and(|it| Some(it.version.number) >= newest)
     }
 
     /// With no `inputs`, it gives dense weights.
