@@ -2,6 +2,9 @@
 
 A generation is first announced on all shards, and only then enforced on all. So whoever begins to train later
 passes on every shard, even if this process dies half-way.
+
+A trainer that begins in the middle of a load takes the load's own generation, so the load could write over a
+part of its first step. A load therefore never ends in a generation under which it has written rows.
 """
 
 import json
@@ -59,7 +62,7 @@ def _load(table: "Table", differences: Differences, *, trains: bool) -> int:
             return 0
         is_enforced = _try_to_enforce(table, generation)
         steps = _moment(table).steps
-        if is_enforced and (written := _write(table, differences, generation)) is not None:
+        if is_enforced and (written := _write_alone(table, differences, generation)) is not None:
             return written
         _join_later_load(table, differences, steps)
         return differing
@@ -147,6 +150,28 @@ def _try_to_enforce(table: "Table", generation: int) -> bool:
     except Conflict:
         return False
     return True
+
+
+def _write_alone(table: "Table", differences: Differences, generation: int) -> int | None:
+    """As `_write`. It then shuts out whoever has begun meanwhile, and writes again if they moved a row."""
+    native, opened, deadline, most = table.client._connect(), table._open(), _deadline(table), 0
+    while True:
+        updates = _moment(table).updates
+        if (written := _write(table, differences, generation)) is None:
+            return None
+        most = max(most, written)
+        if not written:
+            return most
+        earlier, generation = generation, native.announce_generation(opened)
+        # A later load has shut those trainers out already, and its rows must stand.
+        is_overtaken = native.enforced_generation(opened) > earlier or not _try_to_enforce(table, generation)
+        if is_overtaken or _moment(table).updates == updates + written:
+            return most
+        if time.monotonic() > deadline:
+            raise Conflict(
+                f"other workers kept writing to the table {table.name!r} during this load, so it may have "
+                "other rows than were loaded. Stop them, and load again."
+            )
 
 
 def _write(table: "Table", differences: Differences, generation: int) -> int | None:

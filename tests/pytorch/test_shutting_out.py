@@ -412,8 +412,13 @@ def test_a_shard_that_it_first_needs_in_the_middle_of_a_load_shuts_it_out_too(
             step_on(model, optimizer, row)
             optimizer.drain()
 
+        def wake_before_first_fence(*args):
+            _generations._try_to_enforce = shut
+            wake()
+            return shut(*args)
+
         if changes_rows:
-            with patch.object(_generations, "_try_to_enforce", lambda *it: wake() or shut(*it)):
+            with patch.object(_generations, "_try_to_enforce", wake_before_first_fence):
                 load(loaded, 10)
         else:
             loaded.load_state_dict(rows := deepcopy(loaded.state_dict()))

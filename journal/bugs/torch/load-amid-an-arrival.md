@@ -10,3 +10,5 @@ It counts as before that load on all shards.
 **What it cost.** One more call to shard 0 in that step, for a table that has ever been loaded.
 
 **The test.** `test_a_load_amid_a_trainers_arrival_counts_on_all_shards_or_none` in `tests/pytorch/test_shutting_out.py`.
+
+That test later failed once more, for [another cause](../../design/a-load-ends-in-a-new-generation.md).
