@@ -328,8 +328,8 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A reader took a save that the job had gone behind](torch/reader-took-an-abandoned-save.md)
 - [A new program trained on an earlier run's rows](torch/new-model-trained-an-earlier-runs-rows.md)
 - [A save hid its failed drain](torch/save-hides-its-failed-drain.md)
-- [A save after an undrained close lacked a slower peer's gradients](torch/save-after-an-undrained-close.md) (open in part)
-- [A save's wait for a closed job held up later jobs](torch/wait-for-a-closed-job-held-up-others.md) (open in part)
+- [A save after an undrained close lacked a slower peer's gradients](torch/save-after-an-undrained-close.md)
+- [A save's wait for a closed job held up later jobs](torch/wait-for-a-closed-job-held-up-others.md)
 - [A save's wait for a closed job can end the next one](torch/wait-for-a-closed-job-ends-the-next.md)
 - [A job named `torch-run` passed for an optimizer's](torch/users-job-passed-for-an-optimizers.md)
 - [Joining a job waited for the store of saves, on every rank](torch/joining-waited-for-the-store.md)

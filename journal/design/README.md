@@ -78,7 +78,9 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [converted-weight](converted-weight.md): why penalties, clipping and writes missed the rows in silence, and how a stand-in passes them on or raises.
 - [weight-decay](weight-decay.md): decay of the rows in use, who counts a lease's steps, FTRL, why public trainers ended apart from their originals, and stepping all rows.
 - [cleared-gradients](cleared-gradients.md): why a loop that clears only its dense gradients is refused, and not interpreted.
-- [evaluation-on-several-hosts](evaluation-on-several-hosts.md): three fixes that failed, and the one that is left.
+- [evaluation-on-several-hosts](evaluation-on-several-hosts.md): three fixes that failed, and why it is a limit of the design.
+- [one-gate-for-saves](one-gate-for-saves.md): every save or copy asks the shards whether its job's hosts still hold gradients.
+- [a-load-ends-in-a-new-generation](a-load-ends-in-a-new-generation.md): why a first step amid a load counted on only some shards.
 - [refetching-after-a-drain](refetching-after-a-drain.md): a fix that failed, and why the burst stays.
 - [probing-with-full-packets](probing-with-full-packets.md): a check for a wrong MTU that blamed full links too.
 - [who-owns-a-folder-of-saves](who-owns-a-folder-of-saves.md): attempts and colleagues, and why no lease.

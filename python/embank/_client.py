@@ -15,7 +15,7 @@ from typing import Any, Literal
 
 from numpy.typing import ArrayLike
 
-from embank import _checkpoints, _imports, _native, _tuning
+from embank import _checkpoints, _holders, _imports, _native, _tuning
 from embank._background import Background
 from embank._batch import Ids, Values, Versions, as_weights
 from embank._checkpoints import Checkpoint, Url
@@ -37,7 +37,7 @@ from embank._errors import Denied, Error, HostMissing, TableNotFound
 from embank._generations import AnnouncedLoad
 from embank._harms import Harms
 from embank._imports import Import
-from embank._job import Departure, Job, Seat, Updates
+from embank._job import Job, Seat, Updates
 from embank._moment import Moment
 from embank._restores import Restores
 from embank._saves import Save
@@ -112,7 +112,6 @@ class Client:
         self._connecting = threading.Lock()
         self._closed = False
         self._jobs: dict[str, Job] = {}  # By the names of their tables.
-        self._undrained: dict[str, Departure] = {}  # By table, until a save, a resume or the next job.
         self._seats: list[Seat] = []  # Its latest ones in jobs that have had other trainers.
         self._named: dict[str, dict[str, Any]] = {}  # For each table, the settings that callers have given.
         self._harms = Harms()
@@ -345,7 +344,7 @@ class Client:
             job._declare(first_step)
             job._connection.open_steps += [job._step]
             self._jobs |= by_table
-            self._forget_departures(by_table)
+            _holders.note_declared(job)
             job._note_seat()
             job._native.is_confirmed = True  # No signal handler runs between this and the return.
         except BaseException as error:
@@ -716,10 +715,6 @@ class Client:
         except TableNotFound:
             return None
 
-    def _forget_departures(self, names: Iterable[str]) -> None:
-        for name in names:
-            self._undrained.pop(name, None)
-
     def _forget(self, job: Job) -> None:
         self._jobs = {table: other for table, other in self._jobs.items() if other is not job}
 
@@ -744,7 +739,9 @@ class Client:
             connection.close(cause)
         finally:
             if connection.is_closed:
-                self._connection, self._jobs = None, {}
+                jobs, self._connection, self._jobs = set(self._jobs.values()), None, {}
+                for job in () if connection.native.is_forked() else jobs:
+                    _holders.note_closed(job)
         if not connection.native.is_forked():
             self._harms.check_after_close(may_raise=cause is None)
 

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, ClassVar, NamedTuple, NoReturn
 
 from numpy.typing import ArrayLike
 
-from embank import _native
+from embank import _holders, _native
 from embank._batch import Ids
 from embank._errors import Error
 from embank._step import OpenStep
@@ -30,16 +30,6 @@ class Seat(NamedTuple):
     term: int | None
     host: int
     trainer: int
-
-
-class Departure(NamedTuple):
-    """A host's place in a synchronous job that it has left while the others may hold gradients."""
-
-    job: str
-    host: int
-    hosts: int
-    must_close: bool
-    """Whether a save raises if they have not. In a job with terms, they may have gone on without it."""
 
 
 class Job:
@@ -101,7 +91,9 @@ class Job:
                     f"{_MOST_FREE_RUNNING_HOSTS}. Make it synchronous, or let more trainers share a host",
                 )
         self._client, self._connection, self._is_closed = client, client._connected(), False
-        self._drained_at = first_step
+        self._drained_at: int | None = first_step
+        self._flushed_at: int | None = None
+        """The step at which it last flushed, if the job's hosts cannot meet, and each flushes for a drain."""
 
     @property
     def next_step(self) -> int:
@@ -200,6 +192,8 @@ class Job:
         if self._step.entries() and self._native.is_new_term(term, host, hosts, first_step):
             self._step_alone((), None)
         self._native.regroup(term, host, hosts, first_step)
+        if term != self.term:
+            self._drained_at = None
         self.term, self.host, self.hosts = term, host, hosts
         self._note_seat()
 
@@ -288,18 +282,13 @@ class Job:
             raise Error(f"the job {self.name!r} is closed")
 
     def _close(self, cause: BaseException | None) -> None:
-        was_open, self._is_closed = not self._is_closed, True
+        was_open, self._is_closed = not self.closed, True
         try:
             self._connection.close_job(self._step, cause)
         finally:
             self._client._forget(self)
-            if was_open and not (self._client.closed or self._connection.native.is_forked()):
-                self._note_departure()
-
-    def _note_departure(self) -> None:
-        if self.synchronous and self.hosts > 1 and self._drained_at != self.next_step:
-            departure = Departure(self.name, self.host, self.hosts, must_close=self.term is None)
-            self._client._undrained |= {table.name: departure for table in self.tables}
+            if was_open and not self._connection.native.is_forked():
+                _holders.note_closed(self)
 
 
 def _check_number(name: str, value: int, *, bits: int) -> None:

@@ -4,12 +4,10 @@ import errno
 import fcntl
 import pickle
 import threading
-from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from unittest.mock import Mock, patch
 
 import pytest
 import torch
@@ -20,7 +18,7 @@ from torch.nn.parallel import DistributedDataParallel
 
 import embank
 import embank.torch
-from embank.torch import Optimizer, RowsMismatch, _cut, convert, resume, save
+from embank.torch import Optimizer, RowsMismatch, convert, resume, save
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
 
@@ -268,107 +266,6 @@ def test_it_raises_if_that_drain_fails_and_the_peer_holds_gradients(client, tmp_
         for it in peer, job:
             it.close()
         save(tmp_path, state)
-
-
-def hold_gradients(job, peer):
-    """Two steps, in which only the peer has any."""
-    for _ in range(2):
-        peer.tables[0].lookup([1])
-        peer.step([(peer.tables[0], [1], [[1.0] * 4])])
-        job.step()
-
-
-@pytest.mark.parametrize("name", ["run", "torch-run", "torchft-run"])
-def test_it_waits_for_a_peer_to_close_a_job_that_this_host_has_left_undrained(client, tmp_path, name):
-    restored = state_of(client, staleness=embank.Staleness(adaptive=False))
-    with embank.connect(client.address) as own, embank.connect(client.address) as other:
-        state = state_of(own)
-        with other.job(name, [other.table("ads")], host=1, hosts=2) as peer:
-            with own.job(name, state["model"].tables, host=0, hosts=2) as job:
-                hold_gradients(job, peer)
-            at_the_timeout = patch("embank._generations._deadline", return_value=0.0)
-            with at_the_timeout, pytest.raises(embank.Unavailable, match="closed undrained"):
-                save(tmp_path, state)
-            assert not embank.saves(tmp_path)
-            save(tmp_path / "without", state, drain=False)
-        save(tmp_path, state)
-    expected = client.table("ads").read([1])[0]
-    resume(tmp_path, restored, tables="roll back")
-    assert (client.table("ads").read([1])[0] == expected).all()
-
-
-@contextmanager
-def left_beside_a_holder(client, **term):
-    """Yields the state of a host that has closed its job undrained, and the job of a peer that has not."""
-    state_of(client, staleness=embank.Staleness(adaptive=False))
-    with embank.connect(client.address) as own, embank.connect(client.address) as other:
-        state = state_of(own)
-        with other.job("run", [other.table("ads")], host=1, hosts=2, **term) as peer:
-            with own.job("run", state["model"].tables, host=0, hosts=2, **term) as job:
-                hold_gradients(job, peer)
-            yield state, peer
-
-
-@pytest.mark.parametrize("sequel", ["job", "optimizer", "resume"])
-def test_it_waits_for_no_host_of_an_earlier_job(client, tmp_path, sequel):
-    with left_beside_a_holder(client) as (state, _):
-        table = state["model"].table
-        if sequel == "job":
-            table.client.job("next", [table])
-        elif sequel == "optimizer":
-            state["optimizer"] = Optimizer(state["model"])
-        else:
-            save(tmp_path, state, drain=False)
-            resume(tmp_path, state, tables="keep going")
-        with patch("embank._generations.await_other_jobs", side_effect=AssertionError):
-            save(tmp_path, state)
-
-
-@pytest.mark.parametrize("term", [None, 1])
-def test_a_peer_that_never_closes_fails_at_most_one_save(client, tmp_path, term, caplog):
-    at_the_timeout = patch("embank._generations._deadline", return_value=0.0)
-    with left_beside_a_holder(client, term=term) as (state, _), at_the_timeout:
-        if term is None:
-            with pytest.raises(embank.Unavailable, match="closed undrained"):
-                save(tmp_path, state)
-        save(tmp_path, state)
-    assert "leaves them out" in caplog.text
-
-
-def test_it_does_not_wait_for_hosts_that_train_on_without_this_one(client, tmp_path):
-    def train(*_):
-        peer.tables[0].lookup([1])
-        peer.step([(peer.tables[0], [1], [[1.0] * 4])])
-        peer.drain()
-        return True
-
-    with left_beside_a_holder(client) as (state, peer):
-        peer.regroup(term=2, host=0, hosts=1, first_step=peer.next_step)
-        own = state["model"].table.client
-        native = Mock(wraps=own._connect(), is_held=lambda _, job: job is None and train())
-        with patch.object(own, "_connect", return_value=native):
-            _cut._await_closing_hosts(state["model"].tables, Counter())
-        save(tmp_path, state)
-
-
-def save_in_an_ended_job(folder, hosts, table, rank):
-    """The last host is outside the process group, or else is its second rank."""
-    with embank.connect(table.client.address) as own, embank.connect(own.address) as other:
-        state = state_of(own)
-        job = own.job("run", state["model"].tables, host=rank, hosts=hosts)
-        job.step()
-        if hosts == 3 and rank == 0:
-            other.job("run", [other.table("ads")], host=2, hosts=3).step()
-        job.drain = Mock(side_effect=embank.JobEnded("the hosts disagree"))
-        with pytest.raises(embank.JobEnded) if hosts == 3 else nullcontext():
-            save(folder, state)
-
-
-@pytest.mark.parametrize("hosts", [2, 3])
-def test_ranks_save_in_an_ended_job_only_if_they_are_all_its_hosts(client, tmp_path, hosts):
-    state_of(client)
-    on_ranks(2, partial(save_in_an_ended_job, tmp_path / "run", hosts), client.table("ads"), tmp_path)
-    assert len(embank.saves(tmp_path / "run")) == (hosts == 2)
 
 
 def resume_under_zero(folder: Path, table, rank):

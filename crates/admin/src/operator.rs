@@ -5,7 +5,9 @@ use std::sync::Arc;
 use embank_client::{Client, ControlClient, Options};
 use embank_rows::{ShardId, TableId};
 use embank_wire::activity::WorkerReport;
-use embank_wire::control::{AcceptedLoss, Answer, Call, ServerAnswer, ServerCall, TableStats};
+use embank_wire::control::{
+    AcceptedLoss, Answer, Call, GradientHolder, ServerAnswer, ServerCall, TableStats,
+};
 use embank_wire::status::Status;
 use embank_wire::{ClusterId, ServerId, TableInfo};
 
@@ -97,6 +99,17 @@ impl Operator {
             }
         }
         Ok(false)
+    }
+
+    /// The hosts of synchronous jobs that are still connected, and have gradients for these `tables` which a shard lacks.
+    pub fn gradient_holders(&self, tables: &[TableId]) -> Result<Vec<GradientHolder>> {
+        let ask = |cluster, shard| ServerCall::Holders { cluster, shard, tables: tables.into() };
+        let mut all = std::collections::BTreeSet::new();
+        for answer in self.ask_all_shards(ask)? {
+            let ServerAnswer::Holders(holders) = answer else { return Err(unexpected(answer)) };
+            all.extend(holders);
+        }
+        Ok(all.into_iter().collect())
     }
 
     /// Whether the table called `name` has had any update but those that set rows. A restore brings its updates along.

@@ -78,6 +78,11 @@ impl Job {
         self.progress.lock().handovers
     }
 
+    /// The hosts that [`Error::HostMissing`] last named in this term, unless they have come back. It works after a close too.
+    pub fn missing_hosts(&self) -> Vec<u32> {
+        self.session.counts(None, self.caches.timeout()).missing_hosts
+    }
+
     /// Fails if the job would be ended by a step with gradients for so many of the first rows of each of its `tables`.
     pub fn check_dense_step(&self, tables: &[(&Table, u64)]) -> Result<()> {
         let (shards, timeout) = (self.caches.shards(), self.caches.timeout());

@@ -220,6 +220,8 @@ pub struct Counts {
     pub(crate) is_counted_on: bool,
     /// The cache's latest routes, if no table was named. Nor these.
     pub(crate) routes: Option<embank_wire::Routes>,
+    /// The job's [missing hosts](embank_cache::Group::missing_hosts), if no table was named. Nor these.
+    pub(crate) missing_hosts: Vec<u32>,
 }
 
 /// The process that holds a shared cache.

@@ -20,6 +20,7 @@ use crate::table::Table;
 const MAX_CACHE_THREADS: usize = 1024;
 
 type MomentAndPast = (String, Vec<String>, Option<(u64, u64, u64)>);
+type Holder = (Option<u64>, Option<(u64, u32)>, Option<u64>);
 
 /// A model still fits rows that so many restores have rounded, with no training between them.
 const ROUNDINGS: usize = 8;
@@ -154,6 +155,16 @@ impl Client {
 
     fn is_held(&self, py: Python<'_>, name: &str, own_job: Option<&str>) -> PyResult<bool> {
         self.operate(py, |operator| operator.is_held(name, own_job))
+    }
+
+    /// The fields of each `GradientHolder`.
+    fn gradient_holders(&self, py: Python<'_>, tables: Vec<u32>) -> PyResult<Vec<Holder>> {
+        let tables = Vec::from_iter(tables.into_iter().map(embank_rows::TableId));
+        let holders = self.operate(py, |operator| operator.gradient_holders(&tables))?.into_iter();
+        let seat = |(term, host): (embank_wire::JobId, u32)| (term.0, host);
+        Ok(holders
+            .map(|it| (it.job.map(|job| job.0), it.seat.map(seat), it.only_step.map(|step| step.0)))
+            .collect())
     }
 
     fn is_trained(&self, py: Python<'_>, name: &str) -> PyResult<bool> {

@@ -70,6 +70,17 @@ impl Job {
         Ok(self.0.get()?.next_step().0)
     }
 
+    /// What the shards call the job, and its present term.
+    fn ids(&self) -> PyResult<(u64, u64)> {
+        let spec = self.0.get()?.spec();
+        Ok((embank_client::JobSpec::id_of(&spec.name).0, spec.id().0))
+    }
+
+    fn missing_hosts(&self, py: Python<'_>) -> PyResult<Vec<u32>> {
+        let job = self.0.get()?;
+        detached(py, || Ok::<_, embank_client::Error>(job.missing_hosts()))
+    }
+
     fn handovers(&self) -> PyResult<u64> {
         Ok(self.0.get()?.handovers())
     }

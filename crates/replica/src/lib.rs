@@ -26,6 +26,7 @@ use embank_planted::planted;
 use embank_rows::TableId;
 use embank_shard::{FetchWait, LogEntry, Shard};
 use embank_store::{Completion, Purpose, Recovered};
+use embank_wire::control::GradientHolder;
 use embank_wire::status::ExpiryLag;
 use embank_wire::{Epoch, JobId, Refusal, ReplyBody, Request, RoundTimes, ServerId, Time};
 
@@ -545,6 +546,11 @@ impl Replica {
     /// Only a primary knows.
     pub fn holds_up_load(&self, table: TableId, own: Option<JobId>) -> Option<bool> {
         self.service().filter(|_| self.is_serving())?.holds_up_load(table, own, &self.core)
+    }
+
+    /// The hosts of synchronous jobs that have gradients for these `tables` which the shard lacks. Only a primary knows.
+    pub fn gradient_holders(&self, tables: &[TableId]) -> Option<Vec<GradientHolder>> {
+        self.service().filter(|_| self.is_serving())?.gradient_holders(tables, &self.core)
     }
 
     /// The applied state, once the rows are loaded.

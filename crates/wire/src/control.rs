@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::retention::Retention;
 use crate::staleness::Staleness;
 
+use crate::Step;
 use crate::activity::WorkerReport;
 use crate::cluster::{
     Catalog, ClusterId, Fingerprint, History, JobId, LogIndex, Routes, ServerId, TableInfo,
@@ -210,6 +211,8 @@ pub enum ServerCall {
     CountSteps { cluster: ClusterId, shard: ShardId, tables: Vec<TableId>, steps: u32 },
     /// For [`ServerAnswer::Tables`], from any shard whose primary the server is.
     Tables { cluster: ClusterId },
+    /// For the hosts that hold gradients of any of these `tables` for one shard: [`ServerAnswer::Holders`].
+    Holders { cluster: ClusterId, shard: ShardId, tables: Vec<TableId> },
 }
 
 impl ServerCall {
@@ -266,6 +269,21 @@ pub enum ServerAnswer {
     Marks(Vec<(ShardId, LogIndex, Option<crate::Mark>)>),
     /// What the shard goes by.
     Tables(CatalogOutline),
+    /// One for each such host.
+    Holders(Vec<GradientHolder>),
+}
+
+/// A host of a synchronous job that has accepted gradients which a shard has yet to apply.
+///
+/// A new primary learns who its hosts are only from their requests. Until then it leaves out what it does not know.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct GradientHolder {
+    /// The id of its job's name, which all terms of the job share.
+    pub job: Option<JobId>,
+    /// The [`crate::RoundTag::job`] of its term, and its number among that term's hosts.
+    pub seat: Option<(JobId, u32)>,
+    /// The step of its open round, if it has no gradients from any earlier one.
+    pub only_step: Option<Step>,
 }
 
 /// As much of a [`Catalog`] as tells whether a table's rows still stand.

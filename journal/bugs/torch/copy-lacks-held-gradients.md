@@ -9,3 +9,5 @@
 **What it cost.** A script that copied without the guide's `drain()` now raises.
 
 **The test.** `test_a_copy_that_might_lack_held_gradients_is_refused` in `tests/pytorch/scenarios/test_graphs_and_hosts.py`.
+
+Since replaced by [one gate for saves and copies](../../design/one-gate-for-saves.md), which closes what was open here. Its tests replace those above.

@@ -13,3 +13,5 @@
 **Cost.** A cut that drains has two more collectives. After an undrained close, a peer that is connected but never closes costs up to two timeouts, and one `Unavailable`.
 
 **Test.** `test_it_waits_for_a_peer_to_close_a_job_that_this_host_has_left_undrained` and `test_ranks_save_in_an_ended_job_only_if_they_are_all_its_hosts`, in `tests/pytorch/test_save.py`.
+
+Since replaced by [one gate for saves and copies](../../design/one-gate-for-saves.md), which closes what was open here. Its tests replace those above.

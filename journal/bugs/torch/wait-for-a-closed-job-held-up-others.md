@@ -13,3 +13,5 @@
 **Cost.** A host whose peers have regrouped and stand idle with gradients still waits for one timeout. If it never had a term, its save raises once, and the repeat waits again.
 
 **Test.** `test_it_waits_for_no_host_of_an_earlier_job` and the two after it, in `tests/pytorch/test_save.py`.
+
+Since replaced by [one gate for saves and copies](../../design/one-gate-for-saves.md), which closes what was open here. Its tests replace those above.

@@ -76,8 +76,6 @@ def is_later(one: LogTime | None, other: LogTime | None) -> bool:
 
 def note_optimizer(tables: Sequence[Table]) -> None:
     """That of a lone trainer declares no job."""
-    for table in tables:
-        table.client._forget_departures([table.name])
     new = [it for it in tables if it not in _FIRST_JOBS]
     arrivals = {client: Arrival.now(client) for client in dict.fromkeys(it.client for it in new)}
     _FIRST_JOBS.update({it: arrivals[it.client] for it in new})

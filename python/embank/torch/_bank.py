@@ -11,11 +11,11 @@ from weakref import WeakSet, ref
 import numpy as np
 from numpy.typing import NDArray
 
-from embank import Adagrad, Batch, Client, Error, Job, RowwiseAdagrad, Table, _native
+from embank import Batch, Client, Error, Job, Table, _native
 from embank._batch import Values, Versions
 from embank._packed import Packed, Tables
 from embank.torch._dates import Dates
-from embank.torch._errors import WeightError, needs_held_gradients
+from embank.torch._errors import WeightError
 from embank.torch._job import Membership, flush_before_read
 from embank.torch._record import BankRecord
 from embank.torch._snapshot import Snapshot
@@ -209,23 +209,6 @@ class Bank:
         found = np.count_nonzero(is_stored(versions))
         has_rows_beyond = found < rows and found < self.client.table_stats(self.names[0])[0]
         return self._with_padding(values), bool(has_rows_beyond)
-
-    def refuse_stale_copy(self) -> None:
-        """Raises if a copy that stands for the model might lack some of its steps."""
-        job = (table := self.tables[0]).job
-        is_in_rounds = job and job.synchronous and job.hosts > 1 and job.term is None
-        if job and is_in_rounds and job._drained_at != job.next_step and needs_held_gradients():
-            found = next(it.staleness for it in self.client.tables() if it.name == table.name)
-            is_leased = isinstance(table.optimizer, Adagrad | RowwiseAdagrad) or not found.adaptive
-            weight = self.weight()
-            if (is_leased if found.slack is None else found.slack) and (
-                weight is None or weight.requires_grad
-            ):
-                raise WeightError(
-                    f"this job's hosts may hold gradients of the table {table.name!r}, which a copy would "
-                    "lack. Call optimizer.drain() on every rank first. To do without those gradients, copy "
-                    "inside `with embank.torch.accept_current_rows():`."
-                )
 
     def rows_changed(self) -> None:
         """After a load or a restore, which outdates whatever the modules have read."""

@@ -18,6 +18,7 @@ from torch import Tensor, nn
 
 from embank.torch._bank import Bank, is_stored
 from embank.torch._errors import RowsMismatch, WeightError, is_accepting
+from embank.torch._gate import require_delivered
 from embank.torch._guess import FetchTogether
 from embank.torch._hollow import Hollow
 from embank.torch._loading import remove_load_hooks
@@ -215,8 +216,7 @@ def revert(model: M) -> M:
                 f"the module of {module._table_names} was not made by convert, or is tied to one outside "
                 "this model. Use Client.export or table.read(ids) for its rows."
             )
-    for module in modules:
-        module._banks[0].refuse_stale_copy()
+    require_delivered([it._banks[0].tables[0] for it in modules])
     found = {bank: bank.read() for bank in dict.fromkeys(it._banks[0] for it in modules)}
     if (names := [it.names[0] for it, (_, is_beyond) in found.items() if is_beyond]) and not is_accepting():
         raise RowsMismatch(

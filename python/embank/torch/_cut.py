@@ -5,23 +5,19 @@ No round closes while the ranks are here. So all shards answer for that step.
 
 from __future__ import annotations
 
-import logging
-from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any
 
 import embank
 from embank import Moment, Table, _generations, _native
-from embank._job import Departure
 from embank.torch._bank import Bank
-from embank.torch._job import end_jobs, is_optimizers, suspend
-from embank.torch._members import is_torchfts, members_of
+from embank.torch._errors import WeightError
+from embank.torch._gate import require_delivered
+from embank.torch._job import end_jobs, suspend
+from embank.torch._members import members_of
 from embank.torch._ownership import on_any_rank
 from embank.torch._ranks import Ranks
-
-# While the hosts of a job close it, a table shows no more different counts of steps than this.
-_STEPS_OF_A_CLOSE = 4
 
 
 class Cut:
@@ -44,13 +40,13 @@ class Cut:
         self, banks: Sequence[Bank], ranks: Ranks, *, drain: bool | None, holds: bool, asks: bool = True
     ) -> None:
         tables, own = tables_of(banks), set[tuple[Any, ...]]()
-        present = Counter(job for job, _ in on_any_rank(_hosts_of(tables), ranks)) if drain else Counter()
+        failed_drains: list[embank.JobEnded] = []
 
         def come_to_rest() -> None:
-            if drain is not None:
-                _await_updates(tables, drain, present)
-            if drain:
-                _await_closing_hosts(tables, present)
+            try:
+                require_delivered(tables if drain else ())
+            except WeightError as refusal:
+                raise (failed_drains[0] if failed_drains else refusal) from None
             for bank in (it for it in banks if it.saved.awaited is not None):
                 bank.saved.before_lookup(bank)
             for check in dict.fromkeys(it.saved.before_cut for it in banks if it.saved.before_cut):
@@ -65,6 +61,8 @@ class Cut:
             return self.transfers.cluster(), self.ask_shards(holds)
 
         self.holds = holds
+        if drain is not None:  # All ranks deliver before any asks the shards.
+            ranks.on_all(lambda: failed_drains.extend(_deliver(tables, drain)), is_long=True)
         ranks.on_all(come_to_rest, is_long=True)
         self._opened = on_any_rank(own, ranks)
         self.step: int = max(it[2] for it in self._opened)
@@ -130,64 +128,14 @@ def _jobs_of(tables: Sequence[Table]) -> list[embank.Job]:
     return list(dict.fromkeys(job for table in tables if (job := table.job)))
 
 
-def _hosts_of(tables: Sequence[Table]) -> set[tuple[str, int]]:
-    """This rank's host in each job that it is in, or has left undrained."""
-    left = (it for table in tables if (it := table.client._undrained.get(table.name)))
-    hosts = {it.job: it.host for it in left} | {it.name: it.host for it in _jobs_of(tables)}
-    return set(hosts.items())
-
-
-def _await_closing_hosts(tables: Sequence[Table], present: Counter[str]) -> None:
-    """A host that closes its job undrained waits for the others' last step, but not for their flush."""
-    given_up = set()
-    for table in tables:
-        if not (left := table.client._undrained.get(table.name)):
-            continue
-        # An optimizer's ranks end their job together, or else go on without the missing ones.
-        is_declared = not (is_optimizers(left.job) or is_torchfts(left.job))
-        is_awaited = is_declared and present[left.job] < left.hosts and left.job not in given_up
-        if is_awaited and not _await_holders(table):
-            _give_up_on_hosts(table, left)
-            given_up.add(left.job)
-        table.client._forget_departures([table.name])
-
-
-def _await_holders(table: Table) -> bool:
-    """False at the timeout. Those who train on are not about to close."""
-    counts: list[int] = []
-
-    def is_trained_on() -> bool:
-        counts.append(table.client.moments([table.name])[0].steps)
-        return len(set(counts)) > _STEPS_OF_A_CLOSE
-
-    return _generations.await_other_jobs(table, is_trained_on)
-
-
-def _give_up_on_hosts(table: Table, left: Departure) -> None:
-    """Raises at most once, since a host may stay frozen for good."""
-    client = table.client
-    problem = (
-        f"the job {left.job!r} was closed undrained, and another of its hosts may still hold gradients for "
-        f"the table {table.name!r}"
-    )
-    if left.must_close and not client._connect().is_held(table.name, left.job):  # No other job holds any.
-        told = left._replace(must_close=False)
-        client._undrained |= {name: told for name, it in client._undrained.items() if it == left}
-        raise embank.Unavailable(
-            f"{problem}. A repeat of this call waits once more for that host to close the job, and then "
-            "leaves them out. With drain=False it does not wait."
-        )
-    logging.getLogger("embank").warning("%s. This save leaves them out.", problem)
-
-
-def _await_updates(tables: Sequence[Table], drain: bool, present: Counter[str]) -> None:
-    """``present`` says how many hosts of each job have a rank in this call."""
+def _deliver(tables: Sequence[Table], drain: bool) -> list[embank.JobEnded]:
+    """Drains the tables' jobs, and flushes where no drain is possible. Returns the errors of the drains."""
     if any(members_of(job) for job in _jobs_of(tables)):
         raise ValueError(
             "with `members` the replica groups do not stop for each other, so no save has the rows of "
             "exactly one step. Save with tables=False, and keep the rows with `embank checkpoint`."
         )
-    at_rest = set()
+    at_rest, failures = set(), []
     for job in _jobs_of(tables):
         try:
             if not job.synchronous or job.hosts == 1:  # It may hold whole steps, so it always flushes.
@@ -197,8 +145,8 @@ def _await_updates(tables: Sequence[Table], drain: bool, present: Counter[str]) 
             elif job.term is not None or job._drained_at != job.next_step:  # A newcomer's peers have trained.
                 job.drain()
             at_rest.add(job)
-        except embank.JobEnded:  # A flush delivers whatever still can be, but only of these ranks' hosts.
-            if drain and job._drained_at != job.next_step and present[job.name] < job.hosts:
-                raise
+        except embank.JobEnded as failure:
+            failures.append(failure)
     for client in dict.fromkeys(it.client for it in tables if it.job not in at_rest):
         client.flush([it for it in tables if it.client is client and it.job not in at_rest])
+    return failures

@@ -132,6 +132,7 @@ class Members:
         except HostMissing:
             self._leave_rounds()
             self.flush()
+        self.job._flushed_at = self.job.next_step
 
     def _declare(self, tables: Sequence[Table], host_timeout: float | None) -> Job:
         """In a term of this group's own, so that its caches are running before anyone waits for them."""

@@ -305,8 +305,6 @@ class _Resuming:
 
     def _finish(self) -> None:
         """An object that copied or set rows in its load, as to keep the best model, loads again now."""
-        for bank in self._banks():
-            bank.client._forget_departures(bank.names)
         for bank in self._visit.banks:
             bank.saved.awaited = bank.saved.check = None
         self._visit.moment_of = None

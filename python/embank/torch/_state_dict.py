@@ -20,6 +20,7 @@ from embank import Table
 from embank.torch import _migration
 from embank.torch._bank import Bank
 from embank.torch._errors import WeightError, is_accepting
+from embank.torch._gate import require_delivered
 from embank.torch._hollow import Hollow
 from embank.torch._moments import REPLACED, UNKNOWN, moments_of, record_of
 from embank.torch._weight import ALIASES, Live, Weight
@@ -164,7 +165,7 @@ def snapshot(weight: Weight) -> Tensor:
     else:
         bank.saved.before_lookup(bank)
         if bank.is_small:
-            bank.refuse_stale_copy()
+            require_delivered(bank.tables)
         if (rows := _rows_if_all(weight)) is not None:
             return rows
         _warn_of_size(bank)
@@ -226,10 +227,11 @@ def keep_last_rows(client: embank.Client, ends: Callable[[Bank], bool] = lambda 
         if (bank, form) not in copies:
             weight = Weight.of(source, bank.shape, *form)
             try:
+                require_delivered(bank.tables if bank.is_small else ())
                 copies[bank, form] = name_rows(weight) if (rows := _rows_if_all(weight)) is None else rows
             except embank.UpdatesLost:  # It is reported only once.
                 raise
-            except REPLACED:
+            except (WeightError, *REPLACED):
                 continue
             except embank.Error:  # Using the aliases that are left then raises.
                 return

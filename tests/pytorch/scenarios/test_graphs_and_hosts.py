@@ -81,8 +81,10 @@ def copy_on_a_host(table, _rank):
         model = nn.Sequential(nn.Embedding(10, 4))
         embank.torch.convert(model, client, prefix=f"{table.name}.", optimizer=embank.Adagrad(0.1))
         optimizer = embank.torch.Optimizer(model)
-        model(torch.arange(10)).sum().backward()
-        optimizer.step()
+        for _ in range(300):
+            optimizer.zero_grad()
+            model(torch.arange(10)).sum().backward()
+            optimizer.step()
         for copy in model.state_dict()["0.weight"].clone, lambda: embank.torch.revert(model):
             with pytest.raises(embank.torch.WeightError, match="drain"):
                 copy()

@@ -42,6 +42,8 @@ pub(super) struct Absences {
     relinked_before: u64,
     /// For each coordinator, the hosts that it has lost: how, when it said so, and this host's next step then.
     departed: BTreeMap<usize, BTreeMap<u32, (Departure, Time, u64)>>,
+    /// The hosts that a trainer was last told are missing, until the round that lacked them closes.
+    pub reported: Vec<u32>,
 }
 
 impl Absences {
@@ -61,6 +63,7 @@ impl Absences {
     pub fn begin_term(&mut self) {
         self.relinked_before = 0;
         self.departed.clear();
+        self.reported.clear();
     }
 
     /// Those of the hosts in a notice that have gone.
@@ -153,6 +156,18 @@ impl Group {
         self.absences.departed.remove(&coordinator);
     }
 
+    /// The hosts that [`Error::HostMissing`] last named in this term, unless they have come back.
+    pub fn missing_hosts(&self) -> Vec<u32> {
+        self.absences.reported.clone()
+    }
+
+    /// The hosts that were missing have come, unless it is this one that has stopped waiting for them.
+    pub(super) fn note_round_went_on(&mut self) {
+        if !self.terms.has_left && self.steps.check_open().is_ok() {
+            self.absences.reported.clear();
+        }
+    }
+
     /// Looks whether a `pending` call waits for a missing host. Call it every few hundredths of a second, and if it
     /// gives an error, [cancel](Self::cancel) the call and return that. A trainer that is leaving just stops waiting.
     pub fn check_hosts(&mut self, now: Time, pending: &PendingCall) -> Result<(), Error> {
@@ -174,7 +189,10 @@ impl Group {
             // The host has left its rounds already, so the notices are about to be withdrawn.
             Call::Stop(_) => {}
             _ if self.terms.has_left => {}
-            _ => return Err(Error::HostMissing(absence)),
+            _ => {
+                self.absences.reported.clone_from(&absence.hosts);
+                return Err(Error::HostMissing(absence));
+            }
         }
         Ok(())
     }

@@ -291,6 +291,9 @@ impl Group {
             Report::HistoryOver(_) | Report::GoneBack(_) => {}
             Report::Waiting(wait) => {
                 self.steps.handle_waiting(shard, wait.as_ref().map(|it| (it.step, it.hosts.clone())));
+                if wait.is_none() {
+                    self.note_round_went_on();
+                }
                 self.absences.handle_waiting(now, shard, wait);
             }
             Report::Link(is_connected) => {

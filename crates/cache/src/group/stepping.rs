@@ -149,6 +149,7 @@ impl Group {
         let (number, mut step, updates) = self.steps.take(self.steps_to_drain().unwrap_or(0));
         self.judge(number, &mut step, updates);
         self.steps.give(&step);
+        self.note_round_went_on();
         self.dates.take_step(now, &mut step, &mut self.out);
         let stepped = Vec::from_iter(step.tables.iter().map(|it| it.table.handle));
         step.claims = self.generations.take_step(&stepped);

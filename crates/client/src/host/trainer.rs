@@ -60,7 +60,9 @@ impl Trainer {
             counts.table = group.stats(table).unwrap_or_default();
             counts.table.rows_moved = group.rows_moved().to_vec();
         } else {
-            counts.routes.clone_from(&self.host.shared.state.lock().routes);
+            let state = self.host.shared.state.lock();
+            counts.routes.clone_from(&state.routes);
+            counts.missing_hosts = state.group.missing_hosts();
         }
         counts
     }

@@ -1,6 +1,7 @@
 //! The hosts of synchronous jobs that may still hold gradients, which they deliver even after their job has died.
 //!
-//! Whoever is about to replace a table's rows asks first, so that no such gradient lands on the new ones.
+//! Whoever is about to replace a table's rows asks first, so that no such gradient lands on the new ones. Whoever is about
+//! to save or copy them asks too, so that none is missing.
 //!
 //! A host says in each request whether it may hold any. The parts of rounds that it has sent on the same connection are
 //! more recent than that, and so count instead. A host whose connection has closed is gone. A new primary cannot know
@@ -12,8 +13,11 @@ use std::time::Duration;
 
 use embank_rows::TableId;
 use embank_shard::{Shard, WriterState};
+use embank_wire::control::GradientHolder;
 use embank_wire::timings::{TIME_TO_REDIAL, WRITER_HEARTBEAT};
-use embank_wire::{Author, JobId, Part, Progress, Push, Step, TableMap, TableSet, Time, WriterId};
+use embank_wire::{
+    Author, JobId, Part, Progress, Push, Sequence, Step, TableInfo, TableMap, TableSet, Time, WriterId,
+};
 
 use crate::interface::ConnectionId;
 use crate::rounds::Rounds;
@@ -37,6 +41,10 @@ struct Holder {
     /// See [`Progress::is_undrained`].
     is_undrained: bool,
     steps: Option<Steps>,
+    /// See [`GradientHolder::seat`].
+    seat: Option<(JobId, u32)>,
+    /// The latest part that had rows, or that left some gradients with the host, and its step.
+    last_with_gradients: Option<(Sequence, Step)>,
 }
 
 /// What a host's parts have shown.
@@ -80,6 +88,10 @@ impl Holders {
         }
         let holder = self.heard.entry(connection).or_default();
         (holder.job, holder.writer) = (job_of(part.author), part.writer);
+        holder.seat = Some((tag.job, tag.host));
+        if part.held > 0 || !part.rows.is_empty() {
+            holder.last_with_gradients = Some((part.sequence, step));
+        }
         let end = Step(step.0.saturating_add(if has_gradients { tag.steps_to_drain.into() } else { 0 }));
         if has_gradients || tag.part == (Part::Drain { steps_left: 0 }) {
             let drained_at = || holder.tables.zip(&holder.tables, |_, _| Some(end));
@@ -114,6 +126,29 @@ impl Holders {
                 None => steps.latest < drained_at,
             })
         })
+    }
+
+    /// The hosts that have gradients for any of these `tables` which the shard lacks.
+    ///
+    /// A load must allow for every gradient that may yet come. This answer is exact instead: it goes by how many updates
+    /// each host held after its last applied push, so a host that has flushed or regrouped is not in it.
+    pub fn of_gradients(&self, tables: &[TableId], shard: &Shard, now: Time) -> Vec<GradientHolder> {
+        let tables = BTreeSet::from_iter(tables);
+        let is_leased = |table: &&TableInfo| {
+            tables.contains(&table.id) && table.staleness.longest_lease(&table.spec.optimizer) > 0
+        };
+        let leased = Vec::from_iter(shard.catalog().tables.iter().filter(is_leased).map(|table| table.id));
+        let holds_some =
+            |writer| shard.held_by(writer) > 0 && leased.iter().any(|&it| shard.may_have_stepped(writer, it));
+        let heard = self.heard.values().filter_map(|it| {
+            let WriterState::Open { applied } = shard.writer(it.writer) else { return None };
+            let in_flight = it.last_with_gradients.filter(|&(sequence, _)| applied < sequence);
+            let only_step = if holds_some(it.writer) { None } else { Some(in_flight?.1) };
+            Some(GradientHolder { job: Some(it.job), seat: it.seat, only_step })
+        });
+        let may_return = now < self.inherited_at + TIME_TO_RETURN;
+        let is_awaited = may_return && self.unheard.iter().any(|&writer| holds_some(writer));
+        heard.chain(is_awaited.then_some(GradientHolder { job: None, seat: None, only_step: None })).collect()
     }
 
     /// When the oldest round opened in which a host waits that has trained `table`.

@@ -15,6 +15,7 @@ use self::fingerprints::Fingerprints;
 use embank_placement::{ClusterMap, SomeTables};
 use embank_rows::{TableId, mix};
 use embank_shard::{Listener, LogEntry};
+use embank_wire::control::GradientHolder;
 use embank_wire::status::ExpiryLag;
 use embank_wire::{
     Attempt, Author, Catalog, ClusterId, JobId, LogIndex, Read, Refusal, Request, RequestBody, Time,
@@ -269,6 +270,11 @@ impl WorkerService {
             holders.hold_up_load(table, own, &self.writes.rounds)
                 || holders.may_be_unheard(table, shard, core.now),
         )
+    }
+
+    pub fn gradient_holders(&self, tables: &[TableId], core: &Core) -> Option<Vec<GradientHolder>> {
+        let shard = core.state.shard().filter(|_| !self.may_have_rival)?;
+        Some(self.writes.holders.of_gradients(tables, shard, core.now))
     }
 
     pub fn held_bytes(&self) -> usize {

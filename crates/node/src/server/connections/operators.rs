@@ -78,6 +78,7 @@ pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<
             ServerCall::IsHeld { cluster, shard, table, job } => {
                 is_held(server, cluster, shard, table, job).await
             }
+            ServerCall::Holders { cluster, shard, tables } => holders(server, cluster, shard, &tables).await,
             ServerCall::IsTrained { cluster, shard, table } => {
                 is_trained(server, cluster, shard, table).await
             }
@@ -199,6 +200,18 @@ async fn is_held(
     hosted.confirm().await?;
     let is_held = hosted.drive(|replica, _| replica.holds_up_load(table, job)).flatten();
     is_held.map(ServerAnswer::Held).ok_or(Refusal::NotPrimary)
+}
+
+async fn holders(
+    server: &Server,
+    cluster: ClusterId,
+    shard: ShardId,
+    tables: &[TableId],
+) -> Result<ServerAnswer, Refusal> {
+    let hosted = replica(server, cluster, shard)?;
+    hosted.confirm().await?;
+    let holders = hosted.drive(|replica, _| replica.gradient_holders(tables)).flatten();
+    holders.map(ServerAnswer::Holders).ok_or(Refusal::NotPrimary)
 }
 
 async fn is_trained(

@@ -1,0 +1,47 @@
+# The shards say whether gradients are still held
+
+## The problem
+
+A save or a copy of a model silently lacked gradients that other hosts held: 0.582 where 0.600 was right, after one of two hosts had closed its job undrained.
+Three places judged that from the local `Job`: the cut of a save, a wait after an undrained close, and the copy of a small table. Each went wrong once the job was closed, had a `term`, or had a successor.
+[The wait](../bugs/torch/save-after-an-undrained-close.md) asked the shards the question that a load asks, "does any job hold any?". That was too wide, so it grew
+[five ways to give up](../bugs/torch/wait-for-a-closed-job-held-up-others.md), each of which lost gradients again, and it [still ended other jobs](../bugs/torch/wait-for-a-closed-job-ends-the-next.md).
+
+## The rule
+
+Every save, version, copy and `revert` drains or flushes what it may, and then calls `require_delivered`. The shards name each host that has gradients which they lack, with its job and term.
+The process picks out the hosts that it has trained with. If there are any it raises: at once in an open job, where only a drain helps, and at the timeout after a close. It never gives up and goes ahead.
+
+A drain that has returned is already the shards' word, so a job that drains asks nothing. The usual save has one more barrier and one gather fewer.
+
+## The options
+
+Only the last was built. The others were checked by reading against the known cases.
+
+| The question | What fails |
+|---|---|
+| Does any job hold any? This is the load's, and needs no new call | A peer that has regrouped and waits for the saver holds some, and so does a frozen host of a crashed run. Saves would fail until those are gone, against promise 9 |
+| Does a job that has lost a host hold any? The shards know that alone | The frozen host of a crashed run, again |
+| Does the last job that this client trained in? | One step of a later job hides a slow peer of the earlier one |
+| Does a peer that took this host's last step? | A sound peer may be a step behind, when an exception closes the job |
+| **Does a host of any job that this process has left undrained, unless `HostMissing` has named it?** | See the limits |
+
+A slow peer and a frozen one look the same to a shard. What differs is whether the program has been told that it goes on without that host, so the cache remembers whom `HostMissing` last named, until the round goes on.
+
+The answer goes by `Push::held`, the count that every push already carries into the log, and not by the load's window of steps. I first meant to use the window. But it stays open for a peer that has flushed or regrouped,
+and opens again for one that has run a step ahead. The count is exact in both cases, and a new primary has it.
+So a copy in a job's first steps, before any row has a lease, now passes and is right. The test of the refusal had taken one step, and had to train until something was held.
+
+A wrong guess: I used step 0 for "from a round that has closed". A term that begins at step 0 then took a slow peer's old gradients for a later step's.
+
+The gate also found a copy that nothing had guarded: the rows that a live state dict keeps when its client closes.
+
+## Limits
+
+- A host that a later term leaves out is not waited for, though it may be sound and about to close. Waiting would fail every save of the survivors beside a frozen host.
+- A host whose connection is down counts as dead, as for a load.
+- The count is for all of a host's tables. So a copy of a leased table that the job has trained is refused while any table's gradients are held.
+- A frozen peer that no `HostMissing` has named fails every later save of the process, until it is killed. The error names it.
+- Another process knows nothing of the job, and its checkpoint has what was acknowledged, as promise 8 says.
+
+The tests are in `tests/pytorch/test_held_gradients.py`.
