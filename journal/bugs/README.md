@@ -470,12 +470,12 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A gradient that was kept aside lost its date](retention/gradient-kept-aside-lost-its-date.md)
 - [An operation in place lost a gradient's date](retention/operation-in-place-lost-a-date.md)
 - [A sum of gradients, or a copy in an ordinary tensor, lost its date](retention/sum-and-plain-copy-lost-their-dates.md)
-- [A fresh gradient was reported as late](retention/fresh-gradient-is-reported-as-late.md) (open in part)
+- [A fresh gradient was reported as late](retention/fresh-gradient-is-reported-as-late.md)
 - [Under a `ttl` that was set later, expiry waited for no kept gradient](retention/later-ttl-held-no-gradient.md)
 - [Expiry waited for no kept gradient of a job's second table](retention/jobs-second-table-kept-no-date.md)
 - [A gradient that was gone kept its date](retention/gone-gradient-kept-its-date.md)
-- [Two modules on one table shared one date](retention/two-modules-share-one-date.md) (open in part)
-- [An objector's gradient keeps its date](retention/objectors-gradient-keeps-its-date.md) (open)
+- [Two modules on one table shared one date](retention/two-modules-share-one-date.md)
+- [An objector's gradient keeps its date](retention/objectors-gradient-keeps-its-date.md)
 - [A new `ttl` was late on a quiet shard](retention/new-ttl-was-late-on-a-quiet-shard.md)
 - [Updates with no ids expired all rows](retention/empty-updates-age-rows.md)
 - [Backward passes that stepped no row emptied a table](retention/discarded-gradients-age-rows.md)

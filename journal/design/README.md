@@ -50,6 +50,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 ## Rules in place of guesses
 
 - [watermarks](watermarks.md): rows age against a watermark.
+- [a-lookup-dates-its-gradient](a-lookup-dates-its-gradient.md): expiry waits from a lookup to its step, and follows no tensor's life.
 - [generations](generations.md): one generation fences a table's writers.
 - [hosts-dates-and-generations](hosts-dates-and-generations.md): how a host dates its updates, and takes a generation.
 - [moments-and-repeatable-restores](moments-and-repeatable-restores.md): moments, and a restore that every rank may call.

@@ -3,6 +3,9 @@
 The tables of one width go together as `Tables`, and one call's ids for them as a `Packed`. Its rows are each
 table's distinct ids in order of first occurrence, one table's after another. Rows and gradients are matrices
 in memory that the cache shares. That is used again once no array refers to it and the cache has done with it.
+
+A lookup leaves its date in its pack, a merged pack has the oldest of its parts' dates, and `push` hands that
+to the cache. That is how expiry knows the age of a gradient.
 """
 
 from collections.abc import Iterator, Sequence

@@ -1,7 +1,7 @@
 """The gradients that a trainer has given to `update` in a job, and has not yet handed over with `step`."""
 
 import threading
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 
 from embank import _native
 from embank._errors import Error, HistoryChanged, UpdatesLost, warn
@@ -49,14 +49,6 @@ class OpenStep:
                 self._buffer = buffer
             finally:
                 self._is_adding = False
-
-    def undate(self, tables: Mapping[str, _native.Table]) -> None:
-        """Hear that gradients kept elsewhere are gone. A table with buffered ones still needs its date."""
-        entries = self.entries()
-        if ended := [
-            table for name, table in tables.items() if not any(it.has_table(name) for it in entries)
-        ]:
-            self.job.undate_step_of(ended)
 
     def hand_over(self, more: _native.Updates, objects: bool | None = None) -> None:
         """Take the job's step with what is buffered and `more`. The buffer stays if that is refused."""

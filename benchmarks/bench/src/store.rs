@@ -130,7 +130,14 @@ impl Store for EmbankStore {
 
     fn update_in_place(&mut self, batch: &Arc<Batch>, gradients: Buffer, lr: f32) -> Result<()> {
         let (table, batch, gradients) = (&self.table, batch.clone(), gradients.into());
-        Ok(self.training()?.step(&[Update { table, batch, gradients, lr: Some(lr), scale: 1.0 }])?)
+        Ok(self.training()?.step(&[Update {
+            table,
+            batch,
+            gradients,
+            lr: Some(lr),
+            scale: 1.0,
+            looked_up: None,
+        }])?)
     }
 
     fn skip_step(&mut self) -> Result<()> {

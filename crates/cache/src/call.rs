@@ -10,6 +10,7 @@ use crate::arena::{Buffer, PackRows, Values};
 use crate::batch::Pack;
 use crate::command::{Objection, Ticket};
 use crate::config::{Handle, Rank, Term};
+use crate::date::Stamp;
 
 /// One call of one trainer. A call that fails, or is cancelled before it is ready, has accepted no gradient.
 #[derive(Debug)]
@@ -21,7 +22,8 @@ pub enum Call {
         batches: Vec<(Handle, Arc<Batch>)>,
         steps_ahead: u32,
     },
-    /// For rows to train on, within the read bound: [`Outcome::Rows`].
+    /// For rows to train on, within the read bound: [`Outcome::Rows`]. It holds their tables' expiry back until
+    /// their next step, for one `ttl` at most.
     Lookup(Vec<(Handle, Arc<Batch>)>),
     /// For rows exactly as their shards have them: [`Outcome::Rows`].
     Read(Vec<(Handle, Arc<Batch>)>),
@@ -76,26 +78,10 @@ pub enum Control {
     /// Says that the trainer has been given gradients for these tables, which its next step will hand over. Expiry waits
     /// for them from now on.
     DateStep(Vec<Handle>),
-    /// Says that the trainer has discarded its gradients for these tables, so that their date counts no more.
-    UndateStep(Vec<Handle>),
-    /// Tells of gradients for these `tables` that miss their step, by a `number` of the trainer's choice.
-    Aside { tables: Vec<Handle>, number: u64, news: Aside },
-    /// Says that the trainer's gradients for these tables have the date of its next step, and keep it until they are
-    /// stepped or discarded themselves.
-    KeepDate(Vec<Handle>),
-}
-
-/// What has become of gradients that a trainer keeps apart from those of its next step.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Aside {
-    /// They keep the date that their tables have now, whatever becomes of that step.
-    Kept,
-    /// The next step has them, and so their date.
-    PutBack,
-    /// They can reach no step any more.
-    Dropped,
-    /// The next step has other gradients for their rows. It takes over their date if expiry still waits for that.
-    MayBeBack,
+    /// Says that the trainer trains these tables, and holds their expiry back as a lookup does. Until this or their
+    /// first step, shards take its lookups for those of a mere reader. Unless it `has_read_rows` just now, its
+    /// gradients may come from an earlier lookup, which therefore keeps its place.
+    HoldExpiry { tables: Vec<Handle>, has_read_rows: bool },
 }
 
 impl From<Control> for Call {
@@ -130,6 +116,9 @@ pub struct Gradients {
     pub(crate) values: Values,
     pub(crate) lr: f32,
     pub(crate) scale: f32,
+    /// The oldest [lookup](FetchedRows::looked_up) that they were computed from. Without one, they may come from any
+    /// since their table's last step.
+    pub looked_up: Option<Stamp>,
 }
 
 impl Gradients {
@@ -155,7 +144,7 @@ impl Gradients {
     ) -> Result<Self, Invalid> {
         check_lr(lr)?;
         require!(scale > 0.0 && scale.is_finite(), "gradients cannot be scaled by {scale}");
-        Ok(Self { table, batch, values, lr, scale })
+        Ok(Self { table, batch, values, lr, scale, looked_up: None })
     }
 }
 
@@ -166,6 +155,8 @@ pub struct FetchedRows {
     pub(crate) section: usize,
     /// Whether the steps of its previewed rows are known to be committed.
     pub(crate) is_committed: bool,
+    /// The date of gradients that are computed from them, unless they were only read.
+    pub looked_up: Option<Stamp>,
 }
 
 impl FetchedRows {

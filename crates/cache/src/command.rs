@@ -1,15 +1,16 @@
 //! What a host's group tells its lanes, and what they tell it. A driver only passes these on, in order.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use embank_rows::{Batch, ShardId, TableId, TypicalGradient, number};
-use embank_wire::{Claim, Error, Full, Generation, History, Lost, Time};
+use embank_rows::{Batch, ShardId, TypicalGradient, number};
+use embank_wire::{Claim, Error, Full, Generation, History, Lost, TableMap, Time};
 
 use crate::arena::{PackRows, Values};
 use crate::batch::{BatchId, Pack};
 use crate::config::{Handle, HostConfig, Table};
+use crate::date::{Holds, Made, Stamp};
 use crate::stats::LaneCounts;
 
 number! {
@@ -59,8 +60,10 @@ pub(crate) enum Order {
     /// A trainer has called with updates `at` this time. They are dated by what each shard has said so far, `except` for
     /// those that get none, which are in order.
     Date { call: Ticket, at: Time, except: Vec<ShardId> },
-    /// Forgets the dates of these `calls`, whose gradients were discarded, except those of the `kept_calls`.
-    Undate { calls: Range<Ticket>, kept_calls: Vec<RangeInclusive<Ticket>> },
+    /// Replaces the holds on tables' expiry. A `lookup` that has just returned is dated by what each shard has said so far.
+    Hold { holds: Holds, lookup: Option<Stamp> },
+    /// The gradients of some tables in the step that has these [`JointStep::calls`] were `made` before those.
+    Backdate { calls: Range<Ticket>, made: TableMap<Made<Stamp>> },
     /// Asks for the generations of these tables: [`Report::Answered`].
     AskGenerations { ticket: Ticket, tables: Vec<Handle> },
     /// One shard has told of the generation on which the job's hosts agree. Another may be down until the job has ended.
@@ -100,26 +103,12 @@ pub(crate) struct JointStep {
     pub is_drain: bool,
     /// From the first [call](Order::Date) that may date it, to the first one that a later step may need.
     pub calls: Range<Ticket>,
-    /// Earlier calls that date gradients which a trainer still keeps, of tables that are not in this step.
-    pub kept_calls: Vec<RangeInclusive<Ticket>>,
-    pub lingering: LingeringCalls,
     /// The claims that change with it, in order of handle.
     pub claims: Vec<(Handle, Claim)>,
     /// Only a synchronous job of several hosts has any. The group settles the others' by itself.
     pub objection: Objection,
     /// Where an objection is possible, the first lane that learns how the step ends fixes that for all.
     pub heard_verdict: OnceLock<StepVerdict>,
-}
-
-/// The calls that date gradients which were kept for so long that they hold back only their own tables.
-#[derive(Debug, Default)]
-pub(crate) struct LingeringCalls {
-    /// All that a later step may name.
-    pub calls: Vec<RangeInclusive<Ticket>>,
-    /// For each table whose gradients are still kept, the first.
-    pub kept: Vec<(TableId, Ticket)>,
-    /// Those of the gradients that this step may have.
-    pub stepped: Vec<(TableId, Ticket)>,
 }
 
 /// Whether a step's gradients count.

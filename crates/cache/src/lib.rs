@@ -28,9 +28,10 @@ mod stats;
 mod stream;
 
 pub use arena::{Arena, Buffer, Values};
-pub use call::{Aside, Call, Control, FetchedRows, Gradients, Outcome, PendingCall};
+pub use call::{Call, Control, FetchedRows, Gradients, Outcome, PendingCall};
 pub use command::{Command, Event, Objection};
 pub use config::{CacheConfig, Handle, HostConfig, JobSpec, Rank, Term};
+pub use date::Stamp;
 pub use group::Group;
 pub use lane::Lane;
 pub use lane::room::check_dense_step;

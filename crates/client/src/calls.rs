@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use embank_cache::{Aside, Control, Handle, Objection, Stats, Values};
+use embank_cache::{Control, Objection, Stamp, Stats, Values};
 use embank_rows::Batch;
 use embank_wire::Cause;
 
@@ -32,6 +32,9 @@ pub struct Update<'a> {
     pub lr: Option<f32>,
     /// The cache multiplies them by this.
     pub scale: f32,
+    /// The oldest [`Rows::looked_up`] that they were computed from. Without one, they may come from any lookup since
+    /// the table's last step.
+    pub looked_up: Option<Stamp>,
 }
 
 /// See [`Table::prefetch`].
@@ -84,27 +87,17 @@ pub fn flush_many(tables: &[&Table]) -> Result<()> {
     Ok(())
 }
 
-/// Outside a job, what [`crate::Job::date_step`] is in one. The client's next update takes the date, and so does each table's.
-pub fn date_update(tables: &[&Table]) -> Result<()> {
-    tell_caches(tables, Control::DateStep)
-}
-
-/// Takes that back, once their gradients are discarded.
-pub fn undate_update(tables: &[&Table]) -> Result<()> {
-    tell_caches(tables, Control::UndateStep)
-}
-
-/// In a job or not, tells of gradients that miss their step, so that they keep their date. The caller picks the `number`.
-pub fn tell_of_aside(tables: &[&Table], number: u64, news: Aside) -> Result<()> {
-    tell_caches(tables, |tables| Control::Aside { tables, number, news })
-}
-
-fn tell_caches(tables: &[&Table], news: impl Fn(Vec<Handle>) -> Control) -> Result<()> {
+/// See [`Control::HoldExpiry`].
+pub fn hold_expiry(tables: &[&Table], has_read_rows: bool) -> Result<()> {
     for (caches, places) in by_client(tables.iter().copied()) {
         let routed = caches.route_all(places.iter().map(|&it| tables[it].key), false)?;
         for (number, (session, _)) in routed.sessions.iter().enumerate() {
             let handles = routed.tables.iter().filter(|it| it.0 == number).map(|it| it.1).collect();
-            session.call(&Operation::Control(news(handles)), &mut [], caches.timeout())?;
+            session.call(
+                &Operation::Control(Control::HoldExpiry { tables: handles, has_read_rows }),
+                &mut [],
+                caches.timeout(),
+            )?;
         }
     }
     Ok(())
@@ -146,7 +139,8 @@ pub(crate) fn route_updates(caches: &Caches, updates: &[Update<'_>]) -> Result<(
     let operands = updates.iter().zip(&routed.tables).map(|(update, &(_, table))| {
         // Here the table's default rate takes the place of none, so that nothing below has to tell the two apart.
         let lr = update.lr.unwrap_or(update.table.description.spec.optimizer.lr());
-        let floats = Floats::Gradients { values: update.gradients.clone(), lr, scale: update.scale };
+        let Update { scale, looked_up, .. } = *update;
+        let floats = Floats::Gradients { values: update.gradients.clone(), lr, scale, looked_up };
         Operand { table, batch: update.batch.clone(), floats }
     });
     let operands = operands.collect();

@@ -32,8 +32,6 @@ struct Progress {
     /// The handover that was last dated, and all tables that any has been dated for.
     dated: Option<u64>,
     dated_tables: BTreeSet<Handle>,
-    /// The tables that share that handover's date. The cache has been told of the first, but need not know the others.
-    sharing_date: BTreeSet<Handle>,
     earlier_terms: BTreeSet<u64>,
 }
 
@@ -49,7 +47,6 @@ impl Job {
                 handovers: 0,
                 dated: None,
                 dated_tables: BTreeSet::new(),
-                sharing_date: BTreeSet::new(),
                 earlier_terms: BTreeSet::new(),
                 spec,
             }),
@@ -107,10 +104,9 @@ impl Job {
     pub fn date_step(&self, tables: &[&Table]) -> Result<()> {
         let handles =
             tables.iter().map(|table| Ok(self.caches.route(table.key)?.1)).collect::<Result<Vec<_>>>()?;
-        let mut progress = self.progress.lock();
+        let progress = self.progress.lock();
         let handover = Some(progress.handovers);
         if progress.dated == handover && handles.iter().all(|it| progress.dated_tables.contains(it)) {
-            progress.sharing_date.extend(&handles);
             return Ok(());
         }
         drop(progress);
@@ -120,22 +116,9 @@ impl Job {
             self.caches.timeout(),
         )?;
         let mut progress = self.progress.lock();
-        if std::mem::replace(&mut progress.dated, handover) != handover {
-            progress.sharing_date.clear();
-        }
-        progress.sharing_date.extend(&handles);
+        progress.dated = handover;
         progress.dated_tables.extend(handles);
         Ok(())
-    }
-
-    /// Says that this trainer has no gradients for these `tables` any more. The other tables keep their dates.
-    pub fn undate_step(&self, tables: &[&Table]) -> Result<()> {
-        let handles =
-            tables.iter().map(|table| Ok(self.caches.route(table.key)?.1)).collect::<Result<Vec<_>>>()?;
-        self.keep_dates_of_others(handles.iter().copied())?;
-        self.progress.lock().dated = None;
-        let operation = Operation::Control(Control::UndateStep(handles));
-        self.session.call(&operation, &mut [], self.caches.timeout()).map(drop)
     }
 
     /// Hands over this trainer's gradients for its current step, if it has any: all of them or, if this fails, none.
@@ -164,7 +147,6 @@ impl Job {
         if let Some(place) = routed.tables.iter().position(is_elsewhere) {
             return not_in_job(&updates[place]);
         }
-        self.keep_dates_of_others(routed.tables.iter().map(|it| it.1))?;
         self.caches.note_drained(&self.name, false);
         let stepped = self.session.call(&Operation::Step(objection), &mut operands, self.caches.timeout());
         let mut progress = self.progress.lock();
@@ -181,32 +163,6 @@ impl Job {
             Err(_) => {}
         }
         stepped.map(drop)
-    }
-
-    /// Tells the cache of the tables that share the next step's date and outlast the `ended` ones, as those of another
-    /// optimizer do. Each then has a date of its own, until it is stepped or discarded.
-    fn keep_dates_of_others(&self, ended: impl Iterator<Item = Handle>) -> Result<()> {
-        let progress = self.progress.lock();
-        if progress.dated != Some(progress.handovers) {
-            return Ok(());
-        }
-        let mut others = Vec::from_iter(progress.sharing_date.iter().copied());
-        drop(progress);
-        let mut ended = Vec::from_iter(ended);
-        ended.sort_unstable();
-        others.retain(|table| ended.binary_search(table).is_err());
-        if others.is_empty() {
-            return Ok(());
-        }
-        match self.session.call(
-            &Operation::Control(Control::KeepDate(others)),
-            &mut [],
-            self.caches.timeout(),
-        ) {
-            Err(error @ (Error::Unavailable(_) | Error::Interrupted)) => Err(error),
-            // The step raises any other error, with the losses that go with it.
-            _ => Ok(()),
-        }
     }
 
     /// Whether this trainer's latest step is void, since some trainer has objected to it. None of its gradients then

@@ -35,12 +35,11 @@ mod side_by_side;
 mod table;
 
 pub use calls::{
-    Fetch, Update, date_update, fetch_many, flush_many, harmed, prefetch_later, prefetch_many, tell_of_aside,
-    undate_update, update_many,
+    Fetch, Update, fetch_many, flush_many, harmed, hold_expiry, prefetch_later, prefetch_many, update_many,
 };
 pub use client::Client;
 pub use control::ControlClient;
-pub use embank_cache::{Arena, Aside, Buffer, CacheConfig, JobSpec, Objection, Rank, Stats, Term, Values};
+pub use embank_cache::{Arena, Buffer, CacheConfig, JobSpec, Objection, Rank, Stamp, Stats, Term, Values};
 pub use embank_wire::{Histogram, Lost};
 pub use error::{Error, Result};
 pub use job::Job;

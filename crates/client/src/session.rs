@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embank_cache::{
-    Buffer, Call, Control, Count, FetchedRows, Gradients, Handle, Objection, Outcome, Stats, Values,
+    Buffer, Call, Control, Count, FetchedRows, Gradients, Handle, Objection, Outcome, Stamp, Stats, Values,
 };
 use embank_rows::{Batch, Version};
 use embank_wire::activity::Activity;
@@ -155,6 +155,7 @@ pub enum Floats {
         values: Values,
         lr: f32,
         scale: f32,
+        looked_up: Option<Stamp>,
     },
     /// A lookup or a read replaces it with [`Self::Found`].
     Wanted {
@@ -169,6 +170,9 @@ pub struct Rows {
     pub values: Values,
     /// Each row's, if they were asked for.
     pub versions: Vec<Version>,
+    /// The date of gradients that are computed from them, unless they were only read. It is a reading of the machine's
+    /// monotonic clock, so any of the machine's caches understands it.
+    pub looked_up: Option<Stamp>,
 }
 
 /// What a call returns, apart from rows.

@@ -65,7 +65,14 @@ impl Table {
     ) -> Result<Update<'a>> {
         let mut copy = self.buffer(gradients.len())?;
         copy_gradients(gradients, &mut copy)?;
-        Ok(Update { table: self, batch: batch.clone(), gradients: copy.into(), lr, scale: 1.0 })
+        Ok(Update {
+            table: self,
+            batch: batch.clone(),
+            gradients: copy.into(),
+            lr,
+            scale: 1.0,
+            looked_up: None,
+        })
     }
 
     /// Room for so many floats of gradients, from where the cache that trains this table takes them without a copy.
@@ -97,7 +104,7 @@ impl Table {
         let rows = Operand {
             table,
             batch: batch.clone(),
-            floats: Floats::Gradients { values: copy.into(), lr: 0.0, scale: 1.0 },
+            floats: Floats::Gradients { values: copy.into(), lr: 0.0, scale: 1.0, looked_up: None },
         };
         session.call(&Operation::Overwrite, &mut [rows], timeout)?;
         self.evict()

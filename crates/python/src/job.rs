@@ -28,18 +28,6 @@ impl Job {
         detached(py, || job.date_step(&tables))
     }
 
-    fn date_step_of(&self, py: Python<'_>, tables: Vec<Py<Table>>) -> PyResult<()> {
-        let tables = tables.iter().map(|table| table.get().0.get());
-        let (job, tables) = (self.0.get()?, tables.collect::<PyResult<Vec<_>>>()?);
-        detached(py, || job.date_step(&tables))
-    }
-
-    fn undate_step_of(&self, py: Python<'_>, tables: Vec<Py<Table>>) -> PyResult<()> {
-        let tables = tables.iter().map(|table| table.get().0.get());
-        let (job, tables) = (self.0.get()?, tables.collect::<PyResult<Vec<_>>>()?);
-        detached(py, || job.undate_step(&tables))
-    }
-
     fn is_step_void(&self, py: Python<'_>) -> PyResult<bool> {
         let job = self.0.get()?;
         detached(py, || job.is_step_void())

@@ -69,10 +69,7 @@ mod _native {
         run_command,
         saves::{Files, absolute_url, agent_may_hold_steps, remove_checkpoints, tagged_checkpoints},
         serving::Reader,
-        table::{
-            Table, counters, date_update, drop_date, flush, harmed, put_date_back, set_date_aside,
-            undate_update,
-        },
+        table::{Table, counters, flush, harmed, hold_expiry},
         updates::{Updates, check_step, count_updates, update},
     };
 }

@@ -160,7 +160,7 @@ pub(crate) fn fetch(
     detached(py, || {
         let found =
             embank_client::fetch_many(if is_read { Fetch::Read } else { Fetch::Lookup }, &pairs, versions)?;
-        for (i, (named, Rows { values, versions })) in named.iter().zip(&found).enumerate() {
+        for (i, (named, Rows { values, versions, .. })) in named.iter().zip(&found).enumerate() {
             named.expand(values.get(), named.dim(), all_values[i].get_mut());
             if let Some(out) = all_versions.get_mut(i) {
                 named.expand::<Version>(versions, 1, zerocopy::transmute_mut!(out.get_mut()));

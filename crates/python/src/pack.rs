@@ -1,10 +1,13 @@
 //! The ids of many tables of one width, and what follows from them alone. It needs neither Python nor a cluster, so any
 //! thread can work it out, and whoever needs it first does.
 
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
-use embank_client::Error;
+use embank_client::{Error, Stamp};
 use embank_rows::{Batch, RowId};
+
+const NEVER: i64 = i64::MAX;
 
 pub(crate) struct Pack {
     /// One table's after another.
@@ -14,6 +17,8 @@ pub(crate) struct Pack {
     /// An id that stands for no row.
     padding: Option<RowId>,
     distinct: OnceLock<Distinct>,
+    /// See [`Self::looked_up`].
+    looked_up: AtomicI64,
 }
 
 pub(crate) struct Distinct {
@@ -27,7 +32,7 @@ pub(crate) struct Distinct {
 impl Pack {
     /// There must be at most [`Batch::MAX_IDS`], and `ends` must rise to their number.
     pub fn new(ids: Vec<RowId>, ends: Vec<usize>, padding: Option<RowId>) -> Self {
-        Self { ids, ends, padding, distinct: OnceLock::new() }
+        Self { ids, ends, padding, distinct: OnceLock::new(), looked_up: NEVER.into() }
     }
 
     /// One that has these rows, and no ids to pool.
@@ -59,7 +64,19 @@ impl Pack {
             rows += joint.distinct().len() as u32;
             merged.push(joint);
         }
-        Ok((Self::of(merged), places))
+        let merged = Self::of(merged);
+        merged.set_looked_up(packs.iter().filter_map(|it| it.looked_up()).min());
+        Ok((merged, places))
+    }
+
+    /// When its rows were looked up, or the oldest of those that it was merged from. Every gradient names its rows by a
+    /// pack, so whatever is computed from gradients has the oldest of their dates.
+    pub fn looked_up(&self) -> Option<Stamp> {
+        Some(self.looked_up.load(Relaxed)).filter(|&it| it != NEVER).map(Stamp)
+    }
+
+    pub fn set_looked_up(&self, stamp: Option<Stamp>) {
+        self.looked_up.store(stamp.map_or(NEVER, |it| it.0), Relaxed);
     }
 
     pub fn has_padding(&self) -> bool {

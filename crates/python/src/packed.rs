@@ -66,12 +66,18 @@ pub(crate) struct Packed {
 
 #[pymethods]
 impl Packed {
-    /// One that has the rows of an `embank.Batch` for each table, and no ids to pool.
+    /// One that has the rows of an `embank.Batch` for each table, and no ids to pool. Its gradients count as computed
+    /// from the lookup of the pack that it is `dated_as`.
     #[staticmethod]
-    fn of(tables: &Any<'_>, batches: Vec<Any<'_>>) -> PyResult<Self> {
+    #[pyo3(signature = (tables, batches, dated_as = None))]
+    fn of(tables: &Any<'_>, batches: Vec<Any<'_>>, dated_as: Option<&Self>) -> PyResult<Self> {
         let native =
             |it: &Any<'_>| Ok(it.getattr(intern!(it.py(), "_native"))?.cast::<Batch>()?.get().0.clone());
-        Self::new(tables, Pack::of(batches.iter().map(native).collect::<PyResult<_>>()?))
+        let pack = Pack::of(batches.iter().map(native).collect::<PyResult<_>>()?);
+        if let Some(other) = dated_as {
+            pack.set_looked_up(other.pack.get()?.looked_up());
+        }
+        Self::new(tables, pack)
     }
 
     /// Whether it was made from these.
@@ -258,10 +264,12 @@ pub(crate) fn fetch_packed<'py>(
             .flat_map(|(pack, tables, _)| tables.iter().map(Arc::as_ref).zip(&pack.distinct().batches));
         let fetch = if is_read { Fetch::Read } else { Fetch::Lookup };
         let mut rows =
-            embank_client::fetch_many(fetch, &Vec::from_iter(pairs), false)?.into_iter().map(|it| it.values);
-        let mut join =
-            |tables: &[Arc<embank_client::Table>]| joined(&tables[0], rows.by_ref().take(tables.len()));
-        work.iter().map(|it| join(it.1)).collect::<Result<Vec<_>, _>>()
+            embank_client::fetch_many(fetch, &Vec::from_iter(pairs), false)?.into_iter().peekable();
+        let found = work.iter().map(|(pack, tables, _)| {
+            pack.set_looked_up(rows.peek().and_then(|it| it.looked_up));
+            joined(&tables[0], rows.by_ref().take(tables.len()).map(|it| it.values))
+        });
+        found.collect::<Result<Vec<_>, _>>()
     })?;
     found
         .into_iter()
@@ -281,7 +289,8 @@ pub(crate) fn packed_updates(
 ) -> PyResult<Updates> {
     let mut entries = Vec::new();
     for (packed, values, rates) in &given {
-        let (open, distinct) = (packed.get().open_tables(py)?, packed.get().deduplicated(py)?.distinct());
+        let (open, pack) = (packed.get().open_tables(py)?, packed.get().deduplicated(py)?);
+        let (distinct, looked_up) = (pack.distinct(), pack.looked_up());
         let (OpenTables { tables, dim, .. }, array) =
             (open.get(), Arc::new(Array::<f32>::contiguous(values)?));
         let rates = match Array::<f32>::exactly(rates) {
@@ -312,7 +321,7 @@ pub(crate) fn packed_updates(
                 None => Floats::Given(array.clone(), start..end),
             };
             let named = Named { table: table.clone_ref(py), batch: batch.clone(), shape: None };
-            entries.push(Entry { named, floats, lr, scale });
+            entries.push(Entry { named, floats, lr, scale, looked_up });
         }
     }
     Ok(Updates(Unforked::new(entries)))

@@ -106,44 +106,7 @@ pub(crate) fn flush(py: Python<'_>, tables: Vec<Py<Table>>) -> PyResult<()> {
 }
 
 #[pyfunction]
-pub(crate) fn date_update(py: Python<'_>, tables: Vec<Py<Table>>) -> PyResult<()> {
+pub(crate) fn hold_expiry(py: Python<'_>, tables: Vec<Py<Table>>, has_read_rows: bool) -> PyResult<()> {
     let tables = tables.iter().map(|table| table.get().0.get()).collect::<PyResult<Vec<_>>>()?;
-    detached(py, || embank_client::date_update(&tables))
-}
-
-#[pyfunction]
-pub(crate) fn undate_update(py: Python<'_>, tables: Vec<Py<Table>>) -> PyResult<()> {
-    let tables = tables.iter().map(|table| table.get().0.get()).collect::<PyResult<Vec<_>>>()?;
-    detached(py, || embank_client::undate_update(&tables))
-}
-
-#[pyfunction]
-pub(crate) fn set_date_aside(py: Python<'_>, tables: Vec<Py<Table>>, number: u64) -> PyResult<()> {
-    tell_of_aside(py, &tables, number, embank_client::Aside::Kept)
-}
-
-#[pyfunction]
-pub(crate) fn put_date_back(
-    py: Python<'_>,
-    tables: Vec<Py<Table>>,
-    number: u64,
-    is_sure: bool,
-) -> PyResult<()> {
-    let news = if is_sure { embank_client::Aside::PutBack } else { embank_client::Aside::MayBeBack };
-    tell_of_aside(py, &tables, number, news)
-}
-
-#[pyfunction]
-pub(crate) fn drop_date(py: Python<'_>, tables: Vec<Py<Table>>, number: u64) -> PyResult<()> {
-    tell_of_aside(py, &tables, number, embank_client::Aside::Dropped)
-}
-
-fn tell_of_aside(
-    py: Python<'_>,
-    tables: &[Py<Table>],
-    number: u64,
-    news: embank_client::Aside,
-) -> PyResult<()> {
-    let tables = tables.iter().map(|table| table.get().0.get()).collect::<PyResult<Vec<_>>>()?;
-    detached(py, || embank_client::tell_of_aside(&tables, number, news))
+    detached(py, || embank_client::hold_expiry(&tables, has_read_rows))
 }

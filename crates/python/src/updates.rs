@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use embank_client::{Error, Update, Values};
+use embank_client::{Error, Stamp, Update, Values};
 use embank_rows::{Batch, accumulate, check_gradients, check_lr};
 use hashbrown::HashMap;
 use pyo3::exceptions::PyValueError;
@@ -31,6 +31,7 @@ pub(crate) struct Entry {
     pub lr: f32,
     /// They count so many times.
     pub scale: f32,
+    pub looked_up: Option<Stamp>,
 }
 
 /// A step's updates of one table.
@@ -67,7 +68,7 @@ impl Updates {
                 };
                 let lr = if lr.is_some() { lr } else { table.getattr(intern!(py, "_lr"))?.extract()? };
                 let (all, lr) = (0..array.span(), lr.unwrap_or(named.table.get().1.lr));
-                Ok(Entry { named, floats: Floats::Given(array.into(), all), lr, scale: 1.0 })
+                Ok(Entry { named, floats: Floats::Given(array.into(), all), lr, scale: 1.0, looked_up: None })
             },
         );
         Ok(Self(Unforked::new(entries.collect::<PyResult<_>>()?)))
@@ -96,10 +97,6 @@ impl Updates {
     fn without(&self, py: Python<'_>, name: &str) -> PyResult<Self> {
         let others = self.0.get()?.iter().filter(|it| it.named.table.get().1.name.bind(py) != name);
         Ok(Self(Unforked::new(others.map(|it| it.with(py, it.floats().to_vec())).collect())))
-    }
-
-    fn has_table(&self, py: Python<'_>, name: &str) -> PyResult<bool> {
-        Ok(self.0.get()?.iter().any(|it| it.named.table.get().1.name.bind(py) == name))
     }
 
     /// Enters each table under its name among the `trained`, and raises its number of `updates`. Returns those that are
@@ -198,7 +195,8 @@ pub(crate) fn hand_over(
                     Floats::InPlace(values) if stays(group) => values.clone(),
                     _ => Values(buffer.clone(), range),
                 };
-                Update { table, batch, gradients, lr: Some(group[0].lr), scale }
+                let looked_up = group.iter().filter_map(|it| it.looked_up).min();
+                Update { table, batch, gradients, lr: Some(group[0].lr), scale, looked_up }
             },
         );
         accept(&Vec::from_iter(updates))
@@ -238,7 +236,7 @@ impl Entry {
     fn with(&self, py: Python<'_>, floats: Vec<f32>) -> Self {
         let Named { table, batch, shape } = &self.named;
         let named = Named { table: table.clone_ref(py), batch: batch.clone(), shape: shape.clone() };
-        Self { named, floats: Floats::Copied(floats), lr: self.lr, scale: self.scale }
+        Self { named, floats: Floats::Copied(floats), ..*self }
     }
 
     fn floats(&self) -> &[f32] {

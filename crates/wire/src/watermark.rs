@@ -1,6 +1,6 @@
 //! What hosts and shards tell each other so that no row expires under an update that was made in time.
 //!
-//! A host *dates* each update with the last position that it had heard from the shard when the update was made. Its
+//! A host *dates* each update with the last position that it had heard from the shard when its rows were looked up. Its
 //! *watermark* is the date of its oldest unacknowledged update. A primary's *cut* is the lowest watermark of the writers
 //! that it waits for, and a row's age counts only up to there. Each expiry logs its cut and acknowledgements return it,
 //! so a host that was not waited for learns that it was overtaken.
@@ -32,8 +32,8 @@ pub struct Progress {
     pub resting: TableSet,
     /// Whether it is in a synchronous job, and may have held gradients when its latest round closed.
     pub is_undrained: bool,
-    /// Watermarks that count only for their own tables, besides the shared one. They date gradients that a trainer has
-    /// kept for longer than another table's `ttl`.
+    /// Watermarks that count only for their own tables, besides the shared one. They date the lookups whose
+    /// gradients are still to come.
     pub kept: TableMap<LogIndex>,
 }
 

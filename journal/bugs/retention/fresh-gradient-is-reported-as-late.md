@@ -10,6 +10,6 @@
 
 **Cost.** A copy that is older than `ttl` and returns through a lookup's backward pass counts as a new gradient.
 
-**Limit.** Nobody can tell what an ordinary tensor holds. So a loop that also makes gradients from such tensors still gets the false alarm: `tests/known_issues/cases/torch/fresh_gradient_is_reported_as_late.py`.
+**Later.** A loop that also made gradients from ordinary tensors still got the false alarm. That ended when [lookups came to date gradients](../../design/a-lookup-dates-its-gradient.md), which replaced this fix.
 
-**Test.** `test_a_copy_from_before_a_pause_is_late_only_if_it_comes_back` in `tests/pytorch/test_expiry_before_a_step.py`.
+**Test.** `test_an_ordinary_tensor_has_the_date_of_its_own_step` in `tests/pytorch/test_expiry_before_a_step.py`.

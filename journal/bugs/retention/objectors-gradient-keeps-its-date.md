@@ -6,6 +6,6 @@
 
 **Cause.** By reading: an objection hands over no table, so the cache keeps their dates. `_note_push` clears `is_dated` all the same, so nothing takes them back.
 
-**Fix.** None was tried, for lack of time.
+**Fix.** [A lookup now dates its gradient](../../design/a-lookup-dates-its-gradient.md). The first version of that had the same symptom for another reason: a void step has no tables, so the dates that other trainers had handed over stayed.
 
-**Test.** `tests/known_issues/cases/torch/objectors_gradient_keeps_its_date.py`, which is expected to fail.
+**Test.** `a_step_that_is_objected_to_leaves_no_date_for_the_next` in `crates/cache/tests/cache/expiry.rs`.

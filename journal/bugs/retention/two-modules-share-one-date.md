@@ -15,6 +15,6 @@
 
 **Cost.** Up to four more calls to the cache for each module and step, only where several optimizers' modules have gradients for one table at the same time.
 
-**Test.** `test_each_module_on_a_table_has_a_date_of_its_own` in `tests/pytorch/test_expiry_before_a_step.py`. Eight of its ten cases fail without the fix, and the other two guard a discard. `tests/known_issues/cases/torch/other_update_of_a_table_ends_a_gradients_date.py` shows what is open.
+**Test.** `test_each_module_on_a_table_has_a_date_of_its_own` in `tests/pytorch/test_expiry_before_a_step.py`. Eight of its ten cases fail without the fix, and the other two guard a discard. [A later design](../../design/a-lookup-dates-its-gradient.md) has replaced the fix and that test.
 
 A model that tested this fix found nothing worse, but an older gap: backward passes before one step share the first one's date. That is a known issue, for which no fix was built.

@@ -35,7 +35,6 @@ def attach(wanted: Sequence[Wanted], calls: Sequence[object], device: Any) -> Se
 
 def new_gradient(source: Sparse) -> Rows:
     weight = note_gradient(source.bank)
-    source.dates = (source.bank.dates.new(),)
     return Rows.of(source, source.bank.shape, weight.dtype, weight.device)
 
 

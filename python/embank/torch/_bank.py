@@ -2,19 +2,19 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import cached_property
 from typing import TYPE_CHECKING, Any
 from weakref import WeakSet, ref
 
 import numpy as np
+import torch
 from numpy.typing import NDArray
 
-from embank import Batch, Client, Error, Job, Table, _native
+from embank import Batch, Error, Table, _native
 from embank._batch import Values, Versions
 from embank._packed import Packed, Tables
-from embank.torch._dates import Dates
 from embank.torch._errors import WeightError
 from embank.torch._job import Membership, flush_before_read
 from embank.torch._record import BankRecord
@@ -31,11 +31,6 @@ if TYPE_CHECKING:
 
 UNBOUNDED = 2**40
 """The height of the weight of a table that has no ``num_embeddings``."""
-
-_KNOWN: set[ref[Bank]] = set()
-"""Those that have had a gradient. No WeakSet, since another thread may add one while they are read."""
-_CLEARED: WeakSet[Bank] = WeakSet()
-"""Those whose ``.grad`` was cleared, but whose date still stands, since the loop may have kept a copy."""
 
 
 class Bank:
@@ -78,12 +73,8 @@ class Bank:
         """A weak reference to the gradient that the rows have stepped on ahead of that optimizer."""
         self.unscaled_with: Tensor | None = None
         """The verdict with which a ``GradScaler`` has unscaled this step's gradient for one optimizer."""
-        self.dates = Dates(self.tables, height)
-        self.is_dated = False
-        """Whether ``.grad`` has been dated, and neither pushed nor cleared since."""
-        self.is_aside = False
-        """Whether its date has made way for that of another optimizer's module on one of its tables."""
-        self._sharers: set[ref[Bank]] = set()
+        self._trained_in: Callable[[], object] = _nothing
+        """A weak reference to the job or client whose cache knows that the tables are trained."""
         self.is_cleared_by_loop = False
         """Whether the loop itself has cleared the weight's gradient since the rows' last step."""
         self.is_cleared_too_soon = False
@@ -117,61 +108,18 @@ class Bank:
     def flush(self) -> None:
         flush_before_read(self.tables)
 
-    def date_gradient(self) -> None:
-        """Has expiry wait for a gradient that a backward pass has made, until the next step."""
-        self.take_over_dates()
-        self.is_dated, self.is_aside = True, False
-        _CLEARED.discard(self)
-        with suppress(Error):  # That step raises it, where the loop can ride it out.
-            if job := self.tables[0].job:
-                job._native.date_step_of([it._open() for it in self.tables if it.job is job])
-            else:
-                _native.date_update([it._open() for it in self.tables])
+    def begin_training(self) -> None:
+        """Has expiry wait for the tables' lookups already before their first step in the present cache."""
+        owner = (self.client._jobs and self.tables[0].job) or self.client
+        if owner is not self._trained_in():
+            self._trained_in = ref(owner)
+            self.hold_expiry()
 
-    def take_over_dates(self) -> None:
-        """Sets aside the dates that other optimizers' modules have for its tables.
-
-        The cache keeps one for each table, which the next gradient shares and the next update ends.
-        """
-        holders = [it for it in self._holding_sharers() if it.trainer is not self.trainer]
-        if not holders:
-            return
-        for bank in holders:  # It grows, since all their tables lose their dates.
-            holders += [it for it in bank._holding_sharers() if it not in holders]
-        for bank in holders:
-            source = bank.due or getattr(getattr(bank.weight(), "grad", None), "source", None)
-            if bank.is_dated and source is not None and not source.dates:  # The loop has written it.
-                source.dates = (bank.dates.new(),)
-            bank.dates.settle()
-            bank.is_aside = True
-        take_dates_back([table for bank in holders for table in bank.tables], holders)
-
-    def holds_date(self) -> bool:
-        """Whether the cache's date for each of its tables stands for its gradient."""
-        return (self.is_dated or self in _CLEARED) and not self.is_aside
-
-    def _holding_sharers(self) -> list[Bank]:
-        if ref(self) not in _KNOWN:
-            _KNOWN.add(ref(self, _KNOWN.discard))
-            names = set(self.names)
-            for it in _alive(_KNOWN):
-                if it is not self and it.client is self.client and not names.isdisjoint(it.names):
-                    self._sharers.add(ref(it, self._sharers.discard))
-                    it._sharers.add(ref(self, it._sharers.discard))
-        return [it for it in _alive(self._sharers) if it.holds_date()]
-
-    def undate_gradient(self) -> None:
-        """Hears that ``.grad`` is cleared, so that the next backward pass does not inherit its date."""
-        if self.is_dated and not self.due:
-            self.is_dated = False
-            _CLEARED.add(self)
-
-    def note_written(self, source: Sparse) -> None:
-        """Dates a gradient that the loop itself has put in ``.grad``."""
-        if self.is_dated or not (self.trainer and source.has_rows and source.is_fresh):
-            return
-        if getattr(getattr(self.weight(), "grad", None), "source", None) is source:
-            self.date_gradient()
+    def hold_expiry(self, has_read_rows: bool = False) -> None:
+        """Does what a lookup does for expiry, for a gradient that comes from none."""
+        if self.trainer and (weight := self.weight()) is not None and weight.requires_grad:
+            with suppress(Error):  # The step raises it, where the loop can ride it out.
+                _native.hold_expiry([it._open() for it in self.tables], has_read_rows)
 
     def before_use(self) -> None:
         if self.is_superseded:
@@ -195,6 +143,8 @@ class Bank:
             values = self.snapshot.take().copy() if ids is None else self.snapshot.take()[ids]
         else:
             values = self.snapshot.read(ids)[0]
+        if torch.is_grad_enabled():
+            self.hold_expiry(has_read_rows=True)
         return self._with_padding(values, ids)
 
     def read(self) -> tuple[Values, bool]:
@@ -253,42 +203,10 @@ class Bank:
         return values
 
 
-def take_dates_back(tables: Sequence[Table], banks: Collection[Bank]) -> None:
-    """Hears that these banks have no gradient left for these tables. Another bank's still counts."""
-    others = (it for it in _alive(_KNOWN) if it.holds_date() and it not in banks)
-    waiting = {(it.client, name) for it in others for name in it.names}
-    by_cache: dict[tuple[Client, Job | None], dict[str, _native.Table]] = {}
-    for table in tables:
-        if (table.client, table.name) not in waiting:
-            with suppress(Error):  # It is closed or dropped.
-                by_cache.setdefault((table.client, table.job), {})[table.name] = table._open()
-    for (_, job), ended in by_cache.items():
-        with suppress(Error):  # The next step raises it.
-            if job:
-                job._step.undate(ended)
-            else:
-                _native.undate_update(list(ended.values()))
-
-
-def forget_cleared_gradients() -> None:
-    """For when a backward pass begins to make new ones."""
-    cleared = set[Bank]()
-    with suppress(KeyError):  # Another thread has taken the last.
-        while _CLEARED:
-            cleared.add(bank := _CLEARED.pop())
-            bank.dates.settle()
-    if cleared:
-        take_dates_back([table for bank in cleared for table in bank.tables], cleared)
-
-
 def is_stored(versions: Versions) -> NDArray[np.bool_]:
     """Which of the ids that were read with these versions have a row."""
     stored: NDArray[np.bool_] = versions % 2**36 != 0
     return stored
-
-
-def _alive(banks: set[ref[Bank]]) -> Iterable[Bank]:
-    return filter(None, map(ref.__call__, banks.copy()))
 
 
 def _nothing() -> None:

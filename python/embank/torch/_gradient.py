@@ -21,7 +21,6 @@ from embank import Batch, _packed
 from embank._batch import Values
 from embank._packed import Packed
 from embank.torch import _device
-from embank.torch._dates import Date, joined
 from embank.torch._errors import LEAVE_IT_OUT, WeightError
 from embank.torch._hollow import Hollow
 from embank.torch._tracing import is_in_backward
@@ -67,8 +66,6 @@ class Sparse:
     """
 
     stage = Stage.FRESH
-    dates: tuple[Date, ...] = ()
-    """Those of the passes that it was computed from."""
     is_placeholder = False
     """Whether this rank has used none of the rows, and has a gradient only because other ranks may."""
     is_reduced = False
@@ -130,11 +127,12 @@ class Sparse:
 
     def set(self, packed: Packed, values: Tensor) -> None:
         self.terms, self.own_largest = [(packed, values)], None
-        self.bank.note_written(self)
 
     def packed_for(self, bank: Bank) -> Packed:
         """The same ids in the tables of another bank."""
-        return self.packed if bank is self.bank else Packed.of(bank.packer, self.packed.batches())
+        return (
+            self.packed if bank is self.bank else Packed.of(bank.packer, self.packed.batches(), self.packed)
+        )
 
     def twin(self) -> Sparse:
         """A new gradient with the same values."""
@@ -146,7 +144,6 @@ class Sparse:
         """Both must be in the cache."""
         self.terms, self.own_largest = self.terms + other.terms, None
         self.inherit([self, other])
-        self.bank.note_written(self)
         if len(self.terms) >= _MOST_TERMS:
             add_up_terms([self])
 
@@ -191,18 +188,14 @@ class Sparse:
         bank = self.bank
         if not bank.is_small or (self.packed.batches()[0].distinct >= bank.height).any():
             raise too_large(what, bank)
-        if dates := joined(self.dates):
-            is_used = self.values.ne(0).any(1).cpu().numpy()
-            bank.dates.note_copy(dates, self.packed.batches()[0].distinct[is_used])
         whole = self.values.new_full(bank.shape, self.fill).index_copy_(0, self._ids(), self.values)
         return whole.to(like.source_dtype())
 
     def store(self, whole: Tensor) -> None:
-        self.bank.dates.note_matrix()
+        self.bank.hold_expiry()
         in_use = whole.ne(0).any(1).index_fill_(0, self._ids(), True).nonzero().view(-1)
-        self.set(
-            Packed.of(self.bank.packer, [Batch(in_use.cpu().numpy())]), whole[in_use].to(self.values.dtype)
-        )
+        packed = Packed.of(self.bank.packer, [Batch(in_use.cpu().numpy())], dated_as=self.packed)
+        self.set(packed, whole[in_use].to(self.values.dtype))
         self.fill, self.largest = 0, None
         paddings = [it.padding_idx for it in self.bank.modules if it.padding_idx is not None]
         if not self.bank.trains_padding and whole[paddings].any():
@@ -224,7 +217,6 @@ class Sparse:
         self.is_unscaled, self.reduction = is_unscaled, reduction
         self.found_inf, self.largest = found_inf, largest
         self.is_in_doubt = any(it.is_in_doubt for it in terms)
-        self.dates = joined(date for it in terms for date in it.dates)
         return self
 
     def follow_scaler(self) -> None:
@@ -291,14 +283,13 @@ class Rows(Hollow):
         old, source.fill = source.terms[0][1][:0], 0
         source.set(source.bank.no_ids, old.copy() if source.is_in_cache else old.clone())
         source.largest, source.found_inf, source.is_unscaled = None, None, False
-        source.stage, source.is_in_doubt, source.dates = Stage.FRESH, False, ()
+        source.stage, source.is_in_doubt = Stage.FRESH, False
         return self
 
     def _set_data(self, value: Tensor) -> None:
         """As in PyTorch, earlier aliases keep the old value."""
         self.source.before_write()
         self.source = as_rows(self, value.detach()).source
-        self.source.bank.note_written(self.source)
 
     def __deepcopy__(self, _memo: dict[int, Any]) -> Tensor:
         return self.detach().clone()
@@ -312,7 +303,6 @@ def note_clearing(bank: Bank, source: Sparse | None) -> None:
     bank.is_cleared_by_loop = True
     bank.is_cleared_too_soon |= source is not None and source.stage is Stage.PUSHED
     bank.drop_signal()
-    bank.undate_gradient()
 
 
 def gradient_of(weight: Hollow) -> Sparse | None:

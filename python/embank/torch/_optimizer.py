@@ -265,7 +265,6 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         for bank in self._banks:
             bank.is_cleared_by_loop = True
             bank.due, bank.pushed, bank.steps_missed = None, None, 0
-            bank.undate_gradient()
 
     def add_param_group(self, param_group: dict[str, Any]) -> None:
         """A table in the new group, as when it is unfrozen, takes its rate from that group."""

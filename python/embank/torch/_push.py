@@ -14,7 +14,7 @@ import torch
 from embank import Batch, Client, Job, Table, _packed
 from embank._packed import Packed
 from embank.torch import _device, _gaps
-from embank.torch._bank import Bank, take_dates_back
+from embank.torch._bank import Bank
 from embank.torch._dense import tables_in
 from embank.torch._errors import WeightError
 from embank.torch._fsdp import is_fsdp_in_use
@@ -96,7 +96,7 @@ class Pusher:
             if (bank := self._alone.get(number)) is None:
                 bank = self._alone[number] = Bank([self.tables[number]])
                 self._places[bank] = number
-            parts.append(Sparse(bank, Packed.of(bank.packer, [batch]), values))
+            parts.append(Sparse(bank, Packed.of(bank.packer, [batch], dated_as=source.packed), values))
         return parts
 
     def is_sound(self, sources: list[Sparse]) -> bool:
@@ -167,12 +167,6 @@ class Pusher:
             for it, array in zip(merged, arrays, strict=True)
         ]
         stages = [(it, self._next_stage(it, stage)) for it in present]
-        for source in sources:
-            source.bank.take_over_dates()
-        dates = frozenset(date for it in sources for date in it.dates)
-        for bank in self._banks:
-            bank.dates.settle(sources, dates)
-        self._undate_unstepped(present if stage is Stage.USED_UP else sources, merged)
         job, receipts = self.job_on(self.client), list[None]()
         handovers = job._native.handovers() if job else 0
         try:
@@ -189,34 +183,17 @@ class Pusher:
                         receipts=receipts,
                     )
                     members.hand_over(push) if (members := self._trainer.members) else push()
-            self._note_push(stages, sources)
+            self._note_push(stages)
         except BaseException as error:
             # A signal handler may raise after they were taken.
             if receipts or (job and job._native.handovers() != handovers):
-                self._note_push(stages, sources)
+                self._note_push(stages)
             else:
                 self._count_step([])
             if type(error) is ValueError and self._trainer.exchange and "the same rate" in str(error):
                 # A loop that skips NaNs would skip on this rank alone.
                 raise WeightError(str(error)) from None
             raise
-        for bank in self._banks:
-            if bank.is_aside:  # Or expiry would wait for the pushed gradient until the next step.
-                bank.dates.settle()
-                bank.is_aside = False
-
-    def _undate_unstepped(self, used: list[Sparse], merged: list[Sparse]) -> None:
-        """A step ends the dates of the tables that it has rows for. Any other's would pass for kept."""
-        stepped = set[int]()
-        for source in merged:
-            places = self._places[source.bank]
-            if isinstance(places, int):
-                stepped.add(places)
-            else:
-                stepped.update(places[np.flatnonzero(source.terms[0][0].sizes())].tolist())
-        banks = {it.bank for it in used if it.bank.is_dated}
-        if numbers := {number for it in banks for number in self.numbers[it]} - stepped:
-            take_dates_back([self.tables[it] for it in numbers], banks)
 
     def _count_step(self, sources: list[Sparse]) -> None:
         if (members := self._trainer.members) and members.job.term != self._term:
@@ -261,16 +238,14 @@ class Pusher:
         largest = None if None in sizes else math.nan if math.isnan(sum(known)) else max(known, default=0.0)
         return arrays, largest, float(told if on_device or not signals else told.tolist())
 
-    def _note_push(self, stages: list[tuple[Sparse, Stage]], sources: list[Sparse]) -> None:
+    def _note_push(self, stages: list[tuple[Sparse, Stage]]) -> None:
         self.has_pushed, self._trainer.has_agreed = True, False
         for bank in self._banks:
             bank.due, bank.unscaled_with, bank.steps_missed = None, None, 0
-            bank.is_cleared_by_loop = bank.is_cleared_too_soon = bank.is_dated = False
+            bank.is_cleared_by_loop = bank.is_cleared_too_soon = False
             bank.era += bank.is_under_fsdp
             if bank.trainer:
                 bank.trainer.has_stepped = True
-        for source in sources:
-            source.bank.dates.note_push(source)
         for source, stage in stages:
             source.stage = stage
             if stage is Stage.PUSHED and not (self._dense or self._trainer.in_backward):

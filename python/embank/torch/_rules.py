@@ -23,7 +23,6 @@ import torch.distributed as dist
 from torch import Tensor
 from torch.utils._pytree import tree_leaves, tree_map_only
 
-from embank.torch._dates import joined
 from embank.torch._errors import LEAVE_IT_OUT, WeightError
 from embank.torch._gradient import Rows, Sparse, aligned, total, unscale
 from embank.torch._hollow import Hollow, View
@@ -175,8 +174,6 @@ def _pointwise(op: Any, args: Any, kwargs: Options) -> Any:
     new.fill = fill
     if target is None or adds:
         new.inherit(sources)
-    else:
-        new.dates = joined(date for it in sources for date in it.dates)
     if new.largest is not None and not adds:
         new.largest = call([new.largest]) if is_linear else None
     if target is not None:

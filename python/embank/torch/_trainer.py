@@ -14,7 +14,7 @@ import torch
 import torch.distributed as dist
 from torch import Tensor
 
-from embank.torch._bank import Bank, forget_cleared_gradients
+from embank.torch._bank import Bank
 from embank.torch._clearing import Clearing
 from embank.torch._errors import WeightError
 from embank.torch._exchange import Exchange
@@ -181,8 +181,7 @@ def note_gradient(bank: Bank) -> Any:
         bank.trainer.drop_used_gradients()
     if bank.trainer:
         bank.trainer.clearing.in_backward()
-        forget_cleared_gradients()
-        bank.date_gradient()
+        bank.begin_training()
     weight, bank.latest_pass = bank.weight(), torch._C._current_graph_task_id()
     if type(earlier := weight.grad) is Rows:
         earlier.source.check_origin(will_change=True)

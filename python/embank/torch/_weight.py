@@ -179,8 +179,6 @@ class Weight(Hollow):
         if value is None and own.weight() is self:
             note_clearing(own, self.grad.source if type(self.grad) is Rows else None)
         _store_gradient(self, value)
-        if type(value) is Rows:
-            own.note_written(value.source)
 
     grad = property(Tensor.grad.__get__, _set_grad, lambda self: self._set_grad(None))  # type: ignore[union-attr]
 
@@ -207,9 +205,7 @@ def cannot_write(bank: Bank) -> WeightError:
 @torch.compiler.disable  # type: ignore[untyped-decorator]
 def _on_gradient(owner: Callable[[], Any], gradient: Tensor) -> Tensor:
     note_gradient(owner().source.bank)
-    rows = as_rows(owner(), gradient)
-    rows.source.dates = rows.source.dates or (rows.source.bank.dates.new(),)
-    return rows
+    return as_rows(owner(), gradient)
 
 
 def _follow_zero_grad() -> None:

@@ -105,7 +105,7 @@ libfuzzer_sys::fuzz_target!(init: write_seeds(), |data: &[u8]| {
             Input::Call(trainer, operation, shapes) => {
                 let payload = match operation {
                     Operation::Step(_) | Operation::Overwrite => {
-                        Payload::Gradients { at: Place::default(), lr: 0.1, scale: 1.0 }
+                        Payload::Gradients { at: Place::default(), lr: 0.1, scale: 1.0, looked_up: None }
                     }
                     _ => Payload::Versions,
                 };

@@ -248,6 +248,8 @@ bugs! {
     WalkMissesMovedRow = "walk-misses-moved-row",
     /// A walk visits a row again once that has left memory.
     WalkRepeatsMovedRow = "walk-repeats-moved-row",
+    /// A host's watermark passes a lookup whose gradient is still to come.
+    WatermarkSkipsLookups = "watermark-skips-lookups",
     /// A host's watermark passes updates that it still holds.
     WatermarkSkipsHeldRows = "watermark-skips-held-rows",
     /// A host's watermark passes updates that it has sent, before they are acknowledged.

@@ -324,6 +324,9 @@ impl Trainer {
                     let rows = copy_out(table, batch, fetched);
                     self.trace(format_args!("gets {rows:?}"), attempt, env);
                     rules::show_rows(attempt.id(), &table.info, &rows.ids, env);
+                    if matches!(action, Action::Lookup(_)) {
+                        rules::look_up(attempt.id(), caller, table.info.id, env);
+                    }
                     let promises = attempt.promises.of(table.info.id);
                     let kind = match action {
                         Action::Lookup(_) => Kind::Lookup,

@@ -97,6 +97,7 @@ impl Fetches {
                     rows: rows[fetch].clone(),
                     section,
                     is_committed: commit.is_some(),
+                    looked_up: None,
                 })
                 .collect(),
         )

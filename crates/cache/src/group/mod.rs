@@ -9,7 +9,7 @@ mod by_table;
 mod dates;
 mod fetches;
 mod generations;
-mod lingering;
+mod lookup_dates;
 mod packer;
 mod planted_bugs;
 mod reading;
@@ -34,6 +34,7 @@ use self::batches::Batches;
 use self::dates::Dates;
 use self::fetches::Fetches;
 use self::generations::Generations;
+use self::lookup_dates::LookupDates;
 use self::packer::Packer;
 use self::steps::Steps;
 use self::tables::Tables;
@@ -56,6 +57,7 @@ pub struct Group {
     /// See [`Control::StepsAllRows`].
     all_rows: BTreeMap<Handle, u64>,
     dates: Dates,
+    lookup_dates: LookupDates,
     generations: Generations,
     turns: Turns,
     verdicts: Verdicts,
@@ -107,6 +109,7 @@ impl Group {
             absences: Absences::default(),
             all_rows: BTreeMap::new(),
             dates: Dates::new(config.shards),
+            lookup_dates: LookupDates::new(config.trainers()),
             generations: Generations::new(config.trainers()),
             turns: Turns::new(config.shards),
             verdicts: Verdicts::default(),
@@ -271,7 +274,7 @@ impl Group {
                 self.tables.lose(table, lost);
                 self.has_news = true;
             }
-            Report::Ttl(table, ttl) => self.dates.handle_ttl(table, ttl),
+            Report::Ttl(table, ttl) => self.lookup_dates.set_ttl(table, ttl, &mut self.out),
             Report::Dropped(table) => self.drop_table(table),
             Report::BoundsChanged(table, revision) => {
                 if self.tables.change_bounds(table, revision) {
@@ -424,7 +427,7 @@ impl Group {
                 if let Some(table) = opened {
                     self.note_dropped_copies(handle);
                     self.generations.open(handle);
-                    self.dates.open(&table);
+                    self.lookup_dates.open(&table);
                     self.out.send(Order::Open(table));
                     self.abandon_fetches(handle);
                 }
@@ -484,13 +487,14 @@ impl Group {
                 }
             }
             Control::DateStep(tables) => {
-                let tables = tables.iter().map(|&table| Ok(&**self.tables.get(table)?));
-                self.dates.date_next_step(now, rank, &tables.collect::<Result<Vec<_>>>()?, &mut self.out);
+                self.train(now, tables)?;
+                self.dates.date_next_step(now, rank, &mut self.out);
             }
-            Control::UndateStep(tables) => self.dates.discard(rank, tables, &mut self.out),
-            Control::KeepDate(tables) => self.dates.keep(rank, tables),
-            Control::Aside { tables, number, news } => {
-                self.dates.handle_aside(now, rank, tables, *number, *news)
+            Control::HoldExpiry { tables, has_read_rows } => {
+                let mut held = tables.clone();
+                held.retain(|&table| *has_read_rows || !self.lookup_dates.has_lookups(table));
+                self.train(now, tables)?;
+                self.lookup_dates.hold(now, held.into_iter(), &mut self.out);
             }
             Control::Verdict => return self.await_verdict(rank, progress).map(Ok),
             Control::History(history) => self.handle_history(*history),
@@ -515,6 +519,12 @@ impl Group {
             }
         }
         Poll::Ready(Ok(Outcome::Done))
+    }
+
+    fn train(&mut self, now: Time, tables: &[Handle]) -> Result<()> {
+        tables.iter().try_for_each(|&table| self.tables.get(table).map(drop))?;
+        self.lookup_dates.train(now, tables.iter().copied(), &mut self.out);
+        Ok(())
     }
 
     /// Ending leases outside a round makes a synchronous job depend on timing. After a drain there are none.
@@ -552,7 +562,7 @@ impl Group {
 
     fn end_history(&mut self, reason: Error) {
         let Some(tables) = self.tables.end_history(&reason) else { return };
-        tables.iter().for_each(|&table| self.dates.handle_ttl(table, None));
+        tables.iter().for_each(|&table| self.lookup_dates.set_ttl(table, None, &mut self.out));
         self.out.send(Order::EndHistory);
         tables.iter().for_each(|&table| self.abandon_fetches(table));
         if self.config.job.is_some() {
@@ -564,7 +574,7 @@ impl Group {
 
     fn drop_table(&mut self, table: Handle) {
         if self.tables.drop_table(table) {
-            self.dates.handle_ttl(table, None);
+            self.lookup_dates.set_ttl(table, None, &mut self.out);
             self.out.send(Order::Forget(table));
             self.abandon_fetches(table);
             self.forget_batches(&[table]);

@@ -58,7 +58,7 @@ impl Group {
             *progress = Progress::Fetching(self.begin_lookup(rank, batches, horizon)?);
         }
         let Progress::Fetching(sources) = progress else { unreachable!("a lookup only fetches") };
-        let rows = ready!(self.fetches.rows(sources));
+        let mut rows = ready!(self.fetches.rows(sources));
         if wants_versions {
             ready!(self.await_commit(sources));
         }
@@ -69,6 +69,8 @@ impl Group {
             return Poll::Ready(Err(lost));
         }
         self.end_fetching(rank, sources);
+        let stamp = self.lookup_dates.look_up(now, rank, batches, &mut self.out);
+        rows.iter_mut().for_each(|it| it.looked_up = Some(stamp));
         if self.fetches.is_empty() && self.config.job.is_some() {
             self.out.send(Order::RowsTaken);
         }

@@ -40,11 +40,11 @@ impl Group {
                 let is_needed = |&shard: &ShardId| batches.iter().any(|it| !it.rows_of(shard).is_empty());
                 self.turns.begin(now, ticket, (0..self.config.shards).map(ShardId).filter(is_needed));
             }
+            self.lookup_dates.train(began, gradients.iter().map(|it| it.table), &mut self.out);
             self.dates.begin(
                 began,
                 rank,
                 ticket,
-                gradients.iter().filter_map(|it| Some(&**self.tables.get(it.table).ok()?)),
                 |shard| batches.iter().any(|it| !it.rows_of(shard).is_empty()),
                 &mut self.out,
             );
@@ -83,6 +83,7 @@ impl Group {
         self.turns.take(now, *ticket);
         self.batches[rank.0 as usize].note_handover(self.steps.current(rank));
         self.dates.accept(*ticket);
+        self.lookup_dates.accept(began, rank, gradients);
         self.steps.is_drain = is_drain;
         self.steps.hand_over(
             rank,
@@ -150,7 +151,8 @@ impl Group {
         self.judge(number, &mut step, updates);
         self.steps.give(&step);
         self.note_round_went_on();
-        self.dates.take_step(now, &mut step, &mut self.out);
+        step.calls = self.dates.take_step(&mut self.out);
+        self.lookup_dates.take_step(now, &step, &mut self.out);
         let stepped = Vec::from_iter(step.tables.iter().map(|it| it.table.handle));
         step.claims = self.generations.take_step(&stepped);
         let last = number + step.steps() - 1;

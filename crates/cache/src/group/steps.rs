@@ -219,7 +219,7 @@ impl Steps {
         };
         self.trainers[rank.0 as usize].handed_over = Some(packs.into_iter().map(part).collect());
         self.objection = self.objection.max(objection);
-        for Gradients { table, batch, values, lr, scale } in gradients {
+        for Gradients { table, batch, values, lr, scale, .. } in gradients {
             let rows = batch.distinct().len();
             if let Some(known) = &mut self.tables[table] {
                 known.updates += rows as u64;

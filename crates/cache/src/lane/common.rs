@@ -14,6 +14,7 @@ use super::reports::Reports;
 use super::tables::Tables;
 use super::values::{Buffer, Buffers, Held};
 use crate::config::{HostConfig, JobSpec, Mode};
+use crate::date::Holds;
 
 /// A list that one huge batch has stretched beyond so many items is not kept.
 const MOST_KEPT_ITEMS: usize = 1 << 15;
@@ -32,6 +33,7 @@ pub(crate) struct Common {
     pub copies: Buffers<f32>,
     /// The gradients that rows hold.
     pub held: Buffers<Held>,
+    pub holds: Holds,
     pub reports: Reports,
     /// Each with whether it was sent before.
     pub requests: Vec<(Request, bool)>,
@@ -84,6 +86,7 @@ impl Common {
             directory: Directory::new(bytes, config.seed),
             copies: Buffers::new(bytes),
             held: Buffers::new(bytes),
+            holds: Holds::default(),
             reports: Reports::new(shards.first().copied().unwrap_or_default()),
             requests: Vec::new(),
             unfinished_shards: 0,

@@ -38,16 +38,25 @@ impl Lane {
             }
             Order::Date { call, at, ref except } => {
                 for shard in &mut self.shards {
-                    let date = Date { position: shard.stream.seen.position, time: at };
+                    let date = Date { position: shard.stream.seen.position, time: at.into() };
                     shard.watermark.note_call(call, except.binary_search(&shard.id).is_err().then_some(date));
                 }
                 return;
             }
-            Order::Undate { ref calls, ref kept_calls } => {
-                return self
-                    .shards
-                    .iter_mut()
-                    .for_each(|it| it.watermark.forget_calls(calls.clone(), kept_calls));
+            Order::Hold { ref holds, lookup } => {
+                self.common.holds = holds.clone();
+                let Some(time) = lookup else { return };
+                for shard in &mut self.shards {
+                    shard.watermark.note_lookup(
+                        Date { position: shard.stream.seen.position, time },
+                        holds,
+                        now,
+                    );
+                }
+                return;
+            }
+            Order::Backdate { ref calls, ref made } => {
+                return self.shards.iter_mut().for_each(|shard| shard.watermark.backdate(calls, made));
             }
             // Nor must these, once their tables are open.
             Order::Train(ref tables) | Order::AskGenerations { ref tables, .. }
@@ -181,7 +190,11 @@ impl Lane {
             }
             Order::Leave => self.has_left = true,
             Order::Regroup { config, tables } => self.regroup(config, tables),
-            Order::AskWhoIsMissing | Order::LeaveNow | Order::Date { .. } | Order::Undate { .. } => {}
+            Order::AskWhoIsMissing
+            | Order::LeaveNow
+            | Order::Date { .. }
+            | Order::Hold { .. }
+            | Order::Backdate { .. } => {}
             Order::Stop { ticket, reason } => {
                 self.give_up(reason);
                 self.for_each_shard(|_, shard| shard.flushes.add(*ticket, None));

@@ -239,8 +239,10 @@ pub(crate) fn settle(lane: &mut Common, shard: &mut Shard, Receipt { runs, entri
     for PushedRun { handle, updates, date, .. } in runs {
         let lost = match fate {
             Fate::Acknowledged => {
-                let date = date.map(|date| shard.watermark.earliest(lane.tables[handle].id, date));
-                let verdict = date.map_or(Verdict::InTime, |date| shard.news.judge(handle, date, lane.now));
+                let judge = |date| shard.news.judge(handle, date, lane.now);
+                let verdict = date.map_or(Verdict::InTime, |date| {
+                    shard.watermark.judge(lane.tables[handle].id, date, judge)
+                });
                 if verdict != Verdict::InTime {
                     lane.reports.add(shard.id, Report::Overtaken(handle, updates));
                 }

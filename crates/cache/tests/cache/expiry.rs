@@ -3,7 +3,7 @@
 use std::task::Poll;
 use std::time::Duration;
 
-use embank_cache::{CacheConfig, Call, Control, JobSpec, PendingCall, Rank};
+use embank_cache::{CacheConfig, Call, Control, JobSpec, Objection, Outcome, PendingCall, Rank, Stamp};
 use embank_rows::{RowId, ShardId};
 use embank_shard::LogEntry;
 use embank_wire::{Catalog, Error, LogIndex, RemovalCause, RequestBody, Retention, Staleness, Step};
@@ -67,6 +67,31 @@ impl Rig {
     fn begin_step(&mut self, rank: u32, id: u64) -> Option<PendingCall> {
         let mut step = PendingCall::new(self.now, Rank(rank), self.tally_step(0, &batch([id])));
         self.workers[0].group.poll(self.now, &mut step).map(Result::unwrap).is_pending().then_some(step)
+    }
+
+    /// Looks an id up, and returns the date for its gradient.
+    fn date_of(&mut self, id: u64) -> Option<Stamp> {
+        match self.call(0, Call::Lookup(vec![(TABLE, batch([id]))])).unwrap().unwrap() {
+            Outcome::Rows(rows) => rows[0].looked_up,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// Steps [`ROW`] with a gradient of this date, and says what the trainer hears of that.
+    fn step_dated(mut self, looked_up: Option<Stamp>) -> Told {
+        let Call::Step(mut gradients) = self.tally_step(0, &batch([ROW.0])) else { unreachable!() };
+        gradients[0].looked_up = looked_up;
+        self.holds_pushes = true;
+        self.call(0, Call::Step(gradients)).unwrap().unwrap();
+        Delayed::new(self).deliver(Control::Flush(None).into())
+    }
+
+    /// Lets so many `seconds` pass, and ages rows as far as the host's watermark allows, or else regardless of it.
+    fn expire_after(&mut self, seconds: u64, is_waited_for: bool) {
+        self.pass(seconds - 13);
+        let latest = self.position();
+        self.pass(13);
+        self.remove(RemovalCause::Expired, if is_waited_for { self.watermark().min(latest) } else { latest });
     }
 
     fn finish(&mut self, mut call: PendingCall) -> Result<(), Error> {
@@ -262,6 +287,138 @@ fn every_delay(ttl: f64) -> impl Iterator<Item = (&'static str, Delayed)> {
         ("a cut after another trainer's step", cut_off(after_a_step_elsewhere(ttl))),
     ]
     .into_iter()
+}
+
+/// Hosts of each kind that have trained the table, and have looked nothing up since.
+fn every_host() -> [Rig; 3] {
+    [lone_worker(200.0), host_of(2, false, 64, 200.0), host_of(2, true, 1, 200.0)].map(|mut rig| {
+        rig.update(0, &batch([neighbour()]));
+        rig.pass(20);
+        rig.flush(0);
+        rig
+    })
+}
+
+#[test]
+fn a_lookup_holds_expiry_back_until_its_tables_next_step() {
+    for mut rig in every_host() {
+        let looked_up_at = (rig.date_of(ROW.0), rig.position()).1;
+        rig.pass(190);
+        assert!(rig.watermark() <= looked_up_at);
+        rig.update(0, &batch([ROW.0]));
+        rig.flush(0);
+        rig.pass(20);
+        assert!(rig.position().0 - rig.watermark().0 < 20);
+    }
+}
+
+#[test]
+fn lookups_that_no_step_follows_hold_expiry_back_by_one_ttl_at_most() {
+    let [mut rig, ..] = every_host();
+    for _ in 0..500 {
+        rig.date_of(ROW.0);
+        rig.pass(1);
+    }
+    assert!((200..230).contains(&(rig.position().0 - rig.watermark().0)));
+    rig.pass(210);
+    assert!(rig.position().0 - rig.watermark().0 < 20);
+}
+
+#[test]
+fn a_gradient_is_judged_by_its_lookup_whether_or_not_it_names_that() {
+    let cases = [(100, true, Told::Nothing), (100, false, Told::Error), (300, true, Told::Warning)];
+    for ((seconds, is_waited_for, told), names_it) in
+        cases.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        for mut rig in every_host() {
+            let date = rig.date_of(ROW.0);
+            rig.expire_after(seconds, is_waited_for);
+            assert_eq!(
+                rig.step_dated(date.filter(|_| names_it)),
+                told,
+                "{seconds} s, {is_waited_for}, {names_it}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_lookup_whose_gradient_is_discarded_does_not_date_the_next() {
+    for (seconds, names_it) in [(100, false), (100, true), (300, false), (300, true)] {
+        for mut rig in every_host() {
+            rig.date_of(neighbour());
+            rig.expire_after(seconds, false);
+            let date = rig.date_of(ROW.0);
+            assert_eq!(rig.step_dated(date.filter(|_| names_it)), Told::Nothing, "{seconds} s, {names_it}");
+        }
+    }
+}
+
+#[test]
+fn an_update_that_names_no_lookup_and_has_other_ids_than_the_last_is_as_old_as_the_first() {
+    let [mut rig, ..] = every_host();
+    rig.date_of(ROW.0);
+    rig.expire_after(100, false);
+    rig.date_of(neighbour());
+    assert_eq!(rig.step_dated(None), Told::Error);
+}
+
+#[test]
+fn a_gradient_that_is_carried_past_a_step_is_not_waited_for_and_brings_a_warning_if_it_is_overtaken() {
+    for mut rig in every_host() {
+        let date = rig.date_of(ROW.0);
+        rig.update(0, &batch([neighbour()]));
+        rig.flush(0);
+        rig.expire_after(100, true);
+        rig.date_of(neighbour());
+        assert_eq!(rig.step_dated(date), Told::Warning);
+    }
+}
+
+#[test]
+fn a_step_that_is_objected_to_leaves_no_date_for_the_next() {
+    let [mut rig, ..] = every_host();
+    rig.date_of(neighbour());
+    let mut void = PendingCall::new(rig.now, Rank(0), rig.tally_step(0, &batch([neighbour()])))
+        .with_objection(Objection::Raised);
+    assert!(rig.workers[0].group.poll(rig.now, &mut void).is_ready());
+    rig.expire_after(300, true);
+    let date = rig.date_of(ROW.0);
+    assert_eq!(rig.step_dated(date), Told::Nothing);
+}
+
+#[test]
+fn a_date_from_before_the_cache_began_counts_as_the_oldest_but_keeps_its_age() {
+    for (age_s, told) in [(1, Told::Nothing), (100, Told::Warning)] {
+        let mut rig = worker_without_news();
+        (0..100).for_each(|_| rig.tick());
+        rig.remove(RemovalCause::Expired, LogIndex(rig.position().0 - 13));
+        let date = Stamp(Stamp::from(rig.now).0 - age_s * 1_000_000_000);
+        assert_eq!(rig.step_dated(Some(date)), told, "{age_s} s");
+    }
+}
+
+#[test]
+fn a_lookup_keeps_its_exact_date_through_any_number_of_later_ones() {
+    let [mut rig, ..] = every_host();
+    for _ in 0..40 {
+        rig.step(0, &batch([neighbour()]));
+        rig.wait(MOMENT);
+    }
+    rig.flush(0);
+    rig.tick();
+    rig.wait(20 * MOMENT);
+    let date = rig.date_of(ROW.0);
+    rig.pass(14);
+    let cut = rig.watermark();
+    for _ in 0..150 {
+        rig.pass(1);
+        rig.date_of(neighbour() + 1);
+        rig.date_of(neighbour());
+    }
+    assert_eq!(rig.watermark(), cut);
+    rig.remove(RemovalCause::Expired, cut);
+    assert_eq!(rig.step_dated(date), Told::Nothing);
 }
 
 #[test]

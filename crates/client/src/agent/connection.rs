@@ -77,7 +77,13 @@ impl Connection {
         let is_accepted = is_step && !self.offer.take();
         // For all that this trainer knows, every update is still pending.
         let answer = if is_accepted { Ok(Answer::Accepted { pending: u64::MAX }) } else { Err(wait.error()) };
-        Ok(Reply { answer, rows: Vec::new(), versions: Place::default(), transfer: Transfer::default() })
+        Ok(Reply {
+            answer,
+            rows: Vec::new(),
+            versions: Place::default(),
+            looked_up: None,
+            transfer: Transfer::default(),
+        })
     }
 
     /// An agent that is lost is left for the next call to find.

@@ -27,8 +27,8 @@ pub(super) fn request(
     let ids = offer_ids(operands, loans, &mut offered).ok_or_else(no_room)?;
     let parts = operands.iter().map(|Operand { table, batch, floats }| {
         let payload = match *floats {
-            Floats::Gradients { ref values, lr, scale } => {
-                Payload::Gradients { at: loans.offer(values, &mut offered)?, lr, scale }
+            Floats::Gradients { ref values, lr, scale, looked_up } => {
+                Payload::Gradients { at: loans.offer(values, &mut offered)?, lr, scale, looked_up }
             }
             Floats::Wanted { versions: true } => Payload::Versions,
             _ => Payload::None,
@@ -89,8 +89,11 @@ fn take_rows(
         if must_copy {
             values = Buffer::from(values.get().to_vec()).into();
         }
-        operand.floats =
-            Floats::Found(Rows { values, versions: take_array(&mut versions, versions_of(operand))? });
+        operand.floats = Floats::Found(Rows {
+            values,
+            versions: take_array(&mut versions, versions_of(operand))?,
+            looked_up: reply.looked_up,
+        });
     }
     Some(())
 }

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use embank_cache::{CacheConfig, Handle, JobSpec, Rank};
+use embank_cache::{CacheConfig, Handle, JobSpec, Rank, Stamp};
 use embank_rows::{RowId, TableId};
 use embank_wire::{ClusterId, History};
 use serde::{Deserialize, Serialize};
@@ -75,6 +75,7 @@ pub enum Payload {
         at: Place,
         lr: f32,
         scale: f32,
+        looked_up: Option<Stamp>,
     },
     /// The wish for its rows' versions.
     Versions,
@@ -107,5 +108,7 @@ pub struct Reply {
     pub(super) rows: Vec<Place>,
     /// The versions that were asked for, one batch's after another.
     pub(super) versions: Place,
+    /// The date of a lookup.
+    pub(super) looked_up: Option<Stamp>,
     pub(super) transfer: Transfer,
 }

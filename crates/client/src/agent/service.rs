@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_cache::{Control, FetchedRows, Gradients, Handle};
+use embank_cache::{Control, FetchedRows, Gradients, Handle, Stamp};
 use embank_rows::{Batch, RowId};
 use hashbrown::HashMap;
 use parking_lot::Mutex;
@@ -30,6 +30,7 @@ pub struct Service<C> {
 struct Found {
     rows: Vec<Place>,
     versions: Place,
+    looked_up: Option<Stamp>,
     buffers: Offered,
 }
 
@@ -52,6 +53,7 @@ impl<C: Calls> Service<C> {
             answer,
             rows: found.rows,
             versions: found.versions,
+            looked_up: found.looked_up,
             transfer: self.loans.lend(found.buffers),
         })
     }
@@ -70,9 +72,12 @@ impl<C: Calls> Service<C> {
             let rows = part.rows as usize;
             let batch = take_array(&mut ids, rows).zip(take_array(&mut counts, rows));
             let batch = Arc::new(batch.and_then(|it| Batch::from_counts(it.0, it.1)).ok_or_else(malformed)?);
-            if let Payload::Gradients { at, lr, scale } = part.payload {
+            if let Payload::Gradients { at, lr, scale, looked_up } = part.payload {
                 let values = borrowed.get(at, rows * dim).ok_or_else(malformed)?;
-                given.gradients.push(Gradients::in_place(part.table, batch, values, lr, scale)?);
+                given
+                    .gradients
+                    .push_mut(Gradients::in_place(part.table, batch, values, lr, scale)?)
+                    .looked_up = looked_up;
             } else {
                 given.batches.push((part.table, batch));
                 given.wants_versions |= part.payload == Payload::Versions;
@@ -111,6 +116,7 @@ impl<C: Calls> Service<C> {
         let (mut found, mut versions) = (Found::default(), Vec::new());
         for (part, rows) in parts.iter().zip(fetched) {
             found.rows.push(self.loans.offer(&rows.in_place(), &mut found.buffers)?);
+            found.looked_up = rows.looked_up;
             if part.payload == Payload::Versions {
                 versions.extend(rows.versions());
             }

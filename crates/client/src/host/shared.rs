@@ -10,6 +10,7 @@ use embank_cache::{Call, Control, Group, HostConfig, Outcome, PendingCall, Rank}
 use embank_rows::ShardId;
 use embank_wire::{Cause, ClusterId, JobId, Outage, Routes, Time};
 use parking_lot::{Mutex, MutexGuard};
+use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{Notify, mpsc, watch};
 
 use super::event::Event;
@@ -40,6 +41,8 @@ pub(super) struct Shared {
     /// The host's place in a job whose other hosts wait for it.
     pub seat: watch::Sender<Option<(JobId, u32)>>,
     origin: Instant,
+    /// What the machine's monotonic clock read then.
+    pub origin_ns: i64,
 }
 
 pub(super) struct State {
@@ -82,6 +85,7 @@ impl Shared {
             link_failed: Notify::new(),
             seat: watch::Sender::new(None),
             origin: Instant::now(),
+            origin_ns: monotonic_ns(),
         }
     }
 
@@ -244,6 +248,11 @@ impl State {
         }
         Outage { shards, detail: text + ". `embank status` may say more" }
     }
+}
+
+fn monotonic_ns() -> i64 {
+    let now = clock_gettime(ClockId::Monotonic);
+    now.tv_sec * 1_000_000_000 + now.tv_nsec
 }
 
 #[cfg(test)]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use embank_cache::{Arena, Buffer, Call, Control, FetchedRows, Gradients, Handle, Rank};
+use embank_cache::{Arena, Buffer, Call, Control, FetchedRows, Gradients, Handle, Rank, Stamp};
 use embank_wire::Lost;
 use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
@@ -133,10 +133,13 @@ impl Calls for Trainer {
     fn make(
         &self,
         operation: &Operation,
-        given: Given,
+        mut given: Given,
         timeout: Duration,
     ) -> Result<(Answer, Vec<FetchedRows>)> {
         let (shared, wants_versions) = (&self.host.shared, given.wants_versions);
+        // Trainers have dates by the machine's clock, since a gradient may go to another cache than its lookup did.
+        let shift = |stamp: &mut Option<Stamp>, ns| *stamp = stamp.map(|it| Stamp(it.0.saturating_add(ns)));
+        given.gradients.iter_mut().for_each(|it| shift(&mut it.looked_up, -shared.origin_ns));
         let answer = match operation {
             Operation::Counts(table) => Answer::Counts(self.counts(*table).into()),
             Operation::AllCounts => Answer::AllCounts(self.all_counts()),
@@ -165,7 +168,9 @@ impl Calls for Trainer {
                             shared.state.lock().group.all_stats().map(|it| it.updates_pending()).sum();
                         return Ok((Answer::Accepted { pending }, Vec::new()));
                     }
-                    return Ok(Answer::with_rows(outcome));
+                    let (answer, mut rows) = Answer::with_rows(outcome);
+                    rows.iter_mut().for_each(|it| shift(&mut it.looked_up, shared.origin_ns));
+                    return Ok((answer, rows));
                 }
             },
         };
@@ -177,14 +182,9 @@ impl Session for Trainer {
     fn call(&self, operation: &Operation, operands: &mut [Operand], timeout: Duration) -> Result<Answer> {
         let mut given = Given::default();
         for Operand { table, batch, floats } in &*operands {
-            if let Floats::Gradients { values, lr, scale } = floats {
-                given.gradients.push(Gradients::in_place(
-                    *table,
-                    batch.clone(),
-                    values.clone(),
-                    *lr,
-                    *scale,
-                )?);
+            if let Floats::Gradients { values, lr, scale, looked_up } = floats {
+                let gradients = Gradients::in_place(*table, batch.clone(), values.clone(), *lr, *scale)?;
+                given.gradients.push_mut(gradients).looked_up = *looked_up;
             } else {
                 given.batches.push((*table, batch.clone()));
                 given.wants_versions |= matches!(floats, Floats::Wanted { versions: true });
@@ -194,7 +194,8 @@ impl Session for Trainer {
         for (rows, operand) in fetched.iter().zip(operands) {
             let wants_versions = matches!(operand.floats, Floats::Wanted { versions: true });
             let versions = if wants_versions { rows.versions().collect() } else { Vec::new() };
-            operand.floats = Floats::Found(Rows { values: rows.in_place(), versions });
+            operand.floats =
+                Floats::Found(Rows { values: rows.in_place(), versions, looked_up: rows.looked_up });
         }
         Ok(answer)
     }

@@ -1,12 +1,14 @@
 //! No row expires under an update of a host that is waited for, such a host gets no alarm, and any other is told.
 //!
-//! An update is *in time* if it was made within `ttl` of its row's last change, and *loses its row* if that expires
+//! An update is *made* at its trainer's last lookup of the table since the table's last step, if that is under a `ttl`
+//! ago, or else when the trainer first calls with it. It is *in time* if it was made within `ttl` of its row's last change, and *loses its row* if that expires
 //! before the update is applied. A host is *waited for* while the shard hears from it within `patience`, and it takes a
 //! step within `ttl`, both in the shard's time in service. The tables must keep one `ttl`, and no other retention.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use embank_cache::Rank;
 use embank_replica::ConnectionId;
 use embank_rows::{RowId, ShardId, TableId};
 use embank_wire::{
@@ -37,6 +39,7 @@ pub(crate) struct Expiry {
     links: BTreeMap<(CacheId, ShardId), Link>,
     rows: BTreeMap<(TableId, RowId), RowLife>,
     reports: BTreeMap<(CacheId, TableId), Reports>,
+    lookups: BTreeMap<(CacheId, TableId), Lookups>,
     /// They may have given some updates up, and nobody knows which.
     in_doubt: BTreeSet<CacheId>,
 }
@@ -57,6 +60,13 @@ struct Link {
     pushes: BTreeMap<(WriterId, Sequence), SentPush>,
 }
 
+/// Those of one table on one host since its last step.
+struct Lookups {
+    first: Time,
+    latest: BTreeMap<Rank, Time>,
+    is_stepped: bool,
+}
+
 struct Wait {
     /// The end of the log when it began.
     since: LogIndex,
@@ -67,13 +77,15 @@ struct Wait {
 #[derive(Clone, Copy, Debug)]
 struct Update {
     made: Time,
+    /// The earliest date that its host may give it.
+    dated: Time,
     accepted: Time,
     step: u64,
 }
 
 struct SentPush {
     sent: Time,
-    /// When the oldest update was made that the host then had for the shard. It may date the whole push by that.
+    /// The earliest date of the updates that the host then had for the shard. It may date the whole push by that.
     oldest: Time,
     updates: BTreeMap<TableId, u64>,
 }
@@ -114,8 +126,14 @@ impl Expiry {
             links: BTreeMap::new(),
             rows: BTreeMap::new(),
             reports: BTreeMap::new(),
+            lookups: BTreeMap::new(),
             in_doubt: BTreeSet::new(),
         }
+    }
+
+    pub(super) fn look_up(&mut self, now: Time, cache: CacheId, caller: Caller, table: TableId) {
+        let new = Lookups { first: now, latest: BTreeMap::new(), is_stepped: false };
+        self.lookups.entry((cache, table)).or_insert(new).latest.insert(caller.rank, now);
     }
 
     pub(super) fn accept_step(
@@ -125,8 +143,15 @@ impl Expiry {
         caller: Caller,
         updates: &[(&TableInfo, &[RowId])],
     ) {
-        let update = Update { made: caller.began, accepted: now, step: caller.step };
         for &(table, ids) in updates {
+            let (mut made, mut dated) = (caller.began, caller.began);
+            if let Some(lookups) = self.lookups.get_mut(&(cache, table.id)) {
+                let is_held = |at: &Time| now - *at < self.ttl;
+                made = lookups.latest.get(&caller.rank).copied().filter(is_held).unwrap_or(made).min(made);
+                dated = Some(lookups.first).filter(is_held).unwrap_or_default().min(dated);
+                lookups.is_stepped = true;
+            }
+            let update = Update { made, dated, accepted: now, step: caller.step };
             for &id in ids {
                 let link = self.link(cache, id.shard(table.shard_salt(), self.shards));
                 link.unapplied.entry((table.id, id)).or_default().push_back(update);
@@ -136,6 +161,7 @@ impl Expiry {
 
     /// Notes that all of a host's trainers have handed a step over.
     pub(super) fn take_step(&mut self, cache: CacheId) {
+        self.lookups.retain(|&(own, _), lookups| own != cache || !lookups.is_stepped);
         for shard in (0..self.shards).map(ShardId) {
             let in_service = self.service.of(shard);
             let link = self.link(cache, shard);
@@ -154,7 +180,7 @@ impl Expiry {
                 }
                 let Link { pushes, unapplied, .. } = self.link(cache, request.shard);
                 let new = || {
-                    let oldest = unapplied.values().flatten().map(|update| update.made).min();
+                    let oldest = unapplied.values().flatten().map(|update| update.dated).min();
                     SentPush { sent: now, oldest: oldest.unwrap_or(now), updates }
                 };
                 pushes.entry((push.writer, push.sequence)).or_insert_with(new);

@@ -74,6 +74,13 @@ pub(crate) fn accept_step(cache: CacheId, caller: Caller, updates: &[(&TableInfo
     }
 }
 
+/// Notes a lookup that has returned.
+pub(crate) fn look_up(cache: CacheId, caller: Caller, table: TableId, env: &mut Env) {
+    if let Some(expiry) = &mut env.rules.expiry {
+        expiry.look_up(env.now, cache, caller, table);
+    }
+}
+
 /// Notes rows that a trainer has been given.
 pub(crate) fn show_rows(cache: CacheId, table: &TableInfo, ids: &[RowId], env: &mut Env) {
     for id in ids {

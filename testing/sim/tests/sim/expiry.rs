@@ -37,7 +37,12 @@ fn a_shard_that_does_not_wait_for_a_host_is_caught() {
 
 #[test]
 fn a_watermark_that_passes_an_update_is_caught() {
-    for bug in [Bug::WatermarkSkipsHeldRows, Bug::WatermarkSkipsSentPushes, Bug::DatesStepWhenTaken] {
+    for bug in [
+        Bug::WatermarkSkipsLookups,
+        Bug::WatermarkSkipsHeldRows,
+        Bug::WatermarkSkipsSentPushes,
+        Bug::DatesStepWhenTaken,
+    ] {
         assert_caught_in(Mode::Watermarks, bug, &["expired:", "false alarm:", "untold:"]);
     }
 }

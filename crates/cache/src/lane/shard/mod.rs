@@ -232,7 +232,13 @@ impl Shard {
             };
             let summary = lane.tables.summary();
             if let Some(progress) = progress {
-                *progress = self.watermark.progress(&self.stream.pushes, seen.position, &summary.trained);
+                *progress = self.watermark.progress(
+                    &self.stream.pushes,
+                    seen.position,
+                    &summary.trained,
+                    &lane.holds,
+                    lane.now,
+                );
                 progress.name = for_expiry.map(|_| lane.signature.name.clone());
             }
             let (shard, cluster, tables, heard) =

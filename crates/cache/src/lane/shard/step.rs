@@ -242,7 +242,7 @@ impl Shard {
         let date = self.watermark.first_date_from(step.joint.calls.start);
         assert!(date.is_some() || !step.joint.touches(self.id), "a call is dated until its step is over");
         planted!(Bug::DatesStepWhenTaken, let date = None);
-        let date = date.unwrap_or(Date { position: self.stream.seen.position, time: lane.now });
+        let date = date.unwrap_or(Date { position: self.stream.seen.position, time: lane.now.into() });
         let joint = self.joints.take(step.cohort.id).unwrap_or_else(|| {
             self.changes += 1;
             Joint::new(&step.cohort, self.id, lane, &mut self.share)

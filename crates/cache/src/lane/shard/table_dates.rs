@@ -1,58 +1,100 @@
-//! The dates that hold back only some tables' expiry: those of gradients that a trainer has kept for long.
+//! The dates that lookups give to single tables' updates on one shard.
 
 use embank_rows::TableId;
-use embank_wire::{LogIndex, TableMap};
+use embank_wire::{LogIndex, TableMap, Time};
 
-use crate::command::{LingeringCalls, Ticket};
-use crate::date::Date;
+use crate::date::{Date, Holds, Made, Stamp};
+
+/// The marks are thinned out until their gaps are about one part in this many of their age.
+const GAPS_AN_AGE: u32 = 16;
+const MIN_NEW_MARKS: usize = 64;
 
 #[derive(Default)]
 pub(super) struct TableDates {
-    /// The dates of the calls that a later step may name, in order of ticket.
-    calls: Vec<(Ticket, Date)>,
-    /// The earliest of each table whose gradients are still kept.
-    kept: Vec<(TableId, Date)>,
-    /// Those that steps have taken, and that may not be acknowledged yet. Each comes with the date of its step.
-    stepped: Vec<(TableId, Date, Date)>,
+    /// What the host had heard from the shard at some of its lookups, oldest first.
+    marks: Vec<Date>,
+    /// How many were left when they were last thinned out.
+    marks_left: usize,
+    /// The steps that may not be acknowledged yet, and have tables whose dates are before their own.
+    steps: Vec<Backdated>,
+}
+
+struct Backdated {
+    step_date: Date,
+    /// Of all its tables, so that most questions need not go through those.
+    earliest: Made<Date>,
+    tables: TableMap<Made<Date>>,
 }
 
 impl TableDates {
-    /// Takes what a step says. It has a `step_date` if it may have updates for the shard. `shared_calls` are those
-    /// that hold back all tables.
-    pub fn note_step(
-        &mut self,
-        told: &LingeringCalls,
-        step_date: Option<Date>,
-        shared_calls: &[(Ticket, Date)],
-    ) {
-        if self.calls.is_empty() && told.kept.is_empty() && told.stepped.is_empty() {
+    /// Notes a lookup. The marks that `holds` go by are never forgotten: an update must not get an earlier date than the
+    /// watermark that has covered it, or an expiry up to there would seem to have overtaken it.
+    pub fn mark(&mut self, date: Date, holds: &Holds, now: Time) {
+        if self.marks.last().is_some_and(|last| last.position == date.position) {
             return;
         }
-        let calls = &mut self.calls;
-        calls.extend(shared_calls);
-        calls.sort_by_key(|it| it.0);
-        calls.dedup_by_key(|it| it.0);
-        let dated = |&(table, call): &(TableId, Ticket)| {
-            Some((table, calls.get(calls.partition_point(|it| it.0 < call))?.1))
-        };
-        self.kept = told.kept.iter().filter_map(dated).collect();
-        let stepped = told.stepped.iter().filter_map(dated);
-        self.stepped.extend(stepped.filter_map(|(table, date)| Some((table, date, step_date?))));
-        calls.retain(|(call, _)| told.calls.iter().any(|it| it.contains(call)));
+        self.marks.push(date);
+        if self.marks.len() < 2 * self.marks_left + MIN_NEW_MARKS {
+            return;
+        }
+        let in_use = holds.runs().filter_map(|(_, hold)| Some(self.date_at(hold.since(now)?).position));
+        let mut in_use = Vec::from_iter(in_use);
+        in_use.sort();
+        let mut last_age = None;
+        self.marks.retain(|mark| {
+            let age = mark.time.age(now);
+            let stays = last_age.is_none_or(|last| last - age >= age / GAPS_AN_AGE)
+                || in_use.binary_search(&mark.position).is_ok();
+            last_age = if stays { Some(age) } else { last_age };
+            stays
+        });
+        self.marks_left = self.marks.len();
     }
 
-    /// When an update of a `table` may have been made that is pushed under this `date`.
-    pub fn earliest(&self, table: TableId, date: Date) -> Date {
-        let inherited = self.stepped.iter().filter(|&&(own, _, step_date)| own == table && date <= step_date);
-        inherited.map(|it| it.1).fold(date, Date::min)
+    /// A time from before the first mark counts as the start of the log.
+    pub fn date_at(&self, time: Stamp) -> Date {
+        let earlier = &self.marks[..self.marks.partition_point(|mark| mark.time <= time)];
+        Date { position: earlier.last().map_or(LogIndex(0), |mark| mark.position), time }
     }
 
-    /// The tables' own watermarks, if `oldest` is the date of the host's oldest unacknowledged step.
-    pub fn watermarks(&mut self, oldest: Option<Date>) -> TableMap<LogIndex> {
-        self.stepped.retain(|&(.., step_date)| oldest.is_some_and(|oldest| oldest <= step_date));
-        let stepped = self.stepped.iter().map(|&(table, date, _)| (table, date));
-        let mut dates = Vec::from_iter(stepped.chain(self.kept.iter().copied()));
-        dates.sort();
-        dates.into_iter().map(|(table, date)| (table, date.position)).collect()
+    /// Notes when the gradients of a step with this date were `made`.
+    pub fn note_step(&mut self, step_date: Date, made: &TableMap<Made<Date>>) {
+        let tables = made.zip(made, |made, _| made.filter(|it| it.looked_up < step_date));
+        let earliest = tables
+            .runs()
+            .map(|it| it.1)
+            .reduce(|a, b| Made { looked_up: a.looked_up.min(b.looked_up), held: a.held.min(b.held) });
+        self.steps.extend(earliest.map(|earliest| Backdated { step_date, earliest, tables }));
+    }
+
+    /// When the updates of a `table` may have been made that are pushed under this `date`, as far as that `is_late`.
+    pub fn late_dates(
+        &self,
+        table: TableId,
+        date: Date,
+        is_late: impl Fn(Date) -> bool,
+    ) -> impl Iterator<Item = Made<Date>> {
+        let steps =
+            self.steps.iter().filter(move |it| date <= it.step_date && is_late(it.earliest.looked_up));
+        steps.filter_map(move |it| it.tables.get(table))
+    }
+
+    /// The tables' own watermarks that are below the `shared` one. `oldest` is the date of the oldest unacknowledged step.
+    pub fn watermarks(
+        &mut self,
+        oldest: Option<Date>,
+        shared: LogIndex,
+        holds: &Holds,
+        now: Time,
+    ) -> TableMap<LogIndex> {
+        self.steps.retain(|it| oldest.is_some_and(|oldest| oldest <= it.step_date));
+        let of_holds = holds.zip(holds, |hold, _| {
+            Some(self.date_at(hold?.since(now)?).position).filter(|&position| position < shared)
+        });
+        self.steps.iter().filter(|it| it.earliest.held.position < shared).fold(of_holds, |lowest, step| {
+            lowest.zip(&step.tables, |lowest, made| {
+                lowest.into_iter().chain(made.map(|it| it.held.position).filter(|&it| it < shared)).min()
+            })
+        })
     }
 }

@@ -1,27 +1,28 @@
 //! The host's half of expiry: the date of its oldest update that the shard has not acknowledged.
 //!
 //! A shard ages rows only up to the lowest watermark of the hosts that it waits for, so no row expires under an update
-//! that was made in time. An update counts from the trainer's call on: while that call is blocked, while a row holds
-//! it, and while its push is on the way. A host that was silent for too long learns that it was [overtaken](Cut).
+//! that was made in time. An update counts from its lookup on: while its gradient is computed, while the trainer's call
+//! is blocked, while a row holds it, and while its push is on the way.
+//! A host that was silent for too long learns that it was [overtaken](Cut).
 
 use std::collections::BTreeMap;
-use std::ops::{RangeBounds, RangeInclusive};
+use std::ops::Range;
 use std::time::Duration;
 
 use embank_planted::planted;
 use embank_rows::TableId;
-use embank_wire::{LogIndex, Progress, TableSet, Time};
+use embank_wire::{LogIndex, Progress, TableMap, TableSet, Time};
 
 use super::table_dates::TableDates;
 use crate::command::{JointStep, Ticket};
-use crate::date::Date;
+use crate::date::{Date, Holds, Made, Stamp};
 use crate::stream::Pushes;
 
 /// An overtaken update that is younger than this only brings a warning, so that a hitch ends no job.
 const HITCH: Duration = Duration::from_secs(60);
 
 /// All tables that the host trains share one watermark, so a request does not grow with their number. Only a table
-/// whose gradient a trainer has kept for long gets one of its own.
+/// with a `ttl` whose lookup is older than that gets one of its own.
 #[derive(Default)]
 pub(crate) struct Watermark {
     /// The dates of the trainers' calls whose steps are not finished, in order of ticket.
@@ -59,7 +60,7 @@ pub(super) struct Cut {
 }
 
 /// What an expiry may have done to an update that the shard has now applied.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Verdict {
     InTime,
     /// Its row may have expired first, but in a mere hitch, or when that row would have gone anyway.
@@ -110,12 +111,37 @@ impl Watermark {
             false => step.steps_to_drain.into(),
         };
         self.count_call(tables);
-        self.table_dates.note_step(&step.lingering, self.first_date_from(step.calls.start), &self.calls);
     }
 
-    /// When an update of a `table` may have been made that is pushed under this `date`.
-    pub fn earliest(&self, table: TableId, date: Date) -> Date {
-        self.table_dates.earliest(table, date)
+    /// Notes the `date` of a lookup that has just returned.
+    pub fn note_lookup(&mut self, date: Date, holds: &Holds, now: Time) {
+        self.table_dates.mark(date, holds, now);
+    }
+
+    /// Gives the step that has these `calls` the dates of its gradients' lookups.
+    pub fn backdate(&mut self, calls: &Range<Ticket>, made: &TableMap<Made<Stamp>>) {
+        let Some((call, step_date)) = self.calls.iter_mut().find(|it| it.0 >= calls.start) else { return };
+        let date_at = |time| match time < step_date.time {
+            true => self.table_dates.date_at(time).min(*step_date),
+            false => *step_date,
+        };
+        let made = made.zip(made, |made, _| {
+            made.map(|it| Made { looked_up: date_at(it.looked_up), held: date_at(it.held) })
+        });
+        // Most often all tables were looked up together, and then none needs a date of its own. A call that is not
+        // accepted yet may share the step's, and must not get an earlier one.
+        if *call < calls.end {
+            *step_date = made.runs().map(|it| it.1.held).max().unwrap_or(*step_date);
+        }
+        self.table_dates.note_step(*step_date, &made);
+    }
+
+    /// Judges the updates of a `table` that were pushed under this `date`, given a `judge` of single dates.
+    pub fn judge(&self, table: TableId, date: Date, judge: impl Fn(Date) -> Verdict) -> Verdict {
+        let earlier = self.table_dates.late_dates(table, date, |it| judge(it) != Verdict::InTime);
+        // Nobody has promised to wait for a gradient before it was held, so that is never worth an error.
+        let verdicts = earlier.map(|it| judge(it.held).max(judge(it.looked_up).min(Verdict::Overtaken)));
+        verdicts.fold(judge(date), Verdict::max)
     }
 
     pub fn first_date_from(&self, call: Ticket) -> Option<Date> {
@@ -124,11 +150,7 @@ impl Watermark {
 
     /// Notes that the updates of a `step` are held or pushed.
     pub fn finish_calls_of(&mut self, step: &JointStep) {
-        self.forget_calls(..step.calls.end, &step.kept_calls);
-    }
-
-    pub fn forget_calls(&mut self, calls: impl RangeBounds<Ticket>, except: &[RangeInclusive<Ticket>]) {
-        self.calls.retain(|(call, _)| !calls.contains(call) || except.iter().any(|it| it.contains(call)));
+        self.calls.retain(|it| it.0 >= step.calls.end);
     }
 
     /// A number for a `date`, which is good until it is [closed](Self::close_date) and no row holds it.
@@ -185,19 +207,28 @@ impl Watermark {
     }
 
     /// What a request says that is sent now, by a host that has `seen` this position and has `trained` these tables.
-    pub fn progress(&mut self, pushes: &Pushes, seen: LogIndex, trained: &TableSet) -> Progress {
+    pub fn progress(
+        &mut self,
+        pushes: &Pushes,
+        seen: LogIndex,
+        trained: &TableSet,
+        holds: &Holds,
+        now: Time,
+    ) -> Progress {
         let pushed = pushes.pending().filter_map(|push| push.date).min();
         planted!(Bug::WatermarkSkipsSentPushes, let pushed = None);
         let held = self.numbers.keys().next().copied();
         planted!(Bug::WatermarkSkipsHeldRows, let held = None);
-        let oldest = [self.calls.first().map(|it| it.1), held, pushed].into_iter().flatten().min();
+        let oldest = [self.calls.iter().map(|it| it.1).min(), held, pushed].into_iter().flatten().min();
         let watermark = oldest.map_or(seen, |date| date.position);
         if !std::mem::replace(&mut self.are_steps_reported, true) {
             let resting = trained.difference(&self.stepped);
             self.has_changed |= resting != self.progress.resting;
             self.progress.resting = resting;
         }
-        let kept = self.table_dates.watermarks(oldest);
+        let kept = self.table_dates.watermarks(oldest, watermark, holds, now);
+        planted!(Bug::WatermarkSkipsLookups, let kept = TableMap::<LogIndex>::default());
+        let kept = kept.zip(trained, |own, trained| trained.and(own));
         self.has_changed |= kept != self.progress.kept;
         let is_new =
             self.has_changed || watermark != self.progress.watermark || *trained != self.progress.trained;
@@ -221,9 +252,9 @@ impl Cut {
         planted!(Bug::OvertakenUntold, return Verdict::InTime);
         // A cut is at least a sixteenth of `ttl` old, so one that was heard of so soon is from before the update,
         // however early that is dated. The rest allows for a slow clock.
-        if self.position <= date.position || self.heard_at - date.time < self.ttl / 18 {
+        if self.position <= date.position || date.time.age(self.heard_at) < self.ttl / 18 {
             Verdict::InTime
-        } else if (HITCH..=self.ttl).contains(&(now - date.time)) {
+        } else if (HITCH..=self.ttl).contains(&date.time.age(now)) {
             Verdict::Lost
         } else {
             Verdict::Overtaken
