@@ -18,8 +18,8 @@ pub use fetch::{
     Span, SpareFiles,
 };
 pub use fs::{
-    Fs, Lender, ReadOnlyFs, RealFs, SimFs, close_to_others, create_folder, is_full, sync_folder_and_parents,
-    wait_for_room,
+    Fs, Lender, ReadOnlyFs, RealFs, SimFs, close_to_others, create_folder, is_full, sync_folder,
+    sync_folder_and_parents, wait_for_room,
 };
 pub use memory::{
     Address, Home, Place, Row, RowCursor, RowHeader, RowMut, RowStore, RowTags, SavedRows, Selection, Slot,

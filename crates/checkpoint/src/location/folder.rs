@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use embank_store::{create_folder, sync_folder_and_parents};
+use embank_store::{create_folder, sync_folder, sync_folder_and_parents};
 
 use super::{Backend, CheckpointRoots, FileInfo, FileWriter, no_links};
 
@@ -234,5 +234,5 @@ fn is_local(_: &File) -> bool {
 }
 
 fn sync_name(path: &Path) -> io::Result<()> {
-    path.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
+    path.parent().map_or(Ok(()), sync_folder)
 }

@@ -20,22 +20,29 @@ pub fn close_to_others(folder: &Path) {
     }
 }
 
+/// Makes the names in `folder` durable.
+///
+/// Some network and shared file systems have no such operation, and answer EINVAL. Nothing more can be asked of those.
+pub fn sync_folder(folder: &Path) -> io::Result<()> {
+    match File::open(folder)?.sync_all() {
+        Err(error) if error.kind() == ErrorKind::InvalidInput => Ok(()),
+        synced => synced,
+    }
+}
+
 /// Makes the names in `folder` durable, and the whole path to it on its file system.
 ///
 /// Nobody can tell which of those folders are new: the user may have just made them, or a process that was killed.
 pub fn sync_folder_and_parents(folder: &Path) -> io::Result<()> {
     let folder = folder.canonicalize()?;
     let device = folder.metadata()?.dev();
-    File::open(&folder)?.sync_all()?;
+    sync_folder(&folder)?;
     let parents = folder.ancestors().skip(1);
     for parent in parents.take_while(|parent| parent.metadata().is_ok_and(|it| it.dev() == device)) {
-        match File::open(parent).and_then(|parent| parent.sync_all()) {
+        match sync_folder(parent) {
             // Such a folder is an administrator's, or lies outside a sandbox.
             Err(error)
-                if matches!(
-                    error.kind(),
-                    ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem | ErrorKind::InvalidInput
-                ) => {}
+                if matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem) => {}
             synced => synced?,
         }
     }

@@ -8,7 +8,7 @@ mod simulated;
 
 use std::io::{self, IoSlice};
 
-pub use folders::{close_to_others, create_folder, sync_folder_and_parents};
+pub use folders::{close_to_others, create_folder, sync_folder, sync_folder_and_parents};
 pub use read_only::ReadOnlyFs;
 pub(crate) use real::with_handle;
 pub use real::{Lender, RealFs, wait_for_room};
