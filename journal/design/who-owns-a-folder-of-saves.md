@@ -1,5 +1,7 @@
 # Who owns a folder of saves
 
+**Replaced by [an order of saves](order-of-saves.md).** The files and tests that this entry names have gone.
+
 A job that was given up for dead must not replace its successor's saves. Several fixes in turn left gaps, so simpler rules were weighed. Only the last was built.
 
 | Rule | Verdict |

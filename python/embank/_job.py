@@ -3,7 +3,7 @@
 import operator
 from collections.abc import Callable, Iterable, Sequence
 from types import TracebackType
-from typing import TYPE_CHECKING, ClassVar, NamedTuple, NoReturn
+from typing import TYPE_CHECKING, NamedTuple, NoReturn
 
 from numpy.typing import ArrayLike
 
@@ -53,8 +53,6 @@ class Job:
         term: The term that this host is in, or `None` if the job has declared none and never regrouped.
         host_timeout: For how many seconds a silent host is waited for, or `None` until the client's timeout.
     """
-
-    _on_seat: ClassVar[list[Callable[["Job"], None]]] = []  # Called after each declaration and regrouping.
 
     def __init__(
         self,
@@ -201,8 +199,6 @@ class Job:
         if self.hosts * self.trainers > 1 or self.term is not None:
             client, term = self.tables[0].client, None if self.term is None else int(self.term)
             client._seats = [*client._seats[-999:], Seat(self.name, term, int(self.host), int(self.trainer))]
-        for hear in self._on_seat:
-            hear(self)
 
     def close(self) -> None:
         """Leave the job and flush. Its tables go back to the client's own cache. Closing again does nothing.

@@ -1,19 +1,22 @@
 """Saves and state dicts that earlier releases wrote load whole, and train on as they did there."""
 
 import zipfile
+from contextlib import nullcontext
 from copy import deepcopy
 from pathlib import Path
 
 import pytest
 import torch
 import torch.distributed.checkpoint as dcp
+from counters import counts, program
 from earlier_saves import NO_TABLES, RULE, Job
+from folders_of_0_4 import state_of, train_and_save
 from torch.distributed.checkpoint.state_dict import set_state_dict
 from torch.testing import assert_close
 
 import embank
 from embank.serving import Reader
-from embank.torch import RowsMismatch, restore_tables, resume, save
+from embank.torch import RowsMismatch, accept_current_rows, restore_tables, resume, save
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*single process")
 
@@ -214,3 +217,58 @@ def test_a_save_of_0_3_resumes_and_can_be_saved_over(client, tmp_path):
     assert resume(folder / "save", job.state, tables="keep going").steps_ahead == 3
     later = save(folder / "save", job.state)
     assert embank.saves(folder / "save") == [later]
+
+
+@pytest.fixture
+def folders_of_0_4(tmp_path):
+    with zipfile.ZipFile(Path(__file__).with_name("folders-of-0.4.zip")) as archive:
+        archive.extractall(tmp_path)
+    return tmp_path
+
+
+def counts_in(folder):
+    return [it.values["count"] for it in embank.saves(folder)]
+
+
+def count_resumed(client, source, tables="roll back"):
+    with program(client, "a") as job, accept_current_rows() if tables != "roll back" else nullcontext():
+        count = resume(source, state := state_of(job), tables=tables)["count"]
+    assert state["head"].weight.item() == count
+    assert tables != "roll back" or counts(client, "a") == [count]
+    return count
+
+
+@pytest.mark.parametrize(
+    ("name", "listed", "latest", "with_rows"),
+    [
+        ("rolled-back", [1, 2, 3], 2, 2),
+        ("saved-since", [1, 2, 3, 7, 8], 8, 7),
+        ("rolled-back-elsewhere", [1, 2, 3, 4], 4, 3),
+    ],
+)
+def test_a_folder_of_0_4_opens_whole_in_its_old_order(
+    client, folders_of_0_4, name, listed, latest, with_rows
+):
+    folder = folders_of_0_4 / name
+    assert counts_in(folder) == listed
+    assert Reader(folder).lookup([7]).item() == with_rows
+    assert count_resumed(client, folder, "keep going") == latest
+    assert count_resumed(client, folder) == with_rows
+    for it in (it for it in embank.saves(folder) if it.checkpoint):
+        assert count_resumed(client, it) == it.values["count"]
+
+
+def test_a_roll_back_of_0_4_on_another_cluster_still_counts_there(client, folders_of_0_4):
+    for mark in list((folder := folders_of_0_4 / "rolled-back-elsewhere").glob("abandoned-*")):
+        mark.rename(mark.with_name(f"{mark.name.rpartition('-')[0]}-{client.status()['cluster']}"))
+    assert count_resumed(client, folder) == count_resumed(client, folder, "keep going") == 2
+
+
+@pytest.mark.parametrize(("keep", "left"), [(1, [9]), (3, [2, 7, 9])])
+def test_the_saves_that_0_4_has_abandoned_are_the_first_to_go(client, folders_of_0_4, keep, left):
+    with program(client, "a") as job:
+        resume(folder := folders_of_0_4 / "saved-since", state_of(job), tables="roll back")
+        train_and_save(job, folder, 9, steps=2, keep=keep)
+    assert counts_in(folder) == left and not list(folder.glob("abandoned-*"))
+    assert {1, 3}.isdisjoint(it.id for it in embank.list_checkpoints(folder / "tables"))
+    assert [count_resumed(client, it) for it in embank.saves(folder)] == left

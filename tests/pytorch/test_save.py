@@ -2,7 +2,10 @@
 
 import errno
 import fcntl
+import os
 import pickle
+import subprocess
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -38,10 +41,12 @@ class Meanwhile:
     """Does something in the middle of a save, once the tables are written."""
 
     def __init__(self, action):
-        self.action = action
+        self.action, self.calls = action, 0
 
     def state_dict(self):
-        self.action()
+        self.calls += 1
+        if self.calls % 2 == 0:  # A save's first call only looks for tables.
+            self.action()
         return {}
 
 
@@ -79,9 +84,42 @@ def test_a_save_that_is_overtaken_where_there_are_no_locks_fails_and_leaves_the_
     with pytest.raises((embank.CheckpointNotFound, embank.Conflict)):
         save(tmp_path, state | {"step": 1, "slow": slow}, keep=2)
     assert resume(tmp_path, state, tables="roll back") == {"step": 2}
-    save(tmp_path, state | {"step": 1, "slow": slow})  # With keep=1 the other would have replaced it anyway.
-    assert resume(tmp_path, state, tables="roll back") == {"step": 2}
+    slow = Meanwhile(partial(save, tmp_path, state | {"step": 4}))
+    save(tmp_path, state | {"step": 3, "slow": slow})  # With keep=1 the other would have replaced it anyway.
+    assert resume(tmp_path, state, tables="roll back") == {"step": 4}
     assert len(list(tmp_path.glob("*.pt"))) == 1
+
+
+NO_SYNC_OF_FOLDERS = """
+#include <errno.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+int fsync(int file) {
+    struct stat about;
+    if (fstat(file, &about) == 0 && S_ISDIR(about.st_mode)) {
+        errno = EINVAL;
+        return -1;
+    }
+    return syscall(SYS_fsync, file);
+}
+"""
+
+
+def test_a_file_system_that_cannot_sync_folders_takes_saves(client, tmp_path):
+    compiler = ["cc", "-shared", "-fPIC", "-x", "c", "-", "-o", library := tmp_path / "no_sync.so"]
+    subprocess.run(compiler, input=NO_SYNC_OF_FOLDERS, text=True, check=True)
+    code = f"""
+import embank.torch
+with embank.connect({client.address!r}) as client:
+    for step in 1, 2:
+        model = embank.torch.Embedding(client.table("ads", 4))
+        embank.torch.save({str(tmp_path / "run")!r}, {{"model": model, "step": step}})
+"""
+    subprocess.run([sys.executable, "-c", code], env=os.environ | {"LD_PRELOAD": str(library)}, check=True)
+    assert len(embank.saves(tmp_path / "run")) == 1
+    assert resume(tmp_path / "run", state_of(client), tables="roll back") == {"step": 2}
 
 
 def test_a_save_does_not_prune_its_own_checkpoint_for_a_later_one(client, tmp_path):

@@ -74,7 +74,7 @@ def test_a_save_and_a_roll_back_outlast_the_groups_timeout(table, tmp_path):
 
 def save_in_vain(folder, table, rank):
     with pytest.raises(RuntimeError, match="Timed out" if rank else None):
-        save(folder, {"model": Embedding(table)}, tables_url=URL, group=impatient_group())
+        save(folder, {"model": Embedding(table)}, step=2, tables_url=URL, group=impatient_group())
     (folder / "gave-up").touch()
 
 
@@ -93,7 +93,7 @@ def save_until_interrupted(folder, table, rank):
     model = Embedding(table)
     optimizer = Optimizer(model)
     with pytest.raises(KeyboardInterrupt):
-        save(folder, {"model": model}, tables_url=URL)
+        save(folder, {"model": model}, step=2, tables_url=URL)
     optimizer.step()
     optimizer.drain()
 
@@ -117,7 +117,7 @@ def save_until_signalled(folder, table, rank):
     model = Embedding(table)
     optimizer = Optimizer(model)
     with pytest.raises((KeyboardInterrupt, SystemExit)) as raised:
-        save(folder, {"model": model}, tables_url=URL)
+        save(folder, {"model": model}, step=2, tables_url=URL)
     assert signal.getsignal(signal.SIGINT) is signal.default_int_handler
     optimizer.step()
     optimizer.drain()

@@ -1,302 +1,343 @@
-"""A job that was given up for dead does not replace its successor's saves."""
+"""Saves are ordered by epoch and step, and a program deletes none that it has not made or resumed after.
 
+A story is a list of turns, each a program's name and its actions. Every program has a client of its own.
+"""
+
+import shutil
 import sys
-from contextlib import ExitStack, suppress
+from collections import defaultdict
+from contextlib import ExitStack, nullcontext
+from functools import partial
 from threading import Event
 
+import numpy as np
 import pytest
 import torch
-from counters import IDS, counters, program
+from counters import IDS, counters, counts, program
 
 import embank
-from embank.torch import _attempts, _resume, _save_writer, resume, save
+from embank.serving import Reader
+from embank.torch import _resume, _save_lock, _save_writer, resume, save
+from embank.torch._save_folder import SaveFolder
 
 pytestmark = pytest.mark.filterwarnings("ignore:staleness may have hurt")
 
 
-class Process:
-    """Stands for a program of its own, which knows only its own attempts."""
+class Program:
+    def __init__(self, client, folder):
+        self.state, self.folder = {"model": counters(client, "a")}, folder
+        self.table = self.state["model"]["a"].table
 
-    def __init__(self, model, folder, train=None):
-        self.model, self.folder, self.attempts, self.train = model, folder, {}, train
+    def resume(self, tables="keep going", source=None):
+        return resume(source or self.folder, self.state, tables=tables)
 
-    def call(self, function, values, **options):
-        with pytest.MonkeyPatch.context() as patch:
-            patch.setattr(_attempts, "_ATTEMPTS", self.attempts)
-            return function(self.folder, {"model": self.model} | values, **options)
+    def back(self):
+        self.resume("roll back")
+
+    def join(self, name="j", **seat):
+        self.table.client.job(name, [self.table], **seat)
+
+    def host(self, number, name="j"):
+        self.join(name, host=int(number), hosts=2, synchronous=False)
+
+    def term(self, number, host=0, hosts=1):
+        seat = {"term": int(number), "host": int(host), "hosts": int(hosts)}
+        job.regroup(first_step=job.next_step, **seat) if (job := self.table.job) else self.join(**seat)
+
+    def train(self):
+        gradients = IDS.numpy(), [[-1.0]] * len(IDS)
+        self.table.job.step([(self.table, *gradients)]) if self.table.job else self.table.update(*gradients)
+        self.table.flush()
+
+    def leave(self):
+        self.table.job.close()
 
     def save(self, step, **options):
-        return self.call(save, {"step": step}, **options)
+        return save(self.folder, self.state | {"step": int(step)}, **options)
 
-    def resume(self, tables="skip ahead"):
-        return self.call(resume, {}, tables=tables)
+    def dense(self, step):
+        return self.save(step, tables=False)
 
 
 @pytest.fixture
 def start(client, tmp_path):
-    def start():
-        job = stack.enter_context(program(client, "a"))
-        return Process(job.model, tmp_path, lambda: job.train("a"))
-
     with ExitStack() as stack:
-        yield start
+        yield lambda cluster=client: Program(stack.enter_context(embank.connect(cluster.address)), tmp_path)
+
+
+@pytest.fixture
+def play(start):
+    def play(story):
+        for name, *actions in (it.split() for it in story.split(",")):
+            for action, *arguments in (it.split(":") for it in actions):
+                getattr(programs[name], action)(*arguments)
+        return programs
+
+    programs = defaultdict(start)
+    return play
 
 
 def steps(folder):
     return [it.values["step"] for it in embank.saves(folder)]
 
 
-@pytest.mark.parametrize("tables", [True, False])
-@pytest.mark.parametrize("past", ["saved", "resumed and saved", "resumed", "found no save", "not trained"])
-def test_a_job_that_wakes_after_its_successors_save_cannot_save(start, tmp_path, past, tables):
-    old, new = start(), start()
-    if past in ("resumed", "not trained"):
-        start().save(0)
-    if past != "saved":
-        old.resume()
-    if "saved" in past:
-        old.save(1)
-    if past != "not trained":
-        old.train()
-    new.resume()
-    new.train()
-    new.save(100, tables=tables)
-    with pytest.raises(embank.Conflict, match="taken this job's place"):
-        old.save(2, tables=tables)
-    assert steps(tmp_path)[-1] == 100
-    new.save(101)
-    assert old.resume()["step"] == 101
-    old.save(102)
+def before(monkeypatch, owner, name, interruption):
+    """Runs `interruption` once, just before the next call of that function."""
+
+    def interrupted(*arguments, **options):
+        monkeypatch.setattr(owner, name, real)
+        interruption()
+        return real(*arguments, **options)
+
+    real = getattr(owner, name)
+    monkeypatch.setattr(owner, name, interrupted)
 
 
-def test_nor_finish_the_save_in_which_it_was_paused(start, tmp_path, monkeypatch):
-    def pause(*arguments):
-        monkeypatch.undo()
-        new.resume()
-        new.train()
-        new.save(100, tables=False)
-        return _save_writer.write_rows(*arguments)
-
-    old, new = start(), start()
-    old.save(1)
-    monkeypatch.setattr(_save_writer, "write_rows", pause)
-    with pytest.raises(embank.Conflict, match="taken this job's place"):
-        old.save(2)
-    assert steps(tmp_path) == [1, 100]
-
-
-def test_a_resume_alone_takes_nobodys_place_and_a_save_since_does_not_take_its(start, tmp_path):
-    old, new = start(), start()
-    old.resume()
-    old.save(1)
-    new.resume("keep going")
-    for step, job in enumerate([old, new, start()]):
-        job.train()
-        job.save(step)
-        assert steps(tmp_path) == [step]
+# After each, the program `new` saves step 100, and `old` wakes and saves.
+SUCCESSORS = {
+    "resumes": "old resume train dense:1, new resume train",
+    "has not trained": "old resume term:1 train dense:1, new resume",
+    "finds no save": "old resume train, new resume train",
+    "has a higher term": "old resume term:1 train dense:1, new resume term:2 train",
+    "has a lower term": "old resume term:70 train dense:1, new resume term:30 train",
+    "has the same seat": "old resume host:0 train dense:1, new resume host:0 train",
+    "follows an idle term": "old resume term:70, new resume term:30 train",
+    "has left the old host's term": "old resume term:1:0:2, new resume term:1:1:2 term:2 train",
+}
+SLOW_STARTERS = {
+    "resumed after a standby": "new resume, old resume term:70 train, new term:30 train dense:100",
+    "joins after the save": "new resume term:2 train dense:1, old resume, new dense:100, old term:1 train",
+    "has a colleague that resumed it": (
+        "new resume term:2 train dense:1, old resume term:1:0:2, new dense:100, "
+        "peer resume term:1:1:2 dense:100"
+    ),
+    "reuses the job's name": "old resume host:0 train dense:1, new resume host:1 train dense:100",
+}
 
 
-def test_the_trainers_of_a_declared_job_each_resume_and_save(client, tmp_path):
-    with ExitStack() as stack:
-        clients = [stack.enter_context(embank.connect(client.address)) for _ in range(2)]
-        hosts = [Process(counters(it, "a"), tmp_path) for it in clients]
-        tables = [it.model["a"].table for it in hosts]
-        for host in hosts:
-            host.resume()
-            host.save(0)
-        for step in 1, 2:
-            for number, table in enumerate(tables):
-                with table.client.job(f"j{step}", [table], host=number, hosts=2, synchronous=False) as job:
-                    job.step([(table, IDS.numpy(), [[1.0]] * len(IDS))])
-            for host in hosts:
-                host.save(step)
-    assert steps(tmp_path) == [2]
-
-
-@pytest.mark.parametrize("tables", [True, False])
-@pytest.mark.parametrize("is_later", [True, False])
-def test_a_save_that_never_finished_takes_nobodys_place(start, tmp_path, is_later, tables):
-    live, dead = start(), start()
-    live.resume()
-    if is_later:
-        live.save(1)
-    dead.resume()
-    with pytest.MonkeyPatch.context() as patch, pytest.raises(SystemExit):
-        patch.setattr(_save_writer.SaveFolder, "finish", lambda *_: sys.exit())
-        dead.save(2, tables=tables)
-    live.train()
-    live.save(3, tables=tables)
-    assert steps(tmp_path)[-1] == 3
-
-
-def test_one_that_finishes_during_the_old_jobs_save_does(start, tmp_path, monkeypatch):
-    def finish(folder, number, dense, manifest):
-        if manifest["values"]["step"] == 100:
-            has_begun.set()
-            assert may_end.wait(60)
-        else:
-            may_end.set()
-            saving.result()
-        return real(folder, number, dense, manifest)
-
-    old, new, real, has_begun, may_end = start(), start(), _save_writer.SaveFolder.finish, Event(), Event()
-    old.save(1)
-    new.resume()
-    new.train()
-    monkeypatch.setattr(_save_writer.SaveFolder, "finish", finish)
-    monkeypatch.setattr(_attempts, "_ATTEMPTS", new.attempts)
-    saving = new.save(100, wait=False)
-    assert has_begun.wait(60)
-    with pytest.raises(embank.Conflict, match="taken this job's place"):
-        old.save(2, tables=False)
-    assert steps(tmp_path) == [100]
-
-
-def test_an_old_job_does_not_take_the_folder_back_by_saving_amid_its_successors_save(
-    start, tmp_path, monkeypatch
-):
-    def interrupt(*arguments):
-        monkeypatch.undo()
-        old.save(2, tables=False)
-        return _save_writer.write_rows(*arguments)
-
-    old, new = start(), start()
-    old.save(1)
-    new.resume()
-    new.train()
-    monkeypatch.setattr(_save_writer, "write_rows", interrupt)
-    new.save(100)
-    with pytest.raises(embank.Conflict, match="taken this job's place"):
-        old.save(3)
-    assert 100 in steps(tmp_path)
-    new.save(101)
-    assert steps(tmp_path) == [101]
-
-
-@pytest.mark.parametrize("tables", [True, False])
-@pytest.mark.parametrize("is_killed", [False, True])
-def test_nor_does_that_save_stay_the_latest(start, tmp_path, monkeypatch, tables, is_killed):
-    def finish(folder, number, dense, manifest):
-        if is_successors := manifest["values"]["step"] == 100:
-            with suppress(SystemExit):
-                old.save(2, tables=False)
-        is_in_force = real(folder, number, dense, manifest)
-        return sys.exit() if is_killed and not is_successors else is_in_force
-
-    old, new, real = start(), start(), _save_writer.SaveFolder.finish
-    old.save(1)
-    new.resume()
-    new.train()
-    monkeypatch.setattr(_save_writer.SaveFolder, "finish", finish)
-    new.save(100, tables=tables)
-    assert steps(tmp_path)[-1] == start().resume()["step"] == 100
-
-
-@pytest.mark.parametrize("tables", [True, False])
-def test_a_job_that_was_paused_before_its_prune_spares_its_successors_save(
-    start, tmp_path, monkeypatch, tables
-):
-    def finish(folder, number, dense, manifest):
-        if manifest["values"]["step"] == 100:
-            has_begun.set()
-            assert may_end.wait(60)
-        return real_finish(folder, number, dense, manifest)
-
-    def prune(folder, number, manifest, *others):
-        if manifest["values"]["step"] == 2:
-            may_end.set()
-            saving.result()
-        real_prune(folder, number, manifest, *others)
-
-    old, new, has_begun, may_end = start(), start(), Event(), Event()
-    real_finish, real_prune = _save_writer.SaveFolder.finish, _save_writer.SaveFolder.prune
-    old.save(1)
-    new.resume()
-    new.train()
-    monkeypatch.setattr(_save_writer.SaveFolder, "finish", finish)
-    monkeypatch.setattr(_save_writer.SaveFolder, "prune", prune)
-    monkeypatch.setattr(_attempts, "_ATTEMPTS", new.attempts)
-    saving = new.save(100, tables=False, wait=False)
-    assert has_begun.wait(60)
-    _save_writer._IN_BACKGROUND.clear()  # Or the other would wait for it, as for one of its own.
-    old.save(2, tables=tables)
+@pytest.mark.parametrize("story", SUCCESSORS)
+def test_a_woken_jobs_lower_step_stays_behind_a_successor_that(play, start, tmp_path, caplog, story):
+    play(f"{SUCCESSORS[story]}, new dense:100, old dense:2")
+    assert steps(tmp_path) == [2, 100] and "is not the latest" in caplog.text
     assert start().resume()["step"] == 100
 
 
-@pytest.fixture
-def stand_by(client, tmp_path):
-    def stand_by(resumes=True):
-        process = Process(counters(stack.enter_context(embank.connect(client.address)), "a"), tmp_path)
-        if resumes:
-            process.resume()
-        return process
-
-    with ExitStack() as stack:
-        yield stand_by
+@pytest.mark.parametrize("story", SLOW_STARTERS)
+def test_so_does_that_of_one_that(play, start, tmp_path, story):
+    play(f"{SLOW_STARTERS[story]}, old dense:2")
+    assert steps(tmp_path) == [2, 100] and start().resume()["step"] == 100
+    play("new dense:101")
+    assert start().resume()["step"] == 101
 
 
-@pytest.fixture
-def join(stand_by):
-    """Starts a host of the job "j", which resumes and takes a step."""
-
-    def join(host, term=None, process=None):
-        table = (process := process or stand_by()).model["a"].table
-        process.job = table.client.job(
-            "j", [table], host=host, hosts=1 if term else 2, term=term, synchronous=bool(term)
-        )
-        process.job.step([(table, IDS.numpy(), [[1.0]] * len(IDS))])
-        table.flush()
-        return process
-
-    return join
+@pytest.mark.parametrize("story", SUCCESSORS)
+def test_a_woken_jobs_higher_step_deletes_nothing_and_makes_a_restart_choose(play, tmp_path, caplog, story):
+    programs = play(f"{SUCCESSORS[story]}, new dense:100, old dense:200 dense:201")
+    assert steps(tmp_path) == [100, 201] and "must choose" in caplog.text
+    successors, woken = embank.saves(tmp_path)
+    with pytest.raises(embank.Conflict, match=rf"save {woken.id} .step 201.*save {successors.id} .step 100"):
+        programs["restart"].resume()
+    play("new dense:101")
+    assert steps(tmp_path) == [101, 201]
+    play("new dense:202")
+    assert programs["restart"].resume()["step"] == 202
 
 
-@pytest.mark.parametrize("has_saved", [False, True])
-def test_a_successor_may_have_the_jobs_name(join, tmp_path, has_saved):
-    old = [join(0), join(1)]
-    for host in old if has_saved else ():
-        host.save(1, tables=False)
-    for host in 2 * [join(0), join(1)]:
-        host.save(100, tables=False)
-    for host in old:
-        with pytest.raises(embank.Conflict, match="taken this job's place"):
-            host.save(2, tables=False)
-    assert steps(tmp_path) == [100]
-    assert len(list(tmp_path.glob("seat-*"))) == 2
+def test_also_if_that_comes_before_the_successors_first_trained_save(play, start):
+    play("old resume train dense:1, new resume dense:1, old dense:200, new train dense:100")
+    with pytest.raises(embank.Conflict, match="Choose"):
+        start().resume()
 
 
-def test_a_host_that_has_missed_a_term_saves_only_once_it_is_in_a_later_one(join, tmp_path):
-    (old := join(0, term=1)).save(1, tables=False)
-    join(0, term=2).save(100, tables=False)
+@pytest.mark.parametrize("tables", ["keep going", "roll back"])
+@pytest.mark.parametrize("chosen", [0, 1])
+def test_the_choice_holds_once_the_restart_has_saved(play, start, tmp_path, tables, chosen):
+    play("old resume train save:1, new resume train save:100, old train save:200")
+    for call in partial(start().resume, tables), partial(Reader, tmp_path):
+        with pytest.raises(embank.Conflict, match="Choose"):
+            call()
+    assert counts(start().table.client, "a") == [3]
+    step = (restart := start()).resume(tables, embank.saves(tmp_path)[chosen])["step"]
+    restart.save(step + 1, overwrite=True)
+    assert steps(tmp_path) == [step + 1] == [start().resume(tables)["step"]]
+
+
+@pytest.mark.parametrize("is_elsewhere", [False, True])
+def test_a_successor_that_has_rolled_back_outranks_any_step(play, start, client, tmp_path, is_elsewhere):
+    old = play("old resume train save:1 train dense:2")["old"]
+    with embank.local() as other, embank.connect((other if is_elsewhere else client).address) as own:
+        (new := Program(own, tmp_path)).back()
+        new.dense(2)
+        with pytest.raises((embank.Conflict, embank.TableDropped)):
+            old.dense(200)
+        assert steps(tmp_path) == [1, 2] and new.resume()["step"] == 2
+
+
+SOUND = {
+    "a restart": "a resume join train dense:1 leave, b resume dense:1 join:k train dense:9",
+    "a restart counts its terms anew": "a resume term:3 train dense:1 train, b resume term:1 train dense:9",
+    "a longer run in a used folder": "a resume join train dense:1 leave, b join:k train dense:9",
+    "workers that never resume": "a join train dense:1, b join:k train dense:2, a dense:9",
+    "a host regroups to any term": "a resume term:5 train dense:1 term:6 dense:2 term:2 train dense:9",
+    "an evaluator resumes": "a join train dense:1, b resume, a train dense:9",
+    "a newcomer saves before it trains": "a resume term:1 train dense:1, b resume dense:1, a train dense:9",
+    "a slow starter saves in between": "a resume term:50 train dense:1, b resume term:49 dense:1, a dense:9",
+    "a host starts late and lags": "a resume host:0 train dense:1, b resume host:1 train dense:5, a dense:9",
+    "a lagging host has never resumed": "a host:0 train dense:9, b host:1 train dense:5",
+    "a colleague has left": "a resume term:1:0:2, b resume term:1:1:2 dense:5, a term:2 train dense:9",
+    "a successor passes a late save": "old resume train, new resume train, old dense:5, new dense:9",
+    "a colleague is in the next job": (
+        "a resume host:0 train, b resume host:1 train, a leave host:0:k dense:1, b dense:9"
+    ),
+    "each host rolls back": (
+        "old train save:1 dense:2, a back, b back host:1, a resume host:0 dense:8, b dense:9"
+    ),
+}
+
+
+@pytest.mark.parametrize("story", SOUND)
+def test_no_sound_program_is_refused_nor_its_restart(play, start, caplog, story):
+    play(SOUND[story])
+    assert start().resume()["step"] == 9 and "save" not in caplog.text
+
+
+def test_colleagues_each_keep_their_own_saves_until_the_next_resume(play, tmp_path):
+    play("a resume host:0, b resume host:1, a save:1, b save:1, a train save:2, b train save:2")
+    assert steps(tmp_path) == [2, 2]
+    play("restart resume save:3")
+    assert steps(tmp_path) == [3] and len(embank.list_checkpoints(tmp_path / "tables")) == 1
+
+
+def test_colleagues_on_a_new_cluster_share_an_epoch_though_only_one_rolls_back(play, tmp_path):
+    old = play("old train save:1")["old"]
+    with embank.local() as one, embank.connect(one.address) as two:
+        (first := Program(one, tmp_path)).back()
+        (second := Program(two, tmp_path)).resume()
+        for step, host in enumerate([first, second, first], 2):
+            host.dense(step)
     with pytest.raises(embank.Conflict, match="taken this job's place"):
-        old.save(2, tables=False)
-    old.job.regroup(term=3, host=0, hosts=1, first_step=100)
-    old.save(101, tables=False)
-    assert steps(tmp_path) == [101]
+        old.dense(200)
+    assert steps(tmp_path) == [1, 3, 4]
 
 
-def test_a_job_whose_tables_are_frozen_has_successors_too(start, tmp_path):
-    old, new, head = start(), start(), torch.optim.SGD(torch.nn.Linear(1, 1).parameters(), 0.1)
-    for step, job in (1, old), (100, new):
-        job.resume()
-        head.step()
-        job.save(step)
+def test_a_roll_back_elsewhere_counts_for_all_from_its_first_save_on(play, client, tmp_path):
+    def taken():
+        with embank.local() as third:
+            return Reader(tmp_path).lookup([7]).item(), Program(third, tmp_path).resume("roll back")["step"]
+
+    old = play("old train save:1 train")["old"]
+    old.save(2, keep=2)
+    names = sorted(tmp_path.iterdir())
+    with embank.local() as other:
+        (moved := Program(other, tmp_path)).resume("roll back", embank.saves(tmp_path)[0])
+        assert sorted(tmp_path.iterdir()) == names and taken() == (2, 2)
+        with pytest.raises(embank.Conflict, match="step="):
+            moved.dense(0)
+        moved.dense(1)
+        assert taken() == (1, 1)
+
+
+@pytest.mark.parametrize("tables", [True, False])
+def test_a_shorter_run_in_a_used_folder_must_overwrite(play, start, tmp_path, tables):
+    old, new = play("old resume train save:100")["old"], start()
+    with pytest.raises(embank.Conflict, match="overwrite=True"):
+        new.save(1, tables=tables)
+    assert steps(tmp_path) == [100] and not list(tmp_path.glob("save-000002.*"))
+    new.save(1, tables=tables, overwrite=True)
+    new.save(2)
     with pytest.raises(embank.Conflict, match="taken this job's place"):
-        old.save(2)
-    assert steps(tmp_path) == [100]
+        old.save(101)
+    assert steps(tmp_path) == [2]
+    play("old resume save:3")
 
 
-def test_a_restart_that_stalls_before_its_first_save_does_not_take_the_folder_by_it(start, tmp_path):
-    old, new = start(), start()
-    old.resume()
-    new.resume()
-    for job in new, old:
+def test_a_step_that_falls_raises_unless_another_is_named(start, tmp_path):
+    (job := start()).save(7)
+    with pytest.raises(embank.Conflict, match="step="):
         job.save(0)
-    for job in new, old:
-        job.train()
+    for wrong in 1.5, "8", True:
+        with pytest.raises(TypeError, match="step"):
+            save(tmp_path, job.state, step=wrong)
+    assert save(tmp_path, job.state | {"step": 0}, step=np.int64(8)).step == 8
+    assert save(tmp_path, job.state | {"step": torch.tensor(9)}).step == 9
+    assert save(tmp_path, job.state | {"step": "last"}).step == 9
+
+
+def test_without_a_step_the_optimizers_steps_count_and_a_resume_continues_them(client, tmp_path):
+    with program(client, "a") as old, program(client, "a") as new:
+        resume(tmp_path, old.state, tables="skip ahead")
+        old.train("a", steps=3)
+        assert save(tmp_path, old.state).step == 3
+        resume(tmp_path, new.state, tables="skip ahead")
+        new.train("a", steps=2)
+        assert [save(it, new.state).step for it in (tmp_path, tmp_path / "best")] == [5, 5]
+        old.train("a")
+        save(tmp_path, old.state)
+    assert [it.step for it in embank.saves(tmp_path)] == [4, 5]
+
+
+def test_an_emptied_folder_takes_any_step(start, tmp_path):
+    (job := start()).dense(6)
+    job.dense(7)
+    shutil.rmtree(tmp_path)
+    for step in 1, 2:
+        start().dense(step)
+    job.dense(3)
+    assert steps(tmp_path) == [1, 2, 3]
+
+
+@pytest.mark.parametrize("paused_before", ["begin", "finish", "prune"])
+@pytest.mark.parametrize("step", [2, 200])
+@pytest.mark.parametrize("tables", [True, False])
+def test_a_job_that_is_paused_inside_its_save_spares_its_successors(
+    play, start, tmp_path, monkeypatch, paused_before, step, tables
+):
+    monkeypatch.setattr(_save_lock, "locked", lambda *_: nullcontext(False))  # As on S3.
+    old = play("old resume train save:1")["old"]
+    before(monkeypatch, SaveFolder, paused_before, partial(play, "new resume train save:300"))
+    old.save(step, tables=tables)
+    assert steps(tmp_path)[-1] == start().resume("roll back")["step"] == 300
+    for it in (it for it in embank.saves(tmp_path) if it.checkpoint):
+        assert start().resume("roll back", it) == it.values
+
+
+@pytest.mark.parametrize("paused_before", ["begin", "finish"])
+def test_one_that_is_overwritten_meanwhile_leaves_no_save(play, start, tmp_path, monkeypatch, paused_before):
+    old = play("old resume dense:1")["old"]
+    before(monkeypatch, SaveFolder, paused_before, partial(start().save, 0, overwrite=True))
     with pytest.raises(embank.Conflict, match="taken this job's place"):
-        old.save(2)
-    new.save(100)
+        old.dense(2)
+    assert steps(tmp_path) == [0]
+
+
+def test_a_paused_save_does_not_take_a_number_that_has_been_used(play, monkeypatch):
+    old = play("old resume dense:1")["old"]
+    before(monkeypatch, SaveFolder, "begin", partial(play, "new resume dense:2 dense:3"))
+    assert old.dense(2).id == 4
+
+
+def test_a_resume_whose_save_is_replaced_under_it_takes_the_next(play, start, monkeypatch):
+    play("live dense:1")
+    before(monkeypatch, SaveFolder, "read_dense", partial(play, "live dense:2"))
+    assert start().resume()["step"] == 2
+
+
+@pytest.mark.parametrize("tables", [True, False])
+def test_a_save_that_never_finished_takes_nobodys_place(play, start, tmp_path, monkeypatch, tables):
+    live = play("live resume save:1")["live"]
+    before(monkeypatch, SaveFolder, "finish", sys.exit)
+    with pytest.raises(SystemExit):
+        start().save(200, tables=tables, overwrite=True)
+    live.save(3, tables=tables)
+    assert start().resume()["step"] == 3
+
+
+def test_an_operators_prune_keeps_the_rows_of_the_latest_save_and_not_just_the_newest(play, tmp_path):
+    programs, url = play("old resume train, new resume train"), str(tmp_path / "rows")
+    programs["new"].save(100, tables_url=url)
+    programs["old"].save(2, tables_url=url)
+    embank.prune_checkpoints(url, keep=1)
+    assert programs["restart"].resume("roll back")["step"] == 100
 
 
 def test_what_an_experiment_trains_on_another_cluster_is_not_the_jobs_own(client, tmp_path):
@@ -314,134 +355,15 @@ def test_what_an_experiment_trains_on_another_cluster_is_not_the_jobs_own(client
         resume(tmp_path, restart.state, tables="roll back")
 
 
-def test_a_host_that_keeps_its_seat_saves_in_every_term(join, tmp_path):
-    host = join(0, term=5)
-    for term in 6, 2, 7:
-        host.job.regroup(term=term, host=0, hosts=1, first_step=host.job.next_step)
-        host.save(term, tables=False)
-    assert steps(tmp_path) == [7]
-
-
-def test_a_restarts_first_save_stands_for_the_one_that_it_resumed(join, start, tmp_path):
-    (old := join(0, term=1)).save(1, tables=False)
-    (stalled := start()).resume()
-    join(0, term=2).save(100, tables=False)
-    for restart in start(), start():
-        restart.save(restart.resume()["step"], tables=False)
-    for job in old, stalled:
-        with pytest.raises(embank.Conflict, match="taken this job's place"):
-            job.save(2, tables=False)
-    assert steps(tmp_path) == [100]
-
-
-@pytest.mark.parametrize("terms", [[70], [70, 20]])
-def test_a_successors_term_may_be_lower(join, tmp_path, terms):
-    old = join(0, term=terms[0])
-    for term in terms[1:]:
-        old.job.regroup(term=term, host=0, hosts=1, first_step=old.job.next_step)
-    old.save(1, tables=False)
-    (new := join(0, term=30)).save(100, tables=False)
-    with pytest.raises(embank.Conflict, match="taken this job's place"):
-        old.save(2, tables=False)
-    assert steps(tmp_path) == [100]
-    new.save(101, tables=False)
-
-
-def test_a_restart_may_count_its_terms_anew(join, tmp_path):
-    (first := join(0, term=3)).save(1, tables=False)
-    first.job.close()
-    absent = join(0, term=1)
-    join(0, term=2).save(2, tables=False)
-    absent.job.regroup(term=3, host=0, hosts=1, first_step=100)
-    absent.save(3, tables=False)
-    assert steps(tmp_path) == [3]
-
-
-def regroup(host, term):
-    host.job.regroup(term=term, host=0, hosts=1, first_step=host.job.next_step)
-
-
-def check_is_succeeded(old, new):
-    new.save(100, tables=False)
-    for _ in range(2):
-        with pytest.raises(embank.Conflict, match="taken this job's place"):
-            old.save(2, tables=False)
-    assert steps(old.folder) == [100]
-    new.save(101, tables=False)
-
-
-def test_a_job_that_has_never_resumed_or_saved_has_successors_too(start):
-    (old := start()).train()
-    (new := start()).resume()
-    new.train()
-    check_is_succeeded(old, new)
-    old.resume()
-    old.save(102)
-
-
-@pytest.mark.parametrize("resumes", [True, False])
-@pytest.mark.parametrize("past", ["never saved", "saved", "saved and resumed"])
-def test_a_program_that_began_amid_a_hosts_term_succeeds_it_in_a_lower_one(join, stand_by, past, resumes):
-    old = join(0, term=70)
-    if past != "never saved":
-        old.save(1, tables=False)
-    if "resumed" in past:
-        old.resume("keep going")
-    check_is_succeeded(old, join(0, 30, stand_by(resumes)))
-
-
-def test_so_does_one_that_has_left_that_term(join):
-    (survivor := join(0, term=70)).save(1, tables=False)
-    regroup(survivor, 30)
-    old = join(0, term=1)
-    regroup(old, 70)
-    check_is_succeeded(old, survivor)
-
-
-def test_and_one_on_another_cluster(join, tmp_path):
-    (old := join(0, term=70)).save(1)
-    with embank.local() as other:
-        (new := Process(counters(other, "a"), tmp_path)).resume("roll back")
-        join(0, 30, new).save(100)
-    with pytest.raises(embank.Conflict, match="taken this job's place"):
-        old.save(2)
-    assert steps(tmp_path) == [100]
-
-
-@pytest.mark.parametrize("is_one_process", [False, True])
-def test_a_newcomer_saves_in_a_term_that_an_earlier_run_had(join, stand_by, tmp_path, is_one_process):
-    (first := join(0, term=3)).save(1, tables=False)
-    first.job.close()
-    first.resume()
-    (host := join(0, 1, first if is_one_process else None)).save(2, tables=False)
-    newcomer = stand_by()
-    regroup(host, 2)
-    host.save(3, tables=False)
-    join(0, 3, newcomer).save(4, tables=False)
-    assert steps(tmp_path) == [4]
-
-
-def test_a_host_that_enters_a_stale_term_late_does_not_shut_out_the_live_one(join, tmp_path):
-    old, live = join(0, term=1), join(0, term=3)
-    regroup(old, 2)
-    old.save(2, tables=False)
-    check_is_succeeded(old, live)
-
-
-def test_a_job_that_resumes_amid_its_own_background_save_is_not_its_own_rival(start, tmp_path, monkeypatch):
-    def finish(*arguments):
-        assert is_awaited.wait(60)
-        return real(*arguments)
-
+def test_a_job_that_resumes_amid_its_own_background_save_takes_that(start, tmp_path, monkeypatch):
     def await_save(url, **options):
         is_awaited.set()
         _save_writer.await_background_save(url, **options)
 
-    job, real, is_awaited = start(), _save_writer.SaveFolder.finish, Event()
-    monkeypatch.setattr(_attempts, "_ATTEMPTS", job.attempts)
+    job, is_awaited = start(), Event()
     job.resume()
     job.train()
-    monkeypatch.setattr(_save_writer.SaveFolder, "finish", finish)
+    before(monkeypatch, SaveFolder, "finish", partial(is_awaited.wait, 60))
     monkeypatch.setattr(_resume, "await_background_save", await_save)
     job.save(1, wait=False)
     assert job.resume("roll back")["step"] == 1

@@ -1,4 +1,4 @@
-"""Under torchft all jobs of the same tables have one name. Only healing makes their saves a colleague's."""
+"""Under torchft all jobs of the same tables have one name. Only a shared term makes replicas colleagues."""
 
 from contextlib import nullcontext
 
@@ -13,7 +13,7 @@ from harness import wait_until
 
 
 def train(replica, address, lighthouses, folder, resumes):
-    """Replica 0 saves, then replica 1, and then replica 0 again."""
+    """Replica 0 saves, then replica 1, and then replica 0 again, with a lower step than that."""
     if replica:
         wait_until(lambda: embank.saves(folder / "run"), "the first replica has saved")
     manager, is_one_job = start_replica(replica, folder, lighthouses[replica]), len(set(lighthouses)) == 1
@@ -35,7 +35,7 @@ def train(replica, address, lighthouses, folder, resumes):
                     return
 
         def save(number):
-            embank.torch.save(folder / "run", state | {"number": number}, tables=False)
+            embank.torch.save(folder / "run", state, step=number, tables=False)
 
         if replica == 0:
             step()
@@ -43,20 +43,20 @@ def train(replica, address, lighthouses, folder, resumes):
         step(1 + is_one_job)
         optimizer.drain()
         if replica == 1:
-            save(2)
+            save(3)
             (folder / "saved").touch()
         else:
             wait_until((folder / "saved").exists, "the second replica has saved")
-            with nullcontext() if is_one_job else pytest.raises(embank.Conflict, match="this job's place"):
-                save(3)
+            with nullcontext() if is_one_job or resumes else pytest.raises(embank.Conflict, match="step 3"):
+                save(2)
     manager.shutdown(wait=False)
 
 
 @pytest.mark.parametrize(("is_one_job", "resumes"), [(True, False), (False, False), (False, True)])
-def test_a_replica_replaces_only_the_saves_of_its_own_job(client, tmp_path, is_one_job, resumes):
+def test_a_replica_that_lags_replaces_no_later_save(client, tmp_path, is_one_job, resumes):
     with lighthouse(1) as first, lighthouse(1) as second:
         spawn(train, (client.address, [first, first if is_one_job else second], tmp_path, resumes), 2)
-    assert [it.values["number"] for it in embank.saves(tmp_path / "run")] == [3 if is_one_job else 2]
+    assert [it.step for it in embank.saves(tmp_path / "run")] == [2 if is_one_job or resumes else 1, 3]
 
 
 def train_untold(replica, address, lighthouse, folder, is_refused):
@@ -110,4 +110,4 @@ def join_late(replica, address, lighthouse, folder):
 def test_a_joining_replicas_first_save_gives_way_to_the_running_jobs(client, tmp_path):
     with lighthouse(1) as address:
         spawn(join_late, (client.address, address, tmp_path), 2)
-    assert [it.values["step"] for it in embank.saves(tmp_path / "run")] == [1]
+    assert [it.values["step"] for it in embank.saves(tmp_path / "run")] == [0, 1]

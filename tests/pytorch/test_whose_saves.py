@@ -12,6 +12,7 @@ import pytest
 from counters import Counting, counts, program
 
 import embank
+from embank import _save_order
 from embank.torch import _save_folder, _save_lock, _save_writer, resume, save
 from harness import wait_until
 
@@ -32,9 +33,10 @@ def test_a_roll_back_on_another_cluster_leaves_the_latest_dense_save_to_its_job(
         step_and_save(job, tmp_path, 1)
         step_and_save(job, tmp_path, 2, tables=False)
     with embank.local() as other:
-        for tables in "roll back", "skip ahead":
-            with program(other, "ads") as job:
-                assert resume(tmp_path, job.state, tables=tables)["step"] == 1
+        with program(other, "ads") as job:
+            assert roll_back(tmp_path, job.state)["step"] == 1
+        with program(other, "ads") as job, pytest.raises(embank.torch.RowsMismatch, match="roll back"):
+            resume(tmp_path, job.state, tables="skip ahead")
     with program(client, "ads") as job:
         assert resume(tmp_path, job.state, tables="skip ahead")["step"] == 2
 
@@ -49,17 +51,15 @@ def test_so_does_one_that_restores_none_of_its_tables(client, tmp_path):
 
 
 def test_a_save_that_vanishes_during_a_prune_does_not_count_as_kept(client, tmp_path, monkeypatch):
-    monkeypatch.setattr(_save_folder.SaveFolder, "clear_unfinished", bool)  # It reads manifests too.
-
     def remove_first(files, url, number):
-        for path in tmp_path.glob("save-000002.*"):
+        for path in tmp_path.glob("save-000002.*") if (tmp_path / "save-000003.json").exists() else ():
             path.unlink()
         return read_manifest(files, url, number)
 
-    job, read_manifest = Counting(client, "ads"), _save_folder.read_manifest
+    job, read_manifest = Counting(client, "ads"), _save_order.read_manifest
     first = step_and_save(job, tmp_path, 1)
     step_and_save(job, tmp_path, 2, tables=False)
-    monkeypatch.setattr(_save_folder, "read_manifest", remove_first)
+    monkeypatch.setattr(_save_order, "read_manifest", remove_first)
     step_and_save(job, tmp_path, 3, keep=2)
     assert steps_in(tmp_path) == [1, 3] and roll_back(first, job.state)
 
@@ -110,7 +110,7 @@ def fail_after_the_rows(job, folder, error, **options):
 
     with pytest.MonkeyPatch.context() as patch, pytest.raises(type(error)):
         patch.setattr(_save_folder.SaveFolder, "finish", write_a_part)
-        step_and_save(job, folder, -1, **options)
+        step_and_save(job, folder, 99, **options)
 
 
 @pytest.mark.parametrize("place", ["run/tables", "rows"])
@@ -185,7 +185,7 @@ def test_a_save_that_has_gone_is_not_taken_for_the_next_with_its_number(client, 
         resume(gone, job.state, tables="skip ahead")
 
 
-@pytest.mark.parametrize(("keep", "returns", "left"), [(3, True, [3, 4, 5]), (4, False, [1, 3, 4, 5])])
+@pytest.mark.parametrize(("keep", "returns", "left"), [(3, True, [1, 4, 5]), (4, False, [3, 4, 1, 5])])
 def test_a_look_at_an_old_save_costs_none_that_keep_has_room_for(client, tmp_path, keep, returns, left):
     job = Counting(client, "ads")
     saves = [step_and_save(job, tmp_path, step, keep=9) for step in (1, 2, 3, 4)]
@@ -217,7 +217,7 @@ def test_the_next_save_first_removes_the_rows_of_one_that_was_killed(client, tmp
     for _ in range(3):
         with pytest.MonkeyPatch.context() as patch, pytest.raises(SystemExit):
             patch.setattr(_save_folder.SaveFolder, "note_rows", die)
-            step_and_save(job, tmp_path, -1)
+            step_and_save(job, tmp_path, 99)
         files.append(len(list(tmp_path.glob("tables/rows/*"))))
     assert len(set(files)) == 1
     step_and_save(job, tmp_path, 5)
@@ -234,7 +234,7 @@ def test_a_roll_back_that_cannot_give_up_later_saves_raises_unless_it_may_not_wr
     for step in 1, 2:
         step_and_save(job, tmp_path, step, keep=2)
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(_save_folder.SaveFolder, "_give_up_saves_after", fail)
+        patch.setattr(_save_folder.SaveFolder, "move_to_epoch", fail)
         roll_back(tmp_path, job.state)
         with pytest.raises(embank.FileError, match="Repeat") if number == errno.ENOSPC else nullcontext():
             roll_back(embank.saves(tmp_path)[0], job.state)

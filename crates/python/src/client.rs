@@ -171,16 +171,6 @@ impl Client {
         self.operate(py, |operator| operator.is_trained(name))
     }
 
-    /// The cluster's id and the position of each shard's log. No node is awaited for more than `seconds`.
-    fn log_positions(&self, py: Python<'_>, seconds: f64) -> PyResult<(u64, Vec<u64>)> {
-        let patience = std::time::Duration::from_secs_f64(seconds);
-        self.operate(py, |operator| {
-            let transfers = operator.with_timeout(patience)?.transfers(false)?;
-            let positions = transfers.marks(&[])?.into_iter().map(|(position, _)| position.0);
-            Ok((transfers.cluster().0, positions.collect()))
-        })
-    }
-
     /// For each table its moment, those before its latest roundings, if it had any, and the branch and count of updates of the save from which only training has moved it.
     fn moments(&self, py: Python<'_>, names: Vec<String>) -> PyResult<Vec<MomentAndPast>> {
         let states = self.operate(py, |operator| operator.table_states(&names))?;

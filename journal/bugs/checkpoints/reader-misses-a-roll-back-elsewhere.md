@@ -8,4 +8,4 @@
 
 **Why no fix was built.** [An experiment beside a live job](../torch/roll-back-elsewhere-deletes-a-save.md) makes the same calls and leaves the same mark. A reader that heeded it, or raised, would let an experiment disturb production's evaluators. A fix needs a new argument that tells the reader its cluster.
 
-**Test.** `tests/known_issues/cases/serving/reader_misses_a_roll_back_elsewhere.py`, which is expected to fail.
+**Since then** [saves have one order for readers and all clusters](../../design/order-of-saves.md). See `test_a_roll_back_elsewhere_counts_for_all_from_its_first_save_on`.

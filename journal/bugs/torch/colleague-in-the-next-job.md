@@ -8,4 +8,4 @@
 
 **Not fixed.** A host that was left behind for dead sees the same notes. Letting former colleagues save would trade this error for a lost save, so that was not built.
 
-**Test.** `tests/known_issues/cases/torch/sound_hosts_save_is_refused.py`, which is expected to fail.
+**Since then** [nobody owns a folder](../../design/order-of-saves.md). See `test_no_sound_program_is_refused_nor_its_restart`.

@@ -16,7 +16,6 @@ from torch.utils._pytree import tree_leaves
 
 from embank import Client, Moment, Save, Table, _native
 from embank.torch import _per_rank, _save_lock, _sharded
-from embank.torch._attempts import Saver
 from embank.torch._bank import Bank
 from embank.torch._cut import Cut, tables_of
 from embank.torch._earlier_run import refuse_on_all_ranks
@@ -28,6 +27,7 @@ from embank.torch._prefetch import is_loader
 from embank.torch._ranks import Ranks
 from embank.torch._read_ahead import state_dict_of
 from embank.torch._save_writer import SaveWriter, await_background_save, name_of_save, refuse_unreadable
+from embank.torch._saver import step_named
 from embank.torch._saving import Saving
 from embank.torch._state_dict import Visit, snapshot, visiting
 from embank.torch._table_module import TableModule
@@ -40,6 +40,8 @@ def save(
     state: Mapping[str, Any],
     *,
     wait: Literal[True] = True,
+    step: int | None = ...,
+    overwrite: bool = ...,
     keep: int = ...,
     drain: bool = ...,
     tables: bool = ...,
@@ -52,6 +54,8 @@ def save(
     state: Mapping[str, Any],
     *,
     wait: Literal[False],
+    step: int | None = ...,
+    overwrite: bool = ...,
     keep: int = ...,
     drain: bool = ...,
     tables: bool = ...,
@@ -63,6 +67,8 @@ def save(
     state: Mapping[str, Any],
     *,
     wait: bool = True,
+    step: int | None = None,
+    overwrite: bool = False,
     keep: int = 1,
     drain: bool = True,
     tables: bool = True,
@@ -73,6 +79,10 @@ def save(
 
     It writes only the rows that changed since the folder's last save, but reads all the others to check them.
     Until it is complete, that one stays in force. A second save of tables to the folder waits for the first.
+
+    The folder's latest save is the one with the highest step, whoever wrote last. A save that another
+    program's outranks logs a warning. A program deletes only its own saves and those that it found when it
+    resumed.
 
     Save number 7 is ``save-000007.pt``, which has the dense state, and the manifest ``save-000007.json``,
     which is written last. ``save-000007.begun`` reserves the number. The rows are in checkpoints under
@@ -92,7 +102,13 @@ def save(
         wait: Turn it off to hold the ranks only until the dense state is copied and every shard has begun
             a snapshot. The files are then written while training goes on. Such a save fails if a primary
             is lost meanwhile. One that waits survives that, and times out only if it gets no further.
-        keep: How many saves with tables stay in the folder, this one included.
+        step: Orders the saves, and must not fall. By default it is ``state["step"]`` if that is an integer,
+            and otherwise a count of the optimizers' steps, which :func:`resume` continues.
+        overwrite: Makes this save the latest whatever its step, as for a new run in a used folder. The saves
+            that are there count towards ``keep``, and any program that still saves there gets ``Conflict``.
+            So of several trainers that each save, only the first may pass it.
+        keep: How many of this program's saves with tables stay in the folder, this one included. Those that
+            it found when it resumed count as its own.
         drain: Turn it off to leave out the gradients that hosts hold back, which a roll-back then loses.
             The save is quicker, and the job gives the bits of one that never saved. Jobs of one host, and
             free-running ones, flush in any case.
@@ -106,17 +122,23 @@ def save(
     Returns:
         The save, or with ``wait=False`` a :class:`Saving` whose result it is.
 
+    Raises:
+        Conflict: The step is lower than that of a save which this program has made or found on resuming. Or
+            it is lower than another program's, and this one has not resumed here. Or another program has
+            rolled back or overwritten the folder's saves since this one came.
+
     Example::
 
         state = {"model": model, "optimizer": optimizer, "loader": loader, "step": step}
         saving = embank.torch.save("s3://models/ads", state, wait=False, keep=24)
     """
     check_is_mapping(state)
-    for name, flag in {"wait": wait, "drain": drain, "tables": tables}.items():
+    for name, flag in {"wait": wait, "overwrite": overwrite, "drain": drain, "tables": tables}.items():
         if not isinstance(flag, bool):
             raise TypeError(f"{name} must be True or False, not {flag!r}")
     if operator.index(keep) < 1:
         raise ValueError(f"keep must be at least 1, not {keep}")
+    step = step_named(step, state)
     ranks, url = Ranks(group, "save()"), _native.absolute_url(os.fspath(folder))
     tables_url = _native.absolute_url(os.fspath(tables_url)) if tables_url and tables else None
 
@@ -134,8 +156,16 @@ def save(
         cut = Cut(banks, ranks, drain=drain if tables else None, holds=tables and not wait)
         if tables and drain:
             cut.start_job_afresh(banks, ranks)
-        saver = Saver.of(banks, url, ranks.is_first)
-        writer = SaveWriter(saver, client, cut, has_rows=tables, tables_url=tables_url, keep=keep)
+        writer = SaveWriter(
+            url,
+            client,
+            cut,
+            step=step,
+            overwrite=overwrite,
+            has_rows=tables,
+            tables_url=tables_url,
+            keep=keep,
+        )
         if wait:
             if tables and ranks.size == 1 and is_in_step_with_others(tables_of(banks)):
                 stack.enter_context(_save_lock.leaving_together(url, client._options["timeout"]))

@@ -20,6 +20,7 @@ from embank.torch._moments import TableRecord, record_by_name
 from embank.torch._ownership import Notes
 from embank.torch._runs import current_run, run_at
 from embank.torch._save_folder import SaveFolder
+from embank.torch._saver import count_step
 
 UNCOUNTED_STEPS = 2
 """A host that leaves its rounds may flush a step whose round is open, and one that was queued behind it."""
@@ -67,6 +68,7 @@ def claim_gaps(client: Client, names: Callable[[], Iterable[str]]) -> None:
 
 def note_step(optimizer: object, client: Client, tables: Sequence[Table], stepped: Iterable[Any]) -> None:
     """``stepped`` has the places in ``tables`` of those that have gradients, as arrays."""
+    count_step(client)
     if watched := list(_WATCHED.get(client, {}).values()):
         places = list(stepped)
         counted = [it for it in watched if it.note_step(optimizer, tables, places)]

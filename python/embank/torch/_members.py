@@ -11,7 +11,7 @@ from weakref import WeakKeyDictionary, ref
 
 import torch
 
-from embank import Client, HostMissing, Job, Table
+from embank import HostMissing, Job, Table
 from embank._launcher import cache_identity
 from embank.torch._quorums import Quorums
 from embank.torch._ranks import Ranks
@@ -21,8 +21,6 @@ T = TypeVar("T")
 TORCHFT_PREFIX = "torchft-"
 
 _ROWS_PROBED = 64
-_TERMS_KEPT = 1000
-_TERMS: WeakKeyDictionary[Client, list[int]] = WeakKeyDictionary()
 _MEMBERS_OF: WeakKeyDictionary[Job, ref[Members]] = WeakKeyDictionary()
 _NEEDED = "_client", "_store", "_group_world_size", "_user_state_dicts", "_load_state_dict_fns"
 
@@ -66,14 +64,8 @@ class Members:
     def heal_with(self, load: Callable[[Any], object], take: Callable[[], Any]) -> None:
         """Adds to the manager's state, in place of what an earlier optimizer of these tables has added."""
         key = " ".join(["embank", *sorted(it.name for it in self.job.tables)])
-        client = self.job.tables[0].client
-
-        def load_with_terms(state: list[Any]) -> None:
-            load(state[0])
-            _note_terms(client, state[1])
-
-        self._manager._load_state_dict_fns[key] = load_with_terms
-        self._manager._user_state_dicts[key] = lambda: [take(), terms_trained(client)]
+        self._manager._load_state_dict_fns[key] = load
+        self._manager._user_state_dicts[key] = take
 
     def begin_step(self) -> None:
         """Asks for the step's quorum, unless that is done."""
@@ -176,8 +168,6 @@ class Members:
         self._verdict, self._has_failed = self._quorums.is_committed, not self._quorums.is_committed
         if self._has_failed:
             self._drop_gradients()
-        elif self.job.term is not None:
-            _note_terms(self.job.tables[0].client, [self.job.term])
 
     def join_term(self) -> None:
         """Waits for the quorum, and takes the job into its term if this replica takes part."""
@@ -205,17 +195,6 @@ class Members:
     def _leave_rounds(self) -> None:
         self._is_in_rounds = False
         self.job._native.leave_rounds()
-
-
-def terms_trained(client: Client) -> list[int]:
-    """Those whose steps the dense weights have had, here or on a replica that has healed this one."""
-    return _TERMS.get(client, [])
-
-
-def _note_terms(client: Client, terms: list[int]) -> None:
-    if (known := terms_trained(client))[-1:] != terms:
-        new = set(terms)
-        _TERMS[client] = [*(it for it in known if it not in new), *terms][-_TERMS_KEPT:]
 
 
 def is_torchfts(name: str) -> bool:

@@ -19,9 +19,9 @@ from torch import nn
 
 import embank
 from embank import Save, _native
-from embank._saves import own_tables
+from embank._save_files import own_tables
+from embank._save_order import Entry, Listing
 from embank.torch import _emptied, _migration, _per_rank, _sharded
-from embank.torch._attempts import begin_attempt, look_on_joining
 from embank.torch._bank import Bank
 from embank.torch._checkpoint import banks_in, check_is_mapping, find_banks, models_in, without_guests
 from embank.torch._cut import between_jobs, tables_of
@@ -36,6 +36,7 @@ from embank.torch._runs import run_at
 from embank.torch._save_folder import SaveFolder
 from embank.torch._save_writer import await_background_save
 from embank.torch._saved import Saved
+from embank.torch._saver import Saver
 from embank.torch._state_dict import Visit, visiting
 from embank.torch._table_checkpoint import RollBack, find_checkpoint, go_on_from
 from embank.torch._table_module import live_modules
@@ -44,8 +45,6 @@ from embank.torch._table_module import live_modules
 _AGENT_PATIENCE_S = 3.0
 
 _ACCEPT = "resume inside `with embank.torch.accept_current_rows():`."
-
-embank.Job._on_seat.append(lambda job: look_on_joining(job, lambda url: SaveFolder(url).notes_so_far()))
 
 
 def resume(
@@ -79,7 +78,8 @@ def resume(
 
     Args:
         folder: As given to :func:`save`, for its latest save, or one of :func:`embank.saves`. After a
-            roll-back to an earlier save, that one counts as the latest. Only rank 0 reads it.
+            roll-back to an earlier save, that one counts as the latest. On another cluster than that of the
+            folder's latest save, it does so only once this program has saved there. Only rank 0 reads it.
         state: The objects to load into, under the keys that they were saved with.
         tables: After a crash the cluster is ahead of the dense model, and you must choose.
             ``"roll back"`` restores the tables that the job trains, so that no step counts twice. Any other
@@ -101,6 +101,8 @@ def resume(
         RowsMismatch: The save lacks one of the model's tables, or without a roll-back the cluster holds
             other rows than those that were saved or trained on from there. Or it was saved with another
             optimizer or initialiser than the script names. Or ``trains`` is needed. The cluster is as it was.
+        Conflict: Two programs have trained on from the folder's saves, and the one with the higher step may
+            be a job that was given up for dead. Pass the save that you want.
         ValueError: An object's state differed between the ranks, and their number has changed.
         FileDamaged: The dense state fails its checksums.
 
@@ -121,14 +123,12 @@ def resume(
         ranks.on_first(lambda: await_background_save(url, to_end=True))
         if isinstance(folder, Save):
             ranks.on_first(lambda: SaveFolder(url).check_is_not_replaced(folder))
-        back_to = number if tables == "roll back" else None
-        attempt = ranks.on_first(lambda: SaveFolder(url).latest_attempt(back_to).successor())
-        assert attempt is not None
         cluster = _cluster_if_it_matters(url, targets, ranks)
-        if (found := ranks.on_first(lambda: _read_save(url, number, tables == "roll back", cluster))) is None:
-            begin_attempt(
-                url, attempt, _possible_clients(targets) if ranks.is_first else [], reads=ranks.is_first
-            )
+        source = _Source(url)
+        found = ranks.on_first(lambda: source.read(number, tables == "roll back", cluster))
+        if found is None:
+            for client in _possible_clients(targets) if ranks.is_first else ():
+                source.note_resume(client, 0)
             return None
         number, contents = found
         saved = torch.load(io.BytesIO(contents), map_location="cpu", weights_only=True)
@@ -138,18 +138,18 @@ def resume(
         plain = _take_own_part(saved, targets, ranks)
         resuming = _Resuming(url, saved, targets, trains, strict, ranks)
         if tables == "roll back":
-            resuming.roll_back(number)
+            resuming.roll_back(source)
         else:
             plain.steps_ahead = resuming.keep_going(skips=tables == "skip ahead")
+            ranks.on_first(lambda: source.note_going_on(resuming.client, plain.steps_ahead))
         run_at(resuming.client, url).last_save = number
-        begin_attempt(url, attempt, [resuming.client] if ranks.is_first else [], reads=ranks.is_first)
         return plain
 
 
 def _possible_clients(targets: Mapping[str, Any]) -> list[embank.Client]:
     """Which model an object holds shows only in its state dict, which it may lack if there is no save."""
     banks = banks_in(models_in(targets))[:1] or [bank for it in live_modules() for bank in it._banks]
-    return [it.client for it in banks if not it.client.closed]
+    return list(dict.fromkeys(it.client for it in banks if not it.client.closed))
 
 
 def _cluster_if_it_matters(url: str, targets: Mapping[str, Any], ranks: Ranks) -> int | None:
@@ -160,16 +160,37 @@ def _cluster_if_it_matters(url: str, targets: Mapping[str, Any], ranks: Ranks) -
     return ranks.on_first(lambda: int(client.status()["cluster"]))
 
 
-def _read_save(
-    url: str, number: int | None, needs_rows: bool, cluster: int | None
-) -> tuple[int, bytes] | None:
-    found = (folder := SaveFolder(url)).read(number, needs_rows, cluster)
-    if found is None and needs_rows and folder.read(number, False, cluster):
-        raise RowsMismatch(
-            f"the save in {url} was made with tables=False, so there are no rows to roll back to. "
-            'Resume with tables="skip ahead".'
+class _Source:
+    """The first rank's view of the folder, as it was when the save was chosen."""
+
+    _listing: Listing
+    _save: Entry | None
+
+    def __init__(self, url: str) -> None:
+        self._url = url
+
+    def read(self, number: int | None, needs_rows: bool, cluster: int | None) -> tuple[int, bytes] | None:
+        self._listing, self._save, contents = SaveFolder(self._url).read(number, needs_rows, cluster)
+        if self._save is None and self._listing.complete:
+            raise RowsMismatch(
+                f"the save in {self._url} was made with tables=False, so there are no rows to roll back to. "
+                'Resume with tables="skip ahead".'
+            )
+        return (self._save.number, contents) if self._save else None
+
+    def note_resume(self, client: embank.Client, steps_ahead: int) -> Saver:
+        return Saver.after_resume(client, self._url, self._listing, self._save, steps_ahead)
+
+    def note_going_on(self, client: embank.Client, steps_ahead: int) -> None:
+        cluster, saver = client._transfers(False).cluster(), self.note_resume(client, steps_ahead)
+        SaveFolder(self._url).note_move(self._listing, cluster, saver)
+
+    def note_roll_back(self, client: embank.Client, has_tables: bool, elsewhere: int | None) -> None:
+        assert self._save is not None
+        cluster, saver = client._transfers(False).cluster(), self.note_resume(client, 0)
+        SaveFolder(self._url).note_roll_back(
+            self._save, cluster, saver, has_tables=has_tables, elsewhere=elsewhere
         )
-    return found
 
 
 class _Resuming:
@@ -208,7 +229,7 @@ class _Resuming:
     def client(self) -> embank.Client:
         return self._banks()[0].client
 
-    def roll_back(self, number: int) -> None:
+    def roll_back(self, source: _Source) -> None:
         def plan() -> RollBack:
             return RollBack(
                 self._banks(),
@@ -226,9 +247,8 @@ class _Resuming:
         if not self._notes.moments and self._trains is None:
             self._ranks.on_first(lambda: self._check_old_fingerprints(roll_back.names))
         roll_back.run(self._url)
-        status = self._banks()[0].client.status
         self._ranks.on_first(
-            lambda: SaveFolder(self._url).note_roll_back(number, status()["cluster"], roll_back.names)
+            lambda: source.note_roll_back(self.client, bool(roll_back.names), self._notes.elsewhere)
         )
         self._ranks.on_first(self._take_over_gaps)
         self._finish()

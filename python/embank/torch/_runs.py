@@ -19,11 +19,9 @@ from typing import TYPE_CHECKING, Any
 from weakref import WeakKeyDictionary
 
 import numpy as np
-import torch.distributed as dist
 
 import embank
 from embank import Client, Table, _native
-from embank.torch._arrivals import note_optimizer
 from embank.torch._moments import TableRecord, record_of
 from embank.torch._ranks import Ranks
 
@@ -137,8 +135,6 @@ class Claims:
         self._unclaimed: dict[Bank, Any] = {}
         """The places of each bank's tables that have had no gradient since the records may have changed."""
         self._visits = self._steps = 0
-        if not (dist.is_initialized() and dist.get_rank()):
-            note_optimizer(list(self._records))
 
     def before_push(self, sources: Sequence[Sparse]) -> None:
         if self._visits != TableRecord.visits:

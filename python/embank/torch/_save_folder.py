@@ -1,15 +1,12 @@
-"""The files of ``embank.torch.save``, in a folder or on S3.
+"""The files of ``embank.torch.save``, in a folder or on S3. ``embank._save_order`` says which is the latest.
 
 A save takes its number by creating ``save-N.begun``. It then writes its rows and ``save-N.pt``, and last the
-manifest ``save-N.json``, which makes it exist. Only then are earlier saves removed, so a kill at any moment
-leaves the last one in force.
+manifest ``save-N.json``, which makes it exist. Only then are other saves removed, so a kill at any moment
+leaves the last one in force. ``_saver`` says which a program may remove.
 
-None of that needs a lock. A save spares all rows while one with a higher number is under way. It removes the
-``.begun`` of a lower one before anything else of it, and a writer looks for its own after its manifest.
-
-A roll-back calls off the unfinished saves of its tables, by taking their manifests' names. A writer makes
-sure that its tables are still there once it has its number, so none is missed. Of the finished saves
-that it goes behind, it removes those without rows, and marks the others as abandoned.
+None of that needs a lock. A save removes only lower numbers than its own, so no number comes again. It
+cancels an unfinished save by removing its ``.begun``, and then spares it if its manifest has appeared. A
+writer looks for its ``.begun`` before and after its manifest, so one of the two always notices the other.
 
 Others may keep checkpoints under ``tables/`` too. So one goes only if a file ``save-N.rows-ID`` says that a
 save of this folder has made it, and that save has gone. Until its checkpoint has a number, a save has a file
@@ -34,11 +31,9 @@ import torch
 
 import embank
 from embank import _native
-from embank._saves import (
+from embank._save_files import (
     OLD_FILE,
     OLD_NUMBER,
-    complete,
-    describe,
     encode_manifest,
     file_name,
     numbers,
@@ -46,13 +41,15 @@ from embank._saves import (
     own_tables,
     read_manifest,
 )
-from embank.torch._attempts import Attempt, Saver
+from embank._save_order import EPOCH_FILE, Entry, Listing
+from embank._saves import describe
 from embank.torch._runs import run_of_note
+from embank.torch._saver import Saver, next_epoch
 
-_OLD_FILE_WITHOUT_ROWS = "dense-alone.pt"
 _FOLDER_FLAG = 0x10
-_DRAFT = re.compile(r"save-(\d{6,})\.[\w-]+\.[0-9a-f]{16}\.draft")  # What a kill leaves of a small file.
+_LEFTOVER = re.compile(r"save-(\d{6,})\.(pt|json|[\w-]+\.[0-9a-f]{16}\.draft)")  # A kill leaves drafts.
 _ROWS_NOTE = re.compile(r"save-(\d{6,})\.(rows|tag)-(\d+)")
+_OLD_SEAT_FILE = re.compile(r"seat-[0-9a-f]{16}-\d+\.\d+-[0-9a-f]{32}")  # Version 0.4 wrote those.
 _MAY_NOT_WRITE = re.compile(
     rf"os error ({errno.EACCES}|{errno.EPERM}|{errno.EROFS})\)|S3 refused the credentials"
 )
@@ -62,66 +59,24 @@ class SaveFolder:
     def __init__(self, url: str) -> None:
         self.url, self._files = url, _native.Files(url)
 
-    def begin(self, token: str, has_rows: bool, cluster: int, tables: Collection[str], saver: Saver) -> int:
+    def listing(
+        self, cluster: int | None = None, manifests: dict[int, dict[str, Any]] | None = None
+    ) -> Listing:
+        """``manifests`` are those of an earlier listing. They count unless the folder was emptied since."""
+        if manifests and self._manifest(last := max(manifests)).get("token") != manifests[last].get("token"):
+            manifests.clear()
+        return Listing(self._files, self.url, cluster, manifests)
+
+    def begin(self, about: dict[str, Any], names: Collection[str]) -> int:
         """Returns the number of a new save."""
-        number = max(numbers(self._files.names(), "begun|pt|json"), default=0) + 1
-        about = {"token": token, "has_rows": has_rows, "cluster": cluster, "tables": list(tables)}
-        note = json.dumps({**about, **saver.note(self.latest_attempt)})
-        while not self._files.publish(file_name(number, "begun"), note.encode()):
-            number += 1
-        return number
-
-    def latest_attempt(self, back_to: int | None = None) -> Attempt:
-        """A roll-back to the save ``back_to`` has found all from there on, since they count again."""
-        return Attempt.latest(self._notes(back_to=back_to), self._files.names())
-
-    def notes_so_far(self) -> list[dict[str, Any]]:
-        """Those of the saves that are under way too."""
-        names = self._files.names()
-        return [*map(self._first_file, numbers(names, "begun").difference(complete(names))), *self._notes()]
-
-    def refuse_if_succeeded(self, number: int, saver: Saver, *, is_finished: bool = False) -> bool:
-        """Whoever begins a save after this gets a higher ``number``, which this one cannot replace.
-
-        A joining replica's save holds nothing new, so it counts as made and replaced. Returns whether it was.
-        """
-        notes, names = self._notes(number if is_finished else math.inf), self._files.names()
-        is_newest = not is_finished or complete(names)[-1:] == [number]
-        if any(map(saver.yields_to, notes)) or (is_newest and saver.has_lost_seat(names)):
-            self.remove(number)
-            if saver.is_joining:
-                return True
-            raise embank.Conflict(
-                f"another program has taken this job's place and saved to {self.url}, and this save would "
-                "replace its work. End this job, resume it from that folder, or save to another."
-            )
-        return False
-
-    def take_over(self, number: int, saver: Saver) -> None:
-        """Once this save has finished, none that a predecessor has begun meanwhile may be the latest."""
-        if (seat := saver.seat_file()) and seat not in self._files.names():
-            self._files.publish(seat, b"")
-        for it in (it for it in numbers(self._files.names(), "begun") if it > number):
-            if saver.succeeds(note := self._first_file(it)):
-                self._files.publish(_abandoned(note["token"], None), b"")
-
-    def is_predecessors(self, number: int, saver: Saver) -> bool:
-        return saver.succeeds(self._first_file(number))
-
-    def _notes(self, below: float = math.inf, back_to: int | None = None) -> list[dict[str, Any]]:
-        """The first files of the finished saves, latest first. Any other takes nobody's place."""
-        notes, names = [], self._files.names()
-        for number in (it for it in reversed(complete(names)) if it < below):
-            about, note = self._about(number), self._first_file(number)
-            if "checkpoint" in about and note:
-                has_rows, stands = note.get("has_rows", True), _abandoned(note["token"], None) not in names
-                if has_rows or stands:
-                    notes.append(note)
-                if has_rows and stands and (back_to is None or number <= back_to):  # It replaced the rest.
-                    break
-            elif file_name(number, "json") not in self._files.names():
-                return self._notes(below, back_to)  # A save that the listing lacks has replaced it.
-        return notes
+        while True:
+            number = max(numbers(names, "begun|pt|json"), default=0) + 1
+            while not self._files.publish(file_name(number, "begun"), json.dumps(about).encode()):
+                number += 1
+            if max(numbers(names := self._files.names(), "json"), default=0) < number:
+                return number
+            # A higher number has finished meanwhile, and may have freed this one from an earlier save.
+            self._files.remove(file_name(number, "begun"))
 
     def new_tag(self, number: int) -> int:
         self._files.publish(file_name(number, f"tag-{(tag := secrets.randbits(64))}"), b"")
@@ -135,25 +90,69 @@ class SaveFolder:
         self._files.publish(file_name(number, f"rows-{checkpoint}"), b"")
 
     def finish(self, number: int, dense: bytes, manifest: dict[str, Any]) -> bool:
-        """Returns whether the save is in force, or else has been called off."""
+        """Returns whether the save exists, or else has been cancelled."""
+        if self.is_cancelled(number, manifest["token"]):
+            return False
         self._files.write(file_name(number, "pt"), dense)
-        is_published = self._files.publish(file_name(number, "json"), encode_manifest(manifest))
-        if not is_published or self.is_overtaken(number):
-            self.remove(number)
-            if is_published:
-                raise embank.Conflict(f"a later save to {self.url} has overtaken this one, and is in force")
-        return is_published
+        is_published = not self.is_cancelled(number, manifest["token"]) and self._files.publish(
+            file_name(number, "json"), encode_manifest(manifest)
+        )
+        if is_published and not self.is_cancelled(number, manifest["token"]):
+            return True
+        self.withdraw(number, manifest["token"])
+        return False
 
-    def note_roll_back(self, number: int, cluster: int, tables: Collection[str]) -> None:
-        """Gives up the saves after the one of this ``number``, to which these tables have gone back."""
+    def is_cancelled(self, number: int, token: str) -> bool:
+        with suppress(embank.FileMissing):
+            return token.encode() not in self._files.read(file_name(number, "begun"))
+        return True
+
+    def withdraw(self, number: int, token: str) -> None:
+        """For the writer of a save that has failed. Its number stays taken until a later save removes it."""
+        if self._manifest(number).get("token", token) == token:  # The folder may have been emptied.
+            for ending in "json", "pt":
+                self._files.remove(file_name(number, ending))
+
+    def note_move(self, listing: Listing, cluster: int, saver: Saver) -> None:
+        """A job that has moved to another ``cluster`` begins a new epoch with its first save.
+
+        Its trainers come to the same epoch, whichever of them has rolled the tables back.
+        """
+        if self._cluster_of(listing.complete[-1], listing) not in (cluster, None):
+            saver.epoch = listing.epoch + 1
+
+    def note_roll_back(
+        self, target: Entry, cluster: int, saver: Saver, *, has_tables: bool, elsewhere: int | None
+    ) -> None:
+        """Begins a new epoch, unless the ``target`` is the latest save anyway, and of this very ``cluster``.
+
+        The tables are back already. So no save of theirs that begins after this listing can finish.
+
+        On another cluster the job that made the saves may be alive, and this program a mere experiment. So
+        it writes nothing until its first save. The same goes for one that has rolled back no table.
+
+        ``elsewhere`` is as for :meth:`read_gaps`.
+        """
+        later: list[Entry] | None = None
         try:
-            self._give_up_saves_after(number, cluster, set(tables))
-            self._keep_rows_elsewhere(number)
+            listing = self.listing(cluster)
+            target = next((it for it in listing.complete if it.token == target.token), target)
+            later = [it for it in listing.entries if it.rank > target.rank]
+            later = [it for it in later if "is_called_off" not in it.about]
+            is_own_cluster = self._cluster_of([target, *later][-1], listing) in (cluster, None)
+            saver.epoch = listing.epoch
+            if later or not is_own_cluster or target.rank.epoch < listing.epoch:
+                saver.epoch, saver.unmoved = listing.epoch + 1, target
+                if is_own_cluster and has_tables:
+                    saver.epoch = next_epoch(listing)
+                    self.move_to_epoch(saver, cluster)
+            self.keep_rows_elsewhere(target)
+            for name in self._gaps(target.token, elsewhere).values() if has_tables else ():
+                self._files.remove(name)
         except embank.FileError as error:
             # A roll-back needs no right to write, nor any room if it is to the latest save.
-            if (
-                not _MAY_NOT_WRITE.search(str(error))
-                and (self.read(None, False, cluster) or [0])[0] != number
+            if not _MAY_NOT_WRITE.search(str(error)) and (
+                later is None or any(it.is_complete for it in later)
             ):
                 raise embank.FileError(
                     f"the tables are rolled back, but a restart would take a later save in {self.url}: "
@@ -162,144 +161,80 @@ class SaveFolder:
                 ) from None
             logging.getLogger("embank").warning("the later saves in %s stay in force: %s", self.url, error)
 
-    def _keep_rows_elsewhere(self, number: int) -> None:
-        """Has a prune of this save's ``tables_url`` keep its rows as long as the latest save's there."""
-        if url := (about := self._about(number)).get("tables_url"):
-            files, own = _native.Files(url), about["checkpoint"]
+    def move_to_epoch(self, saver: Saver, cluster: int) -> None:
+        """Makes the save that this program has rolled back to the latest, if that has yet to be done."""
+        if saver.unmoved is not None:
+            name = file_name(saver.unmoved.number, f"epoch-{saver.epoch}")
+            self._files.publish(name, str(cluster).encode())
+            saver.unmoved = None
+
+    def keep_rows_elsewhere(self, save: Entry) -> None:
+        """Has a prune of this save's ``tables_url`` keep its rows as long as the newest save's there."""
+        if url := save.about.get("tables_url"):
+            files, own = _native.Files(url), save.about["checkpoint"]
             notes = filter(None, (re.fullmatch(r"saved-(?:\d+-)?(\d+)", it) for it in files.names()))
-            if (latest := max((int(it[1]) for it in notes), default=0)) != own:
-                files.publish(f"saved-{own}-{max(own, latest)}", b"")
+            if (newest := max((int(it[1]) for it in notes), default=0)) != own:
+                files.publish(f"saved-{own}-{max(own, newest)}", b"")
 
     def depends_on_cluster(self) -> bool:
-        """Whether a cluster has gone behind a save that another one had made."""
+        """Whether, in version 0.3 or 0.4, a cluster has gone behind a save that another one had made."""
         return any(re.fullmatch(r"abandoned-\w+-\d+", it) for it in self._files.names())
 
     def check_is_not_replaced(self, save: embank.Save) -> None:
-        """A roll-back, or emptying the folder, frees numbers for other saves."""
+        """Emptying the folder frees numbers for other saves."""
         if (
-            "created" in (about := self._about(save.id))
+            "created" in (about := self._manifest(save.id))
             and describe(self.url, save.id, about).created != save.created
         ):
             path = f"{self.url}/{file_name(save.id, 'json')}"
             raise embank.FileMissing(f"that save has gone, and {path} is a later one's", path=path)
 
-    def is_overtaken(self, number: int) -> bool:
-        return file_name(number, "begun") not in self._files.names()
-
-    def prune(
-        self, number: int, manifest: dict[str, Any], keep: int, spared: int | None, saver: Saver
-    ) -> None:
-        """Removes what the save of this ``number`` replaces. It is in force even if that fails."""
+    def prune(self, own: Entry, listing: Listing, keep: int, spared: int | None, saver: Saver) -> None:
+        """Removes what the program's ``own`` new save makes needless. That is in force even if this fails."""
         try:
-            if manifest["tables_url"]:  # A prune there cannot see this folder's manifests.
-                _native.Files(manifest["tables_url"]).publish(f"saved-{manifest['checkpoint']}", b"")
-            if manifest["has_rows"]:
-                self._prune_all(number, manifest, keep, spared, saver)
-            else:
-                self._remove_saves_without_rows(number, spared, saver)
-            for name in saver.outdated_seats(self._files.names()) if saver.seat_file() else ():
-                self._files.remove(name)
+            if url := own.about["tables_url"]:  # A prune there cannot see this folder's manifests.
+                _native.Files(url).publish(f"saved-{own.about['checkpoint']}", b"")
+                self.keep_rows_elsewhere([it for it in listing.complete if it.has_rows][-1])
+            needless = [it for it in _needless(own, listing, keep, saver) if it.number != spared]
+            for save in needless:
+                self._remove(save, listing.names)
+            if own.has_rows:
+                self._sweep(own, [it for it in listing.entries if it not in needless], listing.names)
         except embank.Error as error:
             logging.getLogger("embank").warning("old saves stay in %s for now: %s", self.url, error)
 
-    def clear_unfinished(self) -> None:
-        """Frees the room of failed saves with rows. The caller has the lock, so none should be under way."""
+    def clear_unfinished(self, number: int, listing: Listing) -> None:
+        """Frees the room of failed saves with rows, for the save of this ``number``.
+
+        The caller has the lock, so none should be under way.
+        """
         with suppress(embank.Error):  # The next save tries again.
-            names, gone = self._files.names(), []
-            for it in numbers(names, "begun"):
-                if (note := self._first_file(it)).get("has_rows") and self._call_off(
-                    it, note["token"], names
-                ):
-                    self._files.remove(file_name(it, "pt"))
-                    gone.append(it)
-            if gone:
+            failed = (it for it in listing.entries if it.about.get("has_rows") and not it.is_complete)
+            if gone := [it.number for it in failed if it.number < number and self._remove(it, listing.names)]:
                 self._remove_rows(gone.__contains__)
 
-    def _give_up_saves_after(self, number: int, cluster: int, tables: set[str]) -> None:
-        """The latest comes last, so that a kill leaves no save in force that was not before."""
-        names = self._files.names()
-        begun, has_marks = sorted(numbers(names, "begun")), any(it.startswith("abandoned-") for it in names)
-        for it in (it for it in begun if has_marks or it >= number):
-            note = self._first_file(it)
-            if tables.isdisjoint(note.get("tables", ())):
-                continue
-            is_undone = note["cluster"] == cluster
-            mark = _abandoned(note["token"], None if is_undone else cluster)
-            if it < number:
-                # A mark holds the latest number of its time. Until then, that save had led to the later ones.
-                if mark in names and int(self._files.read(mark) or 0) >= number:
-                    self._files.remove(mark)
-            elif it == number:
-                if mark in names:
-                    self._files.remove(mark)
-                for name in self._gaps(note["token"], None if is_undone else cluster).values():
-                    self._files.remove(name)
-            elif is_undone and self._call_off(it, note["token"], names):
-                continue
-            elif is_undone and not note["has_rows"]:
-                self.remove(it)
-            elif mark not in names:
-                self._files.publish(mark, str(begun[-1]).encode())
-        if tables and _OLD_FILE_WITHOUT_ROWS in names:  # It does not say whose it is.
-            self._files.publish(_abandoned("old", cluster), b"")
+    def clear_own(self, number: int) -> None:
+        """Frees the room of the caller's save, which has failed, unless its manifest got through."""
+        with suppress(embank.Error):
+            if file_name(number, "json") not in self._files.names():
+                self._files.remove(file_name(number, "pt"))
+                self._remove_rows(lambda it: it == number)
 
-    def _call_off(self, number: int, token: str, names: list[str]) -> bool:
-        """Returns false if the save has finished."""
-        if (name := file_name(number, "json")) not in names:
-            self._files.publish(
-                name, encode_manifest({"token": token, "has_rows": False, "is_called_off": True})
-            )
-        return bool(self._about(number).get("is_called_off"))
-
-    def _remove_saves_without_rows(self, before: int, spared: int | None, saver: Saver) -> None:
-        """Those that have followed the last save with rows, which has removed any before it."""
-        names = self._files.names()
-        for number in sorted((it for it in numbers(names, "begun|json") if it < before), reverse=True):
-            about, is_complete = self._about(number), file_name(number, "json") in names
-            if about.get("has_rows", True):
-                if is_complete:
-                    break
-            elif number == spared or saver.yields_to(self._first_file(number)):
-                continue
-            # A number that a writer may still use must stay taken, unless a higher one is.
-            elif (is_complete or before in numbers(names, "json")) and not about.get("is_called_off"):
-                self.remove(number)
-        if _OLD_FILE_WITHOUT_ROWS in names:  # A folder that has none may be read-only.
-            self._files.remove(_OLD_FILE_WITHOUT_ROWS)
-
-    def remove(self, number: int) -> None:
-        about, names = self._about(number), self._files.names()
-        checkpoint = None if about.get("tables_url") else about.get("checkpoint")
-        if checkpoint and file_name(number, f"rows-{checkpoint}") not in names:  # Version 0.3 wrote none.
-            self.note_rows(number, checkpoint)
-        marks = [it for it in names if re.fullmatch(rf"(gaps|abandoned)-{about.get('token')}(-\d+)*", it)]
-        for name in file_name(number, "json"), file_name(number, "pt"), *marks, file_name(number, "begun"):
-            self._files.remove(name)
-
-    def read(self, number: int | None, needs_rows: bool, cluster: int | None) -> tuple[int, bytes] | None:
-        """The number and dense state of a save, by default of the latest one that will do on ``cluster``."""
-        names = self._files.names()
-
-        def is_abandoned(token: str) -> bool:
-            return _abandoned(token, None) in names or _abandoned(token, cluster) in names
-
-        if number == OLD_NUMBER:
-            return number, self._read_checked(OLD_FILE)
-        if number is not None and number not in complete(names):
-            path = f"{self.url}/{file_name(number, 'json')}"
-            raise embank.FileMissing(f"{path} is missing. A later save may have replaced it.", path=path)
-        abandoned = []
-        for it in reversed(complete(names)) if number is None else [number]:
-            manifest = read_manifest(self._files, self.url, it)
-            if manifest["has_rows"] or not (needs_rows or manifest.get("is_called_off")):
-                if it == number or not is_abandoned(manifest["token"]):
-                    return it, self._read_checked(file_name(it, "pt"))
-                abandoned.append(it)
-        old = [OLD_FILE] if needs_rows or is_abandoned("old") else [_OLD_FILE_WITHOUT_ROWS, OLD_FILE]
-        left = [(OLD_NUMBER, it) for it in old if it in names and number is None]
-        # One that has ended during a roll-back may have replaced the save that the job went back to.
-        left += [(it, file_name(it, "pt")) for it in abandoned]
-        return (left[0][0], self._read_checked(left[0][1])) if left else None
+    def read(
+        self, number: int | None, needs_rows: bool, cluster: int | None
+    ) -> tuple[Listing, Entry | None, bytes]:
+        """The folder's saves, the one of this ``number`` or else the latest, and that one's dense state."""
+        vanished = None
+        while True:
+            listing = self.listing(cluster)
+            save = listing.latest(needs_rows=needs_rows) if number is None else listing.find(number)
+            if save is None or (needs_rows and not save.has_rows):
+                return listing, None, b""
+            try:
+                return listing, save, self.read_dense(save.dense_file)
+            except embank.FileMissing:  # A later save may have just replaced it.
+                if vanished == (vanished := save.token):
+                    raise
 
     def read_gaps(self, token: str, elsewhere: int | None) -> int:
         """See ``_gaps``. Steps on another cluster than the save's count only there."""
@@ -319,77 +254,86 @@ class SaveFolder:
         names, start = self._files.names(), _gaps_of(token, elsewhere)
         return {int(found[1]): it for it in names if (found := re.fullmatch(rf"{start}(\d+)", it))}
 
-    def _about(self, number: int) -> dict[str, Any]:
-        """A save's manifest, or else what little its first file says."""
+    def _manifest(self, number: int) -> dict[str, Any]:
         with suppress(embank.FileMissing, embank.FileDamaged):
             return read_manifest(self._files, self.url, number)
-        return self._first_file(number)
-
-    def _first_file(self, number: int) -> dict[str, Any]:
-        with suppress(embank.FileMissing, ValueError):
-            return dict(json.loads(self._files.read(file_name(number, "begun"))))
         return {}
 
-    def _prune_all(
-        self, number: int, manifest: dict[str, Any], keep: int, spared: int | None, saver: Saver
-    ) -> None:
-        names = self._files.names()
-        notes = {it: self._first_file(it) for it in numbers(names, "begun") if it < number}
-        successors = set[int]()  # They may have finished since this save last looked, or be about to.
-        for it in sorted(notes, reverse=True):
-            if saver.yields_to(notes[it]):
-                successors.add(it)
-            elif self._about(it).get("checkpoint"):
-                break
-        for it in notes.keys() - complete(names):
-            if it not in successors or notes[it]["has_rows"]:
-                self._files.remove(file_name(it, "begun"))
-        for draft in filter(None, map(_DRAFT.fullmatch, names)):
-            if int(draft[1]) < number:
-                self._files.remove(draft[0])
-        names = self._files.names()
-        others = {it: self._about(it) for it in sorted(numbers(names, "begun|pt|json") - {number})}
-        kept, wanted = {it: about for it, about in others.items() if it > number}, keep - 1
-        for it in successors & numbers(names, "begun|json"):
-            if not others[it].get("is_called_off"):
-                kept[it] = others[it]
-        standing = {
-            it for it, about in others.items() if _abandoned(about.get("token", ""), None) not in names
-        }
-        for it in sorted(others.keys() - kept.keys(), key=lambda it: (it in standing, it), reverse=True):
-            if wanted and file_name(it, "json") in names and others[it].get("has_rows", True):
-                kept[it] = others[it]
-                wanted -= "checkpoint" in others[it]  # One whose manifest was not read takes nobody's place.
-            elif it == spared:
-                kept[it] = others[it]
+    def _cluster_of(self, save: Entry, listing: Listing) -> int | None:
+        """The one that has last rolled back to this save, or else made it. Early versions did not note it."""
+        with suppress(embank.FileMissing, ValueError):
+            if (name := file_name(save.number, f"epoch-{save.rank.epoch}")) in listing.names:
+                return int(self._files.read(name))
+            about = save.about
+            if "cluster" not in about:
+                about = json.loads(self._files.read(file_name(save.number, "begun")))
+            return int(about["cluster"]) if "cluster" in about else None
+        return None
+
+    def _remove(self, save: Entry, names: Collection[str]) -> bool:
+        """Returns false if the save has finished since it was listed, and so stays."""
+        number, about = save.number, save.about
+        if number == OLD_NUMBER:
+            self._remove_old_save(save)
+            return True
+        begun, manifest = file_name(number, "begun"), file_name(number, "json")
+        if manifest not in names:
+            self._files.remove(begun)
+            if manifest in self._files.names():
+                return False
+        checkpoint = None if about.get("tables_url") else about.get("checkpoint")
+        if checkpoint and file_name(number, f"rows-{checkpoint}") not in names:  # Version 0.3 wrote none.
+            self.note_rows(number, checkpoint)
+        marks = [it for it in names if re.fullmatch(rf"(gaps|abandoned)-{save.token}(-\d+)*", it)]
+        for name in [manifest] * (manifest in names) + [save.dense_file, *marks, begun]:
+            self._files.remove(name)
+        return True
+
+    def _remove_old_save(self, save: Entry) -> None:
+        if save.has_rows:
+            with suppress(embank.FileMissing, embank.FileDamaged):
+                if not (about := old_manifest(self._files, self.url))["tables_url"]:
+                    self.note_rows(OLD_NUMBER, about["checkpoint"])
+            self._files.remove("gaps.json")
+        self._files.remove(save.dense_file)
+
+    def _sweep(self, own: Entry, kept: Collection[Entry], names: Collection[str]) -> None:
+        """Removes those of the ``names`` that belong to no save any more, and the rows of such saves."""
+        now = self._files.names()  # A single listing may have a new save's later files without its first.
+        present = numbers(now, "begun") | (numbers(now, "json") & numbers(now, "pt"))
+        present |= {OLD_NUMBER} if OLD_FILE in now else set()
+
+        def has_gone(number: int) -> bool:
+            return number < own.number and number not in present
+
+        is_all_read = all("checkpoint" in it.about for it in kept if it.number != OLD_NUMBER)
+        is_all_read &= present <= {it.number for it in kept}
+        runs = {None, *(it.about.get("run") for it in kept)}
+        for name in set(names).intersection(now):
+            if found := _LEFTOVER.fullmatch(name):
+                is_needless = has_gone(int(found[1]))
+            elif found := EPOCH_FILE.fullmatch(name):
+                is_needless = int(found[2]) <= own.rank.epoch and has_gone(int(found[1]))
             else:
-                self.remove(it)
-        if OLD_FILE in names and not wanted:
-            self._remove_old_save()
-        if _OLD_FILE_WITHOUT_ROWS in names:
-            self._files.remove(_OLD_FILE_WITHOUT_ROWS)
-        kept[number] = manifest
-        unread = [about for about in kept.values() if not ("checkpoint" in about or "is_called_off" in about)]
-        runs = {None, *(about.get("run") for about in kept.values())}
-        for name in (it for it in names if not (unread or run_of_note(it) in runs)):
-            self._files.remove(name)
-        if not (manifest["tables_url"] or any(about.get("has_rows", True) for about in unread)):
-            self._remove_rows(lambda it: it < number and it not in kept)
+                is_needless = bool(_OLD_SEAT_FILE.fullmatch(name))
+                is_needless |= is_all_read and run_of_note(name) not in runs
+            if is_needless:
+                self._files.remove(name)
+        # A later save that is under way holds the checkpoints' lock, and removes these rows when it ends.
+        is_followed = any(it.has_rows and it.number > own.number and not it.is_complete for it in kept)
+        if not (own.about["tables_url"] or is_followed):
+            self._remove_rows(has_gone, below=own.about["checkpoint"])
 
-    def _remove_old_save(self) -> None:
-        with suppress(embank.FileMissing, embank.FileDamaged):
-            if not (about := old_manifest(self._files, self.url))["tables_url"]:
-                self.note_rows(OLD_NUMBER, about["checkpoint"])
-        for name in OLD_FILE, "gaps.json":
-            self._files.remove(name)
+    def _remove_rows(self, has_gone: Callable[[int], bool], below: float = math.inf) -> None:
+        """Of the saves with such numbers. A failed one's checkpoint may have passed its number on.
 
-    def _remove_rows(self, has_gone: Callable[[int], bool]) -> None:
-        """Of the saves with such numbers. A failed one's checkpoint may have passed its number on."""
+        No new checkpoint takes a number ``below`` one that exists.
+        """
         url, needless, needed, tags = own_tables(self.url), dict[str, list[int]](), set[int](), []
         for note in filter(None, map(_ROWS_NOTE.fullmatch, self._files.names())):
             is_tag, value = note[2] == "tag", int(note[3])
             its = _native.tagged_checkpoints(url, value) if is_tag else [value]
-            if has_gone(int(note[1])):
+            if has_gone(int(note[1])) and all(it < below for it in its):
                 needless[note[0]] = its
                 tags += [value] * is_tag
             else:
@@ -403,7 +347,7 @@ class SaveFolder:
         for name in (name for name, its in needless.items() if left.isdisjoint(its)):
             self._files.remove(name)
 
-    def _read_checked(self, name: str) -> bytes:
+    def read_dense(self, name: str) -> bytes:
         """The bytes of a file of ``torch.save``, whose checksums ``torch.load`` ignores."""
         contents, path = self._files.read(name), f"{self.url}/{name}"
         try:
@@ -423,13 +367,25 @@ class SaveFolder:
         return contents
 
 
+def _needless(own: Entry, listing: Listing, keep: int, saver: Saver) -> list[Entry]:
+    """A save with rows yields only to ``keep`` others with rows, and one without to any other.
+
+    Only the saves that the program may delete count, so that another's cannot push out its own.
+    """
+    needless, higher, higher_with_rows = [], 0, 0
+    for save in filter(saver.may_delete, reversed(listing.entries)):
+        is_outranked = higher_with_rows >= keep if save.has_rows else higher > 0
+        has_failed = not save.is_complete and (saver.has_made(save) or "is_called_off" in save.about)
+        if (is_outranked or has_failed) and save.number < own.number and (own.has_rows or not save.has_rows):
+            needless.append(save)
+        if save.is_complete and not save.damage:
+            higher += 1
+            higher_with_rows += save.has_rows
+    return needless
+
+
 def _gaps_of(token: str, elsewhere: int | None) -> str:
     return f"gaps-{token}-" if elsewhere is None else f"gaps-{token}-{elsewhere}-"
-
-
-def _abandoned(token: str, cluster: int | None) -> str:
-    """The name of the file that keeps a save from being the latest, on one ``cluster`` or on all."""
-    return f"abandoned-{token}" if cluster is None else f"abandoned-{token}-{cluster}"
 
 
 def with_checksums(contents: Any) -> bytes:

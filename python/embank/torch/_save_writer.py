@@ -3,26 +3,30 @@
 from __future__ import annotations
 
 import io
+import logging
 import os
 import pickle
 import threading
 import time
 import uuid
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager
 from contextvars import ContextVar
 from typing import Any
 
 import torch
 
 import embank
-from embank import Checkpoint, Client, Save, _saves
+from embank import Checkpoint, Client, Save
+from embank._save_files import listed_values, own_tables
+from embank._save_order import Entry, Listing, is_colleagues, may_have_succeeded
+from embank._saves import describe
 from embank.torch import _gaps, _progress, _save_lock
-from embank.torch._attempts import Saver
 from embank.torch._cut import Cut
 from embank.torch._ownership import Notes
 from embank.torch._runs import run_at
 from embank.torch._save_folder import SaveFolder, with_checksums
+from embank.torch._saver import Saver, refuse_earlier_epoch
 from embank.torch._table_checkpoint import reference_to, write_rows
 
 _IN_BACKGROUND: dict[tuple[str, bool], SaveWriter] = {}
@@ -43,12 +47,23 @@ def sparing_the_last_save() -> Iterator[None]:
 
 class SaveWriter:
     def __init__(
-        self, saver: Saver, client: Client, cut: Cut, *, has_rows: bool, tables_url: str | None, keep: int
+        self,
+        url: str,
+        client: Client,
+        cut: Cut,
+        *,
+        step: int | None,
+        overwrite: bool,
+        has_rows: bool,
+        tables_url: str | None,
+        keep: int,
     ) -> None:
-        self._saver, url = saver, saver.url
+        self._saver, self._overwrite, self._is_counted = Saver.of(client, url), overwrite, step is None
+        self._step = self._saver.count(cut.step) if step is None else step
+        self._history = self._saver.history(client, self._step)
         self._url, self._client, self._cut, self._keep = url, client, cut, keep
         self._has_rows, self._tables_url = has_rows, tables_url
-        self._rows_url = tables_url or _saves.own_tables(url)
+        self._rows_url = tables_url or own_tables(url)
         self._token, self._created = uuid.uuid4().hex, time.time()
         self._spares_last = _SPARES_LAST.get() and keep > 1
         self._checkpoint: Checkpoint | None = None
@@ -59,13 +74,21 @@ class SaveWriter:
         """Takes the save's number, and writes its rows."""
         with ExitStack() as stack:
             self._folder, timeout = SaveFolder(self._url), self._client._options["timeout"]
-            if self._has_rows and stack.enter_context(_save_lock.locked(self._url, timeout)):
-                self._folder.clear_unfinished()
-                stack.push(self._clear_after_failure)
-            self._number = self._folder.begin(
-                self._token, self._has_rows, self._cut.cluster, self._cut.moments, self._saver
+            has_lock = self._has_rows and stack.enter_context(_save_lock.locked(self._url, timeout))
+            listing = self._listing()
+            self._about: dict[str, Any] = {"token": self._token, "has_rows": self._has_rows}
+            self._about["cluster"] = self._cut.cluster
+            self._about |= self._saver.admit(
+                listing,
+                self._step,
+                self._history["seats"],
+                overwrite=self._overwrite,
+                is_counted=self._is_counted,
             )
-            self._is_replaced = self._folder.refuse_if_succeeded(self._number, self._saver)
+            self._number = self._folder.begin(self._about, listing.names)
+            if has_lock:
+                self._folder.clear_unfinished(self._number, listing)
+                stack.push(self._clear_after_failure)
             self._has_number.set()
             if self._has_rows:
                 tag = None if self._tables_url else self._folder.new_tag(self._number)
@@ -83,45 +106,22 @@ class SaveWriter:
         reference = reference_to(self._checkpoint, self._tables_url, notes, self._cut)
         dense = _serialize(saved | {"tables": reference, "token": self._token, "marks": self._marks})
         manifest = {
+            **self._about,
+            **self._history,
             "created": self._created,
-            "token": self._token,
-            "values": _saves.listed_values(saved["plain"]),
-            "has_rows": self._has_rows,
+            "values": listed_values(saved["plain"]),
             "tables_url": self._tables_url,
             "checkpoint": reference["checkpoint"],
             "run": None if notes.moments.keys() <= set(notes.trained) else notes.run,  # Whose notes it needs.
         }
-        save = _saves.describe(self._url, self._number, manifest)
-        if self._is_replaced:
-            return save
-        if self._has_rows:  # After a pause they may be a successor's.
-            self._folder.refuse_if_succeeded(self._number, self._saver)
-        try:
-            if self._checkpoint and not self._tables_url:  # The earlier rows are about to go.
-                self._cut.transfers.verify_added(self._rows_url, self._checkpoint.id)
-            is_in_force = self._folder.finish(self._number, dense, manifest)
-        except (embank.Conflict, embank.CheckpointNotFound, embank.FileMissing):
-            would_be_replaced = self._keep == 1 or not self._has_rows
-            if not (would_be_replaced and self._folder.is_overtaken(self._number) and self._has_successor()):
-                raise
-        else:
-            if not is_in_force:
-                raise embank.Conflict(f"a roll-back has undone the step that was being saved to {self._url}")
-            with suppress(embank.FileError):  # It is in force, as if its prune had failed.
-                if self._folder.refuse_if_succeeded(self._number, self._saver, is_finished=True):
-                    return save
-                self._folder.take_over(self._number, self._saver)
-            run = run_at(self._client, self._url)
-            self._folder.prune(
-                self._number, manifest, self._keep, run.last_save if self._spares_last else None, self._saver
-            )
-            run.last_save = self._number
+        if self._put_in_force(dense, manifest):
+            self._tidy_up()
         if _IN_BACKGROUND.get((self._url, self._has_rows)) is not self:
             _gaps.watch_gaps(self._client, notes.moments, self._url, self._token)
         _gaps.forget_earlier_saves(self._client, self._url, self._token)
         for has_rows in False, self._has_rows:
             self._client._background.make_good(name_of_save(self._url, has_rows))
-        return save
+        return describe(self._url, self._number, manifest)
 
     def go_to_background(self, notes: Notes) -> None:
         _IN_BACKGROUND[self._url, self._has_rows] = self
@@ -144,12 +144,62 @@ class SaveWriter:
 
     def _clear_after_failure(self, _kind: object, error: BaseException | None, _trace: object) -> None:
         if isinstance(error, embank.FileError):
-            self._folder.clear_unfinished()
+            self._folder.clear_own(self._number)
 
-    def _has_successor(self) -> bool:
-        later = (it for it in embank.saves(self._url) if it.id > self._number)
-        later = (it for it in later if not self._folder.is_predecessors(it.id, self._saver))
-        return any(it.checkpoint or not self._has_rows for it in later)
+    def _listing(self) -> Listing:
+        """A save with rows reads every manifest anew, so that no damaged one counts towards ``keep``."""
+        return self._folder.listing(manifests=None if self._has_rows else self._saver.manifests)
+
+    def _put_in_force(self, dense: bytes, manifest: dict[str, Any]) -> bool:
+        """Returns false if a later save has replaced this one before it was complete, which is no error."""
+        try:
+            if self._checkpoint and not self._tables_url:  # The earlier rows are about to go.
+                self._cut.transfers.verify_added(self._rows_url, self._checkpoint.id)
+            if self._folder.finish(self._number, dense, manifest):
+                return True
+        except (embank.CheckpointNotFound, embank.FileMissing):
+            if not self._folder.is_cancelled(self._number, self._token):
+                raise
+        refuse_earlier_epoch(self._about["epoch"], listing := self._listing(), self._url)
+        rank = self._about["epoch"], self._about["step"], self._number
+        higher = [it for it in listing.complete if it.rank > rank and (it.has_rows or not self._has_rows)]
+        if len(higher) < (self._keep if self._has_rows else 1):
+            raise embank.Conflict(
+                f"another save to {self._url} has taken this one for failed, and removed it"
+            )
+        return False
+
+    def _tidy_up(self) -> None:
+        """Withdraws the save if a roll-back has undone its step. If not, removes those that it replaces."""
+        try:
+            self._folder.move_to_epoch(self._saver, self._cut.cluster)
+            listing = self._listing()
+        except embank.FileError as error:
+            logging.getLogger("embank").warning("old saves stay in %s for now: %s", self._url, error)
+            return
+        run = run_at(self._client, self._url)
+        for own in (it for it in listing.complete if it.token == self._token and not it.damage):
+            if own.rank.epoch < listing.epoch:
+                self._folder.withdraw(self._number, self._token)
+                refuse_earlier_epoch(own.rank.epoch, listing, self._url)
+            self._warn_of_rivals(own, listing)
+            self._folder.prune(
+                own, listing, self._keep, run.last_save if self._spares_last else None, self._saver
+            )
+        run.last_save = self._number
+
+    def _warn_of_rivals(self, own: Entry, listing: Listing) -> None:
+        latest, warn = listing.complete[-1], logging.getLogger("embank").warning
+        if not (self._saver.has_made(latest) or is_colleagues(latest, self._history["seats"])):
+            if latest.rank[:2] > own.rank[:2]:
+                warn("%s in %s is not the latest, since another program has made %s", own, self._url, latest)
+        elif rivals := [it for it in listing.complete if may_have_succeeded(it, own)]:
+            warn(
+                "another program has resumed from %s and made %s. A restart must choose between that and %s",
+                self._url,
+                rivals[-1],
+                own,
+            )
 
 
 def name_of_save(url: str, has_rows: bool) -> str:

@@ -13,6 +13,7 @@ import torch
 
 import embank
 from embank import Save, Table
+from embank._save_files import OLD_FILE, file_name
 from embank.torch._errors import RowsMismatch
 from embank.torch._moments import record_of
 from embank.torch._ranks import Ranks
@@ -23,10 +24,10 @@ from embank.torchrec._moving import Checkpoint
 def naming(url: str, moments: set[str]) -> Save | None:
     """The latest save whose notes have all these moments."""
     for save in reversed(embank.saves(url)):
-        if found := SaveFolder(save.url).read(save.id, False, None):
-            details = torch.load(io.BytesIO(found[1]), weights_only=True)["tables"]["details"]
-            if all(it in details for it in moments):
-                return save
+        dense = SaveFolder(save.url).read_dense(file_name(save.id, "pt") if save.id else OLD_FILE)
+        details = torch.load(io.BytesIO(dense), weights_only=True)["tables"]["details"]
+        if all(it in details for it in moments):
+            return save
     return None
 
 

@@ -136,7 +136,8 @@ class Rank:
                 print(f"{kind} that waits", flush=True)
             if kind == "save":
                 folder, state = self._model.saves(drain), self._state | {"name": name}
-                outcome = embank.torch.save(folder, state, drain=drain, **options)
+                # No attempt resumes from the undrained saves, and a roll-back lowers the step.
+                outcome = embank.torch.save(folder, state, drain=drain, overwrite=not drain, **options)
             else:
                 outcome = embank.torch.publish(self._model.versions, self._net, dtype="f32", **options)
         if wait:

@@ -1,0 +1,186 @@
+"""The order of a folder's saves. Every resume, reader and prune takes it from here.
+
+The latest save has the highest epoch, then the highest step, and then the highest number. So it does not
+matter which program wrote last: a job that wakes from a pause and saves an old step stays behind.
+
+A roll-back makes its target the latest by adding the file `save-N.epoch-E`, which moves that save to epoch E.
+
+Saves of version 0.4 and earlier have neither an epoch nor a step. They come before all others of epoch 0, by
+their numbers, and those with an `abandoned-*` file come first of all.
+"""
+
+import json
+import math
+import re
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+
+from embank import _native
+from embank._errors import Conflict, FileDamaged, FileMissing
+from embank._save_files import OLD_FILE, OLD_FILE_WITHOUT_ROWS, OLD_NUMBER, file_name, numbers, read_manifest
+
+EPOCH_FILE = re.compile(r"save-(\d{6,})\.epoch-(\d+)")
+
+
+class Rank(NamedTuple):
+    """A save's place in the order."""
+
+    epoch: int
+    step: float
+    number: float
+
+
+@dataclass(frozen=True)
+class Entry:
+    """A save in a listing, whether it is complete or not."""
+
+    number: int
+    rank: Rank
+    about: dict[str, Any]
+    """Its manifest, or else what its `.begun` file says."""
+    dense_file: str
+    is_complete: bool
+    damage: FileDamaged | None = None
+
+    @property
+    def token(self) -> str:
+        """Its random id."""
+        return str(self.about.get("token", self.number))
+
+    @property
+    def has_rows(self) -> bool:
+        """Whether it was made with its tables."""
+        return bool(self.about.get("has_rows", True))
+
+    def __str__(self) -> str:
+        return f"save {self.number}" + (f" (step {self.about['step']})" if "step" in self.about else "")
+
+
+class Listing:
+    """What a folder holds at one time.
+
+    Args:
+        files: The folder.
+        url: Its name, for errors.
+        cluster: The one to resume on. Only the `abandoned-*` files of versions 0.3 and 0.4 depend on it.
+        manifests: Those that have been read before, by number. It is brought up to date.
+    """
+
+    def __init__(
+        self,
+        files: _native.Files,
+        url: str,
+        cluster: int | None = None,
+        manifests: dict[int, dict[str, Any]] | None = None,
+    ) -> None:
+        self._files, self._url, self._cluster = files, url, cluster
+        self._manifests = {} if manifests is None else manifests
+        missing: set[str] = set()
+        while True:
+            self.names = set(files.names()) - missing
+            try:
+                self.entries = sorted(self._read(), key=lambda it: it.rank)
+                break
+            except FileMissing as error:  # A save that this listing may lack has just replaced that one.
+                if (name := error.path.rpartition("/")[2]) not in self.names:
+                    raise
+                missing.add(name)
+        self.complete = [it for it in self.entries if it.is_complete]
+        self.epoch = max([0, *self._moved.values(), *(it.rank.epoch for it in self.complete)])
+
+    def find(self, number: int) -> Entry:
+        """Return the complete save with this number."""
+        for entry in self.complete:
+            if entry.number == number and entry.dense_file != OLD_FILE_WITHOUT_ROWS:
+                return _undamaged(entry)
+        path = f"{self._url}/{OLD_FILE if number == OLD_NUMBER else file_name(number, 'json')}"
+        raise FileMissing(f"{path} is missing. A later save may have replaced it.", path=path)
+
+    def latest(self, *, needs_rows: bool) -> Entry | None:
+        """Return the save to take if the caller names none. Raise if the folder cannot say which that is."""
+        eligible = [it for it in self.complete if it.has_rows or not needs_rows]
+        if not eligible:
+            return None
+        latest = _undamaged(eligible[-1])
+        for entry in reversed(eligible):
+            if not entry.about and entry.number > latest.number:  # Nothing says where it ranks.
+                _undamaged(entry)
+            if may_have_succeeded(entry, latest):
+                raise Conflict(
+                    f"two programs have trained on from the saves in {self._url}. The one that made {latest} "
+                    f"is further, but may have been given up for dead, since the one that made {entry} "
+                    "resumed later. Choose one of them from embank.saves(), and pass it in place of the "
+                    "folder. Then save with overwrite=True."
+                )
+        return latest
+
+    def _read(self) -> list[Entry]:
+        self._moved: dict[int, int] = {}
+        for found in filter(None, map(EPOCH_FILE.fullmatch, self.names)):
+            self._moved[int(found[1])] = max(int(found[2]), self._moved.get(int(found[1]), 0))
+        # A manifest alone is that of a save which was cancelled just before it finished.
+        finished = numbers(self.names, "json") & numbers(self.names, "begun|pt")
+        for number in self._manifests.keys() - finished:
+            del self._manifests[number]
+        entries = [self._entry(it, it in finished) for it in finished | numbers(self.names, "begun")]
+        if OLD_FILE in self.names:
+            about = {"token": "old-with-rows"}
+            entries.append(Entry(OLD_NUMBER, self._rank(OLD_NUMBER, about), about, OLD_FILE, True))
+        if OLD_FILE_WITHOUT_ROWS in self.names:  # It is always the later of the two.
+            rank, alone = self._rank(0.5, {"token": "old"}), {"token": "old", "has_rows": False}
+            entries.append(Entry(OLD_NUMBER, rank, alone, OLD_FILE_WITHOUT_ROWS, True))
+        return entries
+
+    def _entry(self, number: int, has_manifest: bool) -> Entry:
+        about, damage = self._manifests.get(number, {}), None
+        if has_manifest and not about:
+            try:
+                about = self._manifests[number] = read_manifest(self._files, self._url, number)
+            except FileDamaged as error:
+                damage = error
+        if not about and (name := file_name(number, "begun")) in self.names:
+            with suppress(ValueError, TypeError):
+                about = dict(json.loads(self._files.read(name)))
+        is_complete = has_manifest and not about.get("is_called_off")  # Versions 0.3 and 0.4 wrote those.
+        return Entry(number, self._rank(number, about), about, file_name(number, "pt"), is_complete, damage)
+
+    def _rank(self, number: float, about: dict[str, Any]) -> Rank:
+        mark = f"abandoned-{about.get('token')}"
+        is_abandoned = mark in self.names or f"{mark}-{self._cluster}" in self.names
+        epoch = about.get("epoch", -1 if is_abandoned else 0)
+        if about.get("token") != "old":
+            epoch = max(epoch, self._moved.get(int(number), epoch))
+        return Rank(epoch, about.get("step", -math.inf), number)
+
+
+def may_have_succeeded(lower: Entry, higher: Entry) -> bool:
+    """Whether the program of the `lower` save may have taken the place of the one that outranks it.
+
+    That takes a program which resumed later than the other, has had the latest save, and has trained. A job
+    that wakes from a pause and overtakes it looks just like a live job that overtakes a stray second launch.
+    So this changes no rank, and only makes the user choose.
+    """
+    its, others = lower.about, higher.about
+    return (
+        bool(its.get("has_trained_since_resume") and its["has_led"])
+        and lower.rank.epoch == higher.rank.epoch
+        and lower.rank < higher.rank
+        and its["program"] != others.get("program")
+        and its["came_after"] > others.get("came_after", [math.inf])
+        and higher.number > its["came_after"][0]
+        and not is_colleagues(lower, others["seats"])
+    )
+
+
+def is_colleagues(save: Entry, seats: list[list[Any]]) -> bool:
+    """Whether a program with these seats has been another trainer in the job and term of that save."""
+    return any(
+        own[:2] == its[:2] and own[2:] != its[2:] for its in save.about.get("seats", [])[-1:] for own in seats
+    )
+
+
+def _undamaged(entry: Entry) -> Entry:
+    if entry.damage:
+        raise entry.damage
+    return entry
