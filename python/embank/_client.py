@@ -353,8 +353,12 @@ class Client:
         return job
 
     def tables(self) -> list[TableInfo]:
-        """Return the settings of the cluster's tables."""
-        return self._connect().tables(must_be_current=False)
+        """Return the settings of the cluster's tables. It waits while etcd is down, or the map is lost."""
+        return self._connect().tables(None)
+
+    def _tables_among(self, names: Iterable[str]) -> dict[str, TableInfo]:
+        """Those that exist. If all do, this needs no etcd."""
+        return {it.name: it for it in self._connect().tables(list(names))}
 
     def status(self) -> dict[str, Any]:
         """Return what `embank status --json` prints."""

@@ -397,6 +397,17 @@ def split(tmp_path: Path) -> Iterator[tuple[Cluster, WireTap]]:
             yield cluster, link
 
 
+def test_a_coordinator_that_has_lost_etcd_lists_no_tables(split: tuple[Cluster, WireTap]) -> None:
+    cluster, link = split
+    cut_off, well = (coordinator.address for coordinator in cluster.coordinators)
+    with embank.connect(well) as truth, patiently(lambda: embank.connect(cut_off, timeout=3)) as alone:
+        patiently(alone.tables)
+        link.cut()
+        truth.table("new", dim=1)
+        with pytest.raises(embank.Unavailable):
+            alone.tables()
+
+
 def test_a_coordinator_that_has_lost_etcd_gives_no_wrong_answer(split: tuple[Cluster, WireTap]) -> None:
     cluster, link = split
     cut_off, well = (coordinator.address for coordinator in cluster.coordinators)

@@ -17,6 +17,7 @@ from harness import NO_CACHE, Cluster, Etcd, Load, Node, free_port, run_embank, 
 from harness.disk import FaultyDisk
 from harness.process import PATIENCE_S
 from harness.wire_tap import WireTap
+from known_issues import patiently
 
 
 def open_table(client: embank.Client, name: str) -> embank.Table:
@@ -103,7 +104,9 @@ def test_a_lost_map_is_not_listed_from_the_copy_of_a_server_that_was_away(tmp_pa
             client.tables()
 
 
-def test_a_lost_map_is_listed_from_the_copy_of_servers_that_serve_on(tmp_path: Path) -> None:
+def test_the_servers_copy_of_a_lost_map_shows_that_a_table_exists_and_never_that_one_does_not(
+    tmp_path: Path,
+) -> None:
     with Cluster(tmp_path, servers=2, shards=2) as cluster:
         write(cluster.address, ads=222)
         cluster.wait_until_redundant()
@@ -112,6 +115,13 @@ def test_a_lost_map_is_listed_from_the_copy_of_servers_that_serve_on(tmp_path: P
         shutil.rmtree(coordinator.data)
         coordinator.start()
         wait_for_advice(cluster)
+        with embank.connect(cluster.address) as client:
+            assert list(client._tables_among(["ads"])) == ["ads"]
+        with patiently(lambda: embank.connect(cluster.address, timeout=3)) as hasty:
+            for listing in hasty.tables, lambda: hasty._tables_among(["ads", "users"]):
+                with pytest.raises(embank.Unavailable):
+                    listing()
+        cluster.run("rewrite-map")
         assert "ads" in cluster.run("tables list")
 
 

@@ -61,7 +61,7 @@ impl Operator {
 
     /// All tables, hidden ones too. It waits while the map may be an old or a lost one.
     pub fn tables(&self) -> Result<Vec<TableInfo>> {
-        self.control.tables(false)
+        self.control.tables()
     }
 
     /// The table called `name`.

@@ -4,6 +4,7 @@
 //! No one coordinator speaks for all: one that fails the handshake, or cannot read the map, is passed over.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::collections::HashMap;
 use std::fmt::Debug;
 use std::io::ErrorKind;
@@ -15,11 +16,9 @@ use embank_rows::{RowId, ShardId, TableId, TableSpec};
 use embank_wire::control::{
     Answer, Call, CatalogOutline, DeletionId, DeletionTicket, Listing, ServerAnswer, ServerCall,
 };
-use embank_wire::status::{ShardCondition, Status};
+use embank_wire::status::Status;
 use embank_wire::timings::{COORDINATOR_TIMEOUT, DENIAL_GRACE, SERVER_TIMEOUT};
-use embank_wire::{
-    Cause, ClusterId, History, Outage, Retention, Role, Routes, ServerId, Staleness, TableInfo,
-};
+use embank_wire::{Cause, ClusterId, History, Outage, Retention, Role, Routes, Staleness, TableInfo};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -106,37 +105,27 @@ impl ControlClient {
         }
     }
 
-    /// All tables, hidden ones too. It waits while the map may be an old one, or blank because it was lost.
-    /// A coordinator that has lost its store answers from a copy that servers vouch for, unless the list `must_be_current`.
-    pub fn tables(&self, must_be_current: bool) -> Result<Vec<TableInfo>> {
-        self.retry(None, async |attempt| {
-            if !must_be_current {
-                let status = self.try_status_unless_behind(attempt).await?;
-                if status.trouble.is_some() && is_vouched_for(&status) {
-                    return Ok(status.tables);
-                }
-            }
-            // No table has this name, and a coordinator says so only of a stored map that servers have confirmed.
-            match self.try_coordinators(&Call::FindTable { name: String::new() }, attempt).await {
-                Err(Error::Refused(Cause::TableNotFound { .. })) => {}
-                Err(error) => return Err(error),
-                Ok(other) => return Err(unexpected(other)),
-            }
-            // An earlier status may be of a map that has been repaired since.
-            match self.try_status_unless_behind(attempt).await? {
-                status if status.initialized => Ok(status.tables),
-                _ => Err(Error::unavailable("the coordinator's map is blank")),
-            }
-        })
+    /// All tables, hidden ones too. It waits while the map cannot be read from its store, may be an old one, or is blank.
+    pub fn tables(&self) -> Result<Vec<TableInfo>> {
+        match self.call(Call::AllTables)? {
+            Answer::Listing(listing) => Ok(listing.tables),
+            other => Err(unexpected(other)),
+        }
     }
 
-    async fn try_status_unless_behind(&self, so_far: &Attempts) -> Result<Status> {
-        match self.try_coordinators(&Call::Status, so_far).await? {
-            Answer::Status(status) if status.trouble.as_deref() == Some(Status::IS_BEHIND) => {
-                Err(Error::unavailable(Status::IS_BEHIND))
-            }
-            Answer::Status(status) => Ok(*status),
-            other => Err(unexpected(other)),
+    /// Those of these tables that exist. A coordinator that has lost its store can still show that all of them do, so
+    /// trainers can restart then. It can never show that one does not.
+    pub fn tables_among(&self, names: &BTreeSet<String>) -> Result<Vec<TableInfo>> {
+        let named =
+            |tables: Vec<TableInfo>| Vec::from_iter(tables.into_iter().filter(|it| names.contains(&it.name)));
+        let status = match self.call(Call::Status)? {
+            Answer::Status(status) => *status,
+            other => return Err(unexpected(other)),
+        };
+        let has_lost_store = status.trouble.is_some_and(|it| it != Status::IS_BEHIND);
+        match named(status.tables) {
+            found if has_lost_store && found.len() == names.len() => Ok(found),
+            _ => self.tables().map(named),
         }
     }
 
@@ -566,12 +555,6 @@ fn doubt(answer: &Answer) -> Option<(u64, Option<&str>)> {
         Answer::Status(status) => status.trouble.as_deref().map(|why| (status.revision, Some(why))),
         _ => None,
     }
-}
-
-/// Whether some shard serves as the coordinator's map says, and its holders report. They would have passed on a newer map.
-fn is_vouched_for(status: &Status) -> bool {
-    let reports = |id: &ServerId| status.servers.iter().any(|it| it.id == *id && it.usage.is_some());
-    status.shards.iter().any(|it| it.state < ShardCondition::Waiting && it.in_sync.iter().all(reports))
 }
 
 pub(crate) fn new_runtime() -> Result<Runtime> {

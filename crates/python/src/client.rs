@@ -135,9 +135,12 @@ impl Client {
         }
     }
 
-    fn tables<'py>(&self, py: Python<'py>, must_be_current: bool) -> PyResult<Vec<Bound<'py, PyAny>>> {
+    fn tables<'py>(&self, py: Python<'py>, among: Option<Vec<String>>) -> PyResult<Vec<Bound<'py, PyAny>>> {
         let client = self.0.get()?;
-        let tables = detached(py, || client.control().tables(must_be_current))?;
+        let tables = detached(py, || match among {
+            Some(names) => client.control().tables_among(&names.into_iter().collect()),
+            None => client.control().tables(),
+        })?;
         tables.iter().filter(|table| !table.is_hidden()).map(|table| config::info(py, table)).collect()
     }
 

@@ -42,9 +42,12 @@ impl Call {
     /// What this call needs.
     pub fn access(&self) -> Access {
         match self {
-            Self::Watch | Self::FindTable { .. } | Self::ListTables | Self::Status | Self::Workers => {
-                Access::Reader
-            }
+            Self::Watch
+            | Self::FindTable { .. }
+            | Self::ListTables
+            | Self::AllTables
+            | Self::Status
+            | Self::Workers => Access::Reader,
             // The coordinator lets a reader open only a table that exists as it is asked for.
             Self::OpenTable { .. } => Access::Reader,
             Self::Catalog | Self::SetSpec { .. } | Self::SetPaddings { .. } | Self::CannotReach { .. } => {

@@ -80,6 +80,9 @@ pub enum Call {
     CannotReach { cluster: ClusterId, address: String },
     /// Sets [`TableInfo::padding`] for those of these tables that still exist.
     SetPaddings { paddings: Vec<(TableId, Option<u64>)> },
+    /// All tables, hidden ones too, of a map that was just read from the store and that servers have confirmed:
+    /// [`Answer::Listing`].
+    AllTables,
 }
 
 /// From a coordinator.

@@ -53,10 +53,8 @@ def create_tables(
     and for each whether those are an earlier run's training, which the caller has not accepted.
     """
     used = {}
-    listed, overwrite = {it.name: it for it in client.tables()}, if_exists == "replace"
-    if not overwrite and any(it.name not in listed for it in weights):
-        # A table that appears from here on is new, so no earlier run has trained it.
-        listed = {it.name: it for it in client._connect().tables(must_be_current=True)}
+    # A table that appears from here on is new, so no earlier run has trained it.
+    listed, overwrite = client._tables_among(it.name for it in weights), if_exists == "replace"
 
     def info_of(it: NewTable) -> TableInfo:
         dim = it.parameter.shape[1]

@@ -58,7 +58,7 @@ class Maker:
                     raise refusal(config.name, "a weighted mean", "Divide the weights by the bags' lengths")
 
         def create() -> None:
-            kept = {it.name for it in self.client.tables() if self.if_exists == "keep"}
+            kept = self.client._tables_among(it[0].name for it in wanted) if self.if_exists == "keep" else {}
             filled = [it for it in wanted if it[0].init is None and it[0].parameter.is_meta]
             self._create([it[0] for it in wanted if it[0].init or not it[0].parameter.is_meta])
             for new, config, _, _ in (it for it in filled if it[0].name not in kept):

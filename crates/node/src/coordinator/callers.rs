@@ -94,6 +94,7 @@ pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link, 
                 }
             }
             Call::ListTables => Answer::Listing(list_tables(coordinator, link.access).await),
+            Call::AllTables => all_tables(coordinator).await.unwrap_or_else(Answer::from),
             Call::Workers => Answer::Workers(Box::new(coordinator.workers.sum(&coordinator.map()))),
             call => {
                 if call.access() == Access::Operator {
@@ -151,6 +152,18 @@ async fn find_table(coordinator: &Coordinator, name: String) -> Result<Answer, E
         // A map that no server has confirmed may be an old one, or blank because the store was lost.
         None => placement.check_confirmed().and(Err(Cause::TableNotFound { table: name }.into())),
     }
+}
+
+/// Any other copy of the map could lack a table.
+async fn all_tables(coordinator: &Coordinator) -> Result<Answer, Error> {
+    if !refresh(coordinator).await {
+        coordinator.jobs.read().await?;
+    }
+    let mut placement = coordinator.placement.lock();
+    placement.check_confirmed()?;
+    placement.check_not_behind()?;
+    let map = placement.map();
+    Ok(Answer::Listing(Listing { tables: map.catalog.tables.clone(), routes: map.routes() }))
 }
 
 async fn list_tables(coordinator: &Coordinator, access: Access) -> Listing {
@@ -454,6 +467,7 @@ fn planner(call: Call, by_operator: bool) -> impl Fn(&ClusterMap) -> Option<Chan
         Call::Catalog
         | Call::FindTable { .. }
         | Call::ListTables
+        | Call::AllTables
         | Call::CannotReach { .. }
         | Call::ProveOperator
         | Call::Watch
