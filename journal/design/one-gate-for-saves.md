@@ -39,9 +39,9 @@ The gate also found a copy that nothing had guarded: the rows that a live state 
 ## Limits
 
 - A host that a later term leaves out is not waited for, though it may be sound and about to close. Waiting would fail every save of the survivors beside a frozen host.
-- A host whose connection is down counts as dead, as for a load.
+- A host whose connection has been down for 35 s counts as dead. A load takes it for gone at once, since its generation stops that host. A save has no such guard, and an idle host that dials again is silent until its heartbeat.
 - The count is for all of a host's tables. So a copy of a leased table that the job has trained is refused while any table's gradients are held.
-- A frozen peer that no `HostMissing` has named fails every later save of the process, until it is killed. The error names it.
+- A frozen peer that no `HostMissing` has named fails the process's saves until its writer expires, after two minutes. Its gradients then count in `updates_abandoned`.
 - Another process knows nothing of the job, and its checkpoint has what was acknowledged, as promise 8 says.
 
 The tests are in `tests/pytorch/test_held_gradients.py`.

@@ -101,7 +101,7 @@ impl Operator {
         Ok(false)
     }
 
-    /// The hosts of synchronous jobs that are still connected, and have gradients for these `tables` which a shard lacks.
+    /// The hosts of synchronous jobs that may still be alive, and have gradients for these `tables` which a shard lacks.
     pub fn gradient_holders(&self, tables: &[TableId]) -> Result<Vec<GradientHolder>> {
         let ask = |cluster, shard| ServerCall::Holders { cluster, shard, tables: tables.into() };
         let mut all = std::collections::BTreeSet::new();

@@ -28,6 +28,8 @@ const TIME_TO_RETURN: Duration = WRITER_HEARTBEAT.saturating_add(TIME_TO_REDIAL)
 #[derive(Default)]
 pub(crate) struct Holders {
     heard: BTreeMap<ConnectionId, Holder>,
+    /// Those whose connections have closed, and when. An idle host that dials again says nothing until its heartbeat.
+    away: BTreeMap<WriterId, (Holder, Time)>,
     unheard: BTreeSet<WriterId>,
     inherited_at: Time,
 }
@@ -65,12 +67,14 @@ impl Holders {
     /// Takes what a request on `connection` says of its host.
     pub fn hear(&mut self, connection: ConnectionId, writer: WriterId, author: Author, progress: &Progress) {
         self.unheard.remove(&writer);
+        let seat = self.away.remove(&writer).and_then(|(holder, _)| holder.seat);
         if progress.is_undrained {
             let tables = progress.trained.clone();
             self.heard.entry(connection).or_insert(Holder {
                 job: job_of(author),
                 writer,
                 tables,
+                seat,
                 ..Holder::default()
             });
         }
@@ -110,8 +114,11 @@ impl Holders {
         }
     }
 
-    pub fn disconnect(&mut self, connection: ConnectionId) {
-        self.heard.remove(&connection);
+    pub fn disconnect(&mut self, connection: ConnectionId, now: Time) {
+        if let Some(holder) = self.heard.remove(&connection) {
+            self.away.retain(|_, (_, left_at)| now < *left_at + TIME_TO_RETURN);
+            self.away.insert(holder.writer, (holder, now));
+        }
     }
 
     /// Whether a host of any job but `own` has had gradients for `table`, and has neither drained nor gone.
@@ -131,7 +138,8 @@ impl Holders {
     /// The hosts that have gradients for any of these `tables` which the shard lacks.
     ///
     /// A load must allow for every gradient that may yet come. This answer is exact instead: it goes by how many updates
-    /// each host held after its last applied push, so a host that has flushed or regrouped is not in it.
+    /// each host held after its last applied push, so a host that has flushed or regrouped is not in it. No generation
+    /// protects a save from a host that comes back, so one whose connection has closed gets the time to do that.
     pub fn of_gradients(&self, tables: &[TableId], shard: &Shard, now: Time) -> Vec<GradientHolder> {
         let tables = BTreeSet::from_iter(tables);
         let is_leased = |table: &&TableInfo| {
@@ -140,7 +148,8 @@ impl Holders {
         let leased = Vec::from_iter(shard.catalog().tables.iter().filter(is_leased).map(|table| table.id));
         let holds_some =
             |writer| shard.held_by(writer) > 0 && leased.iter().any(|&it| shard.may_have_stepped(writer, it));
-        let heard = self.heard.values().filter_map(|it| {
+        let away = self.away.values().filter(|(_, left_at)| now < *left_at + TIME_TO_RETURN).map(|it| &it.0);
+        let heard = self.heard.values().chain(away).filter_map(|it| {
             let WriterState::Open { applied } = shard.writer(it.writer) else { return None };
             let in_flight = it.last_with_gradients.filter(|&(sequence, _)| applied < sequence);
             let only_step = if holds_some(it.writer) { None } else { Some(in_flight?.1) };

@@ -125,7 +125,7 @@ impl Writes {
         self.arrived.retain(|it| !it.caller.is_on(connection));
         self.arrived_bytes = self.arrived.iter().map(|it| it.bytes).sum();
         self.rounds.disconnect(connection, now);
-        self.holders.disconnect(connection);
+        self.holders.disconnect(connection, now);
     }
 
     /// Refuses the open rounds, whose writers are about to be forgotten.

@@ -5,6 +5,7 @@ mod authors;
 mod faults;
 mod free;
 mod generations;
+mod holders;
 mod objections;
 mod retention;
 mod sizes;

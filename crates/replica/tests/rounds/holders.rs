@@ -1,0 +1,57 @@
+//! Which hosts a shard names as having gradients that it lacks.
+
+use embank_wire::control::GradientHolder;
+use embank_wire::timings::TIME_TO_REDIAL;
+
+use super::*;
+
+impl Cluster {
+    fn step_holding(&mut self, host: Host, step: u64, held: u64) {
+        for (sequence, part) in [(2 * step + 1, Part::First), (2 * step + 2, Part::Last)] {
+            self.push(host, Push { held, ..host.part(sequence, step, part, 1.0) });
+        }
+    }
+
+    /// Each one's number, if that is known, and its only step.
+    fn holders(&mut self) -> Vec<(Option<u32>, Option<u64>)> {
+        let describe = |it: GradientHolder| (it.seat.map(|seat| seat.1), it.only_step.map(|step| step.0));
+        self.replica().gradient_holders(&[TABLE]).unwrap().into_iter().map(describe).collect()
+    }
+}
+
+/// Two hosts after one step, of which the second holds some updates.
+fn with_a_holder() -> (Cluster, [Host; 2]) {
+    let staleness = Staleness { adaptive: false, ..Staleness::default() };
+    let mut cluster = Cluster::with(SPEC, staleness, ReplicaConfig::default());
+    let hosts: [Host; 2] = cluster.job(1);
+    cluster.step_holding(hosts[0], 0, 0);
+    assert_eq!(cluster.holders(), [(Some(0), Some(0))], "its round is open");
+    cluster.step_holding(hosts[1], 0, 3);
+    assert_eq!(cluster.holders(), [(Some(1), None)]);
+    (cluster, hosts)
+}
+
+#[test]
+fn a_host_is_named_until_it_has_flushed_and_one_that_runs_ahead_only_for_that_step() {
+    let (mut cluster, [first, holder]) = with_a_holder();
+    cluster.push(holder, Push { tag: None, ..holder.part(3, 0, Part::Free, 1.0) });
+    assert_eq!(cluster.holders(), []);
+    cluster.step_holding(first, 1, 5);
+    assert_eq!(cluster.holders(), [(Some(0), Some(1))]);
+}
+
+#[test]
+fn one_that_is_not_connected_is_named_for_longer_than_a_redial_takes_but_not_for_ever() {
+    for (fails_over, host) in [(false, Some(1)), (true, None)] {
+        let (mut cluster, [_, holder]) = with_a_holder();
+        if fails_over {
+            cluster.fail_over()
+        } else {
+            cluster.disconnect(holder.connection)
+        }
+        cluster.wait(TIME_TO_REDIAL + Duration::from_secs(1));
+        assert_eq!(cluster.holders(), [(host, None)]);
+        cluster.wait(2 * EXPIRY);
+        assert_eq!(cluster.holders(), []);
+    }
+}
