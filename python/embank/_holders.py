@@ -42,10 +42,10 @@ class Peers(NamedTuple):
     def include(self, holder: Holder) -> bool:
         if holder.job_id not in (None, self.job_id):
             return False
-        if holder.seat and holder.seat[0] != self.term_id:
-            return self.of_all_terms
-        if holder.seat and holder.seat[1] in self.missing:
-            return False
+        if holder.seat:
+            term_id, host = holder.seat
+            if host in self.missing if term_id == self.term_id else not self.of_all_terms:
+                return False
         return holder.only_step is None or holder.only_step < self.next_step
 
 

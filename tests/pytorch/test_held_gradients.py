@@ -9,7 +9,8 @@ from unittest.mock import Mock, patch
 import numpy as np
 import pytest
 import torch
-from ranks import on_ranks
+from ranks import on_ranks, spawn
+from test_torchft import lighthouse, start_replica
 from torch import nn
 
 import embank
@@ -297,6 +298,30 @@ def test_ranks_save_in_an_ended_job_only_if_they_are_all_its_hosts(client, tmp_p
     folder = tmp_path / "run"
     on_ranks(2, partial(save_in_an_ended_job, folder, hosts), model_on(client)[0].table, tmp_path)
     assert [set(Reader(it, table="0").lookup(IDS).flat) for it in embank.saves(folder)] == [{6}] * (3 - hosts)
+
+
+def copy_with_members(replica, address, lighthouse, folder):
+    manager, is_awaited = start_replica(replica, folder, lighthouse, init_sync=False), folder / "awaited"
+    with embank.connect(address, cache=F32) as client:
+        optimizer = Optimizer(model := model_on(client), members=manager, average=False)
+        for _ in range(3):
+            optimizer.zero_grad()
+            (-model(torch.from_numpy(IDS)).sum()).backward()
+            optimizer.step()
+        with without_a_wait(), pytest.raises(WeightError, match="drain"):
+            copied(model, None)
+        if replica:
+            wait_until(is_awaited.exists, "the other replica group waits for this one")
+        optimizer.drain()
+        with nullcontext() if replica else while_it_waits(is_awaited.touch):
+            assert (copied(model, None) == 6).all()
+    manager.shutdown(wait=False)
+
+
+def test_with_members_a_copy_after_a_drain_waits_for_the_other_groups_drain(client, tmp_path):
+    model_on(client)
+    with lighthouse(2) as address:
+        spawn(copy_with_members, (client.address, address, tmp_path), 2)
 
 
 def test_evaluation_sees_the_model_that_training_sees_and_a_drain_gives_the_final_one(client):
