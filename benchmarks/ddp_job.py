@@ -277,6 +277,8 @@ def train(job, contender, address=None, counters=dict):
                 note("halfway")
             loss = nn.functional.binary_cross_entropy_with_logits(parallel(numbers, batch), labels[step])
             dense.zero_grad()
+            if contender.kind == "embank":
+                sparse.zero_grad()
             laps.end("forward")
             loss.backward()
             laps.end("backward")

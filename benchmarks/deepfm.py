@@ -133,6 +133,7 @@ def train_rank(options, rank, meeting_place, report):
         for batch in embank.torch.prefetch(own, inputs):
             loss = parallel(*batch)
             dense.zero_grad()
+            sparse.zero_grad()
             loss.backward()
             dense.step()
             sparse.step()

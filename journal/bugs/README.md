@@ -56,13 +56,13 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [`prefetch` lost batches of a stream behind a generator](torch/prefetch-lost-batches-of-a-hidden-stream.md)
 - [`prefetch` misses streams in containers](torch/prefetch-misses-streams-in-containers.md)
 - [The rows lost the first of two gradients when a loop cleared its critic](torch/clearing-was-guessed.md)
-- [`optimizer.state.clear()` could leave the rows' state](torch/emptied-state-was-kept.md) (open in part)
-- [A gradient that is rewritten after a step misses the rows](torch/rewritten-gradient-missed-the-rows.md) (open)
+- [`optimizer.state.clear()` could leave the rows' state](torch/emptied-state-was-kept.md)
+- [A gradient that is rewritten after a step misses the rows](torch/rewritten-gradient-missed-the-rows.md)
 - [TorchRec's import undid later bounds, `eps` and `weight_decay`](torch/torchrec-import-undid-later-settings.md)
 - [A `prefetch` loop that was left near its end crashed or hung a later lookup](torch/left-prefetch-broke-a-later-lookup.md)
 - [Setting an attribute of a loader that `prefetch` had wrapped did nothing](torch/prefetch-kept-a-loaders-setting.md)
 - [A roll-back took a stale `weight_decay` or `eps`](torch/roll-back-took-a-stale-weight-decay.md)
-- [A separate dense optimizer's cleared state was missed after a resume](torch/separate-clearing-was-missed.md) (open in part)
+- [A separate dense optimizer's cleared state was missed after a resume](torch/separate-clearing-was-missed.md)
 - [A roll-back applied a refused setting, and undid an earlier one](torch/roll-back-applied-a-refused-setting.md)
 - [Resetting the head's state in a separate dense optimizer was refused](torch/reset-of-the-head-was-refused.md)
 - [An optimizer's own state dict was refused on several hosts](torch/state-dict-raced-the-last-step.md) (open in part)

@@ -82,6 +82,8 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [evaluation-on-several-hosts](evaluation-on-several-hosts.md): three fixes that failed, and why it is a limit of the design.
 - [one-gate-for-saves](one-gate-for-saves.md): every save or copy asks the shards whether its job's hosts still hold gradients.
 - [a-load-ends-in-a-new-generation](a-load-ends-in-a-new-generation.md): why a first step amid a load counted on only some shards.
+- [read-only-gradients](read-only-gradients.md): why every step clears its gradients, and why a second optimizer says what to do with the rows' state.
+- [evaluation-on-several-hosts](evaluation-on-several-hosts.md): three fixes that failed, and the one that is left.
 - [refetching-after-a-drain](refetching-after-a-drain.md): a fix that failed, and why the burst stays.
 - [probing-with-full-packets](probing-with-full-packets.md): a check for a wrong MTU that blamed full links too.
 - [who-owns-a-folder-of-saves](who-owns-a-folder-of-saves.md): attempts and colleagues, and why no lease. Replaced by the next.

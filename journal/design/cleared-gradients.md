@@ -1,5 +1,7 @@
 # What a cleared dense gradient means for the rows
 
+**Replaced** by [a simpler rule](read-only-gradients.md): every step clears its gradients.
+
 A table outside the dense optimizer needs no `zero_grad()`, since its step uses the gradient up. Release 0.3.0 also said that the gradient goes when the
 other weights' are cleared. It did not, so a skipped batch trained the rows, and one overflow under a `GradScaler` stopped all training.
 

@@ -164,6 +164,7 @@ def test_a_job_that_starts_again_finishes_its_roll_back_with_the_decay_that_it_n
         return model, embank.torch.Optimizer(model)
 
     def step(model, optimizer):
+        optimizer.zero_grad()
         model(torch.arange(5)).sum().backward()
         optimizer.step()
         optimizer.drain()

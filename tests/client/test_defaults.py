@@ -22,6 +22,7 @@ def test_a_model_that_multiplies_two_default_tables_learns(client):
         user, item = torch.randint(20, (2, 128))
         logits = (users(user) * items(item)).sum(1)
         loss = functional.binary_cross_entropy_with_logits(logits, (user + item) % 2.0)
+        sparse.zero_grad()
         loss.backward()
         sparse.step()
     assert loss < 0.2, "guessing scores 0.69"

@@ -181,6 +181,7 @@ def with_a_tie_on_the_first_rank(table, rank):
     best = copy.deepcopy(model.state_dict())
     optimizer = Optimizer(convert(model, table.client, if_exists="keep"))
     for _ in range(2):
+        optimizer.zero_grad()
         sum(it(torch.arange(30)).sum() for it in model).backward()
         optimizer.step()
         model.load_state_dict(best)
@@ -201,6 +202,7 @@ def with_tables_in_other_orders(table, rank):
     optimizer = Optimizer(model)
 
     def step():
+        optimizer.zero_grad()
         sum(it(IDS).sum() for it in model.values()).backward()
         optimizer.step()
 
@@ -253,6 +255,7 @@ def with_these_tables(names, table, rank):
     model = convert(plain(0), table.client, if_exists="keep")
     optimizer, served = Optimizer(model), []
     for seed in 100, 200:
+        optimizer.zero_grad()
         sum(it(IDS).sum() for it in model.values()).backward()
         optimizer.step()
         model.load_state_dict(plain(seed + 10 * rank).state_dict())

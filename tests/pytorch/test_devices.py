@@ -73,6 +73,7 @@ def test_a_step_waits_for_a_backward_pass_on_another_stream(make_table, device):
             if device.type == "cuda":
                 torch.cuda.default_stream().wait_stream(torch.cuda.current_stream())
         output.register_hook(lambda _: keep_busy(device))
+        sparse.zero_grad()
         loss.backward()
         sparse.step()
     assert_close(weight_of(table)[:4], first - 3)
@@ -94,6 +95,7 @@ def test_no_rows_are_kept_once_the_gradient_is_cleared(make_table, device):
     embedding = Embedding(make_table(dim=256), device=device)
     sparse, before = Optimizer(embedding), bytes_in_tensors(device)
     for _ in range(8):
+        sparse.zero_grad()
         embedding(torch.arange(1024)).sum().backward()  # A mebibyte of rows.
         sparse.step()
     embedding.zero_grad()

@@ -92,6 +92,7 @@ def test_any_zero_grad_drops_the_gradient(table, model, through, set_to_none, dt
         owner.zero_grad(set_to_none)
         model(ONE).sum().backward()
         sparse.step()
+        owner.zero_grad()
         (bad * model(ONE)).sum().backward()
         owner.zero_grad(set_to_none)
         sparse.step()
@@ -184,6 +185,7 @@ def test_the_rows_may_step_less_often_than_an_optimizer_of_the_other_weights(tab
         dense.step()
         if step % 10 == 0:
             sparse.step()
+            sparse.zero_grad()
     assert (pushed(table), versions_of(table)[1]) == (40, 4)
 
 

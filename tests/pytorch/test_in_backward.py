@@ -22,8 +22,10 @@ def test_two_modules_of_one_table_train_as_plain_pytorch_does(make_table):
     sparse, batches = Optimizer(ours, in_backward=True), [random_ids(2, 6, 4) for _ in range(20)]
     for ids in prefetch(batches, {ours[0]: lambda it: it[0], ours[1]: lambda it: it[1]}):
         accepted = table.stats().updates_accepted
+        sparse.zero_grad()
         loss_of(ours[0](ids[0]) * ours[1](ids[1])).backward()
-        assert table.stats().updates_accepted == accepted + len(ids.unique())
+        # The first push waits for step().
+        assert table.stats().updates_accepted == accepted + (len(ids.unique()) if accepted else 0)
         sparse.step()
         theirs.zero_grad()
         loss_of(plain(ids[0]) * plain(ids[1])).backward()
@@ -46,12 +48,15 @@ def test_a_module_that_is_unfrozen_later_is_trained_from_then_on(make_table):
 def test_a_gradient_that_comes_after_the_push_raises_and_is_kept(make_table):
     model = nn.ModuleList([Embedding(make_table()), Embedding(make_table())])
     sparse, ids = Optimizer(model, in_backward=True), torch.tensor([3])
+    model[1](ids).sum().backward()
+    sparse.step()
+    sparse.zero_grad()
     model[0].double()
     (model[0](ids) * model[1](ids)).sum().backward()
     with pytest.raises(RuntimeError, match="after the push"):
         sparse.step()
     sparse.step()
-    assert [sum(versions_of(it.table)) for it in model] == [1, 1]
+    assert [sum(versions_of(it.table)) for it in model] == [1, 2]
 
 
 def test_a_push_that_fails_raises_in_step_and_keeps_its_gradient(trainer, monkeypatch):
@@ -60,13 +65,16 @@ def test_a_push_that_fails_raises_in_step_and_keeps_its_gradient(trainer, monkey
     def fail(*_args, **_kwargs):
         raise embank.Error("no room")
 
+    embedding(torch.tensor([3])).sum().backward()
+    sparse.step()
+    sparse.zero_grad()
     with monkeypatch.context() as patch:
         patch.setattr("embank._packed.push", fail)
         embedding(torch.tensor([3])).sum().backward()
     with pytest.raises(embank.Error, match="no room"):
         sparse.step()
     sparse.step()
-    assert sum(versions_of(embedding.table)) == 1
+    assert sum(versions_of(embedding.table)) == 2
 
 
 def test_accumulating_clipping_and_scaling_raise(trainer):
@@ -85,6 +93,7 @@ def test_two_models_that_share_a_loader_each_push_in_their_own_pass(make_table):
     models = nn.ModuleList([Embedding(make_table()), Embedding(make_table())])
     optimizers = [Optimizer(it, in_backward=True) for it in models]
     for ids in prefetch([torch.tensor([3])] * 5, models):
+        models.zero_grad()
         for loss in [it(ids).sum() for it in models]:
             loss.backward()
         for optimizer in optimizers:

@@ -47,6 +47,7 @@ def signal_in_turn(folder, table, rank):
                     signal.raise_signal([signal.SIGINT, signal.SIGUSR1][kind])
                 return all_gather(*arguments, **options)
 
+            optimizer.zero_grad()
             model(torch.tensor([rank])).sum().backward()
             optimizer.step()
             raised = None

@@ -25,6 +25,7 @@ def table(cluster, name):
 
 
 def add_one(embedding, sparse, row=0):
+    sparse.zero_grad()
     (-embedding(torch.tensor([row]))).sum().backward()
     sparse.step()
 
@@ -127,6 +128,7 @@ def start_afresh_with_a_job_for_each_table(table, rank):
         )
         optimizers = [Optimizer(it) for it in model.children()]
         for ids in prefetch([torch.tensor([0])] * 5, model):
+            model.zero_grad()
             (-model(ids)).sum().backward()
             for optimizer in optimizers:
                 optimizer.step()

@@ -27,7 +27,7 @@ def new_model(client, name="ads"):
 
 
 def train(model, target=1.0, ids=IDS):
-    dense, sparse = torch.optim.SGD(model.parameters(), 0.1), embank.torch.Optimizer(model)
+    dense, sparse = torch.optim.SGD(model.parameters(), 0.1), embank.torch.Optimizer(model, rows_state="keep")
     for _ in range(5):
         dense.zero_grad()
         (model(ids) - target).square().mean().backward()

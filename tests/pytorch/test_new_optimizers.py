@@ -1,8 +1,7 @@
-"""A new optimizer starts with no state in PyTorch, and so do the rows under it."""
+"""The rows' optimizer state belongs to their table. A later optimizer says whether to keep or reset it."""
 
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import nullcontext
 from copy import deepcopy
 from functools import partial
 from threading import Event
@@ -11,6 +10,7 @@ import pytest
 import torch
 from ranks import on_ranks
 from torch import nn
+from torch.distributed.checkpoint.state_dict import get_optimizer_state_dict, set_optimizer_state_dict
 
 import embank
 from embank.torch import Optimizer, RowsMismatch, accept_current_rows, convert, resume, revert, save
@@ -24,9 +24,9 @@ def make(client=None, rule=embank.Adagrad(0.1), **options):  # noqa: B008
     return convert(model, client, optimizer=rule, **options) if client else model
 
 
-def new_optimizer(model):
+def new_optimizer(model, rows_state="reset"):
     dense = torch.optim.Adagrad(model.parameters(), 0.1)
-    return dense if type(model[0]) is nn.Embedding else Optimizer(model, dense=dense)
+    return dense if type(model[0]) is nn.Embedding else Optimizer(model, dense=dense, rows_state=rows_state)
 
 
 def train(model, optimizer, steps=3):
@@ -95,7 +95,7 @@ def test_a_program_that_opens_a_table_goes_on_with_its_state(client):
 
     def restart(*_):
         (model := make(client, if_exists="keep"))[1].requires_grad_(False)
-        return model, new_optimizer(model)
+        return model, new_optimizer(model, None)
 
     torch.testing.assert_close(script(make(client), restart), script(make(), lambda *both: both))
 
@@ -103,7 +103,7 @@ def test_a_program_that_opens_a_table_goes_on_with_its_state(client):
 def test_an_optimizer_whose_state_a_later_one_has_reset_moves_no_weight(client):
     train(model := make(client), first := new_optimizer(model))
     before = train(model, new_optimizer(model))
-    with pytest.raises(RowsMismatch, match="a later optimizer has reset"):
+    with pytest.raises(RowsMismatch, match="another optimizer has reset"):
         train(model, first)
     assert torch.equal(model(IDS), before)
 
@@ -128,16 +128,16 @@ def test_the_ways_to_start_afresh_train_as_pytorch_does(client, tmp_path, way):
     torch.testing.assert_close(train(model, new_optimizer(model)), expected)
 
 
-@pytest.mark.parametrize("way", ["same optimizer", "same dense", "accepted"])
+@pytest.mark.parametrize("way", ["same optimizer", "keep", "accepted"])
 def test_the_ways_to_go_on_train_as_pytorchs_old_optimizer_does(client, way):
     train_and_go_back(plain := make(), theirs := new_optimizer(plain))
     train_and_go_back(model := make(client), ours := new_optimizer(model))
-    if way == "same dense":
-        ours = Optimizer(model, dense=ours.dense)
+    if way == "keep":
+        ours = Optimizer(model, dense=ours.dense, rows_state="keep")
     elif way == "accepted":
         state = ours.dense.state_dict()
         with accept_current_rows():
-            ours = new_optimizer(model)
+            ours = new_optimizer(model, None)
         ours.dense.load_state_dict(state)
     torch.testing.assert_close(train(model, ours), train(plain, theirs))
 
@@ -161,8 +161,8 @@ def two_stages(model, has_gradient, is_accepted, **options):
         if is_plain:
             optimizer = (is_accepted and optimizer) or torch.optim.Adagrad(model[0].parameters(), 0.1)
         else:
-            with accept_current_rows() if is_accepted else nullcontext():
-                optimizer = Optimizer(model, average=False, **options)
+            rows_state = optimizer and ("keep" if is_accepted else "reset")
+            optimizer = Optimizer(model, average=False, rows_state=rows_state, **options)
         optimizer.zero_grad()
         if has_gradient:
             model(IDS).sum().backward()
@@ -206,166 +206,177 @@ def test_a_second_stage_starts_with_no_state(client):
     assert torch.allclose(*results, atol=1e-5), results
 
 
-@pytest.mark.parametrize(("steps", "is_replaced"), [(1, False), (3, False), (3, True)])
-def test_so_does_an_optimizer_whose_state_was_cleared(client, steps, is_replaced):
-    def script(model):
-        dense = torch.optim.Adam(model[1].parameters())
-        is_plain, optimizer = type(model[0]) is nn.Embedding, None
-        for _ in range(2):
-            if is_plain:
-                optimizer = torch.optim.Adagrad(model[0].parameters(), 0.1)
-                optimizer.register_step_post_hook(lambda *_: (dense.step(), dense.zero_grad()))
-            optimizer = optimizer or Optimizer(model, dense=dense)
-            outputs = train(model, optimizer, steps)
-            if is_replaced:
-                (dense if is_plain else optimizer).state = defaultdict(dict)
-            else:
-                dense.state.clear()
-        return outputs
-
-    assert_as_in_pytorch(client, script)
-
-
-@pytest.mark.parametrize(
-    "actions",
-    [
-        "restart clear",
-        "restart replace",
-        "reload clear",
-        "clear restart",
-        "clear reload restart",
-        "clear reload undo",
-        "clear restart undo",
-        "restart clear undo",
-    ],
-)
-def test_a_load_or_a_save_does_not_change_what_a_clearing_does(client, tmp_path, actions):
-    def optimizer_of(model):
-        return Optimizer(model, dense=torch.optim.Adam(model[1].parameters(), 0.01))
-
-    train(model := make(client), optimizer := optimizer_of(model))
-    expected = train(model, optimizer if "undo" in actions else optimizer_of(model))
-    train(model := make(client, if_exists="replace"), optimizer := optimizer_of(model))
-    kept = deepcopy(list(optimizer.state.values()))
-    with embank.connect(client.address) as restarted:
-        for action in actions.split():
-            if action == "clear":
-                optimizer.state.clear()
-            elif action == "replace":
-                optimizer.state = defaultdict(dict)
-            elif action == "undo":
-                optimizer.state.update(zip(model[1].parameters(), kept, strict=True))
-            elif action == "reload":
-                optimizer.load_state_dict(optimizer.state_dict())
-            else:
-                save(tmp_path, {"model": model, "optimizer": optimizer})
-                optimizer = optimizer_of(model := make(restarted, if_exists="keep"))
-                resume(tmp_path, {"model": model, "optimizer": optimizer}, tables="roll back")
-        torch.testing.assert_close(train(model, optimizer), expected)
+def refused_second_stage(before, table, rank):
+    model = make(table.client, if_exists="keep")
+    first, optimizer = deepcopy(model.state_dict()), Optimizer(model)
+    for _ in range(2):
+        optimizer.zero_grad()
+        if rank == 0:
+            model(IDS).sum().backward()
+        optimizer.step()
+    optimizer.drain()
+    if before != "an optimizer":
+        model = make(table.client, if_exists="keep")
+        optimizer = Optimizer(model) if before == "a late load" else None
+        with embank.torch.replace_current_rows():
+            model.load_state_dict(first)
+    optimizer = optimizer if before == "a late load" else Optimizer(model)
+    # Accelerate has each optimizer load its own state dict, which must not pass for an answer.
+    optimizer.load_state_dict(optimizer.state_dict())
+    expected = model(IDS).detach()
+    for _ in range(2):
+        with pytest.raises(RowsMismatch, match='rows_state="reset"'):
+            train(model, optimizer)
+    assert torch.equal(model(IDS), expected)
 
 
-def test_a_separate_dense_optimizer_whose_state_was_cleared_moves_no_weight(client):
-    dense, sparse = torch.optim.Adam((model := make(client)).parameters()), Optimizer(model)
-    dense.register_step_post_hook(lambda *_: sparse.step())
-    before = train(model, dense, steps=1)
-    dense.state.clear()
-    with pytest.raises(RowsMismatch, match="cleared Adam"):
-        train(model, dense)
+@pytest.mark.parametrize("ranks", [1, 2])
+@pytest.mark.parametrize("before", ["an optimizer", "a load", "a late load"])
+def test_every_rank_is_refused_if_a_second_stage_does_not_say_which(client, tmp_path, ranks, before):
+    on_ranks(ranks, partial(refused_second_stage, before), client.table("unused", 1), tmp_path)
+
+
+def test_so_is_a_separate_dense_optimizer_before_it_moves_a_weight(client):
+    before = train(model := make(client), new_optimizer(model, None))
+    _rows = Optimizer(model)
+    with pytest.raises(RowsMismatch, match="rows_state"):
+        train(model, torch.optim.Adam(model.parameters()))
     assert torch.equal(model(IDS), before)
 
 
-class Wrapper(torch.optim.Optimizer):
-    """Passes everything on, as Accelerate's does."""
-
-    def __init__(self, optimizer):
-        self.optimizer, self.step = optimizer, optimizer.step
-        self.state_dict, self.load_state_dict = optimizer.state_dict, optimizer.load_state_dict
-
-    state = property(lambda self: self.optimizer.state)
-    param_groups = property(lambda self: self.optimizer.param_groups)
+def test_rows_state_takes_only_its_two_words(client):
+    with pytest.raises(ValueError, match='"keep" or "reset"'):
+        Optimizer(make(client), rows_state="clear")
 
 
-@pytest.mark.parametrize(
-    ("actions", "is_refused"),
-    [
-        ("step restart clear", True),
-        ("step reload clear", True),
-        ("step clear restart", True),
-        ("step clear reload", True),
-        ("step clear head", True),
-        ("step restart clear head", True),
-        ("step restart", False),
-        ("step restart head", False),
-        ("step restart clear undo", False),
-        ("step clear restart undo", False),
-        ("step clear undo head", False),
-        ("step restart clear renew", False),
-        ("step clear head renew", False),
-        ("step clear renew restart", False),
-        ("step save clear head resume", False),
-        ("save step resume", False),
-        ("save step resume clear", False),
-        ("step forget save step resume", False),
-        ("step drop_head", False),
-        ("step blank_head", False),
-        ("step drop_head head", False),
-        ("step drop_head restart", False),
-        ("step restart drop_head", False),
-        ("step reload blank_head", False),
-        ("step drop_head clear", True),
-        ("step blank_all", True),
-        ("step restart blank_all", True),
-        ("step save forget wrap resume", False),
-        ("step save forget wrap resume drop_head", False),
-        ("step save forget wrap resume clear", True),
-    ],
-)
-def test_nor_does_it_after_a_load_a_save_or_a_step_without_rows(client, tmp_path, actions, is_refused):
+@pytest.mark.parametrize("rows_state", [None, "reset"])
+def test_a_resume_comes_before_what_the_optimizer_was_told(client, tmp_path, rows_state):
+    train(model := make(client), optimizer := new_optimizer(model))
+    save(tmp_path, {"model": model, "optimizer": optimizer})
+    expected = train(model, optimizer)
+    optimizer = new_optimizer(model, rows_state)
+    resume(tmp_path, {"model": model, "optimizer": optimizer}, tables="roll back")
+    torch.testing.assert_close(train(model, optimizer), expected)
+
+
+def test_a_state_from_before_the_first_step_resets_nothing_by_itself(client):
+    blank = deepcopy((optimizer := new_optimizer(model := make(client), None)).state_dict())
+    train(model, optimizer)
+    optimizer.load_state_dict(blank)
+    with pytest.raises(RowsMismatch, match="reset_state"):
+        train(model, optimizer)
+    optimizer.reset_state()
+    train(plain := make(), new_optimizer(plain))
+    torch.testing.assert_close(train(model, optimizer), train(plain, new_optimizer(plain)))
+
+
+def reset_between_two_steps(table, _rank):
+    optimizer = Optimizer(model := make(table.client))
+    for _ in range(2):
+        optimizer.reset_state()
+        optimizer.zero_grad()
+        model(IDS).sum().backward()
+        optimizer.step()
+    optimizer.drain()
+    return model[0].weight.detach().clone()
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_reset_state_starts_the_rows_afresh(client, tmp_path, ranks):
+    with embank.connect(client.address, cache=embank.CacheConfig(wire="f32", shared=False)) as own:
+        for rows in on_ranks(ranks, reset_between_two_steps, own.table("unused", 1), tmp_path):
+            torch.testing.assert_close(rows, two_stages(make(), True, is_accepted=False))
+
+
+def test_reset_state_spares_a_frozen_table_until_it_is_trained(client):
+    train(model := make(client), optimizer := new_optimizer(model))
+    optimizer.drain()
+    model[0].requires_grad_(False)
+    before = client.moments(["0"])
+    optimizer.reset_state()
+    train(model, optimizer)
+    assert client.moments(["0"]) == before
+
+
+EMPTYINGS = {
+    "clear": lambda dense: dense.state.clear(),
+    "replace": lambda dense: setattr(dense, "state", defaultdict(dict)),
+    "each entry": lambda dense: [it.clear() for it in dense.state.values()],
+}
+
+
+@pytest.mark.parametrize("how", EMPTYINGS)
+@pytest.mark.parametrize("layout", ["wrapped", "wrapped and reloaded", "separate"])
+def test_an_emptied_dense_state_raises_until_the_rows_are_reset(client, how, layout):
+    dense = torch.optim.Adam((model := make(client, embank.Adam(0.1))).parameters(), 0.1)
+    optimizer = rows = Optimizer(model, dense=None if layout == "separate" else dense)
+    if layout == "separate":
+        dense.register_step_post_hook(lambda *_: rows.step())
+        optimizer = dense
+    before = train(model, optimizer, steps=1)
+    if "reloaded" in layout:
+        optimizer.load_state_dict(optimizer.state_dict())
+    EMPTYINGS[how](optimizer)
+    for _ in range(2):
+        with pytest.raises(RowsMismatch, match="reset_state"):
+            train(model, optimizer)
+    assert torch.equal(model(IDS), before)
+    rows.reset_state()
+    train(plain := make(), torch.optim.Adam(plain.parameters(), 0.1), steps=1)
+    expected = train(plain, torch.optim.Adam(plain.parameters(), 0.1))
+    torch.testing.assert_close(train(model, optimizer), expected, atol=1e-4, rtol=0)
+
+
+def test_a_save_does_not_hide_an_emptied_state(client, tmp_path):
     def start(client):
         model = make(client, if_exists="keep")
-        return {"model": model, "dense": torch.optim.Adam(model.parameters()), "rows": Optimizer(model)}
+        return {"model": model, "optimizer": Optimizer(model, dense=torch.optim.Adam(model.parameters()))}
 
-    def step(has_rows=True):
-        model = state["model"]
-        model.zero_grad()
-        (model(IDS) if has_rows else model[1](torch.ones(4))).sum().backward()
-        state["dense"].step()
-        state["rows"].step()
+    train(**(state := start(client)))
+    state["optimizer"].state.clear()
+    save(tmp_path, state)
+    with embank.connect(client.address) as restarted:
+        resume(tmp_path, state := start(restarted), tables="roll back")
+        with pytest.raises(RowsMismatch, match="rows_state"):
+            train(**state)
 
-    with embank.connect(client.address) as restarted, embank.connect(client.address) as first:
-        state = start(first)
-        for action in actions.split():
-            if action in ("step", "head"):
-                step(has_rows=action == "step")
-            elif action == "clear":
-                kept = [state["dense"].state[it] for it in state["model"][1].parameters()]
-                state["dense"].state.clear()
-            elif action == "drop_head":
-                for it in state["model"][1].parameters():
-                    del state["dense"].state[it]
-            elif action in ("blank_head", "blank_all"):
-                part = state["model"][1] if action == "blank_head" else state["model"]
-                state["dense"].state.update({it: {} for it in part.parameters()})
-            elif action == "undo":
-                state["dense"].state.update(zip(state["model"][1].parameters(), kept, strict=True))
-            elif action == "wrap":
-                state["dense"] = Wrapper(state["dense"])
-            elif action == "renew":
-                state["rows"] = Optimizer(state["model"])
-            elif action == "reload":
-                for it in state["dense"], state["rows"]:
-                    it.load_state_dict(it.state_dict())
-            if action in ("save", "restart"):
-                save(tmp_path, state)
-            if action in ("restart", "forget"):
-                first.close()
-                state = start(restarted)
-            if action in ("resume", "restart"):
-                resume(tmp_path, state, tables="roll back")
-        before = state["model"](IDS).detach()
-        with pytest.raises(RowsMismatch, match="cleared Adam") if is_refused else nullcontext():
-            step()
-        assert torch.equal(state["model"](IDS), before) == is_refused
+
+@pytest.mark.parametrize("edit", ["drop the table's entry", "clear a state that SGD never has"])
+def test_no_other_edit_of_the_dense_state_reaches_the_rows(client, edit):
+    table = client.table("ads", 1, optimizer=embank.Adagrad(1.0), init=embank.Zeros())
+    model, bias = embank.torch.Embedding(table), nn.Parameter(torch.zeros(1))
+    rule = torch.optim.SGD if "SGD" in edit else torch.optim.Adam
+    optimizer, values = Optimizer(model, dense=rule([bias, model.weight])), []
+    for number in range(3):
+        if number == 2:
+            optimizer.reset_state()
+        optimizer.zero_grad()
+        (bias - model(IDS[:1])).sum().backward()
+        optimizer.step()
+        optimizer.state.clear() if "SGD" in edit else optimizer.state.pop(model.weight)
+        values.append(model(IDS[:1]).item())
+    assert values == pytest.approx([1, 1 + 0.5**0.5, 2 + 0.5**0.5], abs=0.01)
+
+
+@pytest.mark.parametrize("is_wrapped", [False, True])
+@pytest.mark.parametrize("rule", ["SGD", "Adam"])
+def test_pytorchs_checkpoints_load_the_state_of_a_dense_optimizer_with_tables(client, rule, is_wrapped):
+    def start():
+        dense = getattr(torch.optim, rule)(model.parameters(), 0.1)
+        rows = Optimizer(model, dense=dense if is_wrapped else None)
+        return rows if is_wrapped else dense, rows
+
+    model = make(client, embank.Sgd(0.1))
+    optimizer, rows = start()
+    train(model, optimizer, steps=1)
+    if not is_wrapped:
+        rows.step()
+    saved = get_optimizer_state_dict(model, optimizer)
+    model.zero_grad()
+    optimizer, rows = start()
+    set_optimizer_state_dict(model, optimizer, saved)
+    steps = [int(it["step"]) for it in optimizer.state.values() if it]
+    assert steps == ([1, 1] if rule == "Adam" else [])
 
 
 def test_a_job_that_resumes_between_two_stages_goes_on_as_the_one_that_did_not_crash(client, tmp_path):
@@ -487,40 +498,3 @@ def test_a_drained_state_dict_does_not_fit_what_another_worker_has_trained_since
         with pytest.raises(RowsMismatch):
             train(models[0], optimizer, steps=1)
         list(pool.map(lambda it: it[0].table.job.close(), models))
-
-
-def test_another_tables_entry_does_not_hide_that_one_was_dropped(client):
-    model = nn.ModuleList([nn.Embedding(8, 4), nn.Embedding(8, 4), nn.Linear(4, 1)])
-    ads, users, head = convert(model, client, optimizer=embank.Adam(0.1))
-    dense, rows = torch.optim.Adam(model.parameters()), Optimizer(model)
-
-    def step():
-        model.zero_grad()
-        head(ads(IDS) + users(IDS)).sum().backward()
-        dense.step()
-        rows.step()
-
-    step()
-    for weight in ads.weight, *head.parameters():
-        del dense.state[weight]
-    with pytest.raises(RowsMismatch):
-        step()
-
-
-def test_a_frozen_tables_dropped_entry_does_not_count_against_the_others(client):
-    model = nn.ModuleList([nn.Embedding(8, 4), nn.Embedding(8, 4), nn.Linear(4, 1)])
-    ads, users, head = convert(model, client, optimizer=embank.Adam(0.1))
-    dense, rows = torch.optim.Adam(model.parameters()), Optimizer(model)
-
-    def step():
-        model.zero_grad()
-        head(ads(IDS) + users(IDS)).sum().backward()
-        dense.step()
-        rows.step()
-        return users(IDS).detach()
-
-    before = step()
-    ads.requires_grad_(False)
-    for weight in ads.weight, *head.parameters():
-        del dense.state[weight]
-    assert not torch.equal(step(), before)

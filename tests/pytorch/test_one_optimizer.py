@@ -300,13 +300,14 @@ def test_scaling_a_kept_gradient_leaves_the_next_one_alone(client, is_stepped, t
     assert_same_weights(model, plain)
 
 
-def test_a_gradient_that_was_pushed_and_never_cleared_is_not_in_the_next_norm(make_table):
+def test_a_gradient_that_was_pushed_and_never_cleared_cannot_be_clipped_with_the_next(make_table):
     both = nn.ModuleList(embank.torch.Embedding(make_table(dim=1)) for _ in range(2))
     optimizer = Optimizer(both)
-    for module in both:
-        module(torch.tensor([1])).sum().backward()
-        assert nn.utils.clip_grad_norm_(both.parameters(), 10) == 1
-        optimizer.step()
+    both[0](torch.tensor([1])).sum().backward()
+    optimizer.step()
+    both[1](torch.tensor([1])).sum().backward()
+    with pytest.raises(embank.torch.WeightError, match="zero_grad"):
+        nn.utils.clip_grad_norm_(both.parameters(), 10)
 
 
 def zero_a_bucket_view_that_no_hook_hears_of(table, _rank):
@@ -344,6 +345,7 @@ def test_a_closed_client_of_a_frozen_table_does_not_hold_up_the_others(client, m
         model[0].requires_grad_(False)
         optimizer = embank.torch.Optimizer(model)
         for trained in model[not was_trained :]:
+            optimizer.zero_grad()
             trained.requires_grad_()(torch.arange(2)).sum().backward()
             optimizer.step()
     with pytest.raises(embank.Error, match="closed") if was_trained else nullcontext():

@@ -37,6 +37,7 @@ def test_so_is_one_on_a_weight_and_either_can_be_removed(client):
         first, second = model(ids := torch.randint(9, (2, 5)))
         second.register_hook(lambda it: 3 * it)
         second.register_hook(lambda it: 5 * it).remove()
+        optimizer.zero_grad()
         first.sum().backward()
         second.sum().backward()
         assert torch.equal(model.second.weight.grad[:, 0].clone(), 3.0 * ids[1].bincount(minlength=9))

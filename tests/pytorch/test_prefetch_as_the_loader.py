@@ -82,6 +82,7 @@ def test_an_unfinished_pass_does_not_keep_another_loops_batches(model):
     optimizer, batches = embank.torch.Optimizer(model), []
     for _ in range(100):
         batches.append(ref(ids := np.arange(3)))
+        optimizer.zero_grad()
         model(torch.from_numpy(ids)).sum().backward()
         optimizer.step()
     gc.collect()

@@ -182,7 +182,7 @@ def load_what_was_restored(folder, table, _rank):
     model, optimizer = start(table.client)
     state, expected = restored_behind(table.client, DistributedDataParallel(model), optimizer, folder)
     model.load_state_dict({key.removeprefix("module."): it for key, it in state.items()})
-    return outputs(model) == expected != train(model, Optimizer(model))
+    return outputs(model) == expected != train(model, Optimizer(model, rows_state="keep"))
 
 
 def test_ranks_load_a_state_dict_after_its_checkpoint_was_restored(client, tmp_path):
@@ -333,6 +333,7 @@ def test_a_reopened_table_trains_on_with_the_padding_that_was_loaded(client, is_
     with embank.connect(client.address) as other, embank.torch.replace_current_rows():
         padded(other).load_state_dict({"0.weight": rows})
     model[0].table.reopen()
+    optimizer.zero_grad()
     (found := forward(IDS)).sum().backward()
     optimizer.step()
     assert torch.equal(found, rows) and outputs(model)[:2] == [[0] * 4, [1] * 4]

@@ -16,6 +16,7 @@ def resume_after_twenty_steps(table, rank, folder, tables):
     convert(model, table.client, optimizer=embank.Sgd(1.0))
     state = {"model": model, "optimizer": (optimizer := Optimizer(model))}
     for step in range(22):
+        optimizer.zero_grad()
         model(torch.arange(8)).sum().backward()
         optimizer.step()
         if step == 1:

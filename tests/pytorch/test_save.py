@@ -268,6 +268,7 @@ def test_a_save_drains_a_declared_job(client, tmp_path):
             with own.job("run", state["model"].tables, host=number, hosts=2) as job:
                 optimizer = Optimizer(state["model"])
                 for _ in range(6):
+                    optimizer.zero_grad()
                     state["model"](torch.arange(10)).sum().backward()
                     optimizer.step()
                 first_has_saved.wait(0.5 * number)  # Time in which the first must not get ahead.

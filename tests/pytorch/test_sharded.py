@@ -79,6 +79,7 @@ def accumulate_skip_and_clip(wrapper, table, _rank):
     dense, sparse = torch.optim.SGD(model.parameters(), 0.1), embank.torch.Optimizer(model)
     scaler, norms = torch.amp.GradScaler("cpu", enabled=wrapper == "ddp"), []
     for step in range(6):
+        dense.zero_grad()
         (torch.nan * loss_of_batch(model, 99)).backward()
         dense.zero_grad(set_to_none=wrapper == "fsdp" or step % 2 == 0)
         for is_last in False, True:

@@ -605,6 +605,7 @@ def load_unequal_models(table, rank):
             convert(model[0], table.client, prefix="shared")
         optimizer, [best] = Optimizer(model, average=False), kept(model)
         for _ in range(3):
+            optimizer.zero_grad()
             sum(it(IDS).sum() for it in model).backward()
             optimizer.step()
         model.load_state_dict(best)

@@ -2,6 +2,7 @@
 
 import copy
 import io
+from contextlib import nullcontext
 from functools import partial
 from types import SimpleNamespace
 
@@ -302,14 +303,11 @@ def test_clipping_in_a_hook_between_the_two_steps_raises_before_the_rows_move(tw
 
 @pytest.mark.parametrize("order", ["wrapped", "rows first"])
 @pytest.mark.parametrize("action", [clip, clip_values])
-def test_clipping_in_a_hook_after_both_steps_changes_no_weight(twins, order, action):
+def test_clipping_in_a_hook_after_both_steps_raises_and_changes_no_weight(twins, order, action):
     model, plain = twins
-    results = [], []
-    for it, found in zip(twins, results, strict=True):
-        dense = torch.optim.SGD(it.parameters(), 1.0)
-        dense.register_step_post_hook(lambda dense, *_, found=found: found.append(action(dense)))
-        train(it, in_order(order, it, dense) if it is model else [dense])
-    torch.testing.assert_close(*results)
+    train(plain, [hooked_after(plain, action)], steps=1)
+    with pytest.raises(WeightError, match="already taken"):
+        train(model, in_order(order, model, hooked_after(model, action)))
     assert_same_weights(model, plain)
 
 
@@ -475,8 +473,9 @@ def test_our_own_clipping_in_a_hook_does_as_pytorchs_or_raises(twins, order, kin
         last = 1 if order == "rows first" else 0
         assert torch.equal(model[last].weight, plain[last].weight)
         return
-    train(plain, [kind(plain, clip)])
-    train(model, optimizers)
+    train(plain, [kind(plain, clip)], steps=1 if kind is hooked_after else 3)
+    with pytest.raises(WeightError, match="already taken") if kind is hooked_after else nullcontext():
+        train(model, optimizers)
     assert_same_weights(model, plain)
 
 

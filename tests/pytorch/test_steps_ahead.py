@@ -135,6 +135,7 @@ def die_in_an_outage(folder, server, table, _rank):
     for name in "last", "best":
         save(folder / name, state)
     for _ in range(20):
+        optimizer.zero_grad()
         model(IDS).sum().backward()
         optimizer.step()
     (folder / "agent").write_text(str(table.stats().agent.pid))
@@ -186,6 +187,7 @@ def resume_beside_the_first_stage(folder, table, _rank):
     for steps in 0, 3:
         save(folder, {"model": model})
         for _ in range(steps):
+            optimizer.zero_grad()
             model(IDS).sum().backward()
             optimizer.step()
         for tables in "keep going", "skip ahead":

@@ -105,15 +105,18 @@ def train_in_stages(_, address, lighthouse, folder, run):
     with embank.connect(address) as client:
         model = embank.torch.Embedding(client.table("a", 4, optimizer=embank.Adagrad(0.1)))
 
-        def stage():
-            optimizer = embank.torch.Optimizer(model, members=manager)
+        def stage(**options):
+            optimizer = embank.torch.Optimizer(model, members=manager, **options)
+            model.zero_grad()
             loss_of(model, 0, 0).backward()
             optimizer.step()
             return optimizer.job.term
 
         (folder / f"term-{stage()}").touch(exist_ok=False)
-        with pytest.raises(embank.torch.RowsMismatch, match="accept_current_rows"):
+        with pytest.raises(embank.torch.RowsMismatch, match="rows_state"):
             stage()
+        with pytest.raises(ValueError, match="cannot be reset"):
+            stage(rows_state="reset")
         with embank.torch.accept_current_rows():
             stage()
     manager.shutdown(wait=False)

@@ -202,6 +202,8 @@ def name_a_rank_that_could_still_object(client):
     store = dist.distributed_c10d._get_default_store()
     with embank.connect(client.address, timeout=5) if client else nullcontext() as impatient:
         job = Job(impatient, in_backward=True, wraps_last=True)
+        job.train(steps=1)  # The first push waits for step().
+        job.optimizer.zero_grad()
         if client and job.rank == 1:
             with patch("embank._packed.push", side_effect=embank.Unavailable("not yet")):
                 job.loss().backward()

@@ -186,6 +186,7 @@ def test_dense_parameters_may_be_decayed_penalised_and_scheduled_on_their_own(mo
     schedule, optimizer = torch.optim.lr_scheduler.ExponentialLR(dense, 0.5), Optimizer(model, dense=dense)
     for _ in range(3):
         penalty = sum(it.square().sum() for it in embank.torch.dense_parameters(model))
+        optimizer.zero_grad()
         (loss_of(model(IDS)) + penalty).backward()
         optimizer.step()
         schedule.step()
@@ -329,7 +330,8 @@ def test_one_rate_for_the_whole_model_need_not_be_the_rows(model):
 
 
 def test_a_rate_that_is_set_after_a_push_in_the_backward_pass_raises(model):
-    optimizer = Optimizer(model, in_backward=True)
+    train(model, optimizer := Optimizer(model, in_backward=True))
+    optimizer.zero_grad()
     loss_of(model(IDS)).backward()
     optimizer.param_groups[0]["lr"] = 0.001
     with pytest.raises(embank.Error, match="before backward"):

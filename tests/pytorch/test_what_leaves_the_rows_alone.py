@@ -90,6 +90,7 @@ def test_moving_the_state_keeps_that_of_the_rows(client, action, rule):
     for step in range(4):
         if step == 3:
             action(optimizer)
+        optimizer.zero_grad()
         (bias - model(ROW)).sum().backward()
         optimizer.step()
         values.append(value(optimizer))
@@ -104,22 +105,21 @@ def counting_model(client):
 
 def test_clipping_a_second_loss_that_reaches_no_table_moves_no_row(client):
     rows, probe = model = counting_model(client)
-    optimizer = Optimizer(model, dense=(dense := torch.optim.SGD(probe.parameters(), 0.1)))
+    optimizer = Optimizer(model, dense=torch.optim.SGD(probe.parameters(), 0.1))
     found = rows(ROW)
     for loss in [(probe(torch.ones(1)) - found).sum(), probe(found.detach()).sum() + probe.weight.sum()]:
-        dense.zero_grad()
+        optimizer.zero_grad()
         loss.backward()
         clip_grad_norm_(model, optimizer, 100.0)
         optimizer.step()
     assert value(optimizer) == pytest.approx(1, abs=0.01)
 
 
-def test_a_jobs_step_without_a_batch_stays_empty_if_it_clips(client):
+def test_a_jobs_step_without_a_batch_is_empty(client):
     rows, head = model = counting_model(client)
     client.job("run", [client.table("ads")])
     optimizer = Optimizer(model, dense=torch.optim.SGD(head.parameters(), 0.1))
     (-head(rows(ROW) + 1).sum()).backward()
     for _ in range(4):
-        clip_grad_norm_(model, optimizer, 100.0)
         optimizer.step()
     assert value(optimizer) == pytest.approx(1, abs=0.01)

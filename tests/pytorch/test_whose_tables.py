@@ -211,6 +211,7 @@ def freeze_with_steps_in_the_cache(folder, shared, table, _rank):
             if step == 2:
                 save(folder, state)
                 saved = table.read(IDS)[0]
+            optimizer.zero_grad()
             model(IDS).sum().backward()
             optimizer.step()
         model.requires_grad_(False)

@@ -75,6 +75,7 @@ class Job:
         self.first_weights = [it.detach().clone() for it in self.model.parameters()]
         self.uncopied_state = self.model.state_dict()
         self.first_state = copy.deepcopy(self.uncopied_state)
+        self.first_dense_state = copy.deepcopy(self.dense.state_dict())
         self.first_optimizer_states = copy.deepcopy([it.state_dict() for it in self.optimizers])
 
     def ids(self) -> Tensor:
@@ -349,6 +350,34 @@ def load_a_late_copy_of_a_state(job):
     late_copy = copy.deepcopy(state)
     job.train()
     job.model.load_state_dict(late_copy)
+
+
+@works
+def start_the_optimizers_afresh(job):
+    job.dense.load_state_dict(copy.deepcopy(job.first_dense_state))
+    if job.client:
+        job.optimizers[-1].reset_state()
+    job.train()
+
+
+@may_raise
+def accumulate_across_steps(job):
+    job.loss().backward()
+    job.step()
+
+
+@may_raise
+def step_again_on_a_rewritten_gradient(job):
+    change = job.pick(Tensor.neg_, lambda it: it.copy_(torch.ones(it.shape)), lambda it: it.clamp_(min=0))
+    for gradient in job.gradients():
+        change(gradient)
+    job.step()
+
+
+@works
+def read_the_gradients_after_a_step(job):
+    job.train()
+    return torch.stack([it.norm() for it in job.gradients()])
 
 
 @may_raise

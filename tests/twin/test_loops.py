@@ -51,9 +51,6 @@ class Loop:
         else:
             for optimizer in (self.rows, self.dense)[:: 1 if choice else -1]:
                 optimizer.step()
-            self.dense.zero_grad()
-            if type(self.rows) is torch.optim.SGD:  # Ours uses its gradient up.
-                self.rows.zero_grad()
 
     def weights(self):
         return torch.cat([it.detach().clone().flatten() for it in self.model.parameters()])
@@ -65,27 +62,31 @@ def test_a_loop_trains_alike_or_is_refused_before_any_weight_moves(client, name,
     torch.manual_seed(seed)
     model = Model()
     plain, ours = Loop(copy.deepcopy(model)), Loop(model, client, name)
-    calls = set()
+    is_pushed = False
     for _ in range(300):
         call = pick(rng, *OTHER_CALLS, pick(rng, *CLEARINGS))
         arguments = torch.randint(ROWS, (16, 5)), pick(rng, False, True)
         print(call, arguments[1])
+        has_gradient = (gradient := plain.model.users.weight.grad) is not None and gradient.any()
         if call == "momentum":
-            if (gradient := plain.model.users.weight.grad) is None or not gradient.any():
+            if is_pushed or not has_gradient:
                 continue  # Only a table that steps is refused.
             with pytest.MonkeyPatch.context() as patch, pytest.raises(embank.torch.WeightError):
                 patch.setitem(ours.rows.param_groups[0], "momentum", 0.9)
                 ours.rows.step()
-        elif "backward" in calls or call not in ("step", "halve"):
-            try:
-                ours.do(call, *arguments)
-            except embank.torch.WeightError:
-                assert call == "step"
-                assert "dense" in calls
-                assert calls.isdisjoint(CLEARINGS)
-                ours.do(call := "model", *arguments)
-            plain.do(call, *arguments)
-            calls = set() if call == "step" else calls | {call}
+        elif is_pushed and (call == "backward" or (call == "step" and has_gradient)):
+            with pytest.raises(embank.torch.WeightError, match="zero_grad"):
+                ours.do(call, arguments[0], True)
+            is_pushed = False
+            for loop in ours, plain:
+                loop.do("model", *arguments)
+        else:
+            for loop in ours, plain:
+                loop.do(call, *arguments)
+            if call == "step":
+                is_pushed = gradient is not None
+            elif call in (*CLEARINGS, "halve"):
+                is_pushed = False
         torch.testing.assert_close(ours.weights(), plain.weights(), rtol=0, atol=TOLERANCE)
 
 

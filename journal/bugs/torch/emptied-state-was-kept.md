@@ -1,5 +1,7 @@
 # `optimizer.state.clear()` could leave the rows' state
 
+**Closed** by [two rules](../../design/read-only-gradients.md), which replaced the mechanism, tests and cases below.
+
 **Open** where there is no dense state. The rest is fixed.
 
 **Found by** a model that tested the PyTorch layer.

@@ -1,5 +1,7 @@
 # A gradient that is rewritten after a step misses the rows
 
+**Closed** by [two rules](../../design/read-only-gradients.md), which replaced the mechanism, tests and cases below.
+
 **Open.** A fix was undone.
 
 **Found by** a model that tested the PyTorch layer.

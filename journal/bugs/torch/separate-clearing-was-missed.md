@@ -1,5 +1,7 @@
 # A separate dense optimizer's cleared state was missed after a resume
 
+**Closed** by [two rules](../../design/read-only-gradients.md), which replaced the mechanism, tests and cases below.
+
 **Found by** a model that tested the PyTorch layer.
 
 **How it showed.** The dense Adam held the table and was stepped apart. After `resume` and `dense.state.clear()`, a row moved to 1.71 for PyTorch's 2. Without the resume the step raises. It was also missed if a save came after the clearing, or a step in which the table had no gradient.

@@ -75,10 +75,8 @@ class Bank:
         """The verdict with which a ``GradScaler`` has unscaled this step's gradient for one optimizer."""
         self._trained_in: Callable[[], object] = _nothing
         """A weak reference to the job or client whose cache knows that the tables are trained."""
-        self.is_cleared_by_loop = False
-        """Whether the loop itself has cleared the weight's gradient since the rows' last step."""
         self.is_cleared_too_soon = False
-        """Whether it has cleared one that the rows had stepped on, and the other weights had yet to."""
+        """Whether the loop has cleared a pushed gradient since the rows' last step."""
         self.steps_missed, self.last_gradient_at = 0, -1
 
         self.signal: Tensor | None = None
@@ -180,10 +178,9 @@ class Bank:
             self.signal.grad = None
 
     def drop_gradient(self) -> None:
-        """For this layer's own use. The loop's clearing comes to the weight."""
         self.due = self.pushed = self.unscaled_with = None
         if (weight := self.weight()) is not None:
-            weight.grad, self.is_cleared_by_loop = None, self.is_cleared_by_loop
+            weight.grad = None
 
     def __reduce__(self) -> tuple[Any, ...]:
         return Bank, self._settings(), {"saved": self.saved.for_pickle(self)}

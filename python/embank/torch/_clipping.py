@@ -12,7 +12,7 @@ from torch.distributed.algorithms.join import Join
 from embank.torch._dense import dense_parameters
 from embank.torch._errors import WeightError
 from embank.torch._fsdp import groups_in
-from embank.torch._gradient import Stage, gradient_of
+from embank.torch._gradient import gradient_of
 from embank.torch._optimizer import Optimizer
 from embank.torch._sharded import gather, is_sharded
 from embank.torch._tracing import is_in_backward
@@ -67,7 +67,7 @@ def clip_grad_norm_(model: nn.Module, sparse: Optimizer, max_norm: float) -> Ten
         norm: Tensor = gather(nn.utils.get_total_norm(gradients), keep=True)
         return norm.to(device, torch.float32).square()
 
-    merged = sparse._pusher.merged([it for it in sources if it.stage is not Stage.USED_UP])
+    merged = sparse._pusher.merged(sources)
     if exchange := trainer.exchange:
         rows = [(name, *part) for it in merged for name, part in zip(it.names, it.by_table(), strict=True)]
         Join.notify_join_context(sparse)

@@ -20,15 +20,13 @@ from torch.nn.parallel import DistributedDataParallel
 from torch.nn.parallel.distributed import _find_tensors
 
 from embank.torch._errors import WeightError, is_accepting
-from embank.torch._gradient import Reduction, Rows, Stage
+from embank.torch._gradient import Reduction, Rows
 from embank.torch._reducer import REDUCERS, Reducer
 from embank.torch._tracing import after_backward
 from embank.torch._weight import Weight
 
 SIGNAL_SCALE = 2.0**-30
 """So that the largest gradient that a table accepts survives an all-reduce in half precision."""
-
-_OVER = Stage.SET_ASIDE, Stage.PUSHED, Stage.USED_UP
 
 
 class _Ignored(set[str]):
@@ -111,8 +109,6 @@ def _after_forward(parallel: Any, _args: Any, output: Any) -> None:
                 f"a later DistributedDataParallel has wrapped the tables {bank.names} too, and a table can "
                 "train in only one. Wrap one module that holds all its users."
             )
-    for trainer in {it.trainer for it in banks if it.trainer}:  # This rank may have used no table.
-        trainer.clearing.before_forward()
 
     def before_pass(_gradient: Tensor) -> None:
         scaled = _follow_second_reduction(reducer, banks) if reducer else {}
@@ -135,7 +131,7 @@ def _follow_second_reduction(reducer: Reducer, banks: Iterable[Any]) -> dict[Any
         return factors
     for bank in banks:
         source = getattr(getattr(bank.weight(), "grad", None), "source", None)
-        if not (source and source.reduction and bank.trainer) or source.stage in _OVER:
+        if not (source and source.reduction and bank.trainer) or not source.is_fresh:
             continue
         if (ranks := reducer.ranks_in(reducer.roll_call)) < reducer.ranks_in(source.reduction.roll_call):
             raise WeightError(
@@ -169,7 +165,7 @@ def _note_reduction(banks: Iterable[Any], scaled: dict[Any, float]) -> None:
     """From here on every rank has a gradient for each table that any has used, and it is the joint one."""
     for bank in banks:
         if bank.trainer and bank.trainer.has_stepped and not bank.trainer.in_backward:
-            bank.trainer.drop_used_gradients()  # This rank's pass has used no table.
+            bank.trainer.begin_batch()  # This rank's pass has used no table.
         if bank in scaled and bank.signal.grad is None and type(unused := bank.weight().grad) is Rows:
             unused.source.values /= scaled[bank]  # DDP leaves a gradient alone that no rank has added to.
             unused.source.reduction = Reduction(bank.reducer.roll_call)
@@ -184,8 +180,6 @@ def _note_reduction(banks: Iterable[Any], scaled: dict[Any, float]) -> None:
             source = gradient.source
             source.is_reduced, source.reduction = True, Reduction(bank.reducer.roll_call)
             source.largest = largest if source.largest is None else largest + source.largest.abs()
-    for trainer in {it.trainer for it in banks if it.trainer}:
-        trainer.clearing.note()
 
 
 def _broadcast_other_tensors(

@@ -20,9 +20,7 @@ from torch._guards import CompileContext
 from torch.optim import Optimizer
 from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
 
-from embank.torch import _emptied
 from embank.torch._bank import Bank
-from embank.torch._clearing import WATCHING
 from embank.torch._errors import LEAVE_IT_OUT, WeightError
 from embank.torch._gradient import Rows, Stage, gradient_of, total, unscale_as_asked
 from embank.torch._groups import Group
@@ -96,11 +94,12 @@ class Gate:
         self._is_reached, self._before = True, []
         if self.step:
             self.step.reach_rule(self._rule(), groups[0])
+        # `torch.distributed.checkpoint` wants an entry for the parameters that PyTorch's rule would give one.
+        has_state = not isinstance(self._rule(), torch.optim.SGD) or groups[0]["momentum"]
         for weight in tables_in(groups):
             if type(gradient := weight.grad) is Rows:
-                self._rule().state[
-                    weight
-                ]  # `torch.distributed.checkpoint` wants an entry for each parameter.
+                if has_state:
+                    self._rule().state.setdefault(weight, {})
                 if gradient.source.stage is Stage.PUSHED:
                     gradient.source.stage = Stage.SPENT
 
@@ -199,13 +198,10 @@ def _take_for_the_rows(
     sources = {
         it.source.bank: gradient_of(it) for it in tables_in(dense.param_groups) if it.source.bank not in own
     }
-    if sources:
-        _emptied.before_step(dense)
     by_optimizer: dict[Any, list[Any]] = {}
     for bank, source in sources.items():
         pushed, bank.pushed = pushed_before.pop(bank, None) or bank.pushed, None
-        is_changed = pushed and not (source and source is pushed() and source.stage is Stage.PUSHED)
-        if is_changed or (source and source.stage is Stage.PASSED_BY):
+        if pushed and not (source and source is pushed() and source.stage is Stage.PUSHED):
             raise WeightError(
                 f"the rows of {bank.names} have already taken this step, on another gradient than the dense "
                 "optimizer has now. Step the dense optimizer first, or give it to embank.torch.Optimizer as "
@@ -242,9 +238,6 @@ def _before_any_step(optimizer: Optimizer, args: Any, kwargs: Any) -> tuple[Any,
     if not MODULES or _is_ours(optimizer):
         return None
     closure, tables = args[1] if len(args) > 1 else kwargs.get("closure"), tables_in(optimizer.param_groups)
-    for clearing in list(WATCHING):
-        if not closure:  # That may yet clear the rows.
-            clearing.before_dense_step(optimizer)
     # An optimizer that wraps this one may have begun the step.
     if tables and not any(
         it.step and it.step.owner() not in (optimizer, None) for it in _gates_of(optimizer)
@@ -272,8 +265,6 @@ def _close_and_hide(optimizer: Any, closure: Callable[[], Any] | None) -> Any:
 
 @torch.compiler.disable  # type: ignore[untyped-decorator]
 def _after_any_step(optimizer: Optimizer, *_args: Any) -> None:
-    if not _is_ours(optimizer):
-        WATCHING.clear()
     if isinstance(gate := vars(optimizer).get("_init_group"), Gate):
         if gate.is_compiled and gate.step and not gate.step.groups_seen:
             gate.pass_tables(optimizer.param_groups)

@@ -33,19 +33,18 @@ _MOST_TERMS = 8
 
 
 class Stage(Enum):
-    """How far a gradient has come in a step. Two optimizers may read it: the rows', and a dense one."""
+    """How far a gradient has come in a step. Two optimizers may read it: the rows', and a dense one.
+
+    Only a fresh gradient can be written to. Any other can be read, or cleared, which makes it fresh again.
+    """
 
     FRESH = auto()
     SET_ASIDE = auto()
-    """The dense one has stepped, and the rows have yet to. It may not be changed."""
+    """A separate dense optimizer has stepped on it, and the rows have yet to."""
     PUSHED = auto()
-    """The rows have stepped, and a dense one may follow. It may not be changed. The next pass drops it."""
+    """The rows have stepped on it. A dense optimizer that holds the table may follow."""
     SPENT = auto()
-    """Both have stepped. As in PyTorch, it stays until it is cleared."""
-    PASSED_BY = auto()
-    """It was spent, and the rows have taken another step without it."""
-    USED_UP = auto()
-    """The rows' step is over, and no dense optimizer would clear it. The next pass drops it."""
+    """Both have stepped on it."""
 
 
 class Reduction(NamedTuple):
@@ -76,8 +75,6 @@ class Sparse:
     found_inf: Tensor | None = None
     """The verdict of a ``GradScaler`` that has checked it."""
     is_unscaled = False
-    is_in_doubt = False
-    """Whether the loop may have meant to discard a term of it: see ``_clearing.py``."""
     origin: tuple[Callable[[], Tensor | None], int] | None = None
     """A weak reference to the tensor that was assigned to ``.grad`` and copied here, and its version."""
 
@@ -175,13 +172,42 @@ class Sparse:
 
     def before_write(self) -> None:
         self.bank.before_gradient_changes(self)
-        if self.stage in (Stage.SET_ASIDE, Stage.PUSHED):
-            is_early = self.bank.trainer and self.bank.trainer.in_backward
-            advice = "Turn in_backward off" if is_early else "Do that between backward() and the first step()"
-            raise WeightError(
-                f"a step has already taken this gradient of the rows of {self.names}, so it is too late to "
-                f"clip, scale or add to it. {advice}. {LEAVE_IT_OUT}"
+        if self.stage in (Stage.PUSHED, Stage.SPENT) and self._was_cleared():
+            self.stage = Stage.FRESH
+        if self.stage is not Stage.FRESH or self.awaits_early_push():
+            raise self.too_late()
+        if self.found_inf is not None and is_in_backward() and self.found_inf:
+            raise self.too_late()  # A GradScaler has skipped its step, and would skip all the later ones.
+
+    def _was_cleared(self) -> bool:
+        """Whether it has left ``.grad``, or a backward pass finds only the zeros that a clearing has left."""
+        return not self._is_in_grad() or (is_in_backward() and not (self.has_rows or self.reduction))
+
+    def _is_in_grad(self) -> bool:
+        return getattr(getattr(self.bank.weight(), "grad", None), "source", None) is self
+
+    def awaits_early_push(self) -> bool:
+        """Whether it counts as pushed, though ``in_backward`` holds its first step back."""
+        return bool(self.bank.trainer and self.bank.trainer.is_push_held_back) and self._is_in_grad()
+
+    def too_late(self) -> WeightError:
+        trainer = self.bank.trainer
+        if trainer and trainer.in_backward and trainer.is_between_pass_and_step:
+            return WeightError(
+                f"under in_backward=True every backward pass is a step for the rows of {self.names}, so it "
+                "is too late to clip, scale or replace their gradient, or to add a second since step(). Turn "
+                f"in_backward off for that. {LEAVE_IT_OUT}"
             )
+        if is_in_backward():
+            return WeightError(
+                f"a step has already taken this gradient of the rows of {self.names}, so a backward pass "
+                "cannot add to it. Call zero_grad() on embank.torch.Optimizer or on the model in every step."
+            )
+        return WeightError(
+            f"a step has already taken this gradient of the rows of {self.names}, so it is too late to clip, "
+            "scale or add to it. Do that between backward() and the first step(). To begin a new gradient, "
+            f"call zero_grad() on embank.torch.Optimizer or on the model. {LEAVE_IT_OUT}"
+        )
 
     def whole(self, like: Hollow, what: str) -> Tensor:
         self.need_all_of_it(what)
@@ -216,7 +242,6 @@ class Sparse:
         self.stage, self.is_placeholder, self.is_reduced = Stage.FRESH, is_placeholder, is_reduced
         self.is_unscaled, self.reduction = is_unscaled, reduction
         self.found_inf, self.largest = found_inf, largest
-        self.is_in_doubt = any(it.is_in_doubt for it in terms)
         return self
 
     def follow_scaler(self) -> None:
@@ -278,12 +303,12 @@ class Rows(Hollow):
         source = self.source
         source.bank.before_gradient_changes(source)
         source.reduction = None
-        if getattr(getattr(source.bank.weight(), "grad", None), "source", None) is source:
+        if source._is_in_grad():
             note_clearing(source.bank, source)
         old, source.fill = source.terms[0][1][:0], 0
         source.set(source.bank.no_ids, old.copy() if source.is_in_cache else old.clone())
         source.largest, source.found_inf, source.is_unscaled = None, None, False
-        source.stage, source.is_in_doubt = Stage.FRESH, False
+        source.stage = Stage.FRESH
         return self
 
     def _set_data(self, value: Tensor) -> None:
@@ -300,8 +325,8 @@ class Rows(Hollow):
 
 def note_clearing(bank: Bank, source: Sparse | None) -> None:
     """Hears that the weight's gradient, which is ``source``, is about to be cleared."""
-    bank.is_cleared_by_loop = True
-    bank.is_cleared_too_soon |= source is not None and source.stage is Stage.PUSHED
+    if source is not None and (source.stage is Stage.PUSHED or source.awaits_early_push()):
+        bank.is_cleared_too_soon = True
     bank.drop_signal()
 
 

@@ -16,6 +16,7 @@ from embank import Error
 from embank.torch._dense import dense_parameters
 from embank.torch._gradient import Stage, gradient_of
 from embank.torch._tracing import after_backward
+from embank.torch._trainer import Trainer
 from embank.torch._weight import Weight
 
 UNSOUND = (
@@ -62,13 +63,19 @@ class EarlyPush:
 
     Among several ranks nobody waits for the others' consent. A rank with a NaN pushes an objection, which
     makes the step void for all, and ``step()`` hears the verdict.
+
+    A loop that clips or accumulates can be refused only after its backward pass. So the first push is held
+    back until ``step()``, and such a loop raises before any row has changed.
     """
 
     is_fused = False
-    """Whether the original tables stepped in the backward pass too, so that clearing them skipped nothing."""
+    """Whether the original tables stepped in the backward pass too. Those need no ``zero_grad()``."""
+    _has_taken_a_step = False
 
-    def __init__(self, model: nn.Module, weights: Sequence[Weight], push: Callable[[], None]) -> None:
-        self._push, self._tables, self._has_pushed = WeakMethod(push), weights, False
+    def __init__(
+        self, model: nn.Module, weights: Sequence[Weight], trainer: Trainer, push: Callable[[], None]
+    ) -> None:
+        self._push, self._tables, self._trainer, self._has_pushed = WeakMethod(push), weights, trainer, False
         self._error: Exception | None = None
         self.on_error: Callable[[Exception], None] = lambda _: None
         self._weights, self._has_refused = list(dense_parameters(model)), False
@@ -90,6 +97,18 @@ class EarlyPush:
     def forget(self) -> None:
         """Drops the step that has begun, whose rows are about to be replaced."""
         self._has_pushed, self._error = False, None
+        self._trainer.is_between_pass_and_step = self._trainer.is_push_held_back = False
+
+    def catch_up(self) -> None:
+        """Makes the push that was held back, if any. An optimizer is about to step."""
+        if self._trainer.is_push_held_back:
+            self._trainer.is_push_held_back, self._has_taken_a_step = False, True
+            self._push_or_keep_error()
+
+    def after_step(self) -> None:
+        """PyTorch's and TorchRec's optimizers in backward leave no gradient behind."""
+        for weight in self._tables if self.is_fused else ():
+            weight.grad = None
 
     def was_cleared(self) -> bool:
         """Whether the loop has tried to drop a pushed gradient. After a refusal it is told to."""
@@ -98,8 +117,10 @@ class EarlyPush:
 
     def end_step(self, is_scaled: bool) -> bool:
         """Says whether the step's gradients have been pushed, or raises the reason why not."""
+        if not is_scaled:
+            self.catch_up()
         has_pushed, error = self._has_pushed, self._error
-        self._has_pushed, self._error = False, None
+        self.forget()
         _Scalers.is_in_pass = False  # An exception may have ended that.
         if is_scaled:
             raise RuntimeError(_SCALED)
@@ -151,15 +172,19 @@ class EarlyPush:
                 "since step(). Turn it off to accumulate gradients, or for reentrant checkpointing."
             )
         self._has_pushed, self._has_refused = True, False
+        self._trainer.is_between_pass_and_step = True
+        if self._has_taken_a_step or self.is_fused or _Scalers.is_in_pass:
+            self._push_or_keep_error()
+        else:
+            self._trainer.is_push_held_back = True
+
+    def _push_or_keep_error(self) -> None:
+        """Raising in a backward pass would leave DDP's all-reduce unfinished."""
         try:
             if _Scalers.is_in_pass:
                 raise RuntimeError(_SCALED)
             if push := self._push():
                 push()
-        except (
-            Error,
-            ValueError,
-            RuntimeError,
-        ) as error:  # Raising here would leave DDP's all-reduce unfinished.
+        except (Error, ValueError, RuntimeError) as error:
             self._error = error
             self.on_error(error)

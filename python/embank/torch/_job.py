@@ -49,8 +49,6 @@ class Membership:
     """The same, for a meeting inside a step, where DDP or ``Join`` may be using the process group."""
     roll_call: RollCall
     """Of those."""
-    may_reset = False
-    """Whether any member's first step may reset the rows' state. They must all come to that, or none."""
     assumes_all_ranks = False
     """Whether the rows' gradients are averaged over all ranks only because no group was given."""
 

@@ -30,7 +30,7 @@ from embank.torch._moments import REPLACED, describe, is_at, is_untrained, momen
 from embank.torch._ranks import Ranks, awaiting_other_ranks
 from embank.torch._runs import has_been_updated
 from embank.torch._state_dict import Entry, MomentTensor, current_visit, moment_tensor, snapshot
-from embank.torch._together import change_in_declared_job, change_on_ranks, has_others
+from embank.torch._together import change_in_declared_job, change_on_ranks, has_others, pool_stale_states
 from embank.torch._weight import Weight
 
 if TYPE_CHECKING:
@@ -395,8 +395,7 @@ def _write(values: Mapping[Bank, Tensor | None], job: Job | None) -> None:
         for theirs in membership.members.gather(left_at):
             for table in (it for it in changes if it.name in theirs):
                 record_of(table).left_at = theirs[table.name]
-        is_stale = any(it.saved.has_stale_state for it in values)
-        membership.may_reset |= any(membership.members.gather(is_stale))
+        pool_stale_states(values, membership.members)
     elif job and not membership and has_others(job) and _has_begun(job, values):
         change_in_declared_job(changes, job, "load_state_dict()", partial(_refuse_together, values, None))
     else:

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Callable, Collection, Iterable
 from functools import partial
-from typing import Any
+from typing import Any, Literal
 from weakref import ref
 
 import numpy as np
@@ -15,12 +15,11 @@ from torch.distributed.algorithms.join import Join, Joinable, JoinHook
 
 from embank import Error, Job
 from embank.torch._bank import Bank
-from embank.torch._clearing import Clearing
 from embank.torch._converted import refuse_dead_copies
-from embank.torch._dense import Step, dense_parameters, refuse_closures, step_of_the_rows, tables_in
+from embank.torch._dense import Step, refuse_closures, step_of_the_rows, tables_in
 from embank.torch._errors import WeightError
 from embank.torch._exchange import Exchange
-from embank.torch._gradient import Stage, gradient_of, unscale_as_asked
+from embank.torch._gradient import Sparse, Stage, unscale_as_asked
 from embank.torch._groups import Group, Groups, Seen
 from embank.torch._guess import FetchTogether
 from embank.torch._in_backward import EarlyPush
@@ -31,8 +30,8 @@ from embank.torch._members import Members, end_jobs_with_members
 from embank.torch._paddings import declare_paddings
 from embank.torch._push import Pusher
 from embank.torch._ranks import Ranks
-from embank.torch._retry import FailedStep, LastStep
-from embank.torch._rows_state import RowsState
+from embank.torch._retry import FailedStep
+from embank.torch._rows_state import NO_RESET_WITH_MEMBERS, RowsState
 from embank.torch._settings import Settings
 from embank.torch._sharded import refuse_unsupported
 from embank.torch._table_module import table_modules
@@ -46,10 +45,10 @@ class Optimizer(torch.optim.Optimizer, Joinable):
     table has a parameter group whose ``lr`` goes out with every push, so schedulers work. For a
     table with SGD or Adam, a change of that group's momentum raises, as under ``OneCycleLR``'s defaults.
 
-    A model's first optimizer goes on from the state that its tables have. A later one starts with none, as in
-    PyTorch, unless it loads a state, has the same ``dense``, or is made inside :func:`accept_current_rows`.
-    A first one also starts with none after ``load_state_dict()`` has changed the rows, but not after a
-    roll-back. The reset happens in the first step, and shuts other workers out as a load does.
+    Only steps, restores and :meth:`reset_state` change the rows' state. A model's first optimizer goes on
+    from the state that its tables have. A later one must be given ``rows_state`` or load a state dict, and
+    so must a first one after ``load_state_dict()`` has replaced trained rows. Otherwise its first step raises
+    ``RowsMismatch``.
 
     In a process group of several ranks it declares a job, in which the ranks of each host share a cache.
     **Every rank must then make it, and call** :meth:`step` **and** :meth:`drain` **equally often.** If ranks
@@ -69,6 +68,9 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             both. Give schedulers the result. It may hold the tables only if its step ends in one of
             PyTorch's own rules. Make any other from :func:`dense_parameters`.
         lr: Replaces the rates that the tables were created with.
+        rows_state: ``"keep"`` goes on from the state that the tables have, and is the default inside
+            :func:`accept_current_rows`. ``"reset"`` starts with none, as a new optimizer in PyTorch does.
+            That happens in the first step, as by :meth:`reset_state`, unless a state dict is loaded before.
         average: Whether to divide gradients by the number of ranks, as DDP does with the dense ones, or by
             FSDP2's own factor. That is the default. Turn it off if the loss is already divided by the global
             batch size. With a communication hook other than PyTorch's own averaging ones, you must say
@@ -79,7 +81,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         in_backward: Pushes the rows' gradients as soon as ``backward()`` has computed them, so that the
             cache and the network work on them during DDP's all-reduce and the dense optimizer's step. Every
             backward pass is then a step for the rows: their gradients cannot be accumulated, clipped, scaled
-            or dropped. Call :meth:`step` all the same. It raises any error of the push. In a synchronous
+            or dropped. The first push waits for :meth:`step`, so a loop that tries raises before any row has
+            changed. Call :meth:`step` in every step. It raises any error of the push. In a synchronous
             job, a NaN on any rank makes the step void for all. If you can, make the optimizer before wrapping
             ``model`` in DDP: the all-reduce then starts without waiting for the rows' gradients.
         members: A ``torchft.Manager``, which then chooses the job's hosts, so that it goes on when some are
@@ -89,10 +92,11 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         host_timeout: As for :meth:`embank.Client.job`.
     """
 
-    # GradScaler then calls step() after an overflow too, which lets it drop the bad gradients
-    # even in a loop that relies on model.zero_grad().
+    # GradScaler then calls step() after an overflow too, so that this rank takes its job's step.
     _step_supports_amp_scaling = True
     _has_been_in_join = False
+    _is_cut_short = False
+    """Whether the rows' last step has yet to return. After an exception, a second call finishes it."""
 
     def __init__(
         self,
@@ -100,6 +104,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         *,
         dense: torch.optim.Optimizer | None = None,
         lr: float | None = None,
+        rows_state: Literal["keep", "reset"] | None = None,
         average: bool | None = None,
         group: dist.ProcessGroup | None = None,
         # Running freely is off by default: see `JobSpec` in crates/cache/src/config.rs.
@@ -119,6 +124,10 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         in_backward = in_backward or is_fused
         if members is not None and (in_backward or not synchronous):
             raise ValueError("with `members` the rows step only on a commit, so not in_backward or freely")
+        if rows_state not in (None, "keep", "reset"):
+            raise ValueError(f'rows_state must be "keep" or "reset", but is {rows_state!r}')
+        if members is not None and rows_state == "reset":
+            raise ValueError(NO_RESET_WITH_MEMBERS)
         if isinstance(dense, type):
             raise TypeError(f"dense must be an optimizer, such as {dense.__name__}(model.parameters())")
         if lr is not None and not lr >= 0:
@@ -134,7 +143,6 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         self._declare_paddings()
         self.dense = dense
         self._trainer = Trainer(self, self._banks, self._ranks, average=average, in_backward=in_backward)
-        self._trainer.clearing = Clearing(list(dense_parameters(model)), self._unheld)
         self._pusher = Pusher(self._table_modules, self._banks, self._trainer, dense)
         self.tables, self._numbers = self._pusher.tables, self._pusher.numbers
         betas = dense.defaults.get("betas") if dense else None
@@ -159,7 +167,6 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         self._rates_seen, self._settings_seen = Seen(), Seen()
         self._pushed_rates = self._rates()
         self._failed: FailedStep | None = None
-        self._last_step = LastStep(model)
         self._membership: Membership | None = None
         self._trainer.is_synchronous = synchronous
         end_jobs_with_members(self.tables)
@@ -174,9 +181,9 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         FetchTogether.attach_around_all(model, self._table_modules)
         self._early: EarlyPush | None = None
         if in_backward:
-            self._early = EarlyPush(model, self._weights, self._push_early)
+            self._early = EarlyPush(model, self._weights, self._trainer, self._push_early)
             self._early.is_fused = is_fused
-        self._rows_state = RowsState(self)
+        self._rows_state = RowsState(self, rows_state)
         self._pusher.before_push = self._rows_state.before_push
 
     @property
@@ -190,7 +197,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
 
     @property
     def state(self) -> Any:
-        """That of ``dense``. Emptying it resets the rows' state too."""
+        """That of ``dense``. The rows' state is on the cluster, and :meth:`reset_state` empties that."""
         return vars(self)["state"]
 
     @state.setter
@@ -212,9 +219,9 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         rank's previous step.
 
         With ``dense``, the rows step when its rule reads the gradients: after its hooks, and before any
-        weight moves. A gradient that a dense optimizer holds stays until it is cleared, as in PyTorch. Any
-        other needs no :meth:`zero_grad`: this uses it up. But if the loop leaves that out, and clears all
-        the other weights' gradients before any optimizer has used them, this may raise ``WeightError``.
+        weight moves. From then on a table's gradient can only be read or cleared, so **call**
+        :meth:`zero_grad` **in every step,** here or on the model. A backward pass that would add to a pushed
+        gradient raises ``WeightError``.
 
         If this raises, no table has accepted its gradient, and all are kept: call it again, after
         :meth:`zero_grad` if you want to drop them. A signal handler may raise, as on Ctrl-C, after they were
@@ -247,7 +254,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             raise
         if members:
             members.end_step()
-        self._last_step.has_returned = True  # No signal handler can run between this and the return.
+        self._is_cut_short = False  # No signal handler can run between this and the return.
         return result
 
     vars(step)["hooked"] = True  # Or PyTorch would wrap it.
@@ -258,12 +265,11 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         return self._step_eagerly(closure)
 
     def zero_grad(self, set_to_none: bool = True) -> None:
-        """Drops the gradients that have not been pushed."""
+        """Clears the gradients of the tables and of ``dense``, also those that still wait for a step."""
         if self._trainer.members:
             self._trainer.members.on_zero_grad()
         super().zero_grad(set_to_none)
         for bank in self._banks:
-            bank.is_cleared_by_loop = True
             bank.due, bank.pushed, bank.steps_missed = None, None, 0
 
     def add_param_group(self, param_group: dict[str, Any]) -> None:
@@ -282,6 +288,19 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         """If the rows' own state is not the one that goes with it, :meth:`step` raises ``RowsMismatch``."""
         self._rows_state.load_state_dict(self, state_dict)
         self._settings.note_load(self._groups.tables)
+
+    def reset_state(self) -> None:
+        """Starts the rows' optimizer state anew, such as Adagrad's sums. Every rank must call it.
+
+        The rows' values and the state of ``dense`` stay. A frozen table is reset before its next step. The
+        reset shuts out workers that are not in this optimizer's job, as a load does.
+
+        Example::
+
+            optimizer.state.clear()  # The dense weights' state.
+            optimizer.reset_state()  # The rows' state.
+        """
+        self._rows_state.reset()
 
     def drain(self) -> None:
         """Returns once every update so far is acknowledged. Every rank must call it.
@@ -380,7 +399,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
 
     def _take_over_tables(self) -> None:
         for earlier in {it.trainer for it in self._banks if it.trainer}:
-            earlier.drop_used_gradients()
+            earlier.begin_batch()
             if early := getattr(earlier.optimizer(), "_early", None):
                 early.stop()
         for bank in self._banks:
@@ -400,11 +419,6 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                     "as when one runs out of data under Join and misses steps of its scheduler. Step that "
                     "once an epoch, or make up the missed steps after Join."
                 )
-
-    def _unheld(self) -> list[Any]:
-        """The tables' weights that no dense optimizer is known to hold."""
-        held = set(map(id, tables_in(self.dense.param_groups))) if self.dense else ()
-        return [it for it in self._weights if id(it) not in held and not it.source.bank.holder()]
 
     def _adopt(self, dense: torch.optim.Optimizer) -> None:
         vars(self)["state"] = dense.state
@@ -433,14 +447,15 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 self._push(skipped={it.source.bank for it in tables_in(dense.param_groups)})
         if dense:
             self._release_gradients(dense)
-        self._last_step.note()
+        if self._early:
+            self._early.after_step()
+        self._rows_state.note_dense_states()
         return result
 
     def _step_rows(self, failed: FailedStep | None) -> None:
         if failed:
             failed.put_gradients_back()
         try:
-            self._trainer.clearing.before_step(self.dense is not None)
             self._pusher.has_pushed = self._begin_rows_step()
             if not self._pusher.has_pushed:
                 self._push()
@@ -455,10 +470,10 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 "this optimizer was made before init_process_group(), so the ranks have declared no job. "
                 "Make it afterwards."
             )
-        if self._last_step.is_being_repeated():
-            self._step_again()
-        self._last_step.has_returned = False
         pending, present = self._pusher.pending(skipped)
+        if not self._is_cut_short:
+            self._refuse_pushed_gradients(pending, present)
+        self._is_cut_short = True
         unscale_as_asked(self, pending)
         if getattr(self, "found_inf", None) or any({it.found_inf for it in pending}):
             return self._pusher.skip(present)
@@ -469,37 +484,37 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         objects = bool(self._early and self._trainer.may_object and self._early.finds_nan())
         self._pusher.push(pending, present, self._rates(), objects)
 
-    def _step_again(self) -> None:
-        """The rows have used their gradient up, but the other weights still have theirs, as in PyTorch."""
-        if self._pusher.job_on(self._pusher.client) and not any(
-            it.reducer or it.is_under_fsdp for it in self._banks
-        ):
-            return  # This is how a trainer that has no batch takes its job's step.
-        sources = [it for it in map(gradient_of, self._weights) if it and not it.found_inf]
-        if any(it.stage in (Stage.FRESH, Stage.SET_ASIDE) for it in sources):
+    def _refuse_pushed_gradients(self, pending: list[Sparse], present: list[Sparse]) -> None:
+        """The loop may want another step on such a gradient, as in PyTorch, or may have failed to clear it.
+
+        If a dense optimizer that holds the table steps on it again, the rows follow, and it is pending.
+        """
+        pushed = [it for it in present if it.stage in (Stage.PUSHED, Stage.SPENT) and it not in pending]
+        if not (pushed := [it for it in pushed if (it.has_rows or it.reduction) and not it.found_inf]):
             return
-        used = [it for it in sources if it.stage in (Stage.PUSHED, Stage.USED_UP)]
-        if used and not (self.dense or self._last_step.has_another_stepped()):
-            raise WeightError(
-                f"the rows of {used[0].names} have already taken a step on their gradient, and there has "
-                "been no backward pass since. For a step without gradients, call zero_grad() first. To step "
-                "on one gradient twice, assign each `.grad` its clone() in between."
-            )
-        for source in used:
-            source.stage = Stage.FRESH
+        is_reduced = any(it.reducer or it.is_under_fsdp for it in self._banks)
+        if not (pending or is_reduced) and self._pusher.job_on(self._pusher.client):
+            return  # This is how a trainer that has no batch takes its job's step.
+        raise WeightError(
+            f"the rows of {pushed[0].names} have already taken a step on their gradient. Call zero_grad() on "
+            "embank.torch.Optimizer or on the model in every step, also in one without gradients. To step on "
+            "one gradient twice, assign each `.grad` its clone() in between."
+        )
 
     def _release_gradients(self, dense: torch.optim.Optimizer) -> None:
         """Both steps are over, also for the tables that the rule of ``dense`` has not seen on this rank."""
         sources = (getattr(it.grad, "source", None) for it in self._weights)
         if pushed := [it for it in sources if it and it.stage is Stage.PUSHED]:
             held = set(tables_in(dense.param_groups))
-            for source in pushed:
-                source.stage = Stage.SPENT if source.bank.weight() in held else Stage.USED_UP
+            for source in (it for it in pushed if it.bank.weight() in held):
+                source.stage = Stage.SPENT
 
     def _before_separate_step(self, dense: torch.optim.Optimizer, banks: list[Bank]) -> None:
         """Hears that an optimizer which holds these banks, and which this does not step, is about to move."""
         self._check_settings(banks, [dense])
         self._rows_state.before_dense_step(dense, banks)
+        if self._early:
+            self._early.catch_up()
         for bank in banks:
             bank.holder = ref(dense)
 
@@ -518,8 +533,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             has_pushed = True
         if was_cleared:
             raise WeightError(
-                "zero_grad() came between backward() and step(), but in_backward=True had already pushed the "
-                "rows' gradient. Skip a batch before its backward(), or turn in_backward off."
+                "zero_grad() came between backward() and step(), but in_backward=True pushes the rows' "
+                "gradient in backward(). Skip a batch before its backward(), or turn in_backward off."
             )
         if has_pushed and (self._rates() != self._pushed_rates).any():
             raise WeightError(

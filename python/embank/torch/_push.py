@@ -108,7 +108,7 @@ class Pusher:
 
     def skip(self, present: list[Sparse]) -> None:
         """Takes an empty step after an overflow. Other ranks may have had none, and would wait for it."""
-        self._send([], present, Stage.USED_UP, None)
+        self._send([], present, None)
 
     def push(self, pending: list[Sparse], present: list[Sparse], rates: Any, objects: bool) -> None:
         """Where ranks may object, this one does so if told to, or if its rows' gradients are not sound."""
@@ -122,7 +122,7 @@ class Pusher:
         # As in PyTorch, all rows also take a step on a gradient that `zero_grad` has left as zeros.
         stepped = dict.fromkeys(it.bank for it in pending if it.bank.steps_all_rows and not it.is_placeholder)
         sources = pending + [self._zeros_for_all_rows(it) for it in stepped]
-        self._send(sources, present, Stage.PUSHED, rates, objects)
+        self._send(sources, present, rates, objects)
 
     def is_void(self) -> bool:
         """Waits to hear whether any rank has objected to the latest step. Its gradients are then kept."""
@@ -135,10 +135,8 @@ class Pusher:
                 source.stage = Stage.FRESH
         return is_void
 
-    def _send(
-        self, sources: list[Sparse], present: list[Sparse], stage: Stage, rates: Any, objects: bool = False
-    ) -> None:
-        """Takes the rows' step on ``sources``, which brings the ``present`` gradients to ``stage``."""
+    def _send(self, sources: list[Sparse], present: list[Sparse], rates: Any, objects: bool = False) -> None:
+        """Takes the rows' step on ``sources``, which makes the ``present`` gradients read-only."""
         merged, divisor = self.merged(sources), self._trainer.divisor()
         if len(self._clients) > 1:
             self.client = _only_client(it.bank.tables[0] for it in merged) or self.client
@@ -166,7 +164,7 @@ class Pusher:
             (it.terms[0][0], array, rates[self._places[it.bank]])
             for it, array in zip(merged, arrays, strict=True)
         ]
-        stages = [(it, self._next_stage(it, stage)) for it in present]
+        stages = [(it, Stage.SPENT if it.stage is Stage.SET_ASIDE else Stage.PUSHED) for it in present]
         job, receipts = self.job_on(self.client), list[None]()
         handovers = job._native.handovers() if job else 0
         try:
@@ -242,7 +240,7 @@ class Pusher:
         self.has_pushed, self._trainer.has_agreed = True, False
         for bank in self._banks:
             bank.due, bank.unscaled_with, bank.steps_missed = None, None, 0
-            bank.is_cleared_by_loop = bank.is_cleared_too_soon = False
+            bank.is_cleared_too_soon = False
             bank.era += bank.is_under_fsdp
             if bank.trainer:
                 bank.trainer.has_stepped = True
@@ -250,13 +248,6 @@ class Pusher:
             source.stage = stage
             if stage is Stage.PUSHED and not (self._dense or self._trainer.in_backward):
                 source.bank.pushed = ref(source)
-
-    def _next_stage(self, source: Sparse, stage: Stage) -> Stage:
-        if source.stage is Stage.SPENT:
-            return stage if self._dense else Stage.PASSED_BY
-        if source.stage is Stage.SET_ASIDE:
-            return Stage.SPENT
-        return stage if source.stage is Stage.FRESH else source.stage
 
     def _zeros_for_all_rows(self, bank: Bank) -> Sparse:
         """No rule moves a row of zeros that never has a gradient, so an unstored padding is left out."""

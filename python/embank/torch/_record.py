@@ -27,7 +27,6 @@ class BankRecord:
     """Raises if the rows do not belong with what the model has loaded, before each save or version."""
     state: object = None
     """Stands for the rows' optimizer state. The first step makes one, and each reset another."""
-    has_had_gradient: bool = False
     was_loaded: bool = False
     """Whether a load has changed rows since a dense optimizer last stepped."""
     has_stale_state: bool = False

@@ -21,7 +21,7 @@ import embank
 from embank import Save, _native
 from embank._save_files import own_tables
 from embank._save_order import Entry, Listing
-from embank.torch import _emptied, _migration, _per_rank, _sharded
+from embank.torch import _migration, _per_rank, _sharded
 from embank.torch._bank import Bank
 from embank.torch._checkpoint import banks_in, check_is_mapping, find_banks, models_in, without_guests
 from embank.torch._cut import between_jobs, tables_of
@@ -318,8 +318,6 @@ class _Resuming:
                 is_lax = not visit.is_strict and isinstance(self._targets[key], nn.Module)
                 self._targets[key].load_state_dict(self._states[key], **({"strict": False} if is_lax else {}))
                 drop_read_ahead(self._targets[key])
-                if isinstance(target := self._targets[key], torch.optim.Optimizer):
-                    _emptied.after_resume(target)
                 self._wanting_rows += [key] * visit.wants_rows
                 self._check_loaded()
 

@@ -1,23 +1,21 @@
-"""Tells when a step is repeated on the same gradients: after its push has failed, or after it has ended."""
+"""Tells when a step whose push has failed is repeated on the same gradients."""
 
 from __future__ import annotations
 
-from collections.abc import Callable, Sequence
-from weakref import ref
+from collections.abc import Sequence
+from typing import Any
 
 import torch
-from torch import Tensor, nn
+from torch import Tensor
 
-from embank.torch._dense import dense_parameters
 from embank.torch._gradient import Rows
-from embank.torch._trainer import Trainer
 
 
 class FailedStep:
     """The gradients as they were when the push failed, after hooks, which a retry runs again."""
 
     def __init__(self, parameters: Sequence[Tensor]) -> None:
-        self._gradients = {it: None if it.grad is None else it.grad.detach().clone() for it in parameters}
+        self._gradients = {it: None if it.grad is None else _copy(it.grad) for it in parameters}
 
     def is_being_repeated(self) -> bool:
         """Whether nothing has changed the gradients since."""
@@ -28,30 +26,11 @@ class FailedStep:
             parameter.grad = gradient
 
 
-class LastStep:
-    """Knows whether the model's gradients have been cleared or added to since a step. One stands for all."""
-
-    has_returned = False
-    """A step that an exception has cut short is called again to finish it."""
-
-    def __init__(self, model: nn.Module) -> None:
-        self._parameters, self._ended_at = list(dense_parameters(model)), 0
-        self._witness: tuple[Tensor, Callable[[], Tensor | None], int] | None = None
-
-    def note(self) -> None:
-        found = ((it, ref(it.grad), it.grad._version) for it in self._parameters if it.grad is not None)
-        self._witness, self._ended_at = next(found, None), Trainer.steps
-
-    def is_being_repeated(self) -> bool:
-        if not self._witness:  # Weights that had no gradients at the step had been cleared.
-            return self.has_returned and not any(it.requires_grad for it in self._parameters)
-        parameter, gradient, version = self._witness
-        now = parameter.grad
-        return self.has_returned and now is not None and now is gradient() and now._version == version
-
-    def has_another_stepped(self) -> bool:
-        """Whether an optimizer of the other weights may have done so since. The caller's own step counts."""
-        return self._witness is not None and Trainer.steps > self._ended_at + 1
+def _copy(gradient: Any) -> Any:
+    copy = gradient.detach().clone()
+    if type(gradient) is Rows:  # A copy of a pushed gradient would otherwise pass for a new one.
+        copy.source.stage = gradient.source.stage
+    return copy
 
 
 def _numbers(gradient: Tensor | None) -> Tensor:

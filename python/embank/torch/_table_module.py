@@ -226,8 +226,7 @@ class TableModule(nn.Module):
                 bank.saved.before_lookup(bank)
         self._before_lookup(training)
         unit, calls = self._follow_fsdp() if is_fsdp_in_use() else None, self._calls
-        if trainer := self._banks[0].trainer:
-            trainer.clearing.before_forward()
+        trainer = self._banks[0].trainer
         if with_grad and trainer and trainer.membership:
             self._refuse_other_reductions(trainer, unit)  # A compiled lookup has no graph here, but gets one.
         # Activation checkpointing repeats forward during backward. By then other workers may

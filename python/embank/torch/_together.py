@@ -6,9 +6,10 @@ the trainers meet and drain, one of them makes the change, and all take the tabl
 
 from __future__ import annotations
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 
 from embank import Job, Table
+from embank.torch._bank import Bank
 from embank.torch._job import Membership
 from embank.torch._moments import record_of
 from embank.torch._ranks import Ranks
@@ -70,6 +71,14 @@ def change_in_declared_job(changes: Changes, job: Job, what: str, check: Callabl
         meet()
         for table in changes:
             table._rejoin()
+
+
+def pool_stale_states(banks: Collection[Bank], ranks: Ranks) -> None:
+    """Only the rank that has written a load knows that it replaced trained rows. This tells all of them."""
+    own = [name for it in banks if it.saved.has_stale_state for name in it.names]
+    stale = {name for it in ranks.gather(own) for name in it}
+    for bank in banks:
+        bank.saved.has_stale_state |= not stale.isdisjoint(bank.names)
 
 
 def has_others(job: Job | None) -> bool:

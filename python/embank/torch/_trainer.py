@@ -15,11 +15,10 @@ import torch.distributed as dist
 from torch import Tensor
 
 from embank.torch._bank import Bank
-from embank.torch._clearing import Clearing
 from embank.torch._errors import WeightError
 from embank.torch._exchange import Exchange
 from embank.torch._fsdp import Unit, before_next_batch, divisor_of
-from embank.torch._gradient import Rows, Sparse, Stage
+from embank.torch._gradient import Rows, Sparse
 from embank.torch._job import Membership
 from embank.torch._ranks import Ranks
 from embank.torch._vote import Vote
@@ -36,8 +35,12 @@ class Trainer:
 
     steps = 0
     """How many steps the optimizers of this process have begun, of whatever kind."""
-    clearing: Clearing
     is_synchronous = True
+
+    is_between_pass_and_step = False
+    """Under ``in_backward``: whether a backward pass has begun a step that ``step()`` has yet to end."""
+    is_push_held_back = False
+    """Whether that pass has left its push to ``step()``: see ``EarlyPush``."""
 
     has_agreed = False
     """Whether the ranks have voted for a step that this one has yet to push."""
@@ -165,22 +168,18 @@ class Trainer:
             raise self.vote.not_complete()
         return outcome
 
-    def drop_used_gradients(self) -> None:
-        """A table that no dense optimizer holds needs no ``zero_grad()``: a step uses its gradient up."""
+    def begin_batch(self) -> None:
+        """Hears of the first backward pass since a step. No dense optimizer will follow that step now."""
         self.has_stepped = False
         for bank in filter(None, map(ref.__call__, self._banks)):
-            bank.pushed, weight = None, bank.weight()
-            gradient = None if weight is None else weight.grad
-            if type(gradient) is Rows and gradient.source.stage in (Stage.PUSHED, Stage.USED_UP):
-                weight.grad, bank.is_cleared_by_loop = None, False
+            bank.pushed = None
 
 
 def note_gradient(bank: Bank) -> Any:
     """Hears that a backward pass is about to hand autograd a gradient for the bank. Returns its weight."""
     if bank.trainer and bank.trainer.has_stepped:
-        bank.trainer.drop_used_gradients()
+        bank.trainer.begin_batch()
     if bank.trainer:
-        bank.trainer.clearing.in_backward()
         bank.begin_training()
     weight, bank.latest_pass = bank.weight(), torch._C._current_graph_task_id()
     if type(earlier := weight.grad) is Rows:

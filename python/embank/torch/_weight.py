@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import copy
 from collections.abc import Callable, Sequence
-from functools import partial, wraps
+from functools import partial
 from typing import Any
 from weakref import WeakKeyDictionary, ref
 
@@ -168,6 +168,8 @@ class Weight(Hollow):
         if own.reducer and own.weight() is self and self.grad is not None and self.grad is not value:
             own.before_gradient_changes(getattr(self.grad, "source", None))
         if value is not None and isinstance(value, Tensor) and value.shape == self.shape:
+            if type(old := self.grad) is Rows and old is not value and old.source.awaits_early_push():
+                raise old.source.too_late()
             bank = value.source.bank if type(value) is Rows else self.source.bank
             if bank is not self.source.bank and getattr(bank.weight(), "grad", None) is value:
                 raise WeightError(
@@ -206,20 +208,3 @@ def cannot_write(bank: Bank) -> WeightError:
 def _on_gradient(owner: Callable[[], Any], gradient: Tensor) -> Tensor:
     note_gradient(owner().source.bank)
     return as_rows(owner(), gradient)
-
-
-def _follow_zero_grad() -> None:
-    """A weight without a gradient, as in the first step, would hear nothing of its module's call."""
-    zero_grad = nn.Module.zero_grad
-
-    @wraps(zero_grad)
-    def clear_and_tell(self: nn.Module, set_to_none: bool = True) -> None:
-        zero_grad(self, set_to_none)
-        for it in self.parameters():
-            if isinstance(it, Weight):
-                it.source.bank.is_cleared_by_loop = True
-
-    nn.Module.zero_grad = clear_and_tell  # type: ignore[method-assign]
-
-
-_follow_zero_grad()

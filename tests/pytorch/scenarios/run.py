@@ -73,6 +73,7 @@ class Run:
 
     tolerance = 2e-5
     timeout = 30
+    are_tables_apart = False
 
     def __init__(self, place, is_converted):
         self.place, self.is_converted = place, is_converted
@@ -127,6 +128,7 @@ class Run:
 
     def without_tables(self, parameters):
         """What `dense_parameters` gives. In the plain model the tables are dense weights too."""
+        self.are_tables_apart = self.is_converted
         return parameters[2:] if self.is_converted else parameters
 
     def loss(self, **options):
@@ -142,6 +144,8 @@ class Run:
         results = []
         for _ in range(steps):
             self.dense.zero_grad()
+            if self.are_tables_apart:
+                self.sparse.zero_grad()
             self.loss(**options).backward()
             results.append(between and between(self))
             self.step()

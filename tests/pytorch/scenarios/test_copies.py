@@ -164,6 +164,7 @@ def test_set_state_dict_of_a_restored_table_whose_rows_expire(run):
     age_all_rows(run.client, name)
     saved = save_tables(model, run.folder)
     state = copy.deepcopy(get_model_state_dict(model))
+    optimizer.zero_grad()
     model(torch.tensor([1])).sum().backward()
     optimizer.step()
     restore_tables(model, saved)

@@ -96,7 +96,7 @@ def test_save_roll_back_and_load(run):
 
 def test_a_new_optimizer(run):
     run.start(rule="adagrad", wrap=DDP).train()
-    run.optimize()
+    run.optimize(rows_state="reset")
     run.train()
 
 

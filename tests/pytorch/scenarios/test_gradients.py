@@ -50,12 +50,13 @@ def test_clipping_between_two_optimizers_raises_at_once(run, first):
     clip(run)
 
 
-def test_the_norm_after_clipping_in_a_post_hook(run):
-    return train_with(run, lambda run: (clip(run), clip(run)), "a post-hook")
+@raises_late()
+def test_clipping_in_a_post_hook(run):
+    return train_with(run, clip, "a post-hook")
 
 
 def test_the_norm_after_both_steps(run):
-    return train_with(run, clip, "the last post-hook")
+    return train_with(run, lambda run: torch.nn.utils.get_total_norm(run.gradients()), "the last post-hook")
 
 
 @needs_small_tables
@@ -141,11 +142,13 @@ def test_accumulate_and_zero_in_place(run):
     run.train(begin_again)
 
 
+@refused
 def test_no_zero_grad_at_all(run):
     run.start()
     for _ in range(3):
         run.loss().backward()
         run.step()
+        run.all_is_well()
 
 
 @each_of("order", ORDERS)

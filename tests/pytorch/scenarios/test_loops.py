@@ -10,7 +10,7 @@ from torch.distributed.algorithms.ddp_comm_hooks.default_hooks import fp16_compr
 from torch.nn.parallel import DistributedDataParallel as DDP
 
 from scenarios.actions import clip, embanks_clip, multiplying_the_gradient
-from scenarios.outcomes import each_of, needs_small_tables, raises, raises_late, refused
+from scenarios.outcomes import each_of, needs_small_tables, raises, refused
 from scenarios.run import ALL_IDS, LR, ORDERS, fsdp
 
 each_order = each_of("order", ORDERS)
@@ -35,6 +35,7 @@ def never_clear(run):
     for _ in range(3):
         run.loss().backward()
         run.step()
+        run.all_is_well()
 
 
 def drop_a_batch_with_nan(run):
@@ -99,7 +100,7 @@ def warm_up_by_hand(run):
 LOOPS = [
     clear_after_the_step,
     clear_between_forward_and_backward,
-    never_clear,
+    pytest.param(never_clear, marks=refused),
     drop_a_batch_with_nan,
     two_calls_and_one_backward_pass,
     evaluate_before_the_step,
@@ -173,12 +174,14 @@ def test_add_to_the_gradient_after_unscaling(run, order, term):
         scaler.step(optimizer)
 
 
-@each_of("order", ORDERS, {"rows first": raises_late()})
+@refused
+@each_order
 def test_a_table_that_is_used_in_some_steps_and_never_cleared(run, order):
     run.start(order=order)
     for tables in 2, 1, 0, 2:
         run.loss(tables=tables).backward()
         run.step()
+        run.all_is_well()
 
 
 @needs_small_tables

@@ -19,6 +19,7 @@ from scenarios.outcomes import (
     each_of,
     needs_rows_in_the_state_dict,
     raises,
+    raises_late,
     refused,
 )
 from scenarios.run import DENSE_RULES, LR, ORDERS, Model, only_tables
@@ -61,7 +62,7 @@ def test_step_and_clear_one_optimizer_after_the_other(run):
             optimizer.zero_grad(set_to_none=False)
 
 
-def test_dense_parameters_and_no_zero_grad_for_the_rows(run):
+def test_dense_parameters_and_a_zero_grad_for_each_optimizer(run):
     run.start(lambda all: torch.optim.SGD(run.without_tables(all), LR), "dense first").train()
 
 
@@ -69,9 +70,9 @@ def apart_from_the_tables(run):
     return lambda all: torch.optim.SGD(run.without_tables(all), LR)
 
 
-@each_of("order", ORDERS)
+@each_of("order", ORDERS, {"one optimizer": refused, "dense first": raises_late(), "rows first": refused})
 def test_two_steps_on_one_gradient_that_no_dense_optimizer_holds(run, order):
-    run.start(apart_from_the_tables(run), order).train(lambda run: run.step())
+    run.start(apart_from_the_tables(run), order).train(lambda run: (run.step(), run.all_is_well())[0])
 
 
 @each_of("way", ["nothing", "zero_grad", "a clone"], {"nothing": refused})
@@ -88,10 +89,12 @@ def test_two_steps_of_a_model_of_only_tables(run, way):
     optimizer.step()
 
 
+@refused
 @each_of("order", ORDERS)
 @each_of("set_to_none", [False, True])
 def test_a_step_without_a_pass_after_only_the_dense_optimizer_was_cleared(run, order, set_to_none):
     run.start(apart_from_the_tables(run), order).train()
+    run.all_is_well()
     run.dense.zero_grad(set_to_none)
     run.step()
 
@@ -294,7 +297,7 @@ def test_a_subclass_that_skips_every_other_step(run):
 
 def test_a_new_optimizer_starts_with_no_state(run):
     run.start(rule="adagrad").train()
-    run.optimize()
+    run.optimize(rows_state="reset")
     run.train()
 
 
@@ -305,7 +308,7 @@ def test_a_new_optimizer_for_each_fold(run):
     run.all_is_well()
     run.model.load_state_dict(first)
     run.all_is_well()
-    run.optimize()
+    run.optimize(rows_state="reset")
     run.train()
 
 
@@ -313,7 +316,7 @@ def test_a_new_optimizer_for_each_fold(run):
 def test_two_optimizers_take_turns(run):
     first = run.start(rule="adagrad").optimizers
     run.train()
-    run.optimize()
+    run.optimize(rows_state="reset")
     run.train()
     run.all_is_well()
     run.optimizers = first
@@ -322,7 +325,7 @@ def test_two_optimizers_take_turns(run):
 
 def test_a_new_wrapper_around_the_same_dense_optimizer(run):
     run.start(rule="adagrad").train()
-    run.optimize(lambda _: run.dense)
+    run.optimize(lambda _: run.dense, rows_state="keep")
     run.train()
 
 

@@ -117,5 +117,4 @@ def test_the_rows_own_step_needs_no_dense_step_before_it(run, why):
         dense.zero_grad()
         scaler.step(rows)
         scaler.update()
-        if not run.is_converted:
-            rows.zero_grad()
+        rows.zero_grad()

@@ -9,7 +9,7 @@ import embank.torch
 from scenarios.outcomes import each_of, raises, refused
 from scenarios.run import LR
 
-SKIPS = dict.fromkeys(["none", "zeros", "forward first", "empty step"], refused)
+SKIPS = "none", "zeros", "forward first", "empty step", "overflow"
 
 
 def skip_some(run, how, clears="dense", **options):
@@ -24,15 +24,16 @@ def skip_some(run, how, clears="dense", **options):
             getattr(run, clears).zero_grad()
         elif how != "overflow" and step in (0, 2, 3):
             continue
-        run.all_is_well()
         for optimizer in run.optimizers:
             scaler.step(optimizer)
         scaler.update()
+        run.all_is_well()
 
 
+@refused
 @each_of("order", ["one optimizer", "dense first", "rows first"])
-@each_of("how", [*SKIPS, "overflow"], SKIPS)
-def test_clearing_only_the_dense_optimizer_skips_an_overflow_and_no_other_batch(run, how, order):
+@each_of("how", SKIPS)
+def test_clearing_only_the_dense_optimizer_raises_after_the_first_step(run, how, order):
     skip_some(run, how, order=order)
 
 
@@ -42,9 +43,10 @@ def test_clearing_the_model_skips_a_batch(run, how):
 
 
 @pytest.mark.several_ranks
-@each_of("how", [*SKIPS, "overflow"], SKIPS)
-def test_all_ranks_skip_or_refuse_alike(run, how):
-    skip_some(run, how, wrap=nn.parallel.DistributedDataParallel)
+@each_of("how", SKIPS)
+@each_of("clears", ["model", "dense"], {"dense": refused})
+def test_all_ranks_skip_or_refuse_alike(run, how, clears):
+    skip_some(run, how, clears, wrap=nn.parallel.DistributedDataParallel)
 
 
 @each_of("order", [1, -1])
@@ -155,6 +157,7 @@ def test_surgery_on_the_dense_gradients(run, rows_are):
         for weight, one, other in zip(model.top.parameters(), *found, strict=True):
             weight.grad = one + other
         rows.step()
+        run.all_is_well()
 
 
 @each_of("to_none", [True, False])
@@ -176,9 +179,11 @@ def test_a_loop_that_clears_the_model_and_then_only_its_critic(run, to_none):
 @each_of("clears", ["model", "dense"], {"dense": refused})
 def test_weights_that_are_perturbed_between_two_passes(run, clears, order):
     run.start(lambda all: torch.optim.SGD(run.without_tables(all), LR), order=order)
-    for shift in 0.01, -0.01:
-        getattr(run, clears).zero_grad()
-        run.loss().backward()
-        for weight in run.model.top.parameters():
-            weight.data += shift
-    run.step()
+    for _ in range(2):
+        for shift in 0.01, -0.01:
+            getattr(run, clears).zero_grad()
+            run.loss().backward()
+            for weight in run.model.top.parameters():
+                weight.data += shift
+        run.step()
+        run.all_is_well()

@@ -63,6 +63,8 @@ def test_freeze_by_a_modules_class(run, test):
 
 def test_inference_mode(run):
     run.start().train()
+    run.dense.zero_grad()
+    run.loss().backward()
     with torch.inference_mode():
         found = run.loss(), clip(run), len(run.model.state_dict())
     run.train()
