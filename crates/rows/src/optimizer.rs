@@ -277,6 +277,14 @@ impl Optimizer {
         }
     }
 
+    /// Whether `state` is what [`Self::reset`] writes.
+    #[inline]
+    pub fn is_first_state(&self, state: &[f32]) -> bool {
+        let sums = if let Self::Ftrl { .. } = self { state.len() / 2 } else { state.len() };
+        let (sums, rest) = state.split_at(sums);
+        sums.iter().all(|&it| it == self.first_squares()) && rest.iter().all(|&it| it == 0.0)
+    }
+
     /// Whether steps can have left this `state`. From any other, such as a negative sum of squares, they may give NaN.
     pub fn is_sound_state(&self, state: &[f32]) -> bool {
         let within = |floats: &[f32], least, most| floats.iter().all(|x| (least..=most).contains(x));

@@ -136,7 +136,6 @@ impl TableReader<'_> {
         decoded: &mut Vec<f32>,
     ) -> bool {
         let (Self { kind, calendar, .. }, table @ ShardTable { spec, push_stats, .. }) = (self, self.table);
-        let is_reset = stored.is_some_and(|row| changed_at(row.header) < push_stats.state_reset_at);
         let first_version = push_stats.first_version;
         planted!(Bug::RemovedRowLosesVersion, let first_version = embank_rows::Version(0));
         let (version, mut usage) = match stored {
@@ -144,7 +143,8 @@ impl TableReader<'_> {
             None => (first_version, RowUsage::default()),
         };
         // A reset raises no version, so a copy that has the state may be from before it.
-        let mut is_unchanged = held == Some(version) && !(is_reset && with_state);
+        let mut is_unchanged = held == Some(version)
+            && !(with_state && stored.is_some_and(|row| self.may_be_reset(row, decoded)));
         // Whether such a row takes its step is decided only when that is logged.
         let awaits_admission = stored.is_none() && table.retention.has_admission();
         let is_inexact =
@@ -188,6 +188,20 @@ impl TableReader<'_> {
             }
         }
         is_inexact
+    }
+
+    /// Whether the row's state may have been reset since its last step.
+    ///
+    /// A row that is sent again under a lease is rounded anew. A restored table does not know of the reset, and must
+    /// still send the same rows as the original. So under a lease the state itself decides.
+    #[inline(always)]
+    fn may_be_reset(&self, row: Row<'_>, decoded: &mut Vec<f32>) -> bool {
+        let ShardTable { spec, push_stats, .. } = self.table;
+        if self.leased_for.is_none() {
+            return changed_at(row.header) < push_stats.state_reset_at;
+        }
+        let state = &current_floats(spec, push_stats.state_reset_at, row, decoded)[spec.dim..];
+        !state.is_empty() && spec.optimizer.is_first_state(state)
     }
 
     /// `None` if the row is deferred.

@@ -135,6 +135,31 @@ fn a_copy_that_has_the_state_is_not_taken_for_unchanged_after_a_reset() {
 }
 
 #[test]
+fn under_a_lease_a_row_with_its_first_state_is_sent_again_whether_or_not_it_was_reset() {
+    let is_unchanged = |gradient: f32, resets: bool| {
+        let (mut logged, writer) = new_table(1);
+        let mut rows = builder(TABLE, shape(2), Contents::Updates);
+        rows.add(PushedRow { id: RowId(7), updates: 1, occurrences: 1 }, &[gradient; 2], 0);
+        let part = logged.part(writer, None, vec![rows.finish()]);
+        logged.apply(LogEntry::Push(Push { tag: None, ..part }));
+        if resets {
+            logged.apply(fence(1, FenceStage::ResetState));
+        }
+        let held = Some(embank_rows::Version(1));
+        let wanted = WantedRow { held, with_state: true, is_kept: true, ..crate::wanted(7) };
+        let read = logged.read(ReadKind::Current { step: Step(0) }, Format::F32, [wanted]);
+        let answer = logged.answer(&read).unwrap();
+        let found = answer.found.blocks(&read.rows).find_map(|(_, block)| block.iter().next()).unwrap();
+        matches!(found, Found::Unchanged { .. })
+    };
+    // A gradient of zero leaves the row as a restore of a reset table does.
+    assert_eq!(
+        [(1.0, false), (1.0, true), (0.0, false)].map(|it| is_unchanged(it.0, it.1)),
+        [true, false, false]
+    );
+}
+
+#[test]
 fn a_restarted_or_copied_shard_vouches_for_as_many_entries_as_the_original() {
     let mut shard = Shard::new(config());
     let seen = Vec::from_iter((1..=66_000).map(|index| {
