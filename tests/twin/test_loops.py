@@ -74,7 +74,7 @@ def test_a_loop_trains_alike_or_is_refused_before_any_weight_moves(client, name,
             with pytest.MonkeyPatch.context() as patch, pytest.raises(embank.torch.WeightError):
                 patch.setitem(ours.rows.param_groups[0], "momentum", 0.9)
                 ours.rows.step()
-        elif is_pushed and (call == "backward" or (call == "step" and has_gradient)):
+        elif is_pushed and call in ("backward", "step"):
             with pytest.raises(embank.torch.WeightError, match="zero_grad"):
                 ours.do(call, arguments[0], True)
             is_pushed = False
@@ -84,7 +84,7 @@ def test_a_loop_trains_alike_or_is_refused_before_any_weight_moves(client, name,
             for loop in ours, plain:
                 loop.do(call, *arguments)
             if call == "step":
-                is_pushed = gradient is not None
+                is_pushed = has_gradient
             elif call in (*CLEARINGS, "halve"):
                 is_pushed = False
         torch.testing.assert_close(ours.weights(), plain.weights(), rtol=0, atol=TOLERANCE)
