@@ -47,11 +47,11 @@ def chunks(path: Path, size: int) -> Iterator[Chunk]:
     """A file's samples, `size` at a time."""
     last = 0
     try:
-        for chunk in (_parquet if path.suffix.lower() in (".parquet", ".pq") else _text)(path, size):
+        for chunk in (_parquet if _is_parquet(path) else _text)(path, size):
             last = chunk.numbers[-1]
             yield chunk
     except UnicodeDecodeError as error:
-        raise BadData(f"{path}: not UTF-8 text, and not named .gz or .parquet: {error}") from error
+        raise BadData(f"{path}: not UTF-8 text, gzipped or not, and not Parquet: {error}") from error
     except (OSError, EOFError, zlib.error, csv.Error, pa.ArrowException) as error:
         raise BadData(f"{path}:{last + 1}: {error}") from error
     if not last:
@@ -78,6 +78,16 @@ def decode(chunk: Chunk) -> tuple[NDArray[np.float32], NDArray[np.float64], NDAr
     return columns[0], np.stack(columns[1:-IDS], axis=1), np.stack(columns[-IDS:], axis=1)
 
 
+def _begins_with(path: Path, magic: bytes) -> bool:
+    with open(path, "rb") as file:
+        return file.read(len(magic)) == magic
+
+
+def _is_parquet(path: Path) -> bool:
+    """A damaged file of that name gets Parquet's error too."""
+    return _begins_with(path, b"PAR1") or path.suffix.lower() in (".parquet", ".pq")
+
+
 def _parquet(path: Path, size: int) -> Iterator[Chunk]:
     with pq.ParquetFile(path) as file:
         order, first = _order(path, file.schema_arrow.names), 1
@@ -87,7 +97,7 @@ def _parquet(path: Path, size: int) -> Iterator[Chunk]:
 
 
 def _text(path: Path, size: int) -> Iterator[Chunk]:
-    with (gzip.open if path.suffix.lower() == ".gz" else open)(path, "rt", encoding="utf-8-sig") as file:
+    with (gzip.open if _begins_with(path, b"\x1f\x8b") else open)(path, "rt", encoding="utf-8-sig") as file:
         lines = ((number, line) for number, line in enumerate(file, 1) if line.strip(" \t,;\n"))
         number, top = next(lines, (0, ""))
         if not top:
@@ -183,6 +193,9 @@ def _require(is_right: Any, wanted: str) -> None:
 
 
 def _labels(column: Any) -> NDArray[np.float32]:
+    if column.type == pa.string():
+        for word, number in ("(?i)^true$", "1"), ("(?i)^false$", "0"):
+            column = pc.replace_substring_regex(column, word, number)
     labels = column.cast("float32").fill_null(-1).to_numpy().copy()
     _require(np.isin(labels, (0, 1)), "0 or 1")
     return labels
@@ -194,6 +207,8 @@ def _counts(column: Any) -> NDArray[np.float64]:
         _require(pc.match_substring_regex(column, r"^[-+]?\d+(\.00?)?$"), "an integer or empty")
     column = column.cast("float64", safe=False).fill_null(0)
     _require(pc.is_finite(column), "finite")
+    # Counts that were already scaled would have their logarithm taken again, and be cut off at 0.
+    _require(pc.equal(pc.floor(column), column), "a raw count, which is a whole number")
     return column.to_numpy()
 
 

@@ -99,6 +99,8 @@ def test_streams_give_every_batch_once_and_a_rank_opens_only_its_own(tmp_path, m
         ("day.tsv", 20, "1.2E+71", "column 21 must be up to 8 hex digits"),
         ("day.tsv", 39, '"ab', "a quote is misplaced"),
         ("day.parquet", 3, math.inf, "column 4 must be finite"),
+        ("day.parquet", 3, -0.75, "column 4 must be a raw count"),
+        ("day.tsv", 0, "truer", "column 1 cannot be read"),
         ("day.gz", 20, "xyz", "column 21 must be up to 8 hex digits"),
         ("day.tsv", 20, "a\tb", "41 tab-separated columns"),
         ("day.parquet", 0, None, "column 1 must be 0 or 1, not None"),
@@ -234,6 +236,25 @@ def test_an_empty_or_unreadable_file_is_named_before_the_first_batch(tmp_path, n
     (tmp_path / name).write_bytes(content)
     with pytest.raises(clicks.BadData, match=f"{name}.*{message}"):
         next(clicks.read([parquet(tmp_path), tmp_path / name], 5))
+
+
+def assert_same_samples(path, other):
+    torch.testing.assert_close(list(clicks.read([path], 8)), list(clicks.read([other], 8)), rtol=0, atol=0)
+
+
+@pytest.mark.parametrize("written", FORMATS)
+@pytest.mark.parametrize("name", ["day.parquet.gzip", "day.csv.gzip", "part-0000", "unpacked.gz"])
+def test_a_file_is_known_by_its_first_bytes(tmp_path, written, name):
+    path = write(tmp_path / written, map(record, range(20)))
+    (tmp_path / name).write_bytes(path.read_bytes())
+    assert_same_samples(tmp_path / name, path)
+
+
+@pytest.mark.parametrize("words", [("False", "True"), ("false", "true"), ("FALSE", "TRUE")])
+def test_labels_may_be_words(tmp_path, words):
+    records = [record(it) for it in range(20)]
+    worded = write(tmp_path / "words.tsv", [[words[label], *rest] for label, *rest in records])
+    assert_same_samples(worded, write(tmp_path / "numbers.tsv", records))
 
 
 def test_data_that_is_too_little_for_one_step_is_refused(tmp_path):
