@@ -118,6 +118,8 @@ class Client:
         # Those of its tables' modules, if there are any: see `embank.torch._paddings`.
         self._paddings: Callable[[Client], Sequence[tuple[str, tuple[int, bool] | None]]] = lambda _: []
         self._last_paddings: dict[str, int | None] = {}  # By table, that of its newest module.
+        # By table, the first id for which its TorchRec model takes row 0. Readers of its files do the same.
+        self._num_embeddings: dict[str, int] = {}
         self._background = Background()
         self._before_close: set[Callable[[Client], None]] = set()  # They may still read.
         self._announced_loads: dict[str, AnnouncedLoad] = {}
@@ -386,6 +388,7 @@ class Client:
         """
         self._connect().drop_table(name)
         self._last_paddings.pop(name, None)
+        self._num_embeddings.pop(name, None)
 
     # `full` is off by default: see `SaveOptions` in crates/admin/src/save.rs.
     def checkpoint(self, url: Url, *, full: bool = False, progress: bool = True) -> Checkpoint:
@@ -711,7 +714,9 @@ class Client:
             self._last_write = object()
 
     def _transfers(self, progress: bool, *, saves_model: bool = False) -> _native.Transfers:
-        return _native.Transfers(self._connect(), progress, self._paddings(self), saves_model)
+        return _native.Transfers(
+            self._connect(), progress, self._paddings(self), saves_model, self._num_embeddings.copy()
+        )
 
     def _existing(self, name: str) -> TableInfo | None:
         try:

@@ -131,6 +131,7 @@ class Transfers:
         progress: bool,
         paddings: Sequence[tuple[str, tuple[int, bool] | None]],
         saves_model: bool,
+        num_embeddings: dict[str, int],
     ) -> None: ...
     def marks(self, positions: Sequence[int]) -> list[tuple[int, int | None]]: ...
     def cut(

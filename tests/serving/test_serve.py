@@ -247,3 +247,17 @@ def test_settings_that_cannot_work_end_the_command(model, tmp_path):
     ]:
         done = run_embank("serve", *args)
         assert done.returncode in (1, 2) and complaint in done.stderr
+
+
+def test_the_part_that_holds_row_zero_answers_for_ids_beyond_num_embeddings(model, tmp_path):
+    client = model.client
+    table, ids = client.table("bounded", dim=2), np.arange(40)
+    table.overwrite(ids[:10], rows := np.arange(20, dtype=np.float32).reshape(10, 2) + 1)
+    client._num_embeddings["bounded"] = 10  # As `embank.torchrec` does.
+    number = embank.serving.publish(tmp_path / "bounded", [table], dtype="f32")
+    with readers(tmp_path, tmp_path / "bounded", 3) as nodes:
+        for caller in map(connect, nodes):
+            await_version(caller, number)
+        for caller in map(connect, nodes):
+            found = caller.infer("rows", [tensor("bounded", ids)]).as_numpy("bounded")
+            np.testing.assert_array_equal(found, rows[np.where(ids < 10, ids, 0)])

@@ -154,6 +154,7 @@ impl Transfers {
             removed: 0,
             parts: Vec::new(),
             padding: self.padding_of(table),
+            num_embeddings: self.num_embeddings_of(table),
             salt: Some(table.shard_salt()).filter(|&it| it != ShardSalt::of_table(name)),
         };
         index.since = previous.map(|previous| continuation(previous, &index)).transpose()?;

@@ -55,6 +55,7 @@ impl Transfers {
             padding: options.paddings.get(&table.name).copied().or(self.padding_of(table).map(|it| it.id)),
             padding_yields_to_row: !options.paddings.contains_key(&table.name)
                 && self.padding_of(table).is_some_and(|it| it.yields_to_row),
+            num_embeddings: self.num_embeddings_of(table),
         });
         // In this order, a version that another job adds meanwhile is met as a conflict.
         let last = Version::last_number(location)?;

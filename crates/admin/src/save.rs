@@ -465,6 +465,7 @@ impl Save<'_> {
                 salt,
                 candidates: stats.candidates,
                 padding: self.transfers.padding_of(table),
+                num_embeddings: self.transfers.num_embeddings_of(table),
             }
         });
         let tables = Vec::from_iter(tables);

@@ -49,6 +49,7 @@ pub struct Transfers {
     pub(crate) shards: u32,
     paddings: BTreeMap<String, Option<Padding>>,
     saves_model: bool,
+    num_embeddings: BTreeMap<String, u64>,
 }
 
 impl Transfers {
@@ -75,6 +76,7 @@ impl Transfers {
             shards: routes.primaries.len() as u32,
             paddings: BTreeMap::new(),
             saves_model: false,
+            num_embeddings: BTreeMap::new(),
         })
     }
 
@@ -83,6 +85,16 @@ impl Transfers {
     pub fn with_paddings(mut self, paddings: BTreeMap<String, Option<Padding>>, saves_model: bool) -> Self {
         (self.paddings, self.saves_model) = (paddings, saves_model);
         self
+    }
+
+    /// Has its files say that the caller's model gives row 0 for these tables' ids from the given one on.
+    pub fn with_num_embeddings(mut self, num_embeddings: BTreeMap<String, u64>) -> Self {
+        self.num_embeddings = num_embeddings;
+        self
+    }
+
+    pub(crate) fn num_embeddings_of(&self, table: &embank_wire::TableInfo) -> Option<u64> {
+        self.num_embeddings.get(&table.name).copied()
     }
 
     pub(crate) fn padding_of(&self, table: &embank_wire::TableInfo) -> Option<Padding> {

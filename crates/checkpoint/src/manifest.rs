@@ -109,6 +109,9 @@ pub struct SavedTable {
     /// The id with which its model pads.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub padding: Option<Padding>,
+    /// If its model gives row 0 for the ids from this one on, as TorchRec does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub num_embeddings: Option<u64>,
 }
 
 impl SavedTable {
@@ -530,6 +533,7 @@ mod tests {
     fn with_tables(count: u32, rates: Vec<(Step, f32)>) -> Checkpoint {
         let table = |id| SavedTable {
             padding: None,
+            num_embeddings: None,
             salt: None,
             candidates: 0,
             id: TableId(id),

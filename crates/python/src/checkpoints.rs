@@ -38,12 +38,15 @@ impl Transfers {
         progress: bool,
         paddings: Vec<(String, Option<(u64, bool)>)>,
         saves_model: bool,
+        num_embeddings: std::collections::BTreeMap<String, u64>,
     ) -> PyResult<Self> {
         let padding = |(id, yields_to_row)| embank_checkpoint::export::version::Padding { id, yields_to_row };
         let paddings = paddings.into_iter().map(|(name, it)| (name, it.map(padding))).collect();
         let client = client.0.get()?;
         Ok(Self(Unforked::new(
-            detached(py, || Operator::of(client).transfers(progress))?.with_paddings(paddings, saves_model),
+            detached(py, || Operator::of(client).transfers(progress))?
+                .with_paddings(paddings, saves_model)
+                .with_num_embeddings(num_embeddings),
         )))
     }
 

@@ -18,6 +18,7 @@ use embank_wire::{Cause, DeltaFault, Error, LogIndex, Result};
 use parking_lot::Mutex;
 
 use crate::freshness::{Arrivals, warn_of_silence};
+use crate::table::SpecialIds;
 use crate::threads::{Guard, for_each_shard, guarded};
 use crate::{Selection, Table};
 
@@ -69,6 +70,7 @@ impl Export {
             rows,
             padding: index.padding.map(|it| it.id),
             padding_yields_to_row: index.padding.is_some_and(|it| it.yields_to_row),
+            num_embeddings: index.num_embeddings,
         };
         selection.choose(&[&served.name], &location)?;
         let table = Table::new(&served, dtype, index.cursor.positions.len(), selection, 1);
@@ -207,7 +209,8 @@ impl Export {
             });
             if changed?.contains(&true) {
                 cursor.advance_to(&delta.cursor);
-                *self.table.padding.write() = delta.padding;
+                *self.table.special_ids.write() =
+                    SpecialIds { padding: delta.padding, num_embeddings: delta.num_embeddings };
                 *self.latest.lock() = Latest { url: path.clone(), created: delta.created };
             }
             Ok::<_, Error>(found)

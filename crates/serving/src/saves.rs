@@ -34,6 +34,7 @@ pub fn read_checkpoint(
             rows,
             padding: saved.padding.map(|it| it.id),
             padding_yields_to_row: saved.padding.is_some_and(|it| it.yields_to_row),
+            num_embeddings: saved.num_embeddings,
         };
         Table::new(&table, Dtype::F32, checkpoint.shards.len(), selection, chosen.len())
     };

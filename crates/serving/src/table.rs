@@ -2,6 +2,7 @@
 //!
 //! Each shard has a lock of its own, so several are changed at once, and a lookup holds up only the one that it is reading.
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -40,7 +41,26 @@ pub struct Table {
     /// Those of its part.
     shards: Arc<[Turns<Rows>]>,
     /// For [`Self::lookup`]. Each version has its own.
-    pub(crate) padding: Arc<RwLock<Option<Padding>>>,
+    pub(crate) special_ids: Arc<RwLock<SpecialIds>>,
+}
+
+/// The ids for which a model gives something else than their own rows.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct SpecialIds {
+    pub padding: Option<Padding>,
+    /// See [`ServedTable::num_embeddings`].
+    pub num_embeddings: Option<u64>,
+}
+
+impl SpecialIds {
+    pub fn of(table: &ServedTable) -> Self {
+        Self { padding: table.padding(), num_embeddings: table.num_embeddings }
+    }
+
+    /// The id whose row the model takes for `id`.
+    pub fn row_for(self, id: RowId) -> RowId {
+        if self.num_embeddings.is_some_and(|end| id.0 >= end) { RowId(0) } else { id }
+    }
 }
 
 impl Table {
@@ -59,8 +79,17 @@ impl Table {
         let room = (rows / u64::from(part.count) / shards as u64).min(MAX_EXPECTED_ROWS) as usize;
         let stripes = STRIPES.div_ceil(shards * tables).max(room / ROWS_PER_STRIPE).next_power_of_two();
         let shards = (0..shards).map(|_| Turns::new(Rows::new(shape, stripes, room))).collect();
-        let padding = Arc::new(table.padding().into());
-        Self { name: table.name.clone(), shape, salt: table.salt, part, ids, shard_count, shards, padding }
+        let special_ids = Arc::new(SpecialIds::of(table).into());
+        Self {
+            name: table.name.clone(),
+            shape,
+            salt: table.salt,
+            part,
+            ids,
+            shard_count,
+            shards,
+            special_ids,
+        }
     }
 
     /// The one of `tables` with this `name`, which are in the order of their names. With none, the only one.
@@ -100,8 +129,8 @@ impl Table {
 
     /// Writes a row of `values` for each id. One that has no row gets its first values, as from the cluster.
     pub fn lookup(&self, ids: &[RowId], values: &mut [f32]) -> Result<()> {
-        let padding = *self.padding.read();
-        self.lookup_as_of(Layer::PRESENT, padding, ids, values)
+        let special_ids = *self.special_ids.read();
+        self.lookup_as_of(Layer::PRESENT, special_ids, ids, values)
     }
 
     /// Whether it holds a row for each id.
@@ -112,7 +141,7 @@ impl Table {
     pub(crate) fn lookup_as_of(
         &self,
         layer: Layer,
-        padding: Option<Padding>,
+        special_ids: SpecialIds,
         ids: &[RowId],
         values: &mut [f32],
     ) -> Result<()> {
@@ -123,15 +152,31 @@ impl Table {
                 self.dim()
             )));
         }
+        let ids = &*self.within_range(special_ids, ids)?;
         self.by_shard(ids, |rows, places| {
             rows.read(ids, places, values, layer);
-            let Some(Padding { id, yields_to_row }) = padding else { return };
+            let Some(Padding { id, yields_to_row }) = special_ids.padding else { return };
             for &place in places.iter().filter(|&&it| ids[it].0 == id) {
                 if !(yields_to_row && rows.contains(ids[place], layer)) {
                     values[place * self.dim()..][..self.dim()].fill(0.0);
                 }
             }
         })
+    }
+
+    /// The ids whose rows the model would take for these.
+    fn within_range<'a>(&self, special_ids: SpecialIds, ids: &'a [RowId]) -> Result<Cow<'a, [RowId]>> {
+        let Some(beyond) = ids.iter().find(|&&id| special_ids.row_for(id) != id) else {
+            return Ok(ids.into());
+        };
+        if !self.covers(RowId(0)) {
+            return Err(Error::Invalid(format!(
+                "id {} is beyond the num_embeddings of table {:?}, so its model takes row 0, which this reader \
+                 does not hold. Ask for id 0 instead",
+                beyond.0 as i64, self.name
+            )));
+        }
+        Ok(ids.iter().map(|&id| special_ids.row_for(id)).collect())
     }
 
     pub(crate) fn contains_as_of(&self, layer: Layer, ids: &[RowId]) -> Result<Vec<bool>> {

@@ -48,6 +48,7 @@ impl Logs {
         let indexes = |positions: Positions| positions.map(|it| LogIndex(it as u64)).into();
         let index = ExportIndex {
             padding: None,
+            num_embeddings: None,
             table: "t".into(),
             spec: TableSpec::new(1, Optimizer::sgd(1.0), Init::Zeros),
             staleness: Staleness::default(),

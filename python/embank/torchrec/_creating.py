@@ -73,6 +73,11 @@ class Maker:
             ranks.on_first(create)
             self.used = ranks.from_first(self.used)
             tables = self.client.table_many({name: it | given for name, it in forms.items()})
+        for new, config, _, _ in wanted:
+            if self.unbounded:
+                self.client._num_embeddings.pop(new.name, None)
+            else:
+                self.client._num_embeddings[new.name] = config.num_embeddings
         return [
             Moved(config, table, f"{holder}.{config.name}.weight", outputs, settings, self.unbounded)
             for table, (_, config, outputs, settings) in zip(tables, wanted, strict=True)

@@ -51,6 +51,9 @@ pub struct ExportIndex {
     /// The id with which its model pads.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub padding: Option<Padding>,
+    /// If its model gives row 0 for the ids from this one on, as TorchRec does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub num_embeddings: Option<u64>,
 }
 
 /// A moment in the life of one table. It is all that the next delta needs, so the cluster remembers no consumer.

@@ -83,6 +83,9 @@ pub struct ServedTable {
     /// See [`Padding::yields_to_row`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub padding_yields_to_row: bool,
+    /// If its model gives row 0 for the ids from this one on, as TorchRec does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub num_embeddings: Option<u64>,
 }
 
 /// An id for which readers give zeros, as the model does.
@@ -223,6 +226,7 @@ impl ServedTable {
                 rows: self.rows,
                 padding: self.padding,
                 padding_yields_to_row: self.padding_yields_to_row,
+                num_embeddings: self.num_embeddings,
                 ..other.clone()
             }
     }

@@ -28,8 +28,9 @@ pub(super) async fn look_up(
     // For each part: the inputs of which it has any ids, and their places there.
     let mut shares = vec![Vec::<(usize, Vec<u32>)>::new(); own.count as usize];
     for (input, (Input { ids, .. }, table)) in inputs.iter().zip(tables).enumerate() {
+        let special_ids = held.special_ids(table);
         for (place, &id) in (0..).zip(ids) {
-            let share = &mut shares[own.holder_of(id, table.salt) as usize];
+            let share = &mut shares[own.holder_of(special_ids.row_for(id), table.salt) as usize];
             match share.last_mut() {
                 Some((last, places)) if *last == input => places.push(place),
                 _ => share.push((input, vec![place])),

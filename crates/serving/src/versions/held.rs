@@ -13,6 +13,7 @@ use embank_wire::{Error, Result, frame};
 
 use crate::Table;
 use crate::rows::Layer;
+use crate::table::SpecialIds;
 
 /// One version that a reader answers for. It gives that version's rows or an error, whatever the reader does meanwhile.
 pub struct HeldVersion {
@@ -50,9 +51,7 @@ impl HeldVersion {
 
     /// As [`Table::lookup`], in one of its tables.
     pub fn lookup(&self, table: &Table, ids: &[RowId], values: &mut [f32]) -> Result<()> {
-        let place = self.version.tables.binary_search_by_key(&table.name(), |it| &it.name);
-        let padding = place.ok().and_then(|it| self.version.tables[it].padding());
-        table.lookup_as_of(self.layer, padding, ids, values)?;
+        table.lookup_as_of(self.layer, self.special_ids(table), ids, values)?;
         self.check_still_held()
     }
 
@@ -60,6 +59,11 @@ impl HeldVersion {
     pub fn contains(&self, table: &Table, ids: &[RowId]) -> Result<Vec<bool>> {
         let found = table.contains_as_of(self.layer, ids)?;
         self.check_still_held().map(|()| found)
+    }
+
+    pub(crate) fn special_ids(&self, table: &Table) -> SpecialIds {
+        let place = self.version.tables.binary_search_by_key(&table.name(), |it| &it.name);
+        place.map(|it| SpecialIds::of(&self.version.tables[it])).unwrap_or_default()
     }
 
     fn check_still_held(&self) -> Result<()> {

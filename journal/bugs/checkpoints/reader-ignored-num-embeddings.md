@@ -1,0 +1,17 @@
+# Readers gave an untrained row for an id that TorchRec trains as row 0
+
+## How it showed
+
+An id beyond `num_embeddings` was scored differently in serving than in evaluation.
+
+## The cause
+
+Only the trainer knew the bound.
+
+## The fix
+
+The versions, saves and exports that the trainer's client writes record it, and readers take row 0. `embank serve` sends such an id to the part that has row 0, and a `Reader` that lacks that row raises. The cluster's catalog does not have the bound, so files that another program writes still lack it.
+
+## The test
+
+In `tests/pytorch/with_torchrec/test_readers_and_sorted_state.py`, `test_a_reader_gives_an_id_out_of_range_what_the_model_does`.
