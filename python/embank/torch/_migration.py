@@ -153,7 +153,10 @@ def expect_old_optimizers() -> None:
 
 @cache
 def expect_old_distributed_checkpoints(await_restore: Callable[[torch.Tensor], None]) -> None:
-    """Their loader wants every key to be in the files, and asks no module. So its planning is wrapped."""
+    """Their loader wants every key to be in the files, and asks no module. So its planning is wrapped.
+
+    The entries of tables that have moved from TorchRec need the same, and say so by ``may_be_absent``.
+    """
     from torch.distributed.checkpoint import default_planner
 
     plan = default_planner.create_default_local_load_plan
@@ -163,7 +166,12 @@ def expect_old_distributed_checkpoints(await_restore: Callable[[torch.Tensor], N
         stored = metadata.state_dict_metadata
         owners = {key.partition(_ANCHOR)[0] for key in stored if _ANCHOR in key.split(".")}
         wanted = dict(state_dict)
-        for key, it in state_dict.items() if owners else ():
+        for key, it in state_dict.items():
+            if key not in stored and hasattr(it, "may_be_absent"):
+                is_strict = args[0] if args else kwargs.get("strict", True)
+                if it.may_be_absent(key, is_strict):
+                    del wanted[key]
+        for key, it in wanted.copy().items() if owners else ():
             is_new = key not in stored and key.startswith(tuple(owners))
             if is_new or (".param_groups." in f".{key}" and key.endswith(".params")):  # Those name anchors.
                 del wanted[key]

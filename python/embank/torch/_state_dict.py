@@ -142,7 +142,7 @@ def entry_for(weight: Weight) -> Tensor:
     if visit := current_visit():
         visit.banks[bank] = None
     if "torch.distributed.checkpoint" in sys.modules:
-        _migration.expect_old_distributed_checkpoints(_await_old_save)
+        expect_distributed_checkpoints()
         if _is_being_gathered():
             return snapshot(weight)
     entry = weight.alias(weight.shape)
@@ -243,6 +243,10 @@ def follow_reverted(bank: Bank, rows: Tensor) -> None:
     for source, form in list(ALIASES.items()):
         if source.bank is bank and source.era in (None, bank.era) and form == (rows.dtype, rows.device):
             source.last = rows
+
+
+def expect_distributed_checkpoints() -> None:
+    _migration.expect_old_distributed_checkpoints(_await_old_save)
 
 
 def _await_old_save(entry: Tensor) -> None:

@@ -19,7 +19,13 @@ from embank import Table
 from embank.torch._errors import RowsMismatch, WeightError, is_accepting
 from embank.torch._hollow import Hollow
 from embank.torch._moments import UNKNOWN, describe, is_at, moments_of, record_of
-from embank.torch._state_dict import MomentTensor, Named, current_visit, moments_to_save
+from embank.torch._state_dict import (
+    MomentTensor,
+    Named,
+    current_visit,
+    expect_distributed_checkpoints,
+    moments_to_save,
+)
 from embank.torchrec._moving import Checkpoint
 from embank.torchrec._rules import refusal
 from embank.torchrec._saves import being_loaded
@@ -45,6 +51,7 @@ class Entries:
         """Makes the entries during an export."""
 
     def give(self, remote: Remote, prefix: str) -> dict[str, Tensor]:
+        expect_distributed_checkpoints()
         make = self.with_rows or partial(self._entry, remote.device)
         entries = {prefix + it.key: make(it) for it in remote.moved}
         if visit := current_visit():  # It is `embank.torch.save` or `resume`, which then covers the rows.
@@ -144,6 +151,17 @@ class _Entry(MomentTensor):
     def assign(self, given: Tensor) -> Any:
         self.source.entries.load(self.source.table, given)
         return self
+
+    def may_be_absent(self, key: str, is_strict: bool) -> bool:
+        """From a ``torch.distributed.checkpoint``. It holds no rows, so restored ones lack nothing."""
+        entries, table = self.source.entries, self.source.table
+        if is_strict and not (record_of(table).resumed or table in entries.imported or is_accepting()):
+            raise RowsMismatch(
+                f"the checkpoint lacks {key!r}, and the rows of {table.name!r} have not been restored. A "
+                "table on the cluster is no ShardedTensor, so a script that sorts its state dict by that "
+                "class saves this entry with the dense weights. Call rows.restore(folder) before this load."
+            )
+        return True
 
     def __create_chunk_list__(self) -> list[ChunkStorageMetadata]:
         """What ``torch.distributed.checkpoint`` is to read."""
