@@ -32,6 +32,7 @@ from embank.torch._moments import describe, is_at, is_trained_on, moments_of
 from embank.torch._ownership import Notes, Ownership, on_any_rank
 from embank.torch._ranks import Ranks
 from embank.torch._read_ahead import drop_read_ahead
+from embank.torch._renamed import IF_RENAMED, warn_of_unused_rows
 from embank.torch._runs import run_at
 from embank.torch._save_folder import SaveFolder
 from embank.torch._save_writer import await_background_save
@@ -335,6 +336,8 @@ class _Resuming:
             self._load(self._wanting_rows)
 
         self._ranks.on_all(load_again)
+        if self._ranks.is_first and not self._visit.is_strict:
+            warn_of_unused_rows(self._visit.loaded, self._notes.moments)
 
     def _check_loaded(self) -> None:
         """Raises if a model was given the state of other tables than it is about to get."""
@@ -407,7 +410,9 @@ class _Resuming:
                 elif is_accepting() or (not saved and self._continues_old_save(client, name, now)):
                     continue
                 elif saved and name not in saved:
-                    raise RowsMismatch(f"the save lacks the table {name!r}. If it is new, pass strict=False.")
+                    raise RowsMismatch(
+                        f"the save lacks the table {name!r}. If it is new, pass strict=False. {IF_RENAMED}"
+                    )
                 else:
                     raise RowsMismatch(
                         f"the save belongs with {describe(saved.get(name, _migration.UNNAMED))} in the table "

@@ -37,6 +37,7 @@ from embank.torch._job import (
 from embank.torch._moments import REPLACED, record_of
 from embank.torch._ownership import Notes, Ownership, on_any_rank
 from embank.torch._ranks import Ranks
+from embank.torch._renamed import IF_RENAMED
 from embank.torch._runs import join_run, run_at, run_on
 from embank.torch._table_module import table_modules
 
@@ -204,7 +205,8 @@ class RollBack:
         if missing := [it for it in names if it not in found]:
             raise RowsMismatch(
                 f"checkpoint {saved['checkpoint']} in {saved['url']} lacks the tables {missing}. Open them "
-                f"as they were saved: it has {sorted(found)}. If they are new, resume with strict=False."
+                f"as they were saved: it has {sorted(found)}. If they are new, resume with strict=False. "
+                + IF_RENAMED
             )
         self._moments = {it: checkpoint.moments[it] for it in names}
         ranks.on_all(deliver, is_long=True)
