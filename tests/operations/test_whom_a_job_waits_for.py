@@ -1,5 +1,6 @@
 """`embank top` and the metrics name the host or the server that holds a synchronous job up."""
 
+import os
 import re
 import threading
 import time
@@ -174,3 +175,24 @@ def test_a_server_with_a_slow_disk_is_named_and_not_its_partners(tmp_path):
         assert largest(cluster, "embank_round_save_seconds") == slow
     assert slowest == f"server {slow}" and its_ms > DELAY_MS / 2
     assert step_wait_ms > DELAY_MS / 2
+
+
+def test_a_solo_trainer_is_listed_and_a_client_that_only_reads_is_not(tmp_path):
+    metrics = f"127.0.0.1:{free_port()}"
+
+    def found(pattern: str) -> list[str]:
+        return re.findall(pattern, http_get(f"http://{metrics}/metrics")[1], re.M)
+
+    with (
+        Cluster(tmp_path, coordinator_flags=["--metrics-listen", metrics]) as cluster,
+        embank.connect(cluster.address) as trainer,
+        embank.connect(cluster.address) as reader,
+    ):
+        table = trainer.table("t", dim=4)
+        reader.table("t").lookup([2])
+        wait_until(lambda: found("^embank_workers 1"), "the reader reports")
+        assert not found("^embank_job_steps_total{")
+        for _ in range(3):
+            table.update([1], table.lookup([1]))
+        own_steps = rf'^embank_job_steps_total{{name="{os.getpid()}@.*}} (\S+)'
+        wait_until(lambda: list(map(float, found(own_steps))) == [3], "the trainer's steps are counted")

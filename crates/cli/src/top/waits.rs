@@ -107,9 +107,10 @@ impl Waits {
             self.held_up_us.iter().map(|(server, &us)| (mean_ms(us, steps), format!("server {server}"))),
         );
         let excesses = excesses(hosts);
-        // Only the primaries see a host whose link is slow, but they do not tell jobs apart.
+        // Only the primaries see a host whose link is slow, but they do not tell jobs of several hosts apart.
         let is_explained = |host, ms| excesses.iter().any(|it| it.host == host && it.ms >= ms / 2.0);
-        let late = self.late_hosts().filter(|&(host, ms)| self.jobs.len() == 1 && !is_explained(host, ms));
+        let is_alone = self.jobs.values().all(|it| std::ptr::eq(it, hosts) || it.len() == 1);
+        let late = self.late_hosts().filter(|&(host, ms)| is_alone && !is_explained(host, ms));
         all.extend(late.map(|(host, ms)| (ms, format!("host {host}"))));
         for &Excess { host, ms, is_loader } in &excesses {
             all.push((ms, if is_loader { format!("host {host}'s loader") } else { format!("host {host}") }));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use embank_rows::TableId;
 use embank_wire::Time;
-use embank_wire::activity::{Activity, Holdings, HostSteps, TableTraffic, WorkerReport};
+use embank_wire::activity::{Activity, Holdings, HostSteps, StepTimes, TableTraffic, WorkerReport};
 use embank_wire::timings::ROUTES_HEARTBEAT;
 
 use super::shared::Shared;
@@ -20,6 +20,8 @@ const MAX_TABLES: usize = 1024;
 pub(super) struct Reporter {
     reported: Activity,
     reported_tables: BTreeMap<TableId, TableTraffic>,
+    /// Those of a trainer without a job, since its last report that had a step.
+    solo_times: StepTimes,
     due: Time,
 }
 
@@ -57,8 +59,21 @@ impl Reporter {
         };
         let done = total.since(&self.reported);
         self.reported = total;
-        let hosts = Vec::from_iter(job.map(|job| HostSteps::new(&job.name, job.host, times)));
+        let hosts = match job {
+            Some(job) => vec![HostSteps::new(&job.name, job.host, times)],
+            None => Vec::from_iter(self.solo_steps(times)),
+        };
         WorkerReport { done, held, hosts, tables: self.unreported(tables), seat: None }
+    }
+
+    /// A client without a job may only be a reader, or have finished training. So it is listed only while it takes steps.
+    fn solo_steps(&mut self, times: StepTimes) -> Option<HostSteps> {
+        self.solo_times.add(times);
+        (self.solo_times.steps > 0).then(|| {
+            let machine = rustix::system::uname();
+            let name = format!("{}@{}", std::process::id(), machine.nodename().to_string_lossy());
+            HostSteps::new(&name, 0, std::mem::take(&mut self.solo_times))
+        })
     }
 
     fn unreported(&mut self, totals: BTreeMap<TableId, TableTraffic>) -> BTreeMap<TableId, TableTraffic> {
