@@ -8,8 +8,10 @@ from __future__ import annotations
 
 import copy
 import gc
+import os
 import warnings
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from typing import Any, TypeVar
 from weakref import WeakKeyDictionary, ref
 
@@ -199,8 +201,8 @@ def revert(model: M) -> M:
         model: It is changed in place, and returned. Unwrap it from DDP first.
 
     Raises:
-        ValueError: A module was not made by :func:`convert`, or is tied to one outside ``model``. Nothing
-            has changed.
+        ValueError: A module was not made by :func:`convert`, or is tied to one outside ``model``, or the
+            weights would not fit in this machine's memory. Nothing has changed.
         RowsMismatch: A table has rows beyond ``num_embeddings``. Nothing has changed. Inside
             :func:`accept_current_rows` they are left behind.
 
@@ -217,7 +219,7 @@ def revert(model: M) -> M:
                 "this model. Use Client.export or table.read(ids) for its rows."
             )
     require_delivered([it._banks[0].tables[0] for it in modules])
-    found = {bank: bank.read() for bank in dict.fromkeys(it._banks[0] for it in modules)}
+    found = _read_whole(list(dict.fromkeys(it._banks[0] for it in modules)))
     if (names := [it.names[0] for it, (_, is_beyond) in found.items() if is_beyond]) and not is_accepting():
         raise RowsMismatch(
             f"the tables {names} have rows beyond num_embeddings, which PyTorch's modules cannot hold. Use "
@@ -239,6 +241,21 @@ def revert(model: M) -> M:
         FetchTogether.detach(parent)
     remove_load_hooks(model)
     return model
+
+
+def _read_whole(banks: list[Bank]) -> dict[Bank, tuple[Any, bool]]:
+    """Linux may grant more memory than it has, and then kills the process. So the size is checked first."""
+    # Reading a row also takes its id and its version.
+    sizes = {it: it.height * (4 * it.shape[1] + 16) for it in banks}
+    if sum(sizes.values()) <= os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE"):
+        with suppress(MemoryError):
+            return {it: it.read() for it in banks}
+    largest = max(banks, key=sizes.__getitem__)
+    raise ValueError(
+        f"revert needs {sum(sizes.values()) / 2**30:,.1f} GiB, which this process cannot have: PyTorch's "
+        f"module for {largest.names[0]!r} would hold all its {largest.height:,} rows, used or not. Serve the "
+        "rows from embank.torch.publish or Client.export, and export only the layers after the lookups."
+    )
 
 
 def refuse_dead_copies(model: nn.Module) -> None:

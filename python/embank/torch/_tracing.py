@@ -66,8 +66,9 @@ def refuse_export() -> None:
     """
     if _is_exporting() or _is_tracing():
         raise WeightError(
-            "an exported or traced program would not hold the rows of embank's tables. Give the model "
-            "PyTorch's own modules back with embank.torch.revert first, or serve the rows from Client.export."
+            "an exported or traced program would not hold the rows of embank's tables. If all their "
+            "num_embeddings rows fit in memory, call embank.torch.revert first. Otherwise serve the rows "
+            "from embank.torch.publish or Client.export, and export only the layers after the lookups."
         )
 
 
