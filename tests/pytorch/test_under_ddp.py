@@ -10,6 +10,7 @@ import traceback
 import warnings
 from contextlib import nullcontext
 from functools import partial
+from importlib.util import find_spec
 from unittest.mock import patch
 
 import pytest
@@ -104,6 +105,30 @@ def clip(client, wrap=DistributedDataParallel):
 
 def clip_under_fsdp(client):
     return clip(client, sharded)
+
+
+def look_a_table_up_outside_the_loss_of_a_static_graph(client):
+    job = Job(client, partial(DistributedDataParallel, static_graph=True))
+    job.model.items.register_forward_hook(lambda _module, _args, output: output.detach())
+    return job.train(steps=4), job.weights()
+
+
+def replicate_by_fsdp_with_the_tables_ignored(client):
+    if not find_spec("torch.distributed._composable.replicate_with_fsdp"):  # An older PyTorch.
+        return None
+    from torch.distributed._composable.replicate_with_fsdp import replicate
+
+    mesh = init_device_mesh("cpu", (RANKS,), mesh_dim_names=("replicate",))
+    if client:
+        with pytest.raises(embank.torch.WeightError, match="Give replicate ignored_params"):
+            Job(client, partial(replicate, mesh=mesh)).train()
+
+    def wrap(model):
+        tables = set(model.parameters()) - set(embank.torch.dense_parameters(model)) if client else None
+        return replicate(model, mesh=mesh, ignored_params=tables)
+
+    job = Job(client, wrap)
+    return job.train(steps=3), job.weights()
 
 
 def clip_with_uneven_data_and_afterwards(client):
@@ -692,6 +717,8 @@ SCRIPTS = [
     clip_by_each_ranks_own_norm_in_a_hook,
     scale_in_a_callback,
     wrap_a_trained_model_again,
+    look_a_table_up_outside_the_loss_of_a_static_graph,
+    replicate_by_fsdp_with_the_tables_ignored,
     clip_with_uneven_data_and_afterwards,
     clip_in_a_join_of_the_optimizer_alone,
     clip_ranks_that_never_meet,

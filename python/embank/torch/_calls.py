@@ -148,6 +148,10 @@ class Group:
         for module, call in pairs:
             first, end, packed = end, end + len(call.packs), call.packs[0]
             call.rows, last = rows[first:end], module._calls.form
+            # A pass through a shared node reaches all its tables' signals. To a static graph, one that
+            # the first step left out would be a change.
+            if (reducer := banks[first].reducer) and reducer.has_static_graph():
+                continue
             if (form := last and (call.form if last.offsets else last)) and form.ids == packed.ids:
                 calls, wanted = by_device[module._device]
                 calls.append(call)

@@ -24,6 +24,7 @@ class Unit:
     def __init__(self, states: list[Any]) -> None:
         """``states`` are those of all such modules, from the innermost on. Some may have no group."""
         self.dtype, self.device = states[0]._mp_policy.param_dtype, states[0]._device
+        self.is_of_replicate = any(getattr(it, "_state_name", None) == "Replicate" for it in states)
         self._own_state = ref(states[0])
         self._group = next(map(ref, groups_in(states)), lambda: None)
 
@@ -92,6 +93,16 @@ def before_next_batch(action: Callable[[], None]) -> None:
 def keep_from_fsdp(module: nn.Module) -> None:
     """FSDP2 leaves out a module that something else replicates."""
     vars(module).setdefault(REGISTRY_KEY, {}).setdefault("replicate", None)
+
+
+def refuse_replicated(unit: Unit | None, names: list[str]) -> None:
+    """FSDP2's ``replicate`` heeds only a mark that would hide the tables from the older ``replicate``."""
+    if unit and unit.is_of_replicate:
+        raise WeightError(
+            f"the weight of {names} was replaced by FSDP2's replicate, but its rows are on the cluster. "
+            "Give replicate ignored_params=set(model.parameters()) - "
+            "set(embank.torch.dense_parameters(model)), or use fully_shard or DistributedDataParallel."
+        )
 
 
 def divisor_of(units: Collection[Unit], default: float) -> float:

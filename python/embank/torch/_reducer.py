@@ -44,6 +44,9 @@ class Reducer:
     def size(self) -> int:
         return int(parallel.process_group.size()) if (parallel := self._parallel()) else 1
 
+    def has_static_graph(self) -> bool:
+        return bool((parallel := self._parallel()) and parallel.static_graph)
+
     def ranks_in(self, roll_call: Any) -> int:
         if roll_call is None:
             return self.size()

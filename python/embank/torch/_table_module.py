@@ -18,7 +18,7 @@ from embank.torch._autograd import attach
 from embank.torch._bank import Bank
 from embank.torch._calls import WATCHERS, Calls, announce, new_calls
 from embank.torch._errors import LEAVE_IT_OUT, WeightError, is_accepting
-from embank.torch._fsdp import Unit, UnitFinder, is_fsdp_in_use, keep_from_fsdp
+from embank.torch._fsdp import Unit, UnitFinder, is_fsdp_in_use, keep_from_fsdp, refuse_replicated
 from embank.torch._kernels import Form, Wanted
 from embank.torch._loading import load_module
 from embank.torch._lookup import Asked, Call, fetch
@@ -122,6 +122,7 @@ class TableModule(nn.Module):
         weights = {name: bank.weight() for name, bank in zip(self._names, self._banks, strict=True)}
         for name, weight in weights.items():
             if weight is None or self._parameters.get(name) is not weight:
+                refuse_replicated(self._fsdp.find(self), self._table_names)
                 raise WeightError(
                     f"the weight of {self._table_names} was replaced, as by functional_call or pruning, but "
                     f"a lookup always gives the rows on the cluster. {LEAVE_IT_OUT}"
