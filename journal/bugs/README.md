@@ -6,6 +6,9 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### Conversion, settings and prefetching
 
+- [`revert` asked for terabytes](torch/revert-asked-for-terabytes.md)
+- [The example refused `.parquet.gzip`, and `True` as a label](torch/example-refused-everyday-files.md)
+- [The example turned scaled counts into 0](torch/example-wiped-scaled-counts.md)
 - [A table's own rate in the dense optimizer was ignored](torch/a-tables-own-rate-is-ignored.md)
 - [Adam under `step_all_rows` was not PyTorch's](torch/adam-over-all-rows.md)
 - [`step_all_rows` skipped a table whose gradient was zero](torch/all-rows-skip-a-zero-gradient.md)
@@ -111,6 +114,8 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### DDP, FSDP2 and other ranks
 
+- [FSDP2's `replicate` failed with an error about pruning](torch/replicate-of-fsdp2-took-the-table.md)
+- [A static graph crashed on a table outside the loss](torch/static-graph-met-an-unused-table.md)
 - [Under DDP and FSDP2, `.grad.data.mul_()` and `zero_grad()` in a callback missed the rows](torch/aliases-under-ddp-miss-the-rows.md)
 - [The rows ignored another divisor of the gradients](torch/another-divisor-of-the-gradients.md)
 - [Under DDP's bucket views, `zero_grad` left the rows' first gradient](torch/bucket-view-keeps-a-zeroed-gradient.md)
@@ -175,6 +180,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### State dicts, saves and optimizer state
 
+- [Under a new prefix, `strict=False` gave dense weights without their rows](torch/new-prefix-got-no-saved-rows.md)
 - [A resume beside an idle job skipped 66 batches](torch/resume-beside-an-idle-job.md)
 - [A roll-back of a frozen model kept later rows](torch/frozen-roll-back-keeps-later-rows.md)
 - [A save refused tensor-parallel replicas](torch/save-refuses-equal-sub-meshes.md)
@@ -388,6 +394,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### Steps, closing and failures
 
+- [`embank top` left out a solo trainer](jobs/top-left-out-a-solo-trainer.md)
 - [A lookup lacked a refused step before its loss was counted](jobs/lookup-overtook-its-loss.md)
 - [`close()` beside a training thread lost updates, or called applied ones refused](jobs/close-beside-a-training-thread.md)
 - [In an outage `close` waited for `timeout` once for each job](jobs/close-waits-for-each-job.md)
@@ -752,6 +759,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ### Exports, imports and readers
 
+- [Readers gave an untrained row for an id that TorchRec trains as row 0](checkpoints/reader-ignored-num-embeddings.md)
 - [An import finished without a rank's receipt](checkpoints/import-finishes-without-a-receipt.md)
 - [An import joined a model's different tables](checkpoints/import-joins-a-models-shards.md)
 - [An import ignored ids that were float32](checkpoints/import-ignores-float-ids.md)
@@ -890,6 +898,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 
 ## TorchRec's checkpoints
 
+- [A script that sorts its state dict by `ShardedTensor` could not load its checkpoints](torch/moved-table-sorted-with-the-dense-weights.md)
 - [A kill between `rows.save` and the script's own save left no checkpoint](torch/kill-between-torchrecs-two-saves.md)
 - [An export lacked the rows' optimizer state under a wrapped optimizer](torch/export-under-a-wrapper-lacked-the-state.md)
 - [A script with a warm-up could not resume](torch/resume-under-a-warm-up-was-refused.md)
