@@ -250,12 +250,12 @@ def test_settings_that_cannot_work_end_the_command(model, tmp_path):
 
 
 def test_the_part_that_holds_row_zero_answers_for_ids_beyond_num_embeddings(model, tmp_path):
-    client = model.client
+    client, url = model.client, model.url
     table, ids = client.table("bounded", dim=2), np.arange(40)
     table.overwrite(ids[:10], rows := np.arange(20, dtype=np.float32).reshape(10, 2) + 1)
     client._num_embeddings["bounded"] = 10  # As `embank.torchrec` does.
-    number = embank.serving.publish(tmp_path / "bounded", [table], dtype="f32")
-    with readers(tmp_path, tmp_path / "bounded", 3) as nodes:
+    number = embank.serving.publish(url, [table], dtype="f32")
+    with readers(tmp_path, url, 3) as nodes:
         for caller in map(connect, nodes):
             await_version(caller, number)
         for caller in map(connect, nodes):
