@@ -58,6 +58,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [roll-back-in-place](roll-back-in-place.md): a restore that needs no second copy, and is one more delta for serving.
 - [moving-in-and-out](moving-in-and-out.md): imports and exports with optimizer state, by all ranks at once.
 - [imports-read-a-list](imports-read-a-list.md): why an import no longer judges files by their names.
+- [one-entry-a-round](one-entry-a-round.md): large steps in several pushes and fragments, in place of equal shares, and how long a large round takes.
 - [whole-rows](whole-rows.md): a lone writer pushes its rows as they are.
 - [vouching](vouching.md): a shard says when it cannot vouch for a position.
 - [only-init-creates-a-cluster](only-init-creates-a-cluster.md): only `embank init` creates a cluster.

@@ -51,12 +51,9 @@ class Counters:
     foreign_writes: int
     """How often a shard said that someone outside this client or its job had written the table since it was
     read."""
-    oversized_rounds: int
-    """How often a host of a job had more gradients for one shard than its share of a round. The excess may
-    have taken an optimizer step of its own."""
     unrepeatable_events: int
     """Events after which a synchronous job no longer gives the same bits on every run: someone else's write,
-    a flush, a round that was too large, rows that were removed, leaving or regrouping without a drain, and a
+    a flush, rows that were removed, leaving or regrouping without a drain, and a
     few rare ones that the page on rounds lists."""
     lookup_wait_us: Histogram
     """Microseconds that each lookup waited for its rows."""

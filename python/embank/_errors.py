@@ -270,10 +270,6 @@ class StalenessWarning(RuntimeWarning):
     - Someone outside the job has written the table. `Stats.foreign_writes` counts that, and the warning comes
       within 64 updates, or at `drain` or the client's `close`. A host misses only a write that comes after
       its last exchange with that shard. The job's own flushes never count.
-    - In one step, a host has more gradients for one shard than 32 MiB divided by the number of hosts. The
-      limit is 60 MiB when 12 bytes are added for each row, and up to 26 for each table. All gradients are
-      applied, but in several optimizer steps, or in a free-running job in rounds of fewer hosts. A
-      synchronous step still decays each row once. Use more shards.
     - Updates arrived so late that their rows may have expired. See `Retention`.
     """
 

@@ -51,14 +51,7 @@ class Harms:
                 "someone else is writing it too, and neither sees the other's latest steps. All workers that "
                 "train one model should declare one job, with `Client.job` or `embank.torch.Optimizer`"
             )
-        elif stats.oversized_rounds:
-            harm = (
-                "a step had more gradients for one shard than fit in a round, so some rows stepped twice "
-                "and runs will not repeat. Use more shards, smaller batches or a smaller wire format"
-            )
-        else:
-            return
-        self.warn(name, harm, verb)
+            self.warn(name, harm, verb)
 
     def warn(self, name: str, harm: str, verb: str = "may hurt", *, guide: str = "jobs") -> None:
         """Once for each table and page of the `guide`, so that no other warning hides an expiry."""

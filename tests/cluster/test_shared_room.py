@@ -36,7 +36,7 @@ def test_a_job_steps_beside_one_whose_large_round_stays_open(tmp_path: Path) -> 
 
         for _ in range(5):
             step()
-        rows = 55_000 * shards  # Within one host's share of a round.
+        rows = 55_000 * shards  # Within one push.
         stalled.job.step([(stalled, np.arange(rows), ones(rows, dim))])
         assert not within(40, lambda: not ends_within(5, begin(step))), "the healthy job waits"
 

@@ -86,9 +86,8 @@ def test_a_step_decays_a_row_once_though_one_host_sends_it_early(connect, name, 
     np.testing.assert_allclose((1 - saved.read(ids)[0] / first) / (LR * DECAY), 20, atol=0.5)
 
 
-@pytest.mark.filterwarnings("ignore::embank.StalenessWarning")
-def test_a_step_that_is_too_large_for_its_round_decays_each_row_once():
-    steps, rows, dim = 3, 6000, 1024  # Each host has 17 MB for a share of 11.
+def test_a_step_that_takes_several_pushes_decays_each_row_once():
+    steps, rows, dim = 3, 6000, 1024  # Each host has 17 MB, and a push holds 16 MiB.
     used = np.random.default_rng(0).random((HOSTS, steps, rows)) < 0.7
 
     def train(host):
@@ -99,13 +98,12 @@ def test_a_step_that_is_too_large_for_its_round_decays_each_row_once():
                     ids = np.random.default_rng(host).permutation(np.flatnonzero(used[host, step]))
                     job.step([(table, ids, np.zeros((len(ids), dim), np.float32))])
                 job.drain()
-                return table.stats().oversized_rounds
 
     with embank.local(shards=1) as local:
         rule, staleness = embank.Sgd(LR, 0.1), embank.Staleness(slack=0.05)
         saved = local.table("ads", dim, optimizer=rule, init=embank.Uniform(1, 1.001), staleness=staleness)
         first = saved.read(range(rows))[0]
         with ThreadPoolExecutor(HOSTS) as pool:
-            assert all(pool.map(train, range(HOSTS)))
+            list(pool.map(train, range(HOSTS)))
         decays = np.log(first / saved.read(range(rows))[0])[:, 0] / (LR * 0.1)
     np.testing.assert_array_equal(np.rint(decays), used.any(axis=0).sum(axis=0))

@@ -15,7 +15,7 @@ def train(address, name, at_once, host):
     with embank.connect(address, cache=embank.CacheConfig(wire="f32")) as client:
         table, random = client.table(name), np.random.default_rng(host)
         with client.job(name, [table], host=host, hosts=2) as job:
-            # The first host holds 100 MB, which is several times its share of a round.
+            # The first host holds 100 MB, which is several times what it sends ahead.
             for ids in np.arange(25_000 if host == 0 else 50).reshape(10, -1):
                 table.lookup(ids)
                 job.step([(table, ids, random.standard_normal((len(ids), table.dim), np.float32))])

@@ -1,4 +1,4 @@
-"""Steps that fill a whole answer, a share of a round, or the memory that other jobs need."""
+"""Steps that fill a whole answer, a whole push, or the memory that other jobs need."""
 
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -34,25 +34,22 @@ def test_a_synchronous_job_may_prefetch_more_rows_than_one_answer_holds():
         assert table.stats(shards=True).shards.updates == 2 * STEPS * ROWS
 
 
-def test_a_free_running_host_is_warned_of_a_step_beyond_its_share(connect, name):
-    rows = 20_000  # 1.3 MB for each shard, where one of 64 hosts has 512 KiB.
-    client = connect(wire="f32")
-    table = client.table(name, DIM, optimizer=embank.Sgd(1), init=embank.Zeros())
-    with (
-        pytest.warns(embank.StalenessWarning, match="than fit in a round"),
-        client.job(name, [table], host=0, hosts=64, synchronous=False) as job,
-    ):
-        job.step([(table, np.arange(rows), -np.ones((rows, DIM), np.float32))])
+def test_a_free_running_step_of_several_pushes_is_applied_once(connect, name):
+    rows, client = 20_000, connect(wire="f32")  # 20 MB for each shard.
+    table = client.table(name, 1024, optimizer=embank.Sgd(1), init=embank.Zeros())
+    with client.job(name, [table], host=0, hosts=64, synchronous=False) as job:
+        job.step([(table, np.arange(rows), -np.ones((rows, table.dim), np.float32))])
         job.drain()
-    assert table.stats().oversized_rounds > 0
-    assert (table.read(np.arange(rows))[0] == 1).all()
+    values, versions = table.read(np.arange(rows))
+    assert (values == 1).all() and (versions == 1).all()
+    client.drop_table(name)
 
 
 @pytest.mark.parametrize(
     ("memory", "shards", "stalled_jobs"), [("700MiB", 4, 1), ("128MiB", 1, 3)], ids=["kept", "set aside"]
 )
 def test_a_job_steps_beside_large_rounds_that_stay_open(tmp_path, memory, shards, stalled_jobs):
-    rows = 55_000 * shards  # Within one host's share of a round.
+    rows = 55_000 * shards  # Within one push.
     flags = ["--memory", memory]
     with Cluster(tmp_path, servers=1, shards=shards, server_flags=flags) as cluster, ExitStack() as stack:
 

@@ -4,7 +4,6 @@ import contextlib
 import warnings
 from concurrent.futures import ThreadPoolExecutor
 
-import numpy as np
 import pytest
 from trainers import IDS, ONES, open_table, step
 
@@ -349,31 +348,6 @@ def test_a_free_running_job_of_over_64_hosts_is_warned(join, hosts, synchronous,
     with staleness_warnings() as caught:
         join(hosts=hosts, synchronous=synchronous)
     assert ["65 hosts" in str(it.message) for it in caught] == [True] * count
-
-
-@pytest.mark.parametrize("slack", [None, 0])
-def test_a_step_too_large_for_a_round_brings_a_warning_or_if_exact_an_error_and_is_saved(
-    connect, name, slack
-):
-    """The large table has leases, or its step would be refused. The job's other table has this `slack`."""
-    leased, other = (embank.Staleness(it, write_bound=4, adaptive=False) for it in (None, slack))
-    tables = [open_table(connect(), name, dim=1024, staleness=leased) for _ in range(2)]
-    for host, table in enumerate(tables):
-        both = [table, open_table(table.client, f"{name}-other", staleness=other)]
-        table.client.job(name, both, host=host, hosts=2)
-    ids = np.arange(20_000)  # 20 MB for each shard.
-    tables[0].job.step([(tables[0], ids, -np.ones((len(ids), 1024), np.float32))])
-    tables[1].job.step()
-    if slack == 0:
-        assert "more shards" in str(step_until_it_fails(tables[0]))
-    else:
-        with staleness_warnings() as caught, ThreadPoolExecutor() as pool:
-            list(pool.map(lambda table: table.job.drain(), tables))
-        assert ["more shards" in str(it.message) for it in caught] == [True]
-    for table in tables:
-        table.job.close()
-    assert (tables[0].read(ids)[0] == 1).all()
-    tables[0].client.drop_table(tables[0].name)
 
 
 def test_a_job_whose_other_hosts_flush_is_not_taken_for_written_by_a_stranger(join):

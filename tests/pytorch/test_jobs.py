@@ -2,9 +2,9 @@
 
 import subprocess
 import sys
-from functools import partial
 from unittest.mock import patch
 
+import numpy as np
 import pytest
 import torch
 import torch.distributed as dist
@@ -278,209 +278,21 @@ def test_lightnings_own_launcher_shares_a_cache_and_resumes_at_its_step(tmp_path
 
 
 def step_all_rows_of(table, rank):
-    """Two hosts may each send two shards 16 MiB. A row takes 265 bytes."""
-    outcomes = []
+    """Each host sends each of two shards 21 MB, which takes two pushes."""
     with embank.connect(table.client.address, cache=embank.CacheConfig(shared=f"host-{rank}")) as client:
-        for case, sizes in enumerate([[160_000], [65_000, 65_000], [125_000]]):
-            model = nn.ModuleList(
-                nn.Embedding.from_pretrained(torch.ones(it, 64), freeze=False) for it in sizes
-            )
-            convert(
-                model,
-                client,
-                optimizer=embank.Sgd(0.1, weight_decay=0.1),
-                step_all_rows=True,
-                prefix=f"{case}.",
-            )
-            try:
-                optimizer = Optimizer(model)
-            except ValueError as error:
-                assert "more shards" in str(error) and model[0].table.job is None
-                assert f"160,000 rows of the table {model[0].table.name!r}" in str(error)
-                outcomes.append("refused")
-                continue
-            try:
-                for _ in range(2):
-                    optimizer.zero_grad()
-                    sum(it(torch.tensor([rank])).sum() for it in model).backward()
-                    optimizer.step()
-            except ValueError as error:
-                assert "more shards" in str(error) and optimizer.job.next_step == 0
-                optimizer.drain()
-                assert all((it.table.read([0, 1, 1000])[0] == 1).all() for it in model)
-                outcomes.append("first step refused")
-                continue
-            optimizer.drain()
-            outcomes.append(round(float(model[0].table.read([1000])[0].mean()), 4))
-    return outcomes
-
-
-def step_some_of_all_rows(table, rank):
-    """Each of the first two tables fits in a step, but not both. The third never would, and is frozen."""
-    with embank.connect(table.client.address, cache=embank.CacheConfig(shared=f"host-{rank}")) as client:
-        model = nn.ModuleList(
-            nn.Embedding.from_pretrained(torch.ones(rows, 64), freeze=freeze)
-            for rows, freeze in [(65_000, False), (65_000, False), (160_000, True)]
-        )
-        convert(model, client, optimizer=embank.Sgd(0.1, weight_decay=0.1), step_all_rows=True)
-        optimizer, ids = Optimizer(model), torch.tensor([rank])
-
-        def step(*used):
-            optimizer.zero_grad()
-            sum(model[it](ids).sum() for it in used).backward()
-            optimizer.step()
-
-        step(0, 2)
-        step(1, 2)
-        with pytest.raises(ValueError, match="more shards"):
-            step(0, 1)
-        step(0, 2)
-        optimizer.drain()
-        return [round(float(it.table.read([1000])[0].mean()), 4) for it in model]
-
-
-def test_step_all_rows_counts_only_the_tables_that_step_together(tmp_path):
-    with embank.local(shards=2) as client:
-        outcomes = on_ranks(2, step_some_of_all_rows, client.table("unused", 1), tmp_path)
-    assert outcomes == [[0.9801, 0.99, 1]] * 2
-
-
-def test_step_all_rows_is_refused_before_any_step_only_if_it_would_end_the_job(tmp_path):
-    with embank.local(shards=2) as client:
-        outcomes = on_ranks(2, step_all_rows_of, client.table("unused", 1), tmp_path)
-    assert outcomes == [["refused", "first step refused", 0.9801]] * 2
-
-
-def step_other_tables_than_the_hosts_other_rank(table, rank):
-    """Ranks 0 and 1 share a host, which has room in a step for either table, but not for both."""
-    cache = embank.CacheConfig(shared=f"{table.client.address}-{rank // 2}")
-    with embank.connect(table.client.address, cache=cache) as client:
-        model = nn.ModuleList(
-            nn.Embedding.from_pretrained(torch.ones(65_000, 64), freeze=False) for _ in range(2)
-        )
-        convert(model, client, optimizer=embank.Sgd(0.1, weight_decay=0.1), step_all_rows=True)
+        model = nn.Embedding.from_pretrained(torch.ones(160_000, 64), freeze=False)
+        model = convert(nn.Sequential(model), client, optimizer=embank.Sgd(0.1, 0.1), step_all_rows=True)
         optimizer = Optimizer(model)
-
-        def step(used):
+        for _ in range(2):
             optimizer.zero_grad()
-            model[used](torch.tensor([rank])).sum().backward()
+            model(torch.tensor([rank])).sum().backward()
             optimizer.step()
-
-        step(0)
-        step(rank // 2)  # Hosts may differ.
-        if rank != 1:
-            step(0)
-        torch.distributed.barrier()
-        if rank == 1:
-            with pytest.raises(ValueError, match="more shards"):
-                step(1)
-            step(0)
-        step(1)
         optimizer.drain()
-        return [round(float(it.table.read([1000])[0].mean()), 4) for it in model]
+        values, versions = model[0].table.read(range(2, 160_000))
+        return [np.unique(it).tolist() for it in (values.astype(float).round(4), versions)]
 
 
-def test_step_all_rows_counts_the_tables_of_all_ranks_of_a_host(tmp_path):
+def test_step_all_rows_decays_a_table_that_takes_several_pushes_once_in_a_step(tmp_path):
     with embank.local(shards=2) as client:
-        outcomes = on_ranks(
-            3, step_other_tables_than_the_hosts_other_rank, client.table("unused", 1), tmp_path
-        )
-    assert outcomes == [[0.9703, 0.9801]] * 3
-
-
-def drop_a_failed_step_and_step_the_other_table(table, rank):
-    """Ranks 0 and 1 share a host, which has room in a step for either table, but not for both."""
-    cache = embank.CacheConfig(shared=f"{table.client.address}-{rank // 2}")
-    with embank.connect(table.client.address, cache=cache) as client:
-        model = nn.ModuleList(
-            nn.Embedding.from_pretrained(torch.ones(65_000, 64), freeze=False) for _ in range(2)
-        )
-        convert(model, client, optimizer=embank.Sgd(0.1, weight_decay=0.1), step_all_rows=True)
-        optimizer = Optimizer(model)
-
-        def step(used):
-            optimizer.zero_grad()
-            model[used](torch.tensor([rank])).sum().backward()
-            optimizer.step()
-
-        def failed_step(used):
-            late = embank.Unavailable("the previous step is not complete")
-            with patch("embank._packed.push", side_effect=late), pytest.raises(embank.Unavailable):
-                step(used)
-
-        failed_step(0)
-        dist.barrier()
-        step(1)
-
-        # A rank takes back only its own claim.
-        if rank != 1:
-            step(0)
-        dist.barrier()
-        if rank == 1:
-            failed_step(0)
-            with pytest.raises(ValueError, match="more shards"):
-                step(1)
-            step(0)
-        optimizer.drain()
-        return [round(float(it.table.read([1000])[0].mean()), 4) for it in model]
-
-
-def test_step_all_rows_does_not_count_a_gradient_that_was_dropped(tmp_path):
-    with embank.local(shards=2) as client:
-        outcomes = on_ranks(
-            3, drop_a_failed_step_and_step_the_other_table, client.table("unused", 1), tmp_path
-        )
-    assert outcomes == [[0.99, 0.99]] * 3
-
-
-def step_all_rows_beside_a_failing_step(folder, table, rank):
-    """Ranks 0 and 1 share a host, which has room in a step for either table, but not for both."""
-    cache = embank.CacheConfig(shared=f"{table.client.address}-{rank // 2}")
-    with embank.connect(table.client.address, cache=cache) as client:
-        model = nn.ModuleList(
-            nn.Embedding.from_pretrained(torch.ones(65_000, 64), freeze=False) for _ in range(2)
-        )
-        convert(model, client, optimizer=embank.Sgd(0.1, weight_decay=0.1), step_all_rows=True)
-        optimizer = Optimizer(model)
-        embank.torch.save(folder / "saved", {"model": model})  # The next job must be checked too.
-
-        def step(*used):
-            optimizer.zero_grad()
-            sum(model[it](torch.tensor([rank])).sum() for it in used).backward()
-            optimizer.step()
-
-        def fail_after_the_others_step(*_arguments, **_options):
-            dist.barrier()
-            dist.barrier()
-            raise embank.Unavailable("the previous step is not complete")
-
-        with pytest.raises(ValueError, match="more shards"):
-            step(0, 1)
-        dist.barrier()
-        before, refused = (folder / "store").stat().st_size, False
-        if rank == 0:
-            with (
-                patch("embank._packed.push", fail_after_the_others_step),
-                pytest.raises(embank.Unavailable),
-            ):
-                step(0)
-            step(1)
-        else:
-            dist.barrier()
-            try:
-                step(1)
-            except ValueError:
-                refused = True
-            dist.barrier()
-        grown = (folder / "store").stat().st_size - before
-        dist.barrier()
-        if refused:
-            step(1)
-        optimizer.drain()
-        return refused, grown
-
-
-def test_step_all_rows_counts_only_what_was_handed_over_and_leaves_nothing_in_the_store(tmp_path):
-    with embank.local(shards=2) as client:
-        ranks = partial(step_all_rows_beside_a_failing_step, tmp_path)
-        assert on_ranks(3, ranks, client.table("unused", 1), tmp_path) == [(False, 0)] * 3
+        found = on_ranks(2, step_all_rows_of, client.table("unused", 1), tmp_path)
+    assert found == [[[0.9801], [3]]] * 2, "the import gave each row its first version"

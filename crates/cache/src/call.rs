@@ -54,9 +54,6 @@ pub enum Control {
     /// Replaces the generations that the trainer's later updates of these tables go under. Unless a claim is settled,
     /// the next update asks the shards, and takes the highest that the host has heard of, the claim's included.
     Claim(Vec<(Handle, Claim)>),
-    /// Says that a gradient for one of these tables is always for so many of its first rows. A step is then refused if it
-    /// would end the job, with those that the host's other trainers have handed over.
-    StepsAllRows(Vec<(Handle, u64)>),
     /// Waits until all that was sent is acknowledged, and changes nothing.
     Settle,
     /// Forgets a table that was dropped or replaced, and gives up its updates. Unless that `is_intended`, they are a

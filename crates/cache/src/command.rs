@@ -243,8 +243,6 @@ pub(crate) enum Report {
     Full(Full),
     /// The job cannot go on, for this reason.
     Broken(String),
-    /// The same for an exact job with a step that was not. Its result is wrong even if it has no more steps to take.
-    Inexact(String),
     /// Within this history, the shard has lost updates that it had acknowledged.
     GoneBack(History),
 }

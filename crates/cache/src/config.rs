@@ -213,6 +213,8 @@ pub struct HostConfig {
     pub leave_timeout: Duration,
     /// How long a server may refuse a push for being full before that is taken as final.
     pub full_timeout: Duration,
+    /// The most bytes of rows in one push, which has at least one row. A server takes [`embank_wire::MAX_ROWS_BYTES`].
+    pub push_bytes: usize,
     /// Random. No result of a declared job depends on it.
     pub seed: u64,
 }

@@ -34,5 +34,4 @@ pub use config::{CacheConfig, Handle, HostConfig, JobSpec, Rank, Term};
 pub use date::Stamp;
 pub use group::Group;
 pub use lane::Lane;
-pub use lane::room::check_dense_step;
 pub use stats::{Count, Counter, Stats};

@@ -134,11 +134,8 @@ counters! {
 
         /// How often a shard said that someone outside this client or its job had written the table since it was read.
         foreign_writes: u64,
-        /// How often a host of a job had more gradients for one shard than its share of a round. The excess may have
-        /// taken an optimizer step of its own.
-        oversized_rounds: u64,
         /// Events after which a synchronous job no longer gives the same bits on every run: someone else's write,
-        /// a flush, a round that was too large, rows that were removed, leaving or regrouping without a drain, and
+        /// a flush, rows that were removed, leaving or regrouping without a drain, and
         /// a few rare ones that the page on rounds lists.
         unrepeatable_events: u64,
         /// Microseconds that each lookup waited for its rows.
@@ -187,6 +184,6 @@ macro_rules! lane_counts {
 
 lane_counts! {
     host_rows, rows_requested, rows_pulled, rows_unwritten, rows_checked, rows_peeked, updates_acknowledged,
-    rows_pushed, pushed_early, cached_rows, dirty_rows, bytes, evictions, foreign_writes, oversized_rounds,
+    rows_pushed, pushed_early, cached_rows, dirty_rows, bytes, evictions, foreign_writes,
     unrepeatable_events
 }

@@ -17,7 +17,7 @@ use bytes::Bytes;
 use embank_rows::{RowId, ShardId, TableId};
 use embank_shard::{RowBlock, RowBlockBuilder};
 use embank_wire::transfer::{Progress, RestorePlan, RowChunk, RowFile};
-use embank_wire::{MAX_ROUND_BYTES, MAX_ROWS_BYTES, frame};
+use embank_wire::{MAX_ROWS_BYTES, frame};
 use parking_lot::Mutex;
 use zerocopy::little_endian::U32;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
@@ -26,6 +26,8 @@ use crate::location::{Download, Location};
 use crate::{Error, Result};
 
 const MAGIC: &[u8] = b"embank rows 1\n";
+/// Earlier releases put all the candidates that a round admitted in one block, and their rounds had this many bytes.
+const MAX_REMOVED_BYTES: usize = 32 << 20;
 
 const REMOVED: u32 = TableId::MAX.0 + 1;
 
@@ -266,8 +268,7 @@ impl<'a> Reader<'a> {
         }
         let header = self.download.take(size_of::<BlockHeader>())?;
         let header = BlockHeader::read_from_bytes(&header).map_err(|_| corrupt())?;
-        // Earlier releases put all the candidates that a round admitted in one block.
-        let max_bytes = if header.table.get() & REMOVED == 0 { MAX_ROWS_BYTES } else { MAX_ROUND_BYTES };
+        let max_bytes = if header.table.get() & REMOVED == 0 { MAX_ROWS_BYTES } else { MAX_REMOVED_BYTES };
         if u64::from(header.length.get()) > self.download.bytes_left().min(max_bytes as u64) {
             return Err(corrupt());
         }
@@ -299,7 +300,7 @@ mod tests {
     fn a_block_with_all_the_ids_that_a_full_round_removed_is_read_back() {
         let folder = tempfile::tempdir().unwrap();
         let location = Location::open(folder.path().to_str().unwrap()).unwrap();
-        let removed = || vec![(TableId(1), vec![RowId(7); MAX_ROUND_BYTES / size_of::<RowId>()])];
+        let removed = || vec![(TableId(1), vec![RowId(7); MAX_REMOVED_BYTES / size_of::<RowId>()])];
         let take = || Ok(RowChunk { removed: removed(), is_last: true, ..RowChunk::default() });
         let (file, _) = write(&location, "changes.rows", 0, take, &|_| Ok(())).unwrap();
         assert_eq!(verify(&location, &[file], &|_| Ok(())), Ok(()));

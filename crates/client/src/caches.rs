@@ -171,10 +171,6 @@ impl Caches {
         }
     }
 
-    pub fn shards(&self) -> u32 {
-        self.state.lock().routes.primaries.len() as u32
-    }
-
     /// Notes a table as a coordinator has just described it, and tells the caches that have it of any new bounds.
     pub fn open(&self, info: &TableInfo, routes: &Routes) -> Result<TableKey> {
         let (key, mut state) = ((info.id, routes.history), self.state.lock());

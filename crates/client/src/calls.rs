@@ -123,7 +123,7 @@ pub fn update_many(updates: &[Update<'_>]) -> Result<()> {
 
 /// Whether each table has been trained in a way that may hurt the model, as far as can be told without waiting.
 pub fn harmed(tables: &[&Table]) -> Vec<bool> {
-    let is_harmed = |it: &Stats| it.updates_overtaken + it.foreign_writes + it.oversized_rounds > 0;
+    let is_harmed = |it: &Stats| it.updates_overtaken + it.foreign_writes > 0;
     let mut harmed = vec![false; tables.len()];
     for (caches, places) in by_client(tables.iter().copied()) {
         let found = caches.test_counts(&Vec::from_iter(places.iter().map(|&it| tables[it].key)), is_harmed);

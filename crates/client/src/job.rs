@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use embank_cache::{Control, Handle, HostConfig, JobSpec, Objection, Term, check_dense_step};
+use embank_cache::{Control, Handle, JobSpec, Objection, Term};
 use embank_wire::{Cause, Step};
 use parking_lot::Mutex;
 
@@ -78,25 +78,6 @@ impl Job {
     /// The hosts that [`Error::HostMissing`] last named in this term, unless they have come back. It works after a close too.
     pub fn missing_hosts(&self) -> Vec<u32> {
         self.session.counts(None, self.caches.timeout()).missing_hosts
-    }
-
-    /// Fails if the job would be ended by a step with gradients for so many of the first rows of each of its `tables`.
-    pub fn check_dense_step(&self, tables: &[(&Table, u64)]) -> Result<()> {
-        let (shards, timeout) = (self.caches.shards(), self.caches.timeout());
-        let (cache, job) = (self.caches.config, Some(self.spec()));
-        let config =
-            HostConfig { cache, job, shards, leave_timeout: timeout, full_timeout: timeout, seed: 0 };
-        Ok(check_dense_step(
-            &config,
-            &Vec::from_iter(tables.iter().map(|(it, rows)| (&it.description, *rows))),
-        )?)
-    }
-
-    /// Has [`Self::step`] make that check, for those of these `tables` that any of the host's trainers steps.
-    pub fn steps_all_rows(&self, tables: &[(&Table, u64)]) -> Result<()> {
-        let handles = tables.iter().map(|(table, rows)| Ok((self.caches.route(table.key)?.1, *rows)));
-        let operation = Operation::Control(Control::StepsAllRows(handles.collect::<Result<_>>()?));
-        self.session.call(&operation, &mut [], self.caches.timeout()).map(drop)
     }
 
     /// Says that this trainer keeps gradients for these `tables` until its next step, so that none of their rows expires

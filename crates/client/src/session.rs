@@ -87,8 +87,7 @@ pub enum Departure {
 impl Operation {
     /// Whether a trainer that asks for it has taken its place in the job, and is no longer only declaring it.
     pub(crate) fn takes_part(&self) -> bool {
-        let is_declaring =
-            |it: &Control| matches!(it, Control::Open { .. } | Control::Claim(_) | Control::StepsAllRows(_));
+        let is_declaring = |it: &Control| matches!(it, Control::Open { .. } | Control::Claim(_));
         match self {
             Self::Control(control) => !is_declaring(control),
             other => !matches!(other, Self::Counts(_) | Self::AllCounts),

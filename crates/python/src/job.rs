@@ -5,7 +5,6 @@ use embank_wire::Step;
 use pyo3::prelude::*;
 
 use crate::errors::{Unforked, closing, detached};
-use crate::table::Table;
 use crate::updates::{Updates, by_table, hand_over};
 
 #[pyclass(frozen, module = "embank._native")]
@@ -31,18 +30,6 @@ impl Job {
     fn is_step_void(&self, py: Python<'_>) -> PyResult<bool> {
         let job = self.0.get()?;
         detached(py, || job.is_step_void())
-    }
-
-    fn check_dense_step(&self, py: Python<'_>, tables: Vec<(Py<Table>, u64)>) -> PyResult<()> {
-        let tables = tables.iter().map(|(table, rows)| Ok((table.get().0.get()?, *rows)));
-        let (job, tables) = (self.0.get()?, tables.collect::<PyResult<Vec<_>>>()?);
-        detached(py, || job.check_dense_step(&tables))
-    }
-
-    fn steps_all_rows(&self, py: Python<'_>, tables: Vec<(Py<Table>, u64)>) -> PyResult<()> {
-        let tables = tables.iter().map(|(table, rows)| Ok((table.get().0.get()?, *rows)));
-        let (job, tables) = (self.0.get()?, tables.collect::<PyResult<Vec<_>>>()?);
-        detached(py, || job.steps_all_rows(&tables))
     }
 
     /// An attribute, since Python may run a signal handler after any call, but runs none after an assignment.

@@ -8,7 +8,7 @@ use embank_rows::ShardId;
 use embank_shard::SaveConfig;
 use embank_store::{Command, Fetch};
 use embank_wire::timings::WRITER_EXPIRY;
-use embank_wire::{Refusal, Reply, RetentionCounts, ServerId};
+use embank_wire::{MAX_ROUND_BYTES, Refusal, Reply, RetentionCounts, ServerId};
 
 use crate::replication::message::{Message, PeerMessage};
 use crate::service::news::Recipient;
@@ -22,6 +22,10 @@ pub struct ReplicaConfig {
     pub held_bytes: usize,
     /// A round gives way if the older open ones have more parts than this, however much memory is spare.
     pub open_rounds_bytes: usize,
+    /// A synchronous step is refused if its parts are larger than this together. A free-running round closes at a quarter of it.
+    pub round_bytes: usize,
+    /// A larger entry goes to a follower in fragments of `batch_bytes`. Its ids then get no short names.
+    pub whole_entry_bytes: usize,
     /// The most log sent to one follower and not yet on its disk.
     pub window_bytes: usize,
     /// The most log kept in memory. Whoever needs older entries reads the disk.
@@ -54,6 +58,8 @@ impl Default for ReplicaConfig {
             uncommitted_bytes: 32 << 20,
             held_bytes: 64 << 20,
             open_rounds_bytes: 1 << 30,
+            round_bytes: MAX_ROUND_BYTES,
+            whole_entry_bytes: 32 << 20,
             window_bytes: 32 << 20,
             recent_bytes: 64 << 20,
             batch_bytes: 1 << 20,

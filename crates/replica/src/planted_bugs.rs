@@ -25,6 +25,7 @@ pub(crate) fn skip_fence(replica: &mut Replica, from: ServerId, epoch: Epoch, me
             chunks: None,
             is_flush_overdue: false,
             pauses_loads: false,
+            joined_bytes: 0,
             has_unreadable_rows: false,
             is_awaited: true,
         };

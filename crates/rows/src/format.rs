@@ -49,12 +49,6 @@ impl Format {
         self.row_bytes(dim) * if self.at_width(dim) == Self::Int8 { 2 } else { 1 }
     }
 
-    /// The fewest bytes that `dim` floats take. Compact zeros take next to nothing.
-    #[inline]
-    pub fn min_row_bytes(self, dim: usize) -> usize {
-        if self.at_width(dim) == Self::Compact { 0 } else { self.row_bytes(dim) }
-    }
-
     /// The format that rows of `dim` floats really get.
     #[inline]
     pub(crate) fn at_width(self, dim: usize) -> Self {

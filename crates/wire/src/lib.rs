@@ -53,7 +53,7 @@ pub use generation::{Claim, Fence, FenceStage, Generation, Moment};
 pub use hello::{Hello, Role, Secret, Welcome};
 pub use histogram::Histogram;
 pub use legacy::Retired;
-pub use limits::{MAX_ROUND_BYTES, MAX_ROUND_ENTRY_BYTES};
+pub use limits::MAX_ROUND_BYTES;
 pub use lineage::{Landmark, Lineage, Mark};
 pub use malformed::Malformed;
 pub use per_table::PerTable;

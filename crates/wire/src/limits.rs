@@ -4,17 +4,18 @@
 use crate::push::{Push, Rates};
 use crate::worker::{Request, RequestBody};
 
-/// The most bytes of rows in one round. Each of a job's hosts may send an equal share of them.
-pub const MAX_ROUND_BYTES: usize = 32 << 20;
-/// The most that a round's parts may come to by [`Push::max_bytes`], which hosts share in the same way. A frame to the
-/// backup holds that, after a batch of earlier entries.
-pub const MAX_ROUND_ENTRY_BYTES: usize = 60 << 20;
+/// The most that all hosts' parts of one step may come to on one shard, by [`Push::round_bytes`]. A round is one record
+/// of the log, which holds 256 MiB.
+pub const MAX_ROUND_BYTES: usize = 240 << 20;
+/// A shard's work on a narrow row is about the same whatever its size. This keeps a round to 4 million rows, and so
+/// within the time after which a busy server counts as hung. `journal/design/one-entry-a-round.md` has the runs.
+const LEAST_ROW_BYTES: usize = 60;
 
 /// What surrounds a push's rows in the log, unless its numbers are in the trillions.
 const ENVELOPE_BYTES: usize = 48;
 /// The address of a request, and a part's tag and attempt or a read's terms, without their lists.
 const REQUEST_BYTES: usize = 256;
-/// A run of a tag's rates, in memory. A round logs those of all its parts as one list, for which its frame has room to spare.
+/// A run of a tag's rates, in memory. A round logs those of all its parts as one list, for which its record has room to spare.
 const RATE_BYTES: usize = 13;
 /// What a row may gain after it has left the cache: its verdict, the gradient that a candidate keeps, and the flags
 /// of a short name.
@@ -28,7 +29,17 @@ impl Push {
             + self.forecast().map_or(0, |it| it.bytes())
     }
 
-    /// The same for a push with these `rates` in its tag, and no rows.
+    /// What it counts for in a round: the same, or more if it has many narrow rows.
+    pub fn round_bytes(&self) -> usize {
+        self.max_bytes().max(Self::least_round_bytes(self.rows.count()))
+    }
+
+    /// The least that so many `rows` count for there.
+    pub fn least_round_bytes(rows: usize) -> usize {
+        rows * LEAST_ROW_BYTES
+    }
+
+    /// [`Self::max_bytes`] of a push with these `rates` in its tag, and no rows.
     pub fn max_empty_bytes(rates: &Rates) -> usize {
         ENVELOPE_BYTES + rates.runs().len() * RATE_BYTES
     }

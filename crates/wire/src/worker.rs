@@ -348,6 +348,15 @@ pub enum Refusal {
         "a table is closed, since an earlier release left its restore unfinished: restore it again, or drop it"
     )]
     Closed,
+    /// Give up on all of that step's parts. Together with the other hosts', they are more than one log entry may hold.
+    #[error(
+        "in step {step} the job's hosts together had {} MiB of gradients for one shard, counting at least 60 \
+         bytes a row. It takes at most {} MiB in a step, and so applied none of them. Use more shards or smaller batches",
+        bytes.div_ceil(1 << 20),
+        limit >> 20
+    )]
+    #[allow(missing_docs, reason = "the variant's message covers its fields")]
+    RoundTooLarge { step: Step, bytes: u64, limit: u64 },
 }
 
 impl From<Malformed> for Refusal {
@@ -372,7 +381,7 @@ impl Refusal {
             Self::Full(full) => Cause::Full(full).into(),
             Self::Dropped(_) => Cause::TableDropped { table }.into(),
             Self::HistoryChanged => Error::HistoryChanged,
-            Self::GoneBack => Cause::Other(self.to_string()).into(),
+            Self::GoneBack | Self::RoundTooLarge { .. } => Cause::Other(self.to_string()).into(),
             Self::Invalid(why) => Cause::Other(why).into(),
             Self::ShutOut { .. } => Cause::Conflict(self.to_string()).into(),
         }

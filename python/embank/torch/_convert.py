@@ -96,7 +96,7 @@ def convert(
             gradient, as PyTorch does unless the module has ``sparse=True``. Weight decay and Adam then
             compute what PyTorch's do. A step costs as much as a batch of all the rows, so every table must
             be small. ``staleness`` is then ``Staleness(slack=0)`` by default. On several hosts,
-            :class:`Optimizer` refuses a step in which such tables exceed about shards x 32 MiB / hosts.
+            such tables may have about shards x 240 MiB / hosts in all. A larger step ends the job.
         group: The ranks that train together. By default, all of ``torch.distributed``.
 
     Returns:

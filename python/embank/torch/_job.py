@@ -10,7 +10,7 @@ import re
 import uuid
 import warnings
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
 from typing import TYPE_CHECKING, NamedTuple
 from weakref import WeakKeyDictionary, WeakSet, ref
@@ -66,7 +66,6 @@ class Membership:
         self._family = uuid.uuid4().hex[-16:]
         # Ranks that run freely would wait for each other in a shared cache.
         self._may_share = synchronous
-        self._all_rows: Mapping[Table, int] = {}  # Stays empty if they all fit in one step.
         ranks.on_all(lambda: check_that_ranks_share(tables[0].client))
         self.declare(max(first_step, end_earlier_jobs(tables, ranks)))
 
@@ -80,34 +79,6 @@ class Membership:
                 RuntimeWarning,
                 stacklevel=4,
             )
-
-    def check_all_rows(self, rows: Mapping[Table, int], trained: Sequence[Table]) -> None:
-        """Takes note of the tables that step so many rows at once.
-
-        Ends the job and raises, on every rank, if a ``trained`` one would not fit in a step even alone. Which
-        tables step together shows only in a step, which then raises.
-        """
-
-        def check() -> None:
-            try:
-                self._check_rows(rows)
-            except ValueError:
-                self._all_rows = rows
-                for table in trained:
-                    try:
-                        self._check_rows({table: rows[table]})
-                    except ValueError as error:
-                        raise ValueError(
-                            f"the {rows[table]:,} rows of the table {table.name!r} do not fit in one step, "
-                            f"even by themselves, so {error}"
-                        ) from None
-                self._have_steps_checked(self.job)
-
-        try:
-            self.ranks.on_all(check)
-        except BaseException:
-            self.job.close()
-            raise
 
     def awaits_job(self) -> bool:
         """Whether the next job is still to be declared, and no other has taken the tables meanwhile."""
@@ -128,14 +99,6 @@ class Membership:
 
     def is_shared(self, table: Table) -> bool:
         return self._users[table.name] > 1
-
-    def _check_rows(self, rows: Mapping[Table, int]) -> None:
-        self.job._native.check_dense_step([(table._open(), rows.get(table, 0)) for table in self.tables])
-
-    def _have_steps_checked(self, job: Job) -> None:
-        """A host's ranks may step different tables, and only their cache sees those together."""
-        if self._all_rows:
-            job._native.steps_all_rows([(table._open(), rows) for table, rows in self._all_rows.items()])
 
     def _try_to_declare(self, first_step: int) -> str | None:
         """Returns the reason, on every rank, if some could not share a cache."""
@@ -177,7 +140,6 @@ class Membership:
                     host_timeout=self._host_timeout,
                 )
                 declared.append(job)
-                self._have_steps_checked(job)
             except embank.CannotShare as error:
                 why_not.append(str(error))
 

@@ -162,7 +162,6 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             if hasattr(dense, "_optimizer_load_state_dict_post_hooks"):  # TorchRec's wrappers have no hooks.
                 dense.register_load_state_dict_post_hook(self._adopt)
 
-        all_rows = [it for it in self._banks if it.steps_all_rows]
         self._settings = Settings(self.tables, self._groups.tables)
         self._rates_seen, self._settings_seen = Seen(), Seen()
         self._pushed_rates = self._rates()
@@ -173,7 +172,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         if members is not None:
             self._follow_members(members, model, host_timeout)
         elif self._ranks.size > 1:
-            self._join_job(synchronous, all_rows, host_timeout)
+            self._join_job(synchronous, host_timeout)
             add_load_hooks(model)  # It may have been converted in parts.
         else:
             end_earlier_jobs(self.tables, self._ranks)
@@ -379,17 +378,12 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         members.rates, members.device = lambda: self._rates().tolist(), lambda: self.join_device
         members.has_gradients = lambda: any(it.grad is not None for it in model.parameters())
 
-    def _join_job(self, synchronous: bool, all_rows: list[Bank], host_timeout: float | None) -> None:
+    def _join_job(self, synchronous: bool, host_timeout: float | None) -> None:
         trainer, first_step = self._trainer, max(it.first_step for it in self._banks)
         self._membership = trainer.membership = Membership(
             self.tables, self._ranks, synchronous, first_step, host_timeout
         )
         self._membership.assumes_all_ranks = trainer.average and self._ranks.group is None
-        stepped = {self.tables[self._numbers[it][0]]: it for it in all_rows}
-        self._membership.check_all_rows(
-            {table: it.height for table, it in stepped.items()},
-            trained=[table for table, it in stepped.items() if it.weight().requires_grad],
-        )
         if synchronous:
             trainer.exchange = Exchange(self.tables, self._ranks, in_backward=trainer.in_backward)
 

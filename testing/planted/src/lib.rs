@@ -198,6 +198,8 @@ bugs! {
     RoundsByLogPosition = "rounds-by-log-position",
     /// A round's gradients are added up in the order in which they came.
     RoundInArrivalOrder = "round-in-arrival-order",
+    /// A round closes although a host's part is continued in pushes that have yet to come.
+    RoundLacksContinuation = "round-lacks-continuation",
     /// A synchronous round closes though its parts name different generations.
     RoundMixesGenerations = "round-mixes-generations",
     /// All terms of a job share their rounds.

@@ -87,7 +87,15 @@ impl Attempt {
         };
         let patience = if plan.script.is_some() { forever } else { Duration::from_secs(1) };
         let (shards, seed) = (plan.settings.shards, env.rng.random());
-        let config = HostConfig { cache, job, shards, leave_timeout: patience, full_timeout: patience, seed };
+        let config = HostConfig {
+            cache,
+            job,
+            shards,
+            leave_timeout: patience,
+            full_timeout: patience,
+            push_bytes: plan.push_bytes,
+            seed,
+        };
         Self {
             worker,
             number,

@@ -77,6 +77,9 @@ pub enum Mode {
     Tier,
     /// As `repeatable` or a mode that loads, restores or removes rows, with weights that are stored in 16 bits.
     Int16,
+    /// A job whose parts take several pushes, and whose rounds reach the backup in fragments. If it follows no script, some
+    /// of its rounds are refused as too large.
+    LargeRounds,
 }
 
 impl Mode {
@@ -159,6 +162,7 @@ impl Mode {
             Self::Tier => Self::model_of_tier(seed).draw(seed).with_any_tier(),
             Self::Watermarks => Self::Loads.draw(seed).with_ttl(),
             Self::ManyTables => self.model(seed).draw(seed).with_many_tables(),
+            Self::LargeRounds => self.model(seed).draw(seed).with_large_rounds(),
             Self::Int16 if seed % 3 == 2 => self.model(seed).draw(seed).with_int16().with_any_tier(),
             Self::Int16 => self.model(seed).draw(seed).with_int16(),
             Self::Objections => {
@@ -187,6 +191,15 @@ impl Mode {
                 Self::TableChanges,
                 Self::Retention,
                 Self::Loads,
+            ],
+            Self::LargeRounds => &[
+                Self::Repeatable,
+                Self::Repeatable,
+                Self::Objections,
+                Self::Restarts,
+                Self::Restarts,
+                Self::Members,
+                Self::FreeRunning,
             ],
             Self::ManyTables => &[
                 Self::Repeatable,

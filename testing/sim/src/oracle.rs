@@ -13,7 +13,7 @@ use embank_rows::{Format, RowId, ShardId, TableId, TableSpec, Version, mix};
 use embank_shard::{Listener, Shard};
 use embank_wire::{
     Catalog, Contents, Epoch, Found, History, JobId, LogIndex, OpenTables, Part, Push, PushedRows, Read,
-    ReadKind, Refusal, Reply, ReplyBody, RequestId, Rows, Sequence, Shape, Step, TableInfo, Time,
+    ReadKind, Refusal, Reply, ReplyBody, RequestId, Rows, Sequence, Shape, Step, Subject, TableInfo, Time,
     ValuesReader, WantedRowsBuilder, WriterId,
 };
 
@@ -74,6 +74,8 @@ struct RoundParts {
     hosts: BTreeSet<u32>,
     /// A part has been applied outside the round, which therefore can never be whole.
     is_broken: bool,
+    /// A primary has said that it is too large.
+    is_refused: bool,
 }
 
 /// A row's optimizer steps.
@@ -258,6 +260,10 @@ impl Oracle {
         versions.extend(versions.last().is_none_or(|it| it.1 < version).then_some((now, version)));
     }
 
+    pub fn has_refused_a_round(&self) -> bool {
+        self.rounds.values().any(|round| round.is_refused)
+    }
+
     pub fn has_shut_out(&self, worker: usize) -> bool {
         self.shut_out.iter().any(|it| it.0 == worker)
     }
@@ -279,7 +285,8 @@ impl Oracle {
                 Part::Last => 1,
                 Part::Drain { steps_left } => tag.steps_to_drain - steps_left,
             };
-            for step in (0..ended_steps).map(|back| Step(tag.step.0 - u64::from(back))) {
+            for step in (tag.is_continued.into()..ended_steps).map(|back| Step(tag.step.0 - u64::from(back)))
+            {
                 self.rounds.entry((shard, tag.job, step)).or_default().hosts.insert(tag.host);
             }
         }
@@ -326,6 +333,15 @@ impl Oracle {
             ReplyBody::Refused { refusal: Refusal::ShutOut { table, .. }, .. } => {
                 _ = self.shut_out.insert((worker, table))
             }
+            ReplyBody::Refused {
+                subject: Subject::Push(writer, sequence),
+                refusal: Refusal::RoundTooLarge { step, .. },
+            } => {
+                let sent = self.writers.get(&(reply.shard, writer)).and_then(|it| it.sent.get(&sequence));
+                if let Some(tag) = sent.and_then(|it| it.push.tag.as_ref()) {
+                    self.rounds.entry((reply.shard, tag.job, step)).or_default().is_refused = true;
+                }
+            }
             ReplyBody::Refused { refusal: Refusal::NotAlone(_) | Refusal::Full(_), .. } => {
                 _ = self.doubts.insert((worker, reply.shard))
             }
@@ -355,6 +371,11 @@ impl Oracle {
                 pushes.sent.remove(&pushes.acknowledged).expect("a push was acknowledged, but never sent");
             if let Some(tag) = sent.push.tag.as_ref().filter(|tag| tag.part != Part::Free) {
                 let round = self.rounds.entry((reply.shard, tag.job, tag.step)).or_default();
+                assert!(
+                    sent.was_plain || tag.is_skipped || !round.is_refused,
+                    "half-applied: step {}'s round was refused as too large",
+                    tag.step
+                );
                 round.is_broken |= round.hosts.len() < tag.hosts as usize;
                 assert!(
                     sent.was_plain || !round.is_broken,

@@ -7,7 +7,7 @@ use embank_cache::CacheConfig;
 use embank_placement::{ClusterSettings, Durability};
 use embank_replica::ReplicaConfig;
 use embank_rows::{Format, Init, Optimizer, Storage, TableSpec, mix};
-use embank_wire::{Retention, Staleness, TableInfo};
+use embank_wire::{MAX_ROUND_BYTES, MAX_ROWS_BYTES, PushedRowsBuilder, Retention, Staleness, TableInfo};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -106,6 +106,8 @@ pub struct Plan {
     pub retention: Retention,
     /// The workers' caches.
     pub cache: CacheConfig,
+    /// The most bytes of rows in one of their pushes.
+    pub push_bytes: usize,
     /// The replicas' bounds and paces.
     pub replica: ReplicaConfig,
     /// With this, replicas have memory for only some of their rows.
@@ -167,8 +169,11 @@ impl Plan {
                 bytes: 0,
                 wire: Some(Format::F32),
             },
+            push_bytes: MAX_ROWS_BYTES,
             replica: ReplicaConfig {
                 mark_seed: 0,
+                round_bytes: MAX_ROUND_BYTES,
+                whole_entry_bytes: usize::MAX,
                 uncommitted_bytes: 4096,
                 held_bytes: 8192,
                 open_rounds_bytes: 8192,
@@ -332,6 +337,18 @@ impl Plan {
         self.replica.log_share = pick(rng, &[0.2, 1.0, 5.0]);
         self.replica.max_replay = Duration::from_micros(pick(rng, &[100, 1_000_000]));
         if rng.random_bool(0.3) { self.with_penalties() } else { self }
+    }
+
+    /// The same plan with pushes and messages so small that most rounds need several. Without a script, some are too large.
+    pub(crate) fn with_large_rounds(mut self) -> Self {
+        let rng = &mut SmallRng::seed_from_u64(mix(mix(!self.seed)));
+        // A push leaves room for the header of a block, and takes its first row in any case.
+        self.push_bytes = pick(rng, &[0, 100, 300]) + PushedRowsBuilder::MAX_BLOCK_BYTES;
+        (self.replica.batch_bytes, self.replica.whole_entry_bytes) = (256, 256);
+        if self.script.is_none() {
+            self.replica.round_bytes = self.workers * pick(rng, &[800, 1600, 3200]);
+        }
+        self
     }
 
     /// The same plan with a `ttl`, and with so many rows that the rarest are updated about once in that time.

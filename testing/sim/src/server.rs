@@ -10,7 +10,7 @@ use embank_placement::{
 use embank_replica::{ConnectionId, Headroom, Output, Replica};
 use embank_rows::{ShardId, mix};
 use embank_store::{Command, Disk, DiskConfig, Fs, SimFs};
-use embank_wire::{LogIndex, Refusal, Reply, Request, ServerId, Time};
+use embank_wire::{LogIndex, Refusal, Reply, ReplyBody, Request, ServerId, Time};
 use rand::Rng;
 
 use crate::env::{Clock, Env, Event, Input, Message};
@@ -561,10 +561,16 @@ impl Hosted {
                     if let Some(state) = self.replica.shard() {
                         rules::check_reply(via, &reply, state, env);
                     }
+                    let is_too_large = matches!(
+                        reply.body,
+                        ReplyBody::Refused { refusal: Refusal::RoundTooLarge { .. }, .. }
+                    );
+                    env.count("parts refused as too large", is_too_large.into());
                     env.oracle.reply(env.now, via, &reply, self.replica.shard());
                     replies.push((via, reply));
                 }
                 Output::Peer(to, message) => {
+                    env.count("fragments sent", message.is_fragment().into());
                     env.send(host, host_of(to), Message::Peer { from: me, to, message })
                 }
                 Output::Disk(command) => {

@@ -443,6 +443,9 @@ impl Trainer {
             Error::UpdatesLost(Lost { refused, unknown, reason }) => {
                 let is_a_bug = match &*reason {
                     Error::Refused(Cause::Other(why)) if why.contains("expired") => !attempt.has_lost_rows(),
+                    Error::Refused(Cause::Other(why)) if why.contains("more shards") => {
+                        !env.oracle.has_refused_a_round()
+                    }
                     Error::Refused(Cause::Other(why)) => !attempt.is_declared_differently(why, env),
                     Error::Refused(Cause::Conflict(_)) => !env.oracle.has_shut_out(attempt.worker),
                     reason => matches!(reason, Error::Refused(Cause::Internal(_))),

@@ -328,6 +328,7 @@ impl Worker {
                 {
                     launcher.check_part(membership.begun, request.shard, tag);
                 }
+                env.count("continued parts", push.tag.as_ref().is_some_and(|tag| tag.is_continued).into());
                 let rows = env.oracle.send(self.attempt.worker, request.shard, push);
                 self.attempt.promises.note_push(request.shard, request.history, push, rows);
             }
@@ -350,7 +351,10 @@ impl Worker {
                 matches!(
                     body,
                     ReplyBody::Refused {
-                        refusal: Refusal::Full(_) | Refusal::UnknownWriter | Refusal::ShutOut { .. },
+                        refusal: Refusal::Full(_)
+                            | Refusal::UnknownWriter
+                            | Refusal::ShutOut { .. }
+                            | Refusal::RoundTooLarge { .. },
                         ..
                     }
                 )

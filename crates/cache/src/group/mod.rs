@@ -14,7 +14,6 @@ mod packer;
 mod planted_bugs;
 mod reading;
 mod room;
-mod share;
 mod stepping;
 mod steps;
 mod tables;
@@ -54,8 +53,6 @@ pub struct Group {
     steps: Steps,
     terms: Terms,
     absences: Absences,
-    /// See [`Control::StepsAllRows`].
-    all_rows: BTreeMap<Handle, u64>,
     dates: Dates,
     lookup_dates: LookupDates,
     generations: Generations,
@@ -69,10 +66,6 @@ pub struct Group {
     unfinished: BTreeMap<Ticket, BTreeSet<ShardId>>,
     /// Why the job's acknowledged steps may be gone, once its history is over.
     undone: Option<Error>,
-    /// Why a step of an exact job was not exact, for each trainer that has yet to hear of it.
-    inexact: BTreeMap<Rank, Error>,
-    /// Other shards may say so after a trainer has been told.
-    was_inexact: bool,
     /// Whether a round has failed since the host's latest drain began, which may then have met no other host.
     is_drain_broken: bool,
     /// Which trainers know of which tables that their rows are gone.
@@ -107,7 +100,6 @@ impl Group {
             steps: Steps::new(&config),
             terms: Terms::new(config.trainers()),
             absences: Absences::default(),
-            all_rows: BTreeMap::new(),
             dates: Dates::new(config.shards),
             lookup_dates: LookupDates::new(config.trainers()),
             generations: Generations::new(config.trainers()),
@@ -118,8 +110,6 @@ impl Group {
             fetches: Fetches::default(),
             unfinished: BTreeMap::new(),
             undone: None,
-            inexact: BTreeMap::new(),
-            was_inexact: false,
             is_drain_broken: false,
             told_of_end: BTreeSet::new(),
             out: Orders::default(),
@@ -145,7 +135,6 @@ impl Group {
             _ => None,
         };
         if let Some(reason) = told {
-            self.inexact.retain(|&rank, why| (rank, &*why) != (pending.rank, reason));
             let is_of_all = self.undone.as_ref() == Some(reason);
             let is_meant =
                 |it: &Handle| is_of_all || self.tables.for_writing(*it).is_err_and(|why| why == *reason);
@@ -308,7 +297,6 @@ impl Group {
                 self.is_drain_broken |= self.steps.is_drain;
                 self.end_job(now, why);
             }
-            Report::Inexact(why) => self.end_inexact_job(now, why),
         }
     }
 
@@ -325,11 +313,6 @@ impl Group {
     /// The losses of all tables that this trainer has not been told of, which it now has.
     pub fn take_lost(&mut self, rank: Rank) -> Option<Lost> {
         self.tables.take_lost(rank, &self.tables.handles())
-    }
-
-    /// Why a step was not exact, if this trainer has not been told, which it now has.
-    pub fn take_inexact(&mut self, rank: Rank) -> Option<Error> {
-        self.inexact.remove(&rank)
     }
 
     /// The counts of one table.
@@ -467,14 +450,10 @@ impl Group {
                 let step = self.steps.current(rank);
                 claims.iter().for_each(|&(table, claim)| self.generations.replace(rank, table, claim, step));
             }
-            Control::StepsAllRows(tables) => {
-                tables.iter().try_for_each(|&(table, _)| self.tables.get(table).map(drop))?;
-                self.all_rows.extend(tables.iter().copied());
-            }
             Control::Settle => {
                 ready!(self.await_shards(rank, progress, Order::Settle));
                 self.tables.check_flushed(rank, &self.tables.handles(), earlier_reports)?;
-                if let Some(reason) = self.undone.as_ref().or(self.inexact.get(&rank)) {
+                if let Some(reason) = &self.undone {
                     return Poll::Ready(Err(reason.clone()));
                 } else if self.is_drain_broken {
                     self.steps.check_open()?;
@@ -539,15 +518,6 @@ impl Group {
         if let Some(job) = &self.config.job {
             self.end_job_with(now, Cause::JobEnded { job: job.name.clone(), detail }.into());
         }
-    }
-
-    fn end_inexact_job(&mut self, now: Time, detail: String) {
-        let Some(job) = &self.config.job else { return };
-        let reason = Error::from(Cause::JobEnded { job: job.name.clone(), detail });
-        if !std::mem::replace(&mut self.was_inexact, true) {
-            self.inexact.extend((0..job.trainers).map(|rank| (Rank(rank), reason.clone())));
-        }
-        self.end_job_with(now, reason);
     }
 
     fn end_job_with(&mut self, now: Time, reason: Error) {

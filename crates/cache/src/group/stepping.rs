@@ -58,7 +58,6 @@ impl Group {
         }
         self.steps.check_rates(rank, gradients)?;
         self.steps.check_kind(rank, is_drain)?;
-        self.check_all_rows(gradients)?;
         // A trainer that comes later may have loaded the table, so the last one asks for all of them.
         if self.steps.lacks_one() {
             let stepped = self.steps.tables().chain(gradients.iter().map(|it| it.table));
@@ -72,9 +71,6 @@ impl Group {
             {
                 return Poll::Pending;
             }
-        }
-        if self.steps.lacks_one() {
-            self.check_share(now, batches, objection)?;
         }
         if !consent() {
             return Poll::Ready(Err(Error::Interrupted));
@@ -160,19 +156,6 @@ impl Group {
         self.out.send(Order::Step(Arc::new(step)));
         self.gather_next_rows(now, last, &stepped);
         self.has_news = true;
-    }
-
-    fn check_all_rows(&self, gradients: &[Gradients]) -> Result<()> {
-        let own = || gradients.iter().map(|it| it.table).filter(|it| self.all_rows.contains_key(it));
-        if own().all(|table| self.steps.has_gradients_for(table)) {
-            return Ok(());
-        }
-        let is_stepped = |table| own().any(|it| it == table) || self.steps.has_gradients_for(table);
-        let tables = self.tables.handles().into_iter().map(|table| {
-            let rows = self.all_rows.get(&table).filter(|_| is_stepped(table));
-            Ok((&self.tables.get(table)?.info, rows.copied().unwrap_or(0)))
-        });
-        Ok(crate::check_dense_step(&self.config, &tables.collect::<Result<Vec<_>>>()?)?)
     }
 
     /// The packs of a trainer's gradients: those that it has looked up as far as they fit, and a new one for the rest.

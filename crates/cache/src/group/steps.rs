@@ -111,24 +111,8 @@ impl Steps {
         self.stepped.iter().copied()
     }
 
-    /// The packs of those gradients.
-    pub fn packs(&self) -> impl Iterator<Item = &Arc<Pack>> {
-        self.trainers.iter().flat_map(|it| &it.handed_over).flatten().map(|part| &part.pack)
-    }
-
-    /// Empties what has been handed over, and returns how many updates each table had.
-    pub fn discard_gradients(&mut self) -> Vec<(Handle, u64)> {
-        self.trainers.iter_mut().flat_map(|it| &mut it.handed_over).for_each(Vec::clear);
-        self.stepped.drain(..).filter_map(|table| Some((table, self.tables[table].take()?.updates))).collect()
-    }
-
     pub fn has_handovers(&self) -> bool {
         self.trainers.iter().any(|it| it.handed_over.is_some())
-    }
-
-    /// Whether any trainer has handed over some for the next step.
-    pub fn has_gradients_for(&self, table: Handle) -> bool {
-        self.tables[table].is_some()
     }
 
     pub fn check_open(&self) -> Result<()> {

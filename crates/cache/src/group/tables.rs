@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embank_rows::{Batch, ShardId, TableId};
-use embank_wire::{Cause, Error, History, Lost, MAX_ROUND_ENTRY_BYTES, Push, Rates, Result, TableInfo};
+use embank_wire::{Cause, Error, History, Lost, MAX_ROUND_BYTES, Push, Rates, Result, TableInfo};
 
 use crate::call::Gradients;
 use crate::config::{Handle, HostConfig, Mode, Rank, Table};
@@ -330,7 +330,7 @@ fn combine(earlier: Option<Lost>, lost: Lost) -> Lost {
 fn check_room_for_rates(tables: usize, config: &HostConfig) -> Result<()> {
     let hosts = config.job.as_ref().map_or(1, |job| job.hosts as usize);
     let (none, one) = (Push::max_empty_bytes(&Rates::default()), Push::max_empty_bytes(&Rates::all(0.0)));
-    let most = (MAX_ROUND_ENTRY_BYTES / (2 * hosts)).saturating_sub(none) / (one - none);
+    let most = (MAX_ROUND_BYTES / (2 * hosts)).saturating_sub(none) / (one - none);
     if config.mode() == Mode::Synchronous && tables > most {
         return Err(Error::Invalid(format!(
             "a synchronous job of {hosts} hosts has room for at most {most} tables: let fields share a table, or use fewer hosts"

@@ -8,7 +8,6 @@ use super::blocks::{Block, sort_into_blocks};
 use super::common::Common;
 use super::directory::{Flags, Slot};
 use super::joint::Row;
-use super::room::Room;
 use super::shard::Shard;
 use super::values::Buffer;
 use super::values::kernels::{Summands, prefetch_floats};
@@ -30,8 +29,6 @@ struct Encoder<'a> {
     summands: Summands<'a>,
     /// In the order of their blocks.
     rows: &'a [Row],
-    room: Room,
-    is_excess: bool,
     push: Outgoing,
     taken: Taken,
     sum: Vec<f32>,
@@ -50,15 +47,12 @@ struct Rounded {
     steps: HeldSteps,
 }
 
-/// Takes as many of the `rows` as fit in one push with this `room`. They are in order of table, and so are those that are
-/// left. A push `is_excess` if it has what did not fit in a synchronous round.
+/// Takes as many of the `rows` as fit in one push. They are in order of table, and so are those that are left.
 pub(crate) fn encode(
     lane: &mut Common,
     shard: &mut Shard,
     summands: Summands<'_>,
     rows: &mut Vec<Row>,
-    room: Room,
-    is_excess: bool,
 ) -> (Outgoing, Taken) {
     let push = Outgoing { last_step: u64::MAX, claims: shard.claims.published(), ..Outgoing::default() };
     if rows.is_empty() {
@@ -73,7 +67,7 @@ pub(crate) fn encode(
     };
     let blocks = sort_into_blocks(rows, &lane.tables, |row| row.table, goes_whole);
     let (taken, sum, rounded) = Default::default();
-    let mut encoder = Encoder { summands, rows, room, is_excess, push, taken, sum, rounded, growth_bytes: 0 };
+    let mut encoder = Encoder { summands, rows, push, taken, sum, rounded, growth_bytes: 0 };
     for (number, block) in blocks.iter().enumerate() {
         let has_all = match is_solo {
             true => encoder.add_block::<true>(lane, shard, number, block),
@@ -134,7 +128,6 @@ impl Encoder<'_> {
         let contents = match IS_SOLO {
             true if known.table.spec().optimizer.sends_moves(shape.format) => Contents::Moves,
             true => Contents::Updates,
-            false if self.is_excess => Contents::Excess,
             false => Contents::OwnRates,
         };
         let basis = if block.is_own { &self.summands.typical(known).basis } else { &no_basis };
@@ -162,10 +155,10 @@ impl Encoder<'_> {
         most_for_a_row: usize,
         goes_whole: bool,
     ) -> usize {
-        let Common { tables, directory, copies, held: buffers, pushed: builder, .. } = lane;
-        let Self { summands, rows, room, push, taken, sum, rounded, growth_bytes, .. } = self;
+        let Common { config, tables, directory, copies, held: buffers, pushed: builder, .. } = lane;
+        let Self { summands, rows, push, taken, sum, rounded, growth_bytes, .. } = self;
         let has_room = |builder: &PushedRowsBuilder, growth: usize| {
-            room.holds(builder.rows() + 1, builder.bytes() + growth + most_for_a_row)
+            builder.rows() == 0 || builder.bytes() + growth + most_for_a_row <= config.push_bytes
         };
         if !has_room(builder, *growth_bytes) {
             return run.start;

@@ -17,7 +17,6 @@ mod orders;
 mod planted_bugs;
 mod policy;
 mod reports;
-pub(crate) mod room;
 mod schedule;
 mod shard;
 mod tables;

@@ -2,8 +2,8 @@
 
 use embank_rows::{Basis, Format};
 use embank_wire::{
-    Cause, Claim, Contents, Error, Generation, Lost, Part, PerTable, PushedRow, PushedRowsBuilder, Rates,
-    RoundTag, Shape, Step,
+    Cause, Claim, Contents, Error, Generation, Lost, Part, PerTable, Push, PushedRow, PushedRowsBuilder,
+    Rates, RoundTag, Shape, Step,
 };
 
 use super::answers;
@@ -13,7 +13,6 @@ use super::directory::{Flags, Slot};
 use super::encoding::{Taken, encode};
 use super::joint::Row;
 use super::policy::Plan;
-use super::room::Room;
 use super::shard::{Shard, Verdict};
 use super::values::kernels::Summands;
 use crate::batch::Pack;
@@ -40,8 +39,7 @@ pub(crate) fn first_part(
     round: Round<'_>,
     plan: &mut Plan,
 ) -> (Outgoing, Taken) {
-    let room = share_of_round(lane, shard, round).half();
-    let (mut part, taken) = encode(lane, shard, round.summands, &mut plan.first, room, false);
+    let (mut part, taken) = encode(lane, shard, round.summands, &mut plan.first);
     let breaks_forecast =
         plan.breaks_forecast || plan.first.iter().any(|row| lane.tables[row.table].is_exact);
     part.tag = Some(RoundTag { breaks_forecast, ..tag(lane, shard, round, Part::First) });
@@ -53,61 +51,29 @@ pub(crate) fn first_part(
     (part, taken)
 }
 
-/// Sends the `part` that ends a round.
-pub(crate) fn push_last_part(
+/// Sends any `part` of a round but the first, in as many pushes as its `rows` need.
+pub(crate) fn push_part(
     lane: &mut Common,
     shard: &mut Shard,
-    round: Round<'_>,
+    mut round: Round<'_>,
     mut rows: Vec<Row>,
     part: Part,
 ) {
-    let room =
-        if part.is_drain() { share_of_round(lane, shard, round) } else { room_in_round(lane, shard, round) };
-    push_part(lane, shard, round, &mut rows, part, room);
-    if let Some(left_over) = rows.first() {
-        report_excess(lane, shard, left_over.table);
-    }
-    push_outside_round(lane, shard, round.summands, rows, true);
-}
-
-/// Sends all that a free-running host pushes in a step.
-pub(crate) fn push_free_parts(lane: &mut Common, shard: &mut Shard, round: Round<'_>, mut rows: Vec<Row>) {
-    let share = share_of_round(lane, shard, round);
-    // It takes the first of the rows even if that is larger than a share.
-    let push = |lane: &mut Common, shard: &mut Shard, rows: &mut Vec<Row>| {
-        let widest = rows.iter().map(|row| PushedRowsBuilder::max_row_bytes(lane.tables[row.table].shape));
-        let (room, before) = (share.for_at_least(widest.max().unwrap_or(0)), rows.len());
-        push_part(lane, shard, round, rows, Part::Free, room);
-        before - rows.len()
-    };
-    let mut fitted = push(lane, shard, &mut rows);
-    if let Some(left_over) = rows.first() {
-        lane.reports.counts(left_over.table).oversized_rounds.add(1);
-    }
-    // A plain push would wait for the round to close, and the next step for that push.
-    let (mut rest, mut offered) = (rows.into_iter(), Vec::new());
-    while rest.len() + offered.len() > 0 {
-        // A part takes time and memory for all the rows that it is offered.
-        offered.extend(rest.by_ref().take((2 * fitted).saturating_sub(offered.len())));
-        fitted = push(lane, shard, &mut offered);
-        assert!(fitted > 0, "a part has room for a row");
-        shard.stream.pushes.mark_continuation();
+    loop {
+        let (mut push, taken) = encode(lane, shard, round.summands, &mut rows);
+        taken.release(lane, shard);
+        push.tag = Some(RoundTag { is_continued: !rows.is_empty(), ..tag(lane, shard, round, part) });
+        shard.stream.pushes.add(push);
+        if rows.is_empty() {
+            return;
+        }
+        round.rates = None;
     }
 }
 
-pub(crate) fn push_plainly(lane: &mut Common, shard: &mut Shard, summands: Summands<'_>, rows: Vec<Row>) {
-    push_outside_round(lane, shard, summands, rows, false);
-}
-
-fn push_outside_round(
-    lane: &mut Common,
-    shard: &mut Shard,
-    summands: Summands<'_>,
-    mut rows: Vec<Row>,
-    is_excess: bool,
-) {
+pub(crate) fn push_plainly(lane: &mut Common, shard: &mut Shard, summands: Summands<'_>, mut rows: Vec<Row>) {
     while !rows.is_empty() {
-        let (push, taken) = encode(lane, shard, summands, &mut rows, Room::PLAIN, is_excess);
+        let (push, taken) = encode(lane, shard, summands, &mut rows);
         taken.release(lane, shard);
         shard.stream.pushes.add(push);
     }
@@ -272,15 +238,13 @@ pub(crate) fn settle(lane: &mut Common, shard: &mut Shard, Receipt { runs, entri
 pub(crate) fn has_room(lane: &Common, shard: &Shard) -> bool {
     let pending = || shard.stream.pushes.pending();
     let most_bytes = MAX_UNACKNOWLEDGED_BYTES / lane.config.shards as usize;
-    let is_backlog_small =
-        pending().len() <= 1 || pending().map(|push| push.bytes).sum::<usize>() <= most_bytes;
+    // Nothing else keeps a free-running host from getting so far ahead that its close times out behind its own steps.
+    let bytes_of = |push: &Outgoing| match shard.mode {
+        Mode::FreeRunning => push.bytes.max(Push::least_round_bytes(push.rows.count())),
+        Mode::Solo | Mode::Synchronous => push.bytes,
+    };
+    let is_backlog_small = pending().len() <= 1 || pending().map(bytes_of).sum::<usize>() <= most_bytes;
     is_backlog_small && pending().all(|push| shard.step <= push.last_step)
-}
-
-/// What a synchronous host's parts have left of its share.
-pub(crate) fn room_in_round(lane: &Common, shard: &Shard, round: Round<'_>) -> Room {
-    let parts = shard.stream.pushes.pending().filter(|push| push.tag.is_some());
-    parts.fold(share_of_round(lane, shard, round), |room, part| room.without(&part.rows))
 }
 
 fn let_go_of(lane: &mut Common, shard: &mut Shard, slots: &[Slot]) {
@@ -289,20 +253,6 @@ fn let_go_of(lane: &mut Common, shard: &mut Shard, slots: &[Slot]) {
         lane.drop_copy(slot);
         lane.unpin(&mut shard.share, slot);
     }
-}
-
-fn push_part(
-    lane: &mut Common,
-    shard: &mut Shard,
-    round: Round<'_>,
-    rows: &mut Vec<Row>,
-    part: Part,
-    room: Room,
-) {
-    let (mut push, taken) = encode(lane, shard, round.summands, rows, room, false);
-    taken.release(lane, shard);
-    push.tag = Some(tag(lane, shard, round, part));
-    shard.stream.pushes.add(push);
 }
 
 fn tag(lane: &Common, shard: &Shard, round: Round<'_>, part: Part) -> RoundTag {
@@ -318,30 +268,5 @@ fn tag(lane: &Common, shard: &Shard, round: Round<'_>, part: Part) -> RoundTag {
         steps_to_drain: round.steps_to_drain,
         is_skipped: round.is_skipped,
         ..RoundTag::default()
-    }
-}
-
-/// What this host may put in a `round`.
-fn share_of_round(lane: &Common, shard: &Shard, round: Round<'_>) -> Room {
-    let parts = if shard.mode == Mode::Synchronous { 2 } else { 1 };
-    Room::share_of_round(lane.job().hosts, parts, round.rates.unwrap_or(&Rates::default()))
-}
-
-/// Rows that do not fit in their round take a step of their own, which an exact job of several hosts cannot allow.
-fn report_excess(lane: &mut Common, shard: &Shard, table: Handle) {
-    // With no other host's gradients to miss, a row takes one step either way.
-    if lane.job().hosts == 1 {
-        return;
-    }
-    lane.reports.counts(table).oversized_rounds.add(1);
-    shard.count_unrepeatable(lane, table);
-    if lane.tables.summary().has_exact {
-        let why = format!(
-            "in step {} a host had more gradients for shard {} than its share of a round, so that step was not \
-             exact. Use more shards, smaller batches or a smaller wire format",
-            shard.step - 1,
-            shard.id
-        );
-        lane.reports.add(shard.id, Report::Inexact(why));
     }
 }

@@ -6,6 +6,8 @@ use embank_wire::Time;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(2);
 const LONGEST_PAUSE: Duration = Duration::from_millis(64);
+/// A large push that is refused again and again is repeated no faster than this, since its shard has to read each copy.
+const REPEATED_BYTES_PER_MS: usize = 32 << 10;
 /// A broken connection is reported, so this only covers a request that a live server dropped. It
 /// doubles each time, or a slow link would be flooded with copies of what it is still carrying.
 const FIRST_TIMEOUT: Duration = Duration::from_secs(2);
@@ -53,8 +55,14 @@ impl Backoff {
 
     /// A request was refused for the moment. The refusals of those sent with it share its pause.
     pub fn refused(&mut self, now: Time) {
+        self.refused_with(now, 0);
+    }
+
+    /// The same, if so many `bytes` will be sent again after the pause.
+    pub fn refused_with(&mut self, now: Time, bytes: usize) {
         if self.may_send(now) {
-            self.paused_until = Some(now + LONGEST_PAUSE.min(FIRST_PAUSE * (1 << self.pauses.min(16))));
+            let longest = LONGEST_PAUSE.max(Duration::from_millis((bytes / REPEATED_BYTES_PER_MS) as u64));
+            self.paused_until = Some(now + longest.min(FIRST_PAUSE * (1 << self.pauses.min(16))));
             self.pauses = self.pauses.saturating_add(1);
         }
         (self.silent_since, self.awaited_bytes) = (Some(now), 0);
@@ -81,5 +89,26 @@ impl Backoff {
         let first = FIRST_TIMEOUT.as_nanos() as u64;
         let timeout = (first << self.silences.min(8)) + for_bytes.min(MAX_TIME_FOR_BYTES.as_nanos() as u64);
         self.silent_since.map(|since| Time(since.0.saturating_add(timeout)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn pause_after_many_refusals(bytes: usize) -> Duration {
+        let (mut backoff, mut now, mut pause) = (Backoff::default(), Time(0), Duration::ZERO);
+        for _ in 0..20 {
+            now = now + pause;
+            backoff.refused_with(now, bytes);
+            pause = backoff.deadline().unwrap() - now;
+        }
+        pause
+    }
+
+    #[test]
+    fn a_large_push_that_keeps_being_refused_is_repeated_more_rarely() {
+        assert_eq!(pause_after_many_refusals(1 << 20), LONGEST_PAUSE);
+        assert_eq!(pause_after_many_refusals(16 << 20), Duration::from_millis(512));
     }
 }

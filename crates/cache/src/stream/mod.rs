@@ -177,6 +177,7 @@ impl<D> Stream<D> {
             _ if !is_news => {}
             Refusal::HistoryChanged => self.tell(StreamEvent::HistoryOver),
             Refusal::Invalid(why) => self.tell(StreamEvent::Invalid(why)),
+            Refusal::RoundTooLarge { .. } => self.tell(StreamEvent::Invalid(refusal.to_string())),
             _ if matches!(subject, Subject::Read(_)) => {}
             Refusal::Full(full) => self.tell(StreamEvent::Full(full)),
             Refusal::Dropped(table) => self.tell(StreamEvent::Dropped(table)),

@@ -4,11 +4,14 @@
 //! It takes new ones only when the shard has said for good that the old ones will never be applied.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use embank_rows::TableId;
 use embank_wire::timings::{WRITER_EXPIRY, WRITER_HEARTBEAT};
-use embank_wire::{Attempt, Error, Push, Refusal, RequestBody, RequestId, Sequence, Subject, Time, WriterId};
+use embank_wire::{
+    Attempt, Error, JobId, Push, Refusal, RequestBody, RequestId, Sequence, Step, Subject, Time, WriterId,
+};
 
 use super::backoff::Backoff;
 use super::event::{Fate, StreamEvent};
@@ -42,11 +45,21 @@ pub(crate) struct Pushes {
     /// spend its time refusing them. So after a loss only this many go, and one more for each acknowledgement.
     window: Option<usize>,
     full_since: Option<Time>,
+    /// The parts of a synchronous round cannot keep to a window. These were on their way behind the last one that was
+    /// refused, and are being sent again anyway. The gaps that they will find are no reason for yet another copy of all.
+    behind_refused: Range<Sequence>,
+    /// The latest round that was too large, and the error for its updates.
+    pub(super) refused_round: Option<(JobId, Step, Error)>,
 }
 
 impl Pushes {
     pub fn add(&mut self, push: Outgoing) {
+        let refusal = self.refusal_of(&push);
         self.queue.pushes.push_back(push);
+        // A writer that is still closing takes it along.
+        if let Some(reason) = refusal.filter(|_| self.pending().len() == 1 && !self.writer.is_closing()) {
+            self.settle(1, &Fate::Refused(reason));
+        }
     }
 
     /// Has a writer open from now on, until the host [gives up](Self::give_up).
@@ -229,6 +242,17 @@ impl Pushes {
         if !self.writer.awaits(subject) {
             return false;
         }
+        if let Subject::Push(_, sequence) = subject
+            && self.pending().next().is_some_and(Outgoing::is_synchronous)
+        {
+            if *refusal == Refusal::Gap && self.behind_refused.contains(&sequence) {
+                self.behind_refused.start = sequence.next();
+                self.backoff.renew(now);
+                return false;
+            }
+            let newest = Sequence(self.writer.acknowledged.0 + self.queue.ever_sent as u64);
+            self.behind_refused = sequence.next()..newest.next();
+        }
         let (reason, mut is_final) = (refusal.clone().into_error(None), false);
         match *refusal {
             Refusal::UnknownWriter => {
@@ -260,6 +284,10 @@ impl Pushes {
                 is_final = is_overdue && !self.has_only_empty_parts();
             }
             Refusal::Invalid(_) => is_final = true,
+            Refusal::RoundTooLarge { step, .. } => {
+                let job = self.pending().find_map(|push| Some(push.tag.as_ref()?.job));
+                (self.refused_round, is_final) = (job.map(|job| (job, step, reason.clone())), true);
+            }
             Refusal::Gap => {
                 let oldest = self.writer.acknowledged.next();
                 self.gaps += u32::from(matches!(subject, Subject::Push(_, sequence) if sequence == oldest));
@@ -268,7 +296,7 @@ impl Pushes {
         }
         self.rewind();
         self.window = Some(1);
-        self.backoff.refused(now);
+        self.backoff.refused_with(now, self.queue.pushes.front().map_or(0, |push| push.rows.bytes()));
         if is_final && self.writer.id().is_none() {
             self.give_up(&reason);
         } else if is_final || self.gaps >= MAX_GAPS {
@@ -332,6 +360,6 @@ impl Pushes {
     /// Forgets how things stood under the writer that has just ended.
     fn begin_anew(&mut self) {
         (self.queue.sent, self.queue.ever_sent) = (0, 0);
-        (self.backoff, self.full_since, self.gaps) = Default::default();
+        (self.backoff, self.full_since, self.gaps, self.behind_refused) = Default::default();
     }
 }

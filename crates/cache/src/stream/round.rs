@@ -1,9 +1,12 @@
 //! What only applies to the pushes that are parts of a round.
 
-use embank_wire::{Claim, Forecast, MAX_ROUND_ENTRY_BYTES, Part, PerTable, Push, Rates};
+use embank_wire::{Claim, Error, Forecast, MAX_ROUND_BYTES, Part, PerTable, Push, Rates};
 
 use super::pushes::Pushes;
 use super::queue::Outgoing;
+
+/// About how much of a drain all hosts together send ahead, which the shard has to keep in memory.
+const DRAIN_WINDOW_BYTES: usize = MAX_ROUND_BYTES / 4;
 
 /// Whether to repeat an open round's first part, which a shard answers with whom it waits for.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -21,34 +24,41 @@ impl Pushes {
         self.inquiry = if asks { Inquiry::Due } else { Inquiry::Unwanted };
     }
 
-    /// Adds a `forecast` to the last part that was just added.
-    pub fn add_forecast(&mut self, forecast: Forecast) {
-        if let Some(tag) = self.queue.pushes.iter_mut().rev().find_map(|push| push.tag.as_mut()) {
-            tag.forecast = Some(forecast);
-        }
+    /// Adds a `forecast` to the last part that was just added, if its push then has at most `max_bytes`. Returns whether it did.
+    pub fn add_forecast(&mut self, forecast: Forecast, max_bytes: usize) -> bool {
+        let last = self.queue.pushes.iter_mut().rfind(|push| push.tag.is_some());
+        let Some(Outgoing { tag: Some(tag), rows, .. }) = last else { return false };
+        let fits = rows.bytes() + forecast.bytes() <= max_bytes;
+        tag.forecast = fits.then_some(forecast);
+        fits
     }
 
-    /// Says that the part which was just added only continues the one before it, by naming no rates.
-    pub fn mark_continuation(&mut self) {
-        if let Some(tag) = self.queue.pushes.back_mut().and_then(|push| push.tag.as_mut()) {
-            tag.rates = Rates::default();
-        }
-    }
-
-    /// A shard stages no more of a drain than of any round. So this has one of so many `hosts` keep no more than its
-    /// share on the way, and send the rest as that is acknowledged.
-    pub fn keep_to_share(&mut self, hosts: u32) {
+    /// Has the steps of a drain wait for the acknowledgement of earlier ones, so that so many `hosts` keep to the
+    /// [window](DRAIN_WINDOW_BYTES) together. A step's pushes go together, since none is acknowledged without the others.
+    pub fn pace_drain(&mut self, hosts: u32) {
         let empty_bytes = Push::max_empty_bytes(&Rates::default());
         let bytes_of =
             |push: &Outgoing| empty_bytes + Push::max_rows_bytes(push.rows.count(), push.rows.bytes());
-        let (pushes, mut first, mut bytes) = (&mut self.queue.pushes, 0, 0);
+        let (pushes, mut first, mut step_start, mut bytes) = (&mut self.queue.pushes, 0, 0, 0);
         for place in 0..pushes.len() {
             bytes += bytes_of(&pushes[place]);
-            while bytes > MAX_ROUND_ENTRY_BYTES / hosts as usize && first < place {
+            if pushes[place].tag.as_ref().is_some_and(|tag| tag.is_continued) {
+                continue;
+            }
+            while bytes > DRAIN_WINDOW_BYTES / hosts as usize && first < step_start {
                 (bytes, first) = (bytes - bytes_of(&pushes[first]), first + 1);
             }
-            pushes[place].awaits = self.queue.settled + first as u64;
+            let awaits = self.queue.settled + first as u64;
+            pushes.range_mut(step_start..=place).for_each(|push| push.awaits = awaits);
+            step_start = place + 1;
         }
+    }
+
+    /// Whether a `push` has more gradients of a step whose round was too large. They must not follow as a step of their own.
+    pub(super) fn refusal_of(&self, push: &Outgoing) -> Option<Error> {
+        let (job, step, reason) = self.refused_round.as_ref()?;
+        let tag = push.tag.as_ref().filter(|tag| !tag.is_skipped)?;
+        ((tag.job, tag.step) == (*job, *step)).then(|| reason.clone())
     }
 
     /// Gives the pushes that were made under the `old` claims the `new` ones, on which the round's hosts have agreed.

@@ -1,10 +1,10 @@
-//! A free-running host, whose rounds may take long to close: its flush timer, and its oversized steps.
+//! A free-running host, whose rounds may take long to close: its flush timer, and its large steps.
 
 use std::time::Duration;
 
 use embank_cache::{CacheConfig, Call, Gradients};
 use embank_rows::{Format, RowId};
-use embank_wire::{MAX_ROUND_ENTRY_BYTES, Push, Refusal, RequestBody};
+use embank_wire::{Push, Refusal, RequestBody};
 
 use crate::rig::{Rig, SHARDS, TABLE, batch, fixed, tally};
 
@@ -57,9 +57,8 @@ fn a_host_that_stops_stepping_still_keeps_its_flush_interval() {
 }
 
 #[test]
-fn no_step_waits_behind_an_oversized_one_while_a_round_is_open() {
-    let cache = CacheConfig { wire: Some(Format::F32), ..CacheConfig::default() };
-    let (mut rig, ids) = (Rig::in_job_of(4096, false, fixed(0, 64), cache), batch(0..5000));
+fn no_step_waits_behind_one_of_many_pushes_while_a_round_is_open() {
+    let (mut rig, ids) = (Rig::with_pushes_of(8 << 10, false), batch(0..5000));
     rig.holds_pushes = true;
     for step in 1..=3 {
         let gradients = Gradients::new(TABLE, ids.clone(), tally(0, &ids), 1.0).unwrap();
@@ -67,18 +66,17 @@ fn no_step_waits_behind_an_oversized_one_while_a_round_is_open() {
         rig.settle();
         assert_eq!(pushes(&rig).map(|push: &Push| push.rows.count()).sum::<usize>(), step * 5000);
     }
-    assert!(pushes(&rig).all(|push| push.max_bytes() <= MAX_ROUND_ENTRY_BYTES / 4096));
-    assert_eq!(rig.workers[0].stats().oversized_rounds, 3 * u64::from(SHARDS));
+    assert!(pushes(&rig).all(|push| push.row_bytes() <= 8 << 10));
+    let last_pushes = pushes(&rig).filter(|push| !push.tag.as_ref().unwrap().is_continued);
+    assert_eq!(last_pushes.count(), 3 * SHARDS as usize);
     rig.holds_pushes = false;
     rig.settle();
     assert!((0..5000).all(|id| rig.truth(RowId(id)).0[0] == 3.0));
 }
 
-/// The rig's rows are narrow, so it takes more hosts than a job may have.
 #[test]
-fn nor_behind_rows_that_are_each_larger_than_a_share() {
-    let cache = CacheConfig { wire: Some(Format::F32), ..CacheConfig::default() };
-    let (mut rig, ids) = (Rig::in_job_of(1 << 20, false, fixed(0, 64), cache), batch(0..50));
+fn nor_behind_rows_that_are_each_larger_than_a_push() {
+    let (mut rig, ids) = (Rig::with_pushes_of(0, false), batch(0..50));
     rig.holds_pushes = true;
     for step in 1..=3 {
         let gradients = Gradients::new(TABLE, ids.clone(), tally(0, &ids), 1.0).unwrap();
@@ -114,4 +112,13 @@ fn parts_do_not_multiply_on_a_slow_link_while_their_shard_refuses_them() {
         rig.wait(INTERVAL);
         assert!(has_all_arrived(&rig));
     }
+}
+
+#[test]
+fn a_host_gets_only_one_step_of_very_many_narrow_rows_ahead_of_its_shards() {
+    let (mut rig, ids) = (Rig::with_pushes_of(embank_wire::MAX_ROWS_BYTES, false), batch(0..600_000));
+    rig.holds_pushes = true;
+    let mut step =
+        || rig.call(0, Call::Step(vec![Gradients::new(TABLE, ids.clone(), tally(0, &ids), 1.0).unwrap()]));
+    assert_eq!([step(), step(), step()].map(|it| it.is_some()), [true, true, false]);
 }

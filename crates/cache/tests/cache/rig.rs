@@ -88,9 +88,20 @@ pub struct Worker {
 
 impl Worker {
     pub fn new(cache: CacheConfig, job: Option<JobSpec>, seed: u64) -> Self {
+        Self::with_pushes_of(embank_wire::MAX_ROWS_BYTES, cache, job, seed)
+    }
+
+    pub fn with_pushes_of(push_bytes: usize, cache: CacheConfig, job: Option<JobSpec>, seed: u64) -> Self {
         let timeout = Duration::from_secs(1);
-        let config =
-            HostConfig { cache, job, shards: SHARDS, leave_timeout: timeout, full_timeout: timeout, seed };
+        let config = HostConfig {
+            cache,
+            job,
+            shards: SHARDS,
+            leave_timeout: timeout,
+            full_timeout: timeout,
+            push_bytes,
+            seed,
+        };
         let mut lane = Lane::new(&config, ClusterId(0), (0..SHARDS).map(ShardId));
         (0..SHARDS).for_each(|shard| lane.handle_link(ShardId(shard), true));
         Self { group: Group::new(config), lane, retries: 0, awaited: Vec::new() }
@@ -200,6 +211,16 @@ impl Rig {
     pub fn as_host_of(job: JobSpec, staleness: Staleness, cache: CacheConfig) -> Self {
         let mut rig = Self::new(SGD, staleness, &[]);
         rig.add_worker(cache, Some(job));
+        rig
+    }
+
+    /// One of two hosts that hold no gradients back, and put at most so many `bytes` of rows in a push.
+    pub fn with_pushes_of(bytes: usize, is_synchronous: bool) -> Self {
+        let cache = CacheConfig { wire: Some(Format::F32), ..CacheConfig::default() };
+        let mut rig = Self::in_job_of(2, is_synchronous, fixed(0, 64), cache);
+        rig.workers[0] = Worker::with_pushes_of(bytes, cache, rig.workers[0].group.job().cloned(), 0);
+        let open = Control::Open { table: rig.table.clone(), history: History(0) };
+        rig.call(0, open.into()).unwrap().unwrap();
         rig
     }
 

@@ -25,7 +25,7 @@ use std::time::Duration;
 
 use embank_cache::{CacheConfig, Call, Control, Group, HostConfig, JobSpec, Rank};
 use embank_rows::ShardId;
-use embank_wire::Routes;
+use embank_wire::{MAX_ROWS_BYTES, Routes};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
@@ -66,8 +66,15 @@ impl RunningHost {
         // Both within the timeout, so that a caller hears the reason, rather than that time ran out.
         let (leave_timeout, full_timeout) = (options.timeout / 2, FULL_TIMEOUT.min(options.timeout / 2));
         let shards = routes.primaries.len() as u32;
-        let config =
-            HostConfig { cache, job, shards, leave_timeout, full_timeout, seed: embank_link::random() };
+        let config = HostConfig {
+            cache,
+            job,
+            shards,
+            leave_timeout,
+            full_timeout,
+            push_bytes: MAX_ROWS_BYTES,
+            seed: embank_link::random(),
+        };
         let trainers = config.job.as_ref().map_or(1, |job| job.trainers);
         let owned = deal_shards(&routes, options.cache_threads.unwrap_or_else(|| usual_lanes(trainers)));
 

@@ -270,6 +270,7 @@ mod tests {
             shards: 8,
             leave_timeout: timeout,
             full_timeout: timeout,
+            push_bytes: 0,
             seed: 0,
         };
         let mut state = State::new(Group::new(config), 8);

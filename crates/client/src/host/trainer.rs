@@ -117,8 +117,7 @@ impl Trainer {
             failure.clone().filter(|failure| unknown > 0 && !matches!(failure, Error::UpdatesLost(_)));
         let in_doubt = in_doubt.map(|reason| Lost { refused: 0, unknown, reason: reason.into() });
         let lost = group.take_lost(self.rank).into_iter().chain(in_doubt).map(Error::from);
-        let inexact = group.take_inexact(self.rank).filter(|_| departure == Departure::Orderly);
-        failure.into_iter().chain(lost).reduce(worse).or(inexact).map_or(Ok(()), Err)
+        failure.into_iter().chain(lost).reduce(worse).map_or(Ok(()), Err)
     }
 }
 

@@ -7,6 +7,7 @@ use embank_shard::Shard;
 use embank_wire::{Epoch, LogIndex, ServerId, Time};
 
 use crate::Core;
+use crate::replication::fragments::Joiner;
 use crate::replication::mending::Mender;
 use crate::replication::message::{Ack, Append, Chunk, Headroom, LeaseStamp, LogProbe, Message};
 
@@ -32,6 +33,7 @@ pub(crate) struct Follower {
     copy_end: Option<LogIndex>,
     /// `None` if the primary is owed an answer even though nothing changed.
     last_ack: Option<Ack>,
+    joiner: Joiner,
     pub mender: Box<Mender>,
 }
 
@@ -50,6 +52,7 @@ impl Follower {
             chunks: 0,
             copy_end: None,
             last_ack: None,
+            joiner: Joiner::default(),
             mender: Box::default(),
         }
     }
@@ -58,6 +61,11 @@ impl Follower {
         match message {
             Message::LogProbe(probe) => self.reconcile(probe, core),
             Message::Append(append) => self.append(append, core),
+            Message::Fragment(fragment) => self.joiner.add(fragment, core.log.tip()),
+            Message::AppendAfterFragments(append) if append.session == self.session => {
+                let append = self.joiner.complete(append);
+                self.append(append, core);
+            }
             Message::Chunk(chunk) if self.session > 0 => self.take_chunk(chunk, core),
             Message::Proofread(number, wanted) => self.mender.handle_request(number, wanted, core),
             Message::Findings(number, findings) => self.mender.handle_findings(number, findings),
@@ -100,6 +108,7 @@ impl Follower {
             is_flush_overdue: core.state.is_flush_overdue(),
             is_awaited: self.is_awaited,
             pauses_loads: core.state.pauses_loads(),
+            joined_bytes: self.joiner.bytes(),
         };
         // News of entries received is of no use until they are saved, and would double the messages.
         let is_news = |last: &Ack| {

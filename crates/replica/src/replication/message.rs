@@ -13,6 +13,7 @@ use embank_store::Record;
 use embank_wire::{Epoch, LogIndex, Time};
 use serde::{Deserialize, Serialize};
 
+use crate::replication::fragments::Fragment;
 use crate::replication::outline::LogOutline;
 
 /// From one replica of a shard to another.
@@ -26,10 +27,18 @@ pub struct PeerMessage {
 }
 
 impl PeerMessage {
+    /// Whether it is a piece of a large log entry.
+    pub fn is_fragment(&self) -> bool {
+        matches!(self.message, Message::Fragment(_))
+    }
+
     /// About how large it is.
     pub fn bytes(&self) -> usize {
         match &self.message {
-            Message::Append(append) => append.records.iter().map(|record| record.payload.len()).sum(),
+            Message::Fragment(fragment) => fragment.bytes.len(),
+            Message::Append(append) | Message::AppendAfterFragments(append) => {
+                append.records.iter().map(|record| record.payload.len()).sum()
+            }
             Message::Chunk(chunk) => chunk.block.len(),
             _ => 0,
         }
@@ -50,6 +59,9 @@ pub(crate) enum Message {
     Proofread(u64, WantedRows),
     /// The answer to the request with this number.
     Findings(u64, Findings),
+    Fragment(Fragment),
+    /// An [`Append`] whose last record has no payload, since that has gone ahead in fragments.
+    AppendAfterFragments(Append),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -143,6 +155,8 @@ pub(crate) struct Ack {
     /// See [`crate::Replica::pause_loads`].
     #[serde(default)]
     pub pauses_loads: bool,
+    /// How much it has of an entry that is arriving in fragments. On a slow link, nothing else shows that it gets on.
+    pub joined_bytes: u64,
 }
 
 /// Whether the server can take more. A shard refuses writes while either holder is short of memory or disk.

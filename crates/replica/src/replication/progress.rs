@@ -9,6 +9,7 @@ use embank_wire::{Epoch, LogIndex, Time};
 
 use crate::replication::copy::Copier;
 use crate::replication::estimate::Estimator;
+use crate::replication::fragments;
 use crate::replication::kept_log::KeptLog;
 use crate::replication::lag::Lag;
 use crate::replication::log::{LogCursor, record_bytes};
@@ -49,6 +50,7 @@ pub(crate) struct Progress {
     pub knows_it_is_awaited: bool,
     pub spare_bytes: u64,
     pub reached: LogIndex,
+    joined_bytes: u64,
     /// While it lags, `spare_bytes` allows for our rows up to here, since it has answered an [`Append::memory_bytes`].
     allowed_for: LogIndex,
     /// When an unanswered one of those was sent, and how far our rows were then.
@@ -100,6 +102,7 @@ impl Progress {
             knows_it_is_awaited: false,
             spare_bytes: u64::MAX,
             reached: LogIndex(0),
+            joined_bytes: 0,
             allowed_for: LogIndex(0),
             memory_told: None,
             silent_since: None,
@@ -143,6 +146,9 @@ impl Progress {
         }
         if ack.saved > self.saved {
             self.saved = ack.saved.min(ack.received);
+            self.unsaved_since = None;
+        }
+        if ack.joined_bytes > std::mem::replace(&mut self.joined_bytes, ack.joined_bytes) {
             self.unsaved_since = None;
         }
         if let Phase::Streaming { in_flight, in_flight_bytes, .. } = &mut self.phase {
@@ -285,7 +291,7 @@ impl Progress {
         if !matches!(&message, Message::Append(append) if !append.records.is_empty()) {
             self.silent_since.get_or_insert(core.now);
         }
-        core.out.send(self.member.server, self.epoch, message);
+        fragments::cut(message, &core.config, |it| core.out.send(self.member.server, self.epoch, it));
     }
 
     pub fn check_invariants(&self, core: &Core) {

@@ -19,7 +19,7 @@
 //! - If hosts disagree about the step, the learning rate, how many they are or which is which, the later part is
 //!   refused with a message that names both.
 //! - While memory is short no new round is opened, but an open one takes all its parts. If its rows might not fit on
-//!   either holder, all of its hosts are refused together.
+//!   either holder, all of its hosts are refused together. So they are, for good, if it is too large for one log entry.
 
 mod absences;
 mod claims;
@@ -41,7 +41,7 @@ use self::absences::Absences;
 use crate::Core;
 use crate::interface::{ConnectionId, ReplicaStats};
 use crate::replication::primary::Primary;
-use crate::rounds::open_round::{Budget, LONGEST_TIMER, Member, OpenRound, StagedPart, continues, tag_of};
+use crate::rounds::open_round::{Budget, LONGEST_TIMER, Member, OpenRound, StagedPart, tag_of};
 use crate::service::caller::Caller;
 
 /// How often the hosts of an open round are told whom it waits for.
@@ -77,8 +77,8 @@ struct FreeHost {
     /// `None` until its second part.
     step_time: Option<Duration>,
     step_began: Time,
-    /// That of its latest part.
-    step: Step,
+    /// That of its latest part, if that is continued.
+    unfinished_step: Option<Step>,
     /// Its last push before those that are staged.
     logged: Sequence,
 }
@@ -105,7 +105,7 @@ impl Rounds {
             return Err(Refusal::Busy);
         };
         let (writer, tag) = (push.writer, tag_of(&push));
-        let (job, host, part) = (tag.job, tag.host, tag.part);
+        let RoundTag { job, host, part, step, .. } = *tag;
         self.absences.note_part(writer, job, host, connection, core.now);
         if self.is_first_objection(&push, logged) {
             shard.check_push(&push)?;
@@ -134,6 +134,10 @@ impl Rounds {
         if member.is_some_and(|it| place != Some((job, host)) || it.has_last_part || part == Part::First) {
             return Err(Refusal::Busy);
         }
+        // This comes first, since checking a large part takes long, and its host will repeat it.
+        if part == Part::Free && self.open.get(&job).is_some_and(OpenRound::is_full) {
+            return Err(Refusal::Busy);
+        }
         shard.check_push(&push)?;
         // A later host of its job may yet bring a higher generation.
         let is_final = |claim| part == Part::Free || !matches!(claim, Claim::Idle(_) | Claim::Proposed(_));
@@ -143,7 +147,7 @@ impl Rounds {
                 Some(why) if primary.has_lease(core) => return Err(Refusal::Invalid(why)),
                 // The job may have gone on under another primary.
                 Some(_) => return Err(Refusal::Busy),
-                None if !round.has_room_for(&push) || round.has_other_writer(&push) => {
+                None if round.has_other_writer(&push) => {
                     return Err(Refusal::Busy);
                 }
                 None => check_objection(round, tag)?,
@@ -154,8 +158,11 @@ impl Rounds {
         let step_time =
             if part == Part::Free { self.time_step(&push, logged, core.now) } else { Duration::ZERO };
         core.fetch_early(|shard, wait| shard.fetch_pushes([&push], wait));
-        let round = self.open.entry(job).or_insert_with(|| OpenRound::new(tag, history, core.now));
+        let new = || OpenRound::new(tag, history, core.config.round_bytes, core.now);
+        let round = self.open.entry(job).or_insert_with(new);
+        let was_complete = round.has_all_first_parts() && round.is_complete();
         round.add(StagedPart {
+            round_bytes: push.round_bytes(),
             growth_bytes: shard.max_push_growth_bytes(&push),
             push,
             claims,
@@ -164,11 +171,13 @@ impl Rounds {
             connection,
             step_time,
         });
+        if !round.is_set_aside() && round.step_too_large(step).is_some() {
+            round.set_aside(&mut core.out.stats);
+        }
         self.staged.insert(writer, (job, host));
         let ends_first_parts = part == Part::First && round.has_all_first_parts();
         self.progress += u64::from(part == Part::Free || ends_first_parts);
-        let may_complete = part == Part::Last || (part.is_drain() && member.is_none());
-        if ends_first_parts || (may_complete && round.is_complete()) {
+        if ends_first_parts || (part != Part::Free && !was_complete && round.is_complete()) {
             round.stopwatch.count_wait_for(host, ends_first_parts, core);
         }
         Ok(())
@@ -186,10 +195,10 @@ impl Rounds {
     /// Whether a read that waits for the writer's push `after` cannot be answered before more parts come.
     pub fn awaits_parts(&self, writer: WriterId, after: Sequence, is_peek: bool) -> bool {
         let Some((job, host)) = self.staged.get(&writer) else { return false };
-        let (round, first_part) = (&self.open[job], |it: &Member| it.staged.0 - u64::from(it.has_last_part));
+        let round = &self.open[job];
         let member = &round.members()[host];
         round.step.is_some()
-            && (first_part(member)..=member.staged.0).contains(&after.0)
+            && (member.first..=member.staged).contains(&after)
             && !(is_peek && round.has_all_first_parts())
     }
 
@@ -214,7 +223,8 @@ impl Rounds {
         for job in Vec::from_iter(self.open.iter().filter(|(_, it)| can_go_on(it)).map(|(&job, _)| job)) {
             let round = self.take(job, now);
             round.members().values().for_each(|it| *self.times_recalled.entry(it.writer).or_default() += 1);
-            refused.push((round, Refusal::Busy));
+            let refusal = round.too_large().unwrap_or(Refusal::Busy);
+            refused.push((round, refusal));
         }
         let is_tight = self.most_bytes() > budget.spare_bytes;
         if !is_tight && self.bytes() <= max_bytes {
@@ -230,7 +240,7 @@ impl Rounds {
             let round = self.open.get_mut(&job).expect("it was just listed");
             let growth = if is_tight { round.count_growth_bytes(budget) } else { round.max_growth_bytes };
             let growth = growth.min(round.max_growth_bytes);
-            if growth > budget.spare_bytes {
+            if growth + round.unreserved_bytes() > budget.spare_bytes {
                 // What the stalled rounds hold may be missing from the spare memory, and so it may fit when it comes again.
                 for (freed, freed_parts, stalled) in std::mem::take(&mut yielding) {
                     self.open.entry(stalled).and_modify(|it| it.set_aside(stats));
@@ -442,16 +452,17 @@ impl Rounds {
 
     /// Notes that a free-running host has sent a `part`, and returns how long its steps usually take.
     fn time_step(&mut self, part: &Push, logged: Sequence, now: Time) -> Duration {
-        let (writer, tag @ &RoundTag { job, step, .. }) = (part.writer, tag_of(part));
-        if let Some(host) = self.free_hosts.get_mut(&writer).filter(|it| continues(tag, it.step)) {
-            host.logged = logged;
+        let (writer, &RoundTag { job, step, is_continued, .. }) = (part.writer, tag_of(part));
+        let unfinished_step = is_continued.then_some(step);
+        if let Some(host) = self.free_hosts.get_mut(&writer).filter(|it| it.unfinished_step == Some(step)) {
+            (host.logged, host.unfinished_step) = (logged, unfinished_step);
             return host.step_time.unwrap_or(LONGEST_TIMER);
         }
         let step_time = self.free_hosts.get(&writer).map(|host| {
             let latest = (now - host.step_began).min(LONGEST_TIMER);
             host.step_time.map_or(latest, |usual| (usual * (STEPS_AVERAGED - 1) + latest) / STEPS_AVERAGED)
         });
-        self.free_hosts.insert(writer, FreeHost { job, step_time, step_began: now, step, logged });
+        self.free_hosts.insert(writer, FreeHost { job, step_time, step_began: now, unfinished_step, logged });
         step_time.unwrap_or(LONGEST_TIMER)
     }
 }

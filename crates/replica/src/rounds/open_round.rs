@@ -1,8 +1,11 @@
 //! One job's round while its parts arrive: which may join it, and when it is complete.
 //!
+//! A host sends a part in as many pushes as its rows need, and only their sum over all hosts is bounded. A synchronous
+//! step that passes the bound loses its rows at once, but its hosts are refused only when all have come. Otherwise a late
+//! one would hear nothing, and deliver its gradients as a step of their own.
+//!
 //! A free-running host sends one part in each step, and does not wait for its acknowledgement. Its round closes at as
-//! many parts as the job has hosts, or after a short time. A step beyond a host's share comes in several parts, which
-//! count as one until the round is half full.
+//! many whole parts as the job has hosts, when it is full, or after a short time.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,8 +13,8 @@ use std::time::Duration;
 use embank_planted::planted;
 use embank_shard::{Admission, FetchWait, Growth, LogEntry, Preview, RoundRates, Shard};
 use embank_wire::{
-    Author, Claim, History, Landmark, LogIndex, MAX_ROUND_ENTRY_BYTES, Part, PerTable, Push, Refusal,
-    RoundTag, Sequence, Step, Subject, Time, WriterId,
+    Author, Claim, History, Landmark, LogIndex, Part, PerTable, Push, Refusal, RoundTag, Sequence, Step,
+    Subject, Time, WriterId, frame,
 };
 
 use crate::interface::{ConnectionId, ReplicaStats};
@@ -19,8 +22,8 @@ use crate::rounds::claims;
 use crate::rounds::timing::Stopwatch;
 use crate::service::caller::Caller;
 
-/// A free-running host's part has a row even if that is larger than its share, but is then smaller than this.
-const WIDEST_ROW_PART_BYTES: usize = 2 << 20;
+/// A free-running round may close at any size, so it is full at this fraction of the bound. Any one more push then fits.
+const FREE_ROUND_PART: usize = 4;
 /// A notice names at most so many of the hosts that a round waits for.
 const MAX_HOSTS_NAMED: usize = 4096;
 
@@ -38,8 +41,12 @@ pub(crate) struct OpenRound {
     pub stopwatch: Stopwatch,
     /// In order of arrival.
     parts: Vec<StagedPart>,
-    /// How many of those only continue a free-running step that was too large for one.
-    continuations: usize,
+    /// How many of those are not [continued](RoundTag::is_continued).
+    whole_parts: usize,
+    /// See [`crate::ReplicaConfig::round_bytes`].
+    max_bytes: usize,
+    /// What each step's parts count for against that. All of a free-running round's count as step 0.
+    step_bytes: BTreeMap<Step, usize>,
     members: BTreeMap<u32, Member>,
     /// Only in a synchronous job.
     rates: RoundRates,
@@ -53,8 +60,8 @@ pub(crate) struct OpenRound {
     step_time: Duration,
     /// What readers have been shown, and how many parts there were by then.
     preview: Option<(Preview, usize)>,
-    /// Its parts have been emptied to make room for other jobs. It only keeps track of who has come, and is never
-    /// logged or peeked at.
+    /// Its parts have been emptied, to make room for other jobs or because they were too large. It only keeps track of who
+    /// has come, and is never logged or peeked at.
     is_set_aside: bool,
     /// A host has asked to peek at it since then.
     pub is_wanted: bool,
@@ -80,6 +87,8 @@ pub(crate) struct Budget<'a> {
 /// A part that has passed its checks.
 pub(crate) struct StagedPart {
     pub push: Push,
+    /// [`Push::round_bytes`] as it came. Its rows may have been dropped since.
+    pub round_bytes: usize,
     pub claims: PerTable<Claim>,
     pub seen: Landmark,
     pub heard: LogIndex,
@@ -93,9 +102,11 @@ pub(crate) struct StagedPart {
 #[derive(Clone, Copy)]
 pub(crate) struct Member {
     pub writer: WriterId,
-    /// Its latest part.
+    /// Its earliest part, and its latest.
+    pub first: Sequence,
     pub staged: Sequence,
-    step: Step,
+    /// In a drain: the first step of which it may have more to send.
+    unfinished_step: Step,
     /// The newest on which any of its parts has come.
     pub connection: ConnectionId,
     pub has_last_part: bool,
@@ -106,12 +117,18 @@ pub(crate) struct Member {
 
 impl OpenRound {
     /// The round that a part with this `tag` opens.
-    pub fn new(tag: &RoundTag, history: History, now: Time) -> Self {
-        Self::empty((tag.part != Part::Free).then(|| last_step(tag)), tag.hosts, history, now)
+    pub fn new(tag: &RoundTag, history: History, max_bytes: usize, opened_at: Time) -> Self {
+        let step = (tag.part != Part::Free).then(|| last_step(tag));
+        Self::empty(step, tag.hosts, history, max_bytes, opened_at)
     }
 
-    fn empty(step: Option<Step>, hosts: u32, history: History, opened_at: Time) -> Self {
-        let (parts, members) = Default::default();
+    /// A round of the same step that has no parts.
+    fn emptied(&self, opened_at: Time) -> Self {
+        Self::empty(self.step, self.hosts, self.history, self.max_bytes, opened_at)
+    }
+
+    fn empty(step: Option<Step>, hosts: u32, history: History, max_bytes: usize, opened_at: Time) -> Self {
+        let (parts, members, step_bytes) = Default::default();
         Self {
             step,
             hosts,
@@ -119,7 +136,9 @@ impl OpenRound {
             opened_at,
             stopwatch: Stopwatch::start(opened_at),
             parts,
-            continuations: 0,
+            whole_parts: 0,
+            max_bytes,
+            step_bytes,
             members,
             rates: RoundRates::new(step),
             bytes: 0,
@@ -178,11 +197,6 @@ impl OpenRound {
                  all must call step() equally often, and each attempt needs a new name"
             ));
         }
-        if !self.has_room_for(push) {
-            return Some(format!(
-                "host {host} takes step {step} past {MAX_ROUND_ENTRY_BYTES} bytes on one shard: use more shards"
-            ));
-        }
         let table = self.rates.conflict(rates)?;
         let mut tags = self.parts.iter().map(|part| tag_of(&part.push));
         let (rate, (named, other)) =
@@ -222,8 +236,21 @@ impl OpenRound {
         shard.fetch_pushes(self.parts.iter().map(|part| &part.push), &mut self.rows_wait)
     }
 
-    pub fn has_room_for(&self, push: &Push) -> bool {
-        self.bytes + push.max_bytes() <= MAX_ROUND_ENTRY_BYTES
+    /// Whether it runs freely, and takes no more parts.
+    pub fn is_full(&self) -> bool {
+        self.step.is_none() && self.step_bytes[&Step(0)] >= self.max_bytes / FREE_ROUND_PART
+    }
+
+    /// The refusal for all of its hosts, if it is synchronous and one of its steps has passed the bound.
+    pub fn too_large(&self) -> Option<Refusal> {
+        self.step_bytes.keys().find_map(|&step| self.step_too_large(step))
+    }
+
+    /// The same for one `step`.
+    pub fn step_too_large(&self, step: Step) -> Option<Refusal> {
+        let bytes =
+            *self.step_bytes.get(&step).filter(|&&bytes| self.step.is_some() && bytes > self.max_bytes)?;
+        Some(Refusal::RoundTooLarge { step, bytes: bytes as u64, limit: self.max_bytes as u64 })
     }
 
     pub fn add(&mut self, mut part: StagedPart) {
@@ -233,23 +260,26 @@ impl OpenRound {
         }
         let (StagedPart { push, connection, growth_bytes, step_time, seen, heard, .. }, tag) =
             (&part, tag_of(&part.push));
-        let connection = self.members.get(&tag.host).map_or(*connection, |it| it.connection.max(*connection));
-        let (writer, staged, has_last_part) = (push.writer, push.sequence, tag.part.is_last());
+        let earlier = self.members.get(&tag.host);
         let member = Member {
-            writer,
-            staged,
-            step: tag.step,
-            connection,
-            has_last_part,
+            writer: push.writer,
+            first: earlier.map_or(push.sequence, |it| it.first),
+            staged: push.sequence,
+            unfinished_step: Step(tag.step.0.saturating_add((!tag.is_continued).into())),
+            connection: earlier.map_or(*connection, |it| it.connection.max(*connection)),
+            has_last_part: tag.is_last(),
             author: push.author,
             seen: *seen,
             heard: *heard,
         };
-        let earlier = self.members.insert(tag.host, member);
-        self.continuations += usize::from(earlier.is_some_and(|it| continues(tag, it.step)));
+        self.members.insert(tag.host, member);
+        let is_whole = !tag.is_continued;
+        planted!(Bug::RoundLacksContinuation, let is_whole = true);
+        self.whole_parts += usize::from(is_whole);
         if self.step.is_some() {
             self.rates.add(&tag.rates);
         }
+        *self.step_bytes.entry(self.step.map_or(Step(0), |_| tag.step)).or_default() += part.round_bytes;
         self.bytes += push.max_bytes();
         self.claims_bytes += part.claims.max_bytes();
         self.max_growth_bytes += growth_bytes;
@@ -279,6 +309,11 @@ impl OpenRound {
         self.count_growth_bytes(budget)
     }
 
+    /// The memory that its log entry will take on each holder, as far as that is beyond what a server sets aside for frames.
+    pub fn unreserved_bytes(&self) -> u64 {
+        self.bytes.saturating_sub(frame::MAX_BODY_BYTES) as u64
+    }
+
     /// The memory that its parts take, and the rows that were stepped for readers.
     pub fn held_bytes(&self) -> u64 {
         (self.bytes
@@ -303,7 +338,7 @@ impl OpenRound {
     }
 
     fn rebuild(&mut self, keeps_host: impl Fn(u32) -> bool) {
-        let old = std::mem::replace(self, Self::empty(self.step, self.hosts, self.history, self.opened_at));
+        let old = std::mem::replace(self, self.emptied(self.opened_at));
         (self.stopwatch, self.is_set_aside, self.is_wanted) =
             (old.stopwatch, old.is_set_aside, old.is_wanted);
         for part in old.parts.into_iter().filter(|part| keeps_host(tag_of(&part.push).host)) {
@@ -315,15 +350,18 @@ impl OpenRound {
         self.parts.first().is_some_and(|part| tag_of(&part.push).part.is_drain())
     }
 
-    /// Takes away the parts of a drain's steps that some host has not come to yet.
+    /// The first step of a drain of which some member may have more to send.
+    fn unfinished_step(&self) -> Option<Step> {
+        self.members.values().map(|it| it.unfinished_step).min()
+    }
+
+    /// Takes away the parts of a drain's steps that some host has not finished yet.
     pub fn split_off_early_parts(&mut self, now: Time) -> Option<Self> {
         planted!(Bug::DrainOutrunsHost, return None);
-        let reached = self.members.values().map(|it| it.step).min().filter(|_| self.is_drain())?;
-        if self.members.values().all(|it| it.step == reached) {
-            return None;
-        }
-        let mut rest = Self::empty(self.step, self.hosts, self.history, now);
-        for part in self.parts.extract_if(.., |part| tag_of(&part.push).step > reached) {
+        let unfinished = self.unfinished_step().filter(|_| self.is_drain())?;
+        self.step_bytes.range(unfinished..).next()?;
+        let mut rest = self.emptied(now);
+        for part in self.parts.extract_if(.., |part| tag_of(&part.push).step >= unfinished) {
             rest.add(StagedPart { connection: self.members[&tag_of(&part.push).host].connection, ..part });
         }
         self.rebuild(|_| true);
@@ -362,16 +400,16 @@ impl OpenRound {
         self.step.is_some() && self.members.len() == self.hosts as usize
     }
 
-    /// Whether it has two parts of every synchronous host, or as many steps as there are free-running hosts or
-    /// as it has room for. Of a drain, any part of every host lets some steps be logged.
+    /// Whether it has both parts of every synchronous host, or as many as there are free-running hosts or as it has
+    /// room for. Of a drain, it is enough that every host has finished the earliest step.
     pub fn is_complete(&self) -> bool {
-        // So many parts always fit, and so does any one more in a round that is under half full.
-        let uncounted = if self.bytes < MAX_ROUND_ENTRY_BYTES / 2 { self.continuations } else { 0 };
-        let parts = (self.parts.len() - uncounted) as u64;
+        let parts = self.whole_parts as u64;
         match self.step {
-            Some(_) if self.is_drain() => self.has_all_first_parts(),
+            Some(_) if self.is_drain() => {
+                self.has_all_first_parts() && self.step_bytes.keys().next().copied() < self.unfinished_step()
+            }
             Some(_) => parts >= 2 * u64::from(self.hosts),
-            None => parts >= self.hosts.into() || self.bytes + WIDEST_ROW_PART_BYTES > MAX_ROUND_ENTRY_BYTES,
+            None => parts >= self.hosts.into() || self.is_full(),
         }
     }
 
@@ -428,18 +466,14 @@ impl OpenRound {
 
     pub fn check_invariants(&self) {
         assert_eq!(self.bytes, self.parts.iter().map(|part| part.push.max_bytes()).sum::<usize>());
+        assert!(!self.members.is_empty(), "a round has parts");
         assert!(
-            !self.members.is_empty() && self.bytes <= MAX_ROUND_ENTRY_BYTES,
-            "a round has parts, and fits an entry"
+            self.is_set_aside || self.too_large().is_none(),
+            "a step that passes the bound keeps no rows"
         );
         let has_any_number = self.step.is_none() || self.is_drain();
-        assert!(has_any_number || self.parts.len() <= 2 * self.members.len(), "each host has two parts");
+        assert!(has_any_number || self.whole_parts <= 2 * self.members.len(), "each host has two parts");
     }
-}
-
-/// Whether a part holds more of the `step` that its free-running host's previous part was of.
-pub(crate) fn continues(tag: &RoundTag, step: Step) -> bool {
-    tag.part == Part::Free && tag.step == step && tag.rates.is_empty()
 }
 
 /// The step at which all hosts' parts end that a shard stages together.

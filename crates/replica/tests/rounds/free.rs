@@ -51,12 +51,13 @@ fn a_round_closes_at_as_many_parts_as_there_are_hosts_whoever_sent_them() {
 }
 
 #[test]
-fn the_parts_of_an_oversized_step_count_as_one_towards_the_round_and_its_timer() {
+fn the_pushes_of_a_continued_part_count_as_one_towards_the_round_and_its_timer() {
     let (mut cluster, [a, b, c]) = warmed_up();
     let push_step = |cluster: &mut Cluster, first: u64| {
         for sequence in first..first + 5 {
             let mut part = a.part(sequence, first, Part::Free, 1.0);
             part.tag.iter_mut().filter(|_| sequence > first).for_each(|tag| tag.rates = Default::default());
+            part.tag.iter_mut().for_each(|tag| tag.is_continued = sequence < first + 4);
             assert_eq!(cluster.push(a, part), []);
         }
     };

@@ -6,6 +6,7 @@ mod faults;
 mod free;
 mod generations;
 mod holders;
+mod large;
 mod objections;
 mod retention;
 mod sizes;
@@ -14,11 +15,13 @@ mod synchronous;
 mod turns;
 mod watermarks;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use embank_placement::{ClusterMap, ClusterSettings, Contact, Incarnation, Member, ServerEntry, ServerState};
-use embank_replica::{ConnectionId, Output, PeerExpander, PeerShortener, Replica, ReplicaConfig};
+use embank_replica::{
+    ConnectionId, Output, PeerExpander, PeerMessage, PeerShortener, Replica, ReplicaConfig,
+};
 use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec};
 use embank_shard::{Shard, ShardConfig};
 use embank_store::{Command, Disk, DiskConfig, SimFs};
@@ -54,6 +57,8 @@ struct Cluster {
     submitted: Vec<Result<(), Refusal>>,
     /// Whether the two cannot reach each other.
     is_cut: bool,
+    /// On a slow link, what the primary has sent and the test has yet to deliver.
+    slow_link: Option<VecDeque<PeerMessage>>,
     /// A connection that has no room for the answers to reads.
     backed_up: Option<ConnectionId>,
     /// While the disks do nothing, what waits for each.
@@ -132,6 +137,7 @@ impl Cluster {
             seen: Landmark::default(),
             submitted,
             is_cut,
+            slow_link: None,
             backed_up: None,
             trainer: None,
             stalled_disk,
@@ -196,6 +202,9 @@ impl Cluster {
                 }
                 Output::Submitted(_, outcome) => self.submitted.push(outcome),
                 Output::Peer(..) if self.is_cut => {}
+                Output::Peer(_, message) if at == self.primary && self.slow_link.is_some() => {
+                    self.slow_link.get_or_insert_default().push_back(message)
+                }
                 Output::Peer(_, mut message) => {
                     self.links[at].0.shorten(&mut message);
                     frame::encode(&message, &mut Vec::new()).expect("it fits in a frame");

@@ -49,7 +49,7 @@ fn a_round_of_narrow_rows_reaches_the_backup_with_its_verdicts() {
 }
 
 #[test]
-fn a_free_round_of_rows_that_are_each_larger_than_a_share_closes_before_it_has_to_refuse_one() {
+fn a_free_round_of_the_widest_rows_closes_before_it_has_to_refuse_one() {
     let spec = TableSpec { dim: embank_rows::MAX_DIM, ..SPEC };
     let mut cluster = Cluster::with(spec, Staleness::default(), ReplicaConfig::default());
     let host = Host { hosts: 4096, ..cluster.job::<1>(1)[0] };

@@ -6,8 +6,8 @@ use embank_planted::Bug;
 use embank_replica::{Headroom, MemoryShare, ReplicaConfig};
 use embank_rows::{Format, RowId, TableId, TableSpec};
 use embank_wire::{
-    Full, History, JobId, MAX_ROUND_BYTES, Part, Push, PushedRow, ReadKind, Refusal, ReplyBody, RequestBody,
-    Sequence, ServerId, Shape, Staleness, Step,
+    Full, History, JobId, Part, Push, PushedRow, ReadKind, Refusal, ReplyBody, RequestBody, Sequence,
+    ServerId, Shape, Staleness, Step,
 };
 
 use crate::{Cluster, EXPIRY, Host, SPEC, gradients, refusals, row_in, table};
@@ -359,10 +359,10 @@ fn a_restore_ends_the_open_rounds() {
     assert_eq!((cluster.updates(), cluster.replica().stats().held_bytes), (0, 0));
 }
 
-const WIDE: TableSpec = TableSpec { dim: 1022, ..SPEC };
+pub const WIDE: TableSpec = TableSpec { dim: 1022, ..SPEC };
 
 /// A `part` with about so many `bytes` of wide rows.
-fn large(part: Push, bytes: usize) -> Push {
+pub fn large(part: Push, bytes: usize) -> Push {
     let mut rows = gradients(&WIDE);
     for id in (0..(bytes / (4 * WIDE.dim + 9)) as u64).map(RowId) {
         rows.add(PushedRow { id, updates: 1, occurrences: 1 }, &[1.0; WIDE.dim], 0);
@@ -398,25 +398,4 @@ fn a_round_whose_rows_might_not_fit_is_refused_to_all_of_its_hosts() {
         [[full.clone()], [full]]
     );
     assert_eq!((cluster.updates(), cluster.replica().stats().held_bytes), (0, 0));
-}
-
-#[test]
-fn the_largest_round_reaches_the_backup_and_one_that_would_not_is_refused() {
-    let mut cluster = Cluster::with(WIDE, Staleness::default(), ReplicaConfig::default());
-    let (hosts, greedy): ([_; 4], [_; 4]) = (cluster.job(1), cluster.job(2));
-    for host in hosts {
-        [first(host), last(host)]
-            .into_iter()
-            .for_each(|it| drop(cluster.push(host, large(it, MAX_ROUND_BYTES / 8))));
-    }
-    cluster.wait(SECOND);
-    assert_eq!(cluster.told(hosts[0]), [hosts[0].acknowledged(2)]);
-    // The time has just been logged, and the backup hears of that commit with the next heartbeat.
-    cluster.wait(SECOND / 2);
-    assert_eq!(cluster.replicas[1].0.shard().unwrap().digest(), cluster.shard().digest());
-
-    let told = greedy.map(|host| refusals(cluster.push(host, large(first(host), 15 << 20))));
-    assert!(
-        matches!(&told.concat()[..], [Refusal::Invalid(why)] if why.contains("host 3 takes step 500 past"))
-    );
 }

@@ -106,8 +106,11 @@ impl Shard {
         if !push.rows.blocks().all(|block| block.has_only_gradients()) {
             return Err(invalid("a round takes only plain gradients"));
         }
-        if tag.forecast.is_some() && tag.part != Part::Last {
+        if tag.forecast.is_some() && (tag.part != Part::Last || tag.is_continued) {
             return Err(invalid("only a last part has a forecast"));
+        }
+        if tag.is_continued && tag.part == Part::First {
+            return Err(invalid("a first part is never continued"));
         }
         check_rates(&tag.rates)
     }

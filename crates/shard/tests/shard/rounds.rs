@@ -55,6 +55,22 @@ fn a_round_decays_a_row_once_for_each_step_in_which_any_host_used_it() {
     assert_eq!(logged.row(7), (2, 64.0 - 3.0 * 8.0));
 }
 
+/// Hosts sent such pushes up to format 9, for the rows that did not fit in a round.
+#[test]
+fn the_excess_of_a_round_in_an_earlier_log_decays_only_the_rows_that_the_round_did_not() {
+    let mut logged = Logged::new(config(), Optimizer::Sgd { lr: 1.0, weight_decay: 0.125 }, EVERY_FOURTH);
+    let writer = logged.open();
+    logged.apply(push(TABLE, writer, 1, &[(7, -64.0), (8, -64.0)]));
+    logged.round(writer, (3, 2), Some(1.0), block(TABLE, 1, &[(7, 0.0)]));
+    let mut rows = crate::builder(TABLE, crate::shape(2), embank_wire::Contents::Excess);
+    for id in [7, 8].map(RowId) {
+        rows.add(PushedRow { id, updates: 1, occurrences: 1 }, &[0.0; 2], 0);
+    }
+    let excess = embank_wire::Push { tag: None, ..logged.part(writer, None, vec![rows.finish()]) };
+    logged.apply(LogEntry::Push(excess));
+    assert_eq!([logged.row(7), logged.row(8)], [(3, 56.0), (2, 56.0)]);
+}
+
 #[test]
 fn tables_are_summed_apart_and_one_without_rows_keeps_its_clock() {
     let mut logged = Logged::new(config(), SGD, EXACT);

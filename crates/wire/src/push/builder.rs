@@ -34,11 +34,6 @@ impl PushedRowsBuilder {
         MAX_RUN_BYTES + MAX_ROW_HEADER_BYTES + shape.format.row_bytes(shape.dim) + shape.state_bytes()
     }
 
-    /// The fewest bytes that a row of so many `updates` adds: its id, its counts and its gradient.
-    pub fn min_row_bytes(shape: Shape, updates: usize) -> usize {
-        size_of::<RowId>() + if updates > 1 { 3 } else { 1 } + shape.format.min_row_bytes(shape.dim)
-    }
-
     /// The most rows that are sure to fit in a push of one block.
     pub fn max_rows(shape: Shape) -> usize {
         (MAX_ROWS_BYTES - Self::MAX_BLOCK_BYTES) / Self::max_row_bytes(shape)

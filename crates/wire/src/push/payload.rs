@@ -75,6 +75,9 @@ pub struct RoundTag {
     /// In a first part: the host pushes rows of exactly trained tables that are outside its forecast, or in its last part.
     /// See [`crate::Rows::is_forecast_broken`].
     pub breaks_forecast: bool,
+    /// The part has more rows than one push holds, and the writer's next push goes on with them. Those further pushes
+    /// name no rates, and only the final one may have a forecast. A first part is never continued.
+    pub is_continued: bool,
 }
 
 /// A host's part in a round.
@@ -86,7 +89,6 @@ pub enum Part {
     /// In a synchronous job: all other rows, under the next sequence number. The round closes once every host's has come.
     Last,
     /// In a free-running job: all rows of the step. It joins whichever round is open.
-    /// Rows beyond the host's share follow in further parts of the same step, which have no rates.
     Free,
     /// In a synchronous job: all rows of one of a drain's empty steps, after which the drain has so many `steps_left`.
     ///
@@ -96,12 +98,14 @@ pub enum Part {
     Drain { steps_left: u32 },
 }
 
-impl Part {
+impl RoundTag {
     /// Whether its synchronous host sends no more before it is acknowledged.
-    pub fn is_last(self) -> bool {
-        matches!(self, Self::Last | Self::Drain { steps_left: 0 })
+    pub fn is_last(&self) -> bool {
+        matches!(self.part, Part::Last | Part::Drain { steps_left: 0 }) && !self.is_continued
     }
+}
 
+impl Part {
     /// Whether it is a [`Self::Drain`].
     pub fn is_drain(self) -> bool {
         matches!(self, Self::Drain { .. })

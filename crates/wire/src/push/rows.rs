@@ -57,6 +57,7 @@ pub enum Contents {
     WholeRows,
     /// As `OwnRates`, in a plain push of what did not fit in its writer's latest round. A row that has changed in or
     /// since that round has had that step's weight decay from another host, and gets no second one.
+    /// No host sends it any more, but logs of format 9 have it.
     Excess,
 }
 

@@ -71,7 +71,7 @@ impl Gatherer {
     /// Notes one of a frame's requests, before its shard gets it.
     pub fn expect(&mut self, request: &Request) {
         let (answer, urgency) = match &request.body {
-            RequestBody::Push(push, _) if push.tag.as_ref().is_some_and(|tag| tag.part.is_last()) => {
+            RequestBody::Push(push, _) if push.tag.as_ref().is_some_and(|tag| tag.is_last()) => {
                 (Answer::Acknowledgement(push.sequence), Urgency::Bulk)
             }
             RequestBody::Read(read) => match read.kind {

@@ -165,3 +165,11 @@ fn rows_of_16_bits_are_rounded_alike_through_any_faults() {
     assert!(counters["tables compared with plain training"] > 5);
     assert!(counters["runs compared with a calm one to the end"] > 40);
 }
+
+#[test]
+fn a_round_is_one_step_however_it_travels_or_else_is_refused_through_any_faults() {
+    let counters = run_seeds(Mode::LargeRounds, 140);
+    assert!(counters["runs compared with a calm one to the end"] > 30);
+    assert!(counters["continued parts"] > 10_000 && counters["fragments sent"] > 10_000);
+    assert!(counters["parts refused as too large"] > 100);
+}

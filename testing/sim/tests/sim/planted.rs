@@ -219,3 +219,8 @@ fn a_drain_that_differs_from_its_steps_is_caught() {
     assert_caught_in(Mode::Repeatable, Bug::DrainLeavesRows, &["unflushed:", "no gradient is dropped"]);
     assert_caught_in(Mode::Repeatable, Bug::DrainOutrunsHost, &["stuck:", "refused:"]);
 }
+
+#[test]
+fn a_round_that_closes_before_a_part_is_whole_is_caught() {
+    assert_caught_in(Mode::LargeRounds, Bug::RoundLacksContinuation, &["half-applied:"]);
+}

@@ -12,7 +12,6 @@ use crate::lane::cohorts::CohortId;
 use crate::lane::common::Common;
 use crate::lane::directory::{Flags, Share, Slot};
 use crate::lane::joint::Joint;
-use crate::lane::room::Room;
 use crate::lane::shard::Shard;
 
 /// The urgent rows that the shard has been told to expect in the next round.
@@ -27,9 +26,9 @@ pub(crate) struct ExpectedPushes {
 }
 
 impl ExpectedPushes {
-    /// Adds a forecast to the last part that was just made, unless that leaves no `room` for it or the next step is not
+    /// Adds a forecast to the last part that was just made, unless its push has no room for it or the next step is not
     /// announced. The reads for the step after that have just been made too.
-    pub fn announce(lane: &mut Common, shard: &mut Shard, room: Room) -> Self {
+    pub fn announce(lane: &mut Common, shard: &mut Shard) -> Self {
         let joints = shard.joints.of_step(shard.step);
         let sections = joints.clone().flat_map(|it| &it.cohort.packs).flat_map(|it| &it.sections);
         if !{ sections }.any(|it| lane.tables[it.table].is_read_ahead) {
@@ -52,8 +51,7 @@ impl ExpectedPushes {
         ahead.for_each(|question| lane.listed.add_read(&question.rows));
         let (reads, is_compact) = (lane.listed.finish(), lane.tables.summary().has_compact);
         let forecast = Forecast { pushes, reads, is_compact };
-        if room.holds(0, forecast.bytes()) {
-            shard.stream.pushes.add_forecast(forecast);
+        if shard.stream.pushes.add_forecast(forecast, lane.config.push_bytes) {
             let (job, host) = (lane.signature.job, lane.job().host);
             shard.stream.reads.place_in_forecast(InForecast { job, host, place: 0 });
         }

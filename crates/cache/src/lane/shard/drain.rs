@@ -5,7 +5,7 @@
 //! it gets the bits that the steps would give it one by one.
 //!
 //! Only the `compact` wire may round a row differently. A shard logs a step as soon as every host has sent that one or
-//! a later one, so a drain waits for one commit. A host keeps no more on the way than its share of one round.
+//! a later one, so a drain waits for one commit. The later steps of a large drain follow as the earlier ones are acknowledged.
 
 use embank_planted::planted;
 use embank_wire::Part;
@@ -37,10 +37,10 @@ impl Shard {
             if !plan.last.is_empty() || steps_left == 0 {
                 planted!(Bug::DrainLeavesRows if steps_left % 2 == 1, plan.last.clear());
                 sort_by_table(&mut plan.last, |row| row.table);
-                writing::push_last_part(lane, self, round, plan.last, Part::Drain { steps_left });
+                writing::push_part(lane, self, round, plan.last, Part::Drain { steps_left });
             }
             lane.unpin_all(&mut self.share, &due, |&slot| slot);
         }
-        self.stream.pushes.keep_to_share(lane.job().hosts);
+        self.stream.pushes.pace_drain(lane.job().hosts);
     }
 }

@@ -370,14 +370,13 @@ impl Shard {
             Mode::Synchronous if step.joint.is_drain => {}
             Mode::Synchronous => {
                 hold::<false>(lane, &mut self.watermark, &plan.held, round.summands, self.step);
-                writing::push_last_part(lane, self, round, plan.last, Part::Last);
+                writing::push_part(lane, self, round, plan.last, Part::Last);
             }
         }
         self.watermark.finish_calls_of(&step.joint);
         self.read_ahead(lane, &step);
         if self.mode == Mode::Synchronous && !step.joint.is_drain {
-            let room = writing::room_in_round(lane, self, round);
-            self.expected = ExpectedPushes::announce(lane, self, room);
+            self.expected = ExpectedPushes::announce(lane, self);
         }
         if !is_skipped {
             self.count_rows(lane, &joint);
@@ -458,7 +457,7 @@ impl Shard {
         stepping.due = leased::record(lane, self, &stepping.plan, self.step);
         self.step += 1;
         let round = round(&stepping.step, &stepping.joint, stepping.date, false);
-        writing::push_free_parts(lane, self, round, std::mem::take(&mut stepping.plan.last));
+        writing::push_part(lane, self, round, std::mem::take(&mut stepping.plan.last), Part::Free);
         self.peek(lane, false);
         std::mem::take(&mut self.parked).into_iter().for_each(|arrived| arrived.install(lane, self));
     }

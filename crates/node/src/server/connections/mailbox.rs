@@ -70,7 +70,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_largest_round_shares_its_frame_with_nothing() {
+    fn a_large_message_shares_its_frame_with_nothing() {
         let mailbox = Mailbox::new();
         for (message, bytes) in [('a', 1 << 20), ('b', 2 << 20), ('c', 61 << 20), ('d', 0)] {
             mailbox.post(message, bytes);

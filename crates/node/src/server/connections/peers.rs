@@ -12,7 +12,7 @@ use embank_link::{Error, Link};
 use embank_placement::{ClusterMap, Incarnation, Mark};
 use embank_replica::{PeerExpander, PeerMessage, PeerShortener};
 use embank_rows::ShardId;
-use embank_wire::{Epoch, Malformed, Role, ServerId};
+use embank_wire::{Epoch, MAX_ROUND_BYTES, Malformed, Role, ServerId};
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
@@ -21,7 +21,7 @@ use crate::messages::{CoordinatorMessage, Identity, PeerHello, Purpose, Witness}
 use crate::server::Server;
 
 /// Well above what a replica has in flight, unless it is sending again to a peer that has stopped reading.
-const MAX_QUEUED_BYTES: usize = 128 << 20;
+const MAX_QUEUED_BYTES: usize = MAX_ROUND_BYTES + (128 << 20);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 const REDIAL_DELAY: Duration = Duration::from_millis(50);
 /// A link that carries nothing for this long is closed, until it is next needed.

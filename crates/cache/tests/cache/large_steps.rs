@@ -1,0 +1,100 @@
+//! One host of a synchronous job whose steps take many pushes, or are too large for a round.
+
+use std::time::Duration;
+
+use embank_cache::{CacheConfig, Call, Control, Gradients, Outcome};
+use embank_rows::{Format, RowId, TableId};
+use embank_wire::{Error, History, Part, Push, Refusal, ReplyBody, RequestBody, Step, Subject, TableInfo};
+
+use crate::rig::{Message, Rig, TABLE, batch, fixed, tally};
+
+const ROWS: u64 = 1000;
+
+fn host_of(hosts: u32) -> Rig {
+    Rig::in_job_of(
+        hosts,
+        true,
+        fixed(4, 4),
+        CacheConfig { wire: Some(Format::F32), ..CacheConfig::default() },
+    )
+}
+
+fn open(rig: &mut Rig, id: u32) -> Result<Outcome, Error> {
+    let table = TableInfo { id: TableId(id), ..rig.table.clone() };
+    rig.call(0, Call::Control(Control::Open { table, history: History(0) })).unwrap()
+}
+
+/// A host that has taken one step, whose pushes are still in the network.
+fn after_a_large_step() -> Rig {
+    let (mut rig, ids) = (Rig::with_pushes_of(2048, true), batch(0..ROWS));
+    rig.holds_pushes = true;
+    rig.call(0, Call::Step(vec![Gradients::new(TABLE, ids.clone(), tally(0, &ids), 1.0).unwrap()]))
+        .unwrap()
+        .unwrap();
+    rig.wait(Duration::from_millis(100));
+    rig
+}
+
+fn pushes_to(rig: &Rig, shard: u32) -> Vec<&Push> {
+    let packets = rig.network.iter().filter(|packet| packet.shard.0 == shard);
+    Vec::from_iter(packets.filter_map(|packet| match &packet.message {
+        Message::Request(RequestBody::Push(push, _)) => Some(push),
+        _ => None,
+    }))
+}
+
+#[test]
+fn all_rows_of_a_step_go_in_its_round_in_as_many_pushes_as_they_need() {
+    let rig = after_a_large_step();
+    let pushes = [0, 1].map(|shard| pushes_to(&rig, shard));
+    assert_eq!(pushes.iter().flatten().map(|push| push.rows.count() as u64).sum::<u64>(), ROWS);
+    for pushes in pushes {
+        assert!(pushes.len() > 5 && pushes.iter().all(|push| push.row_bytes() <= 2048));
+        let tags =
+            pushes.iter().map(|push| push.tag.as_ref().map(|tag| (tag.part, tag.is_continued)).unwrap());
+        let continued = std::iter::repeat_n((Part::Last, true), pushes.len() - 2);
+        assert!(tags.eq([(Part::First, false)].into_iter().chain(continued).chain([(Part::Last, false)])));
+    }
+}
+
+#[test]
+fn the_pushes_of_a_step_do_not_multiply_on_a_slow_link_while_their_shard_refuses_them() {
+    let mut rig = after_a_large_step();
+    rig.network.retain(|packet| packet.shard.0 == 0);
+    let pushes = pushes_to(&rig, 0).len();
+    for _ in 0..3 * pushes {
+        let mut packet = rig.network.pop_front().unwrap();
+        let Message::Request(RequestBody::Push(push, _)) = &packet.message else { continue };
+        let refusal = if push.sequence.0 == 1 { Refusal::Busy } else { Refusal::Gap };
+        let subject = Subject::Push(push.writer, push.sequence);
+        packet.message = Message::Reply(ReplyBody::Refused { subject, refusal }, Default::default());
+        rig.deliver(packet);
+        // The refusals come further apart than a host ever pauses.
+        rig.now = rig.now + Duration::from_millis(70);
+        rig.collect();
+        rig.network.retain(|packet| packet.shard.0 == 0);
+        assert!(pushes_to(&rig, 0).len() < 2 * pushes, "{} on the way", rig.network.len());
+    }
+}
+
+#[test]
+fn the_rest_of_a_step_whose_first_part_was_too_large_is_not_sent_by_itself() {
+    let (mut rig, ids) = (Rig::with_pushes_of(2048, true), batch(0..ROWS));
+    rig.refusal = Some(Refusal::RoundTooLarge { step: Step(0), bytes: 2, limit: 1 });
+    // The last part is made only after the trainer has its next rows, or after a while.
+    rig.call(0, Call::Step(vec![Gradients::new(TABLE, ids.clone(), tally(0, &ids), 1.0).unwrap()]))
+        .unwrap()
+        .unwrap();
+    rig.settle();
+    rig.refusal = None;
+    rig.wait(Duration::from_secs(2));
+    assert_eq!(rig.workers[0].stats().updates_refused, ROWS);
+    assert!((0..ROWS).all(|id| rig.truth(RowId(id)).0[0] == 0.0));
+}
+
+#[test]
+fn a_job_whose_rates_alone_would_not_fit_in_a_round_is_refused_before_its_first_step() {
+    let mut rig = host_of(5000);
+    let refusal = (2..4096).find_map(|id| open(&mut rig, id).err()).expect("all tables were opened");
+    assert!(refusal.to_string().contains("5000 hosts has room for at most 1932 tables"), "{refusal}");
+}

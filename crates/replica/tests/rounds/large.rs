@@ -1,0 +1,193 @@
+//! A round is one log entry, in however many pushes and fragments it travels, or else it is refused for all of its hosts.
+
+use std::time::Duration;
+
+use embank_placement::FollowerStatus;
+use embank_replica::{MemoryShare, ReplicaConfig};
+use embank_wire::{Full, MAX_ROUND_BYTES, Part, Push, ReadKind, Refusal, ServerId, Staleness, Step};
+
+use crate::synchronous::{WIDE, large};
+use crate::{Cluster, SPEC, member, refusals};
+
+const MIB: usize = 1 << 20;
+const SECOND: Duration = Duration::from_secs(1);
+
+fn continued(mut part: Push) -> Push {
+    part.tag.as_mut().unwrap().is_continued = true;
+    part
+}
+
+/// Its rounds have room for three pushes of one row, and not for four.
+fn with_small_rounds() -> Cluster {
+    let push_bytes = Cluster::new().job::<1>(1)[0].part(1, 0, Part::First, 1.0).round_bytes();
+    Cluster::with(
+        SPEC,
+        Staleness::default(),
+        ReplicaConfig { round_bytes: 3 * push_bytes, ..Default::default() },
+    )
+}
+
+fn is_too_large(told: &[Refusal], parts: usize) -> bool {
+    told.len() == parts && told.iter().all(|it| matches!(it, Refusal::RoundTooLarge { step: Step(0), .. }))
+}
+
+fn assert_backup_agrees(cluster: &mut Cluster) {
+    // The time is logged after a second, and the backup hears of that commit with the next heartbeat.
+    cluster.wait(SECOND * 3 / 2);
+    assert_eq!(cluster.replicas[1 - cluster.primary].0.shard().unwrap().digest(), cluster.shard().digest());
+}
+
+#[test]
+fn a_round_waits_for_the_last_push_of_a_part_and_takes_one_step() {
+    let mut cluster = Cluster::new();
+    let [a, b] = cluster.job(1);
+    for (host, part) in [
+        (a, a.part(1, 0, Part::First, 1.0)),
+        (a, continued(a.part(2, 0, Part::Last, 2.0))),
+        (a, continued(a.part(3, 0, Part::Last, 4.0))),
+        (b, b.part(1, 0, Part::First, 8.0)),
+        (b, b.part(2, 0, Part::Last, 16.0)),
+    ] {
+        assert_eq!(cluster.push(host, part), []);
+    }
+    cluster.wait(SECOND);
+    assert_eq!(cluster.told(b), [b.waiting(2, &[0])]);
+    assert_eq!(cluster.push(a, a.part(4, 0, Part::Last, 32.0)).last(), Some(&a.acknowledged(4)));
+    assert_eq!(cluster.row(), (1, -63.0));
+}
+
+#[test]
+fn a_step_of_a_drain_is_logged_once_every_host_has_finished_it() {
+    let mut cluster = Cluster::new();
+    let [a, b] = cluster.job(1);
+    let (early, late) = (Part::Drain { steps_left: 1 }, Part::Drain { steps_left: 0 });
+    assert_eq!(cluster.push(a, continued(a.part(1, 0, early, 1.0))), []);
+    assert_eq!(cluster.push(b, continued(b.part(1, 1, late, 2.0))), []);
+    assert_eq!(cluster.push(a, a.part(2, 0, early, 4.0)), [a.acknowledged(2)]);
+    assert_eq!(cluster.push(a, a.part(3, 1, late, 8.0)), []);
+    assert_eq!(cluster.row(), (1, -5.0));
+    assert_eq!(cluster.push(b, b.part(2, 1, late, 16.0)), [b.acknowledged(2)]);
+    assert_eq!(cluster.row(), (2, -31.0));
+}
+
+#[test]
+fn a_round_that_is_too_large_keeps_no_rows_and_is_refused_to_a_late_host_too() {
+    let mut cluster = with_small_rounds();
+    let [a, b, late] = cluster.job(1);
+    for host in [a, b] {
+        assert_eq!(cluster.push(host, host.part(1, 0, Part::First, 1.0)), []);
+        assert_eq!(cluster.push(host, host.part(2, 0, Part::Last, 1.0)), []);
+    }
+    assert_eq!(cluster.replica().stats().rows_set_aside, 4);
+    assert_eq!(cluster.push(late, late.part(1, 0, Part::First, 1.0)), []);
+    assert!(is_too_large(&refusals(cluster.push(late, late.part(2, 0, Part::Last, 1.0))), 2));
+    assert!([a, b].iter().all(|&host| is_too_large(&refusals(cluster.told(host)), 2)));
+    assert_eq!((cluster.updates(), cluster.replica().stats().held_bytes), (0, 0));
+}
+
+#[test]
+fn a_host_that_waits_for_its_peek_at_such_a_round_is_refused_too() {
+    let mut cluster = with_small_rounds();
+    let hosts: [_; 4] = cluster.job(1);
+    hosts.iter().for_each(|&host| assert_eq!(cluster.push(host, host.part(1, 0, Part::First, 1.0)), []));
+    let mut told = cluster.read(hosts[0], ReadKind::Peek { step: Step(1) }, 1);
+    cluster.wait(SECOND / 2);
+    told.extend(cluster.told(hosts[0]));
+    assert!(is_too_large(&refusals(told), 1));
+    assert!(hosts[1..].iter().all(|&host| is_too_large(&refusals(cluster.told(host)), 1)));
+}
+
+#[test]
+fn the_bound_is_on_each_step_of_a_drain_and_not_on_all() {
+    let mut cluster = with_small_rounds();
+    let hosts: [_; 2] = cluster.job(1);
+    for host in hosts {
+        for step in 0..5 {
+            let part = host.part(step + 1, step, Part::Drain { steps_left: 4 - step as u32 }, 1.0);
+            assert_eq!(refusals(cluster.push(host, part)), []);
+        }
+    }
+    assert_eq!(cluster.row(), (5, -10.0));
+}
+
+/// A lone host's step of so many pushes, which have so many `bytes` of rows each. Returns the refusals.
+fn step_in_pushes(cluster: &mut Cluster, pushes: u64, bytes: usize) -> Vec<Refusal> {
+    let [host] = cluster.job(1);
+    let rows = large(Push::default(), bytes).rows;
+    let push = |sequence| match sequence {
+        1 => host.part(1, 0, Part::First, 0.0),
+        _ if sequence < pushes => continued(host.part(sequence, 0, Part::Last, 0.0)),
+        _ => host.part(sequence, 0, Part::Last, 0.0),
+    };
+    let told = (1..=pushes).flat_map(|it| cluster.push(host, Push { rows: rows.clone(), ..push(it) }));
+    refusals(told.collect())
+}
+
+#[test]
+fn the_largest_round_reaches_the_backup_and_survives_a_failover_and_a_larger_one_is_refused() {
+    let mut cluster = Cluster::with(WIDE, Staleness::default(), ReplicaConfig::default());
+    assert_eq!(step_in_pushes(&mut cluster, 16, MAX_ROUND_BYTES / 16 * 98 / 100), []);
+    assert_backup_agrees(&mut cluster);
+    cluster.fail_over();
+    let updates = cluster.updates();
+    assert!(updates > (MAX_ROUND_BYTES / 4096 * 9 / 10) as u64);
+
+    assert!(is_too_large(&step_in_pushes(&mut cluster, 16, MAX_ROUND_BYTES / 16), 16));
+    assert_eq!(cluster.updates(), updates);
+}
+
+#[test]
+fn a_large_round_needs_memory_for_its_entry_even_if_its_rows_need_little() {
+    let config = ReplicaConfig::default();
+    let mut cluster = Cluster::with(WIDE, Staleness::default(), config);
+    cluster.replica().set_memory_share(MemoryShare { rows_bytes: 32 * MIB as u64, queue_bytes: usize::MAX });
+    assert_eq!(
+        step_in_pushes(&mut cluster, 100, MIB).first(),
+        Some(&Refusal::Full(Full::Memory(ServerId(0))))
+    );
+    assert_eq!(cluster.updates(), 0);
+}
+
+/// A round of 2 MiB, whose 32 fragments wait on the link.
+fn with_fragments_on_the_way() -> Cluster {
+    let config = ReplicaConfig { batch_bytes: 64 << 10, whole_entry_bytes: MIB, ..Default::default() };
+    let mut cluster = Cluster::with(WIDE, Staleness::default(), config);
+    let [host] = cluster.job(1);
+    cluster.slow_link = Some(Default::default());
+    for (sequence, part) in [(1, Part::First), (2, Part::Last)] {
+        assert_eq!(cluster.push(host, large(host.part(sequence, 0, part, 0.0), MIB)), []);
+    }
+    cluster
+}
+
+/// Delivers the next message on the slow link, unless it `is_lost`.
+fn pass_one(cluster: &mut Cluster, is_lost: bool) {
+    let (message, from) = (cluster.slow_link.as_mut().unwrap().pop_front().unwrap(), cluster.primary);
+    if !is_lost {
+        cluster.replicas[1 - from].0.handle_peer(cluster.now, member(from).server, message);
+    }
+    cluster.settle();
+}
+
+#[test]
+fn a_backup_that_gets_fragments_slowly_has_not_stalled() {
+    let mut cluster = with_fragments_on_the_way();
+    let began = cluster.now;
+    while cluster.updates() == 0 {
+        cluster.wait(SECOND / 2);
+        pass_one(&mut cluster, false);
+        assert_ne!(cluster.replica().report().backup, Some(FollowerStatus::Stalled));
+    }
+    assert!(cluster.now - began > 15 * SECOND);
+}
+
+#[test]
+fn an_entry_that_has_lost_a_fragment_is_not_logged_but_sent_again() {
+    let mut cluster = with_fragments_on_the_way();
+    let on_the_way = cluster.slow_link.as_ref().unwrap().len();
+    (0..on_the_way).for_each(|place| pass_one(&mut cluster, place == 20));
+    assert_eq!(cluster.updates(), 0);
+    cluster.slow_link = None;
+    assert_backup_agrees(&mut cluster);
+    assert!(cluster.updates() > 500);
+}
