@@ -463,7 +463,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [In a job, lookups with no step between them, as in an evaluation, take twenty times the cache's `bytes`](jobs/lookups-in-a-job-outgrow-the-cache.md)
 - [An idle agent woke five times a second to look at its sign](jobs/idle-agent-woke-for-its-sign.md)
 - [A host that is paused while it redials passes for gone](jobs/host-paused-while-it-redials.md)
-- [Large free-running steps time out](jobs/large-free-running-steps-time-out.md)
+- [Large free-running steps timed out](jobs/large-free-running-steps-time-out.md)
 
 ## Retention
 

@@ -23,6 +23,9 @@ impl KeptGradient {
         let bits = value_bits(gradient);
         for shift in (0..VALUES_BITS / bits).map(|i| i * bits) {
             let largest = largest_magnitude(gradient);
+            if largest == 0.0 {
+                break;
+            }
             let column = gradient.iter().position(|value| value.abs() == largest).unwrap_or(0);
             let level = (std::mem::take(&mut gradient[column]) / kept.scale()).round().clamp(-LEVELS, LEVELS);
             kept.0 |= ((column as u64) << LEVEL_BITS | (level as i8 as u64 % (1 << LEVEL_BITS))) << shift;

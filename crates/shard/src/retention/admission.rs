@@ -14,7 +14,7 @@ use embank_wire::{Contents, LogIndex, Push, PushedRow, RemovalCause, RetentionCo
 
 use crate::apply::entry::LogEntry;
 use crate::shard::Shard;
-use crate::table::{ApplyContext, fetch_headers};
+use crate::table::{ApplyContext, RowBatch, fetch_headers};
 
 /// The shape of every table of candidates.
 pub(crate) const CANDIDATES: TableSpec = TableSpec::new(0, Optimizer::sgd(0.0), Init::Zeros);
@@ -60,6 +60,9 @@ impl Admission {
     /// Writes its verdicts into an `entry` that has passed its checks, and is about to be logged at `index`. It must
     /// see every push, round, removal and fence.
     pub fn decide(&mut self, shard: &Shard, index: LogIndex, entry: &mut LogEntry) -> RetentionCounts {
+        if self.changes.back().is_some_and(|(last, _)| *last <= shard.applied) {
+            (self.pending, self.changes) = Default::default();
+        }
         while let Some((changed_at, key)) = self.changes.pop_front_if(|(it, _)| *it <= shard.applied) {
             if self.pending.get(&key).is_some_and(|&(_, last)| last == changed_at) {
                 self.pending.remove(&key);
@@ -108,7 +111,7 @@ impl Admission {
         let by_id = || sightings.chunk_by(|a, b| (a.table, a.id) == (b.table, b.id));
         let stored = fetch_headers(by_id().map(|it| (&shard.tables[&it[0].table.candidates()], it[0].id)));
         let (mut verdicts, mut counts) = (vec![Vec::new(); pushes.len()], RetentionCounts::default());
-        let mut scratch = Vec::new();
+        let (mut scratch, mut changed) = (Vec::new(), Vec::new());
 
         for (mentions, stored) in by_id().zip(stored) {
             let (first, key) = (&mentions[0], (mentions[0].table, mentions[0].id));
@@ -124,15 +127,21 @@ impl Admission {
                 let kept = first.gradient.map(|_| before.kept).unwrap_or_default();
                 verdicts[first.push].push((first.place, Verdict::Admit(kept)));
                 counts.rows_admitted += 1;
-                self.set(key, Candidate { count: ADMITTED, kept }, index);
+                changed.push((key, (Candidate { count: ADMITTED, kept }, index)));
             } else {
                 let gradients =
                     mentions.iter().filter_map(|it| Some(&decoded[it.gradient?..][..table.spec.dim]));
                 let kept = keep(before.kept, gradients, &mut scratch);
                 mentions.iter().for_each(|it| verdicts[it.push].push((it.place, Verdict::Count(kept))));
                 counts.updates_not_admitted += mentions.iter().map(|it| u64::from(it.updates)).sum::<u64>();
-                self.set(key, Candidate { count, kept }, index);
+                changed.push((key, (Candidate { count, kept }, index)));
             }
+        }
+        self.changes.extend(changed.iter().map(|&(key, _)| (index, key)));
+        // They are in order, so a map of them is made without a search for each.
+        match self.pending.is_empty() {
+            true => self.pending = BTreeMap::from_iter(changed),
+            false => self.pending.extend(changed),
         }
         pushes.iter_mut().zip(verdicts).for_each(|(push, verdicts)| push.rows.set_verdicts(verdicts));
         counts
@@ -182,7 +191,9 @@ fn find_unstored(
         rows.clear();
         let all = block.iter().zip(block.place..);
         rows.extend(all.filter_map(|((row, at), place)| Some((admitting(at.table())?, row, at, place))));
-        let (stored, mut reader) = (fetch_headers(rows.iter().map(|it| (it.0, it.1.id))), block.reader());
+        let batches = rows.chunks(RowBatch::BEST_IDS);
+        let stored = batches.flat_map(|rows| fetch_headers(rows.iter().map(|it| (it.0, it.1.id))));
+        let mut reader = block.reader();
         for (&(table, row, at, place), stored) in rows.iter().zip(stored) {
             if stored.is_some() && !is_removed((table.id, row.id)) {
                 continue;

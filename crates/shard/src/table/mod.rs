@@ -92,16 +92,22 @@ impl ShardTable {
         sightings: &[(RowId, u32, KeptGradient)],
         guard: &mut CopyOnWrite<'_>,
     ) {
-        let (ids, mut batch) = (sightings.iter().map(|&(id, ..)| id), RowBatch::default());
-        batch.for_changing(ids.clone().map(|id| (&*self, id)));
-        let done = self.already_applied(at, &batch, ids);
-        for (i, &(id, occurrences, kept)) in sightings.iter().enumerate() {
-            self.push_stats.raise_version_bound(1);
-            if done.get(i) != Some(&true) {
-                self.change(at, batch.at(i, id), 1, guard, |header, _| {
-                    header.usage = RowUsage::of(header).after_plain_push(occurrences).keeping(kept).into();
-                    Rounding::Nearest
-                });
+        // A replay has to judge all rows before it changes any, since an id may be named twice.
+        let batch_ids = if at.is_replay { usize::MAX } else { RowBatch::BEST_IDS };
+        let mut batch = RowBatch::default();
+        for sightings in sightings.chunks(batch_ids) {
+            let ids = sightings.iter().map(|&(id, ..)| id);
+            batch.for_changing(ids.clone().map(|id| (&*self, id)));
+            let done = self.already_applied(at, &batch, ids);
+            for (i, &(id, occurrences, kept)) in sightings.iter().enumerate() {
+                self.push_stats.raise_version_bound(1);
+                if done.get(i) != Some(&true) {
+                    self.change(at, batch.at(i, id), 1, guard, |header, _| {
+                        header.usage =
+                            RowUsage::of(header).after_plain_push(occurrences).keeping(kept).into();
+                        Rounding::Nearest
+                    });
+                }
             }
         }
     }
