@@ -39,7 +39,25 @@ A gradient that is carried past its table's step was usually protected, and is n
 `Table.update`, or another optimizer, steps the same table. A copy in an ordinary tensor that is carried past a step is neither protected nor reported.
 A trainer that polls with `lookup` and takes no step delays expiry by up to a `ttl`. Speed was not measured.
 
+## Eviction
+
+A job with fixed leases paused for 30 s, and `max_rows` then evicted rows that every eighth step trains. Eviction divides a row's idle time by the steps that
+a host may hold, and the pause had counted as idle time. An earlier guard helped only rows with 64 occurrences.
+
+- **Breaks count for next to nothing.** A table with a limit keeps a second clock, in which each break and the tick before it count as 100 ms. With nothing at all,
+  time would stand still for a job whose every step takes some seconds, and its popular rows would never go. A break shows only once a whole tick of a second has
+  had no training, so a shorter stall still counts in full.
+- **Ranking rows by their idle time at the cut was the plan, and was not built.** By reasoning it fails this very case. Where a table turns over within one lease,
+  the rows that were seen once are all newer than the cut, and only the leased ones are older, so those would go first.
+- **The guard for popular rows stays.** It covers one host's pause while another writer trains on, which is no break of the table.
+- **A paused host is told.** An eviction logs the latest change among its victims, if that is beyond the watermark of a host that has made no call for two seconds.
+  This cut is apart from expiry's, whose `ttl` decides between a warning and an error. Logging one for every eviction would warn every job with long leases.
+
+An eviction that stays before a paused host's watermark can still take an old row for which that host holds an update, and nobody is told.
+That is the usual race between an update and an eviction, with a longer window.
+
 ## Tests
 
 `crates/cache/tests/cache/expiry.rs` has the rule in simulated time, and `tests/pytorch/test_expiry_before_a_step.py` the way of a date through
 PyTorch. The simulator's oracle now takes an update as made at its lookup, and catches the planted bug `watermark-skips-lookups`.
+Eviction is in `crates/shard/tests/shard/retention.rs` and `crates/replica/tests/rounds/watermarks.rs`.

@@ -171,12 +171,15 @@ class Retention:
     A `ttl` that is set later goes by the ages that rows already have. If a host comes back after expiry has
     stopped waiting for it, `Stats.updates_overtaken` counts its late updates. If they are between a minute
     and `ttl` old, it gets `UpdatesLost`, which ends a job of several hosts. Otherwise it gets a
-    `StalenessWarning`. The report is cautious: the rows that expired may all have been others.
+    `StalenessWarning`. The report is cautious: the rows that expired may all have been others. A gradient
+    is as old as the lookup that it was computed from. Expiry does not wait for one that is carried past its
+    table's next step, and counts it in the same way, with a warning.
 
     Each shard keeps an equal share of `max_rows`. When it has more, it removes the excess and a sixteenth of
-    its share, in order of idle time divided by occurrences. For a row with 64 occurrences or more, steps that
-    were slower than the latest count as no slower. Updates wait only once a shard is over its share by half,
-    or by 65,536 rows if that is more. A limit that is added later takes a few seconds to start.
+    its share, in order of idle time divided by occurrences. Breaks in the table's training do not count as
+    idle time. For a row with 64 occurrences or more, steps that were slower than the latest count as no
+    slower. Updates wait only once a shard is over its share by half, or by 65,536 rows if that is more.
+    A limit that is added later takes a few seconds to start.
 
     A row's version keeps rising through removals. `version % 2**36` is the number of steps that its present
     row has taken, and 0 for an id without a row.

@@ -32,8 +32,8 @@ class Counters:
     updates_unknown: int
     """Accepted updates whose outcome will never be known."""
     updates_overtaken: int
-    """Updates that reached their shard so late that their rows may have expired first. They are applied all
-    the same."""
+    """Updates that reached their shard so late that their rows may have expired or been evicted first. They
+    are applied all the same."""
     rows_pushed: int
     """Rows sent, each with one or more updates. Retries do not count."""
     pushed_early: int

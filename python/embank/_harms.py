@@ -43,7 +43,8 @@ class Harms:
         if stats.updates_overtaken:
             harm = (
                 f"{stats.updates_overtaken} updates reached their shards so late that their rows may have "
-                "expired first, and started anew. Flush or drain before a long pause, or use a longer ttl"
+                "expired or been evicted first, and started anew. Keep no gradient for a later step, "
+                "flush or drain before a long pause, or raise ttl or max_rows"
             )
             self.warn(name, harm, verb, guide="retention")
         if stats.foreign_writes > self._harmless.get(table.identity(), 0):

@@ -114,7 +114,7 @@ counters! {
         updates_refused: u64 => updates_lost,
         /// Accepted updates whose outcome will never be known.
         updates_unknown: u64 => updates_lost,
-        /// Updates that reached their shard so late that their rows may have expired first. They are applied all the same.
+        /// Updates that reached their shard so late that their rows may have expired or been evicted first. They are applied all the same.
         updates_overtaken: u64,
         /// Rows sent, each with one or more updates. Retries do not count.
         rows_pushed: u64 => rows_pushed,

@@ -24,6 +24,8 @@ pub(crate) struct Overview {
     pub ttls_ms: TableMap<u64>,
     pub highest_cut: LogIndex,
     /// Unless it is 0.
+    pub eviction_cuts: TableMap<LogIndex>,
+    /// Unless it is 0.
     pub enforced: TableMap<Generation>,
 }
 
@@ -135,6 +137,10 @@ impl Shard {
                 .collect(),
             ttls_ms: listed().filter_map(|table| Some((table.id, ttl_ms(table)?))).collect(),
             highest_cut: listed().map(|table| table.push_stats.cut.position).max().unwrap_or_default(),
+            eviction_cuts: listed()
+                .map(|table| (table.id, table.push_stats.eviction_cut))
+                .filter(|&(_, cut)| cut > LogIndex(0))
+                .collect(),
             enforced: enforced.filter(|&(_, enforced)| enforced > Generation(0)).collect(),
         }
     }

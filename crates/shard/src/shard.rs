@@ -252,7 +252,10 @@ impl Shard {
             LogEntry::Remove { table, ids, cause: RemovalCause::Undone, .. } => self.undo(at, *table, ids),
             LogEntry::Remove { table, ids, cause, cut } => {
                 self.remove(at, *table, ids, *cause);
-                self.note_cut(*table, *cut);
+                match cause {
+                    RemovalCause::Evicted => self.note_eviction_cut(*table, *cut),
+                    _ => self.note_cut(*table, *cut),
+                }
             }
             LogEntry::Tick { elapsed_ms, idle } => self.tick(index, *elapsed_ms, idle),
             LogEntry::Delete(deletion) => self.delete(at, deletion),
@@ -344,7 +347,7 @@ impl Shard {
 
     /// The time of a table that is idle, or is being loaded, stands still.
     fn tick(&mut self, index: LogIndex, elapsed_ms: u32, idle: &TableSet) {
-        let then_ms = self.timeline.now_ms();
+        let (before_ms, then_ms) = (self.timeline.previous_ms(), self.timeline.now_ms());
         self.timeline.tick(index, elapsed_ms);
         self.sums.trim();
         let now_ms = self.timeline.now_ms();
@@ -353,7 +356,12 @@ impl Shard {
             let trained_ms = stats.pauses.time_ms(then_ms);
             if idle.contains(listed.id) && !listed.loading {
                 stats.pauses.note_idle(then_ms);
+                if listed.retention.max_rows.is_some() {
+                    // Training has stopped at some time between the last two ticks.
+                    stats.breaks.note_idle(before_ms);
+                }
             } else {
+                stats.breaks.end_break(now_ms);
                 stats.pauses.note_training(now_ms, listed.retention.time_to_live());
             }
             if listed.loading {

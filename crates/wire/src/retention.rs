@@ -45,7 +45,7 @@ impl Retention {
     const HEARTBEATS_A_TTL: u32 = 32;
     const MIN_HEARTBEAT: Duration = Duration::from_millis(50);
     /// A busy machine or network may delay any update by this much.
-    const HITCH: Duration = Duration::from_secs(2);
+    pub const HITCH: Duration = Duration::from_secs(2);
 
     /// Whether it keeps all rows for ever.
     pub fn keeps_all(&self) -> bool {

@@ -90,6 +90,11 @@ impl<T: Copy + PartialEq> TableMap<T> {
         Self::of_runs(runs)
     }
 
+    /// What `change` makes of each value. It is called once for many tables that are alike.
+    pub fn filter_map<V: Copy + PartialEq>(&self, mut change: impl FnMut(T) -> Option<V>) -> TableMap<V> {
+        self.zip(&TableSet::default(), |value, _| change(value?))
+    }
+
     /// What `combine` makes of each table's values here and in `other`, for the tables that have a value in either.
     /// It is called once for many tables that are alike.
     pub fn zip<U: Copy, V: Copy + PartialEq>(

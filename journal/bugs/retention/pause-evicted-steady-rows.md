@@ -12,6 +12,6 @@ The first version did so for every row that was used twice. A model that tested 
 
 **Cost.** A sweep sorts its sample once more. A popular row that is out of use can stay longer, if training has sped up since.
 
-**What stays.** Another table's entries during the pause still count, and a leased row with fewer occurrences is as exposed as before. That is a known issue. A fix needs each row's age in its table's own steps, which no row stores.
+**What stays.** Another table's entries during the pause still count, and a leased row with fewer occurrences is as exposed as before. [A later change](../../design/a-lookup-dates-its-gradient.md#eviction) covers both, where the whole table pauses.
 
 **Test.** `one_long_step_costs_no_steady_row_its_place_...` in `crates/shard/tests/shard/retention.rs`, which failed before, and `rare_rows_go_by_their_idle_time_...`, which failed with the first version.

@@ -588,12 +588,24 @@ fn an_expiry_is_judged_by_the_ttl_of_its_time_though_the_worker_never_heard_of_t
 }
 
 #[test]
-fn a_deletion_or_an_eviction_overtakes_no_update() {
+fn a_deletion_or_an_eviction_without_a_cut_overtakes_no_update() {
     for cause in [RemovalCause::Deleted, RemovalCause::Evicted] {
         for (delay, mut update) in every_delay(200.0) {
             update.pass(180);
             update.rig.remove(cause, LogIndex(0));
             assert_eq!(update.deliver(Call::Control(Control::Flush(None))), Told::Nothing, "{delay}");
+        }
+    }
+}
+
+#[test]
+fn an_eviction_past_an_update_brings_a_warning() {
+    for (has_passed, told) in [(false, Told::Nothing), (true, Told::Warning)] {
+        for (delay, mut update) in every_delay(200.0) {
+            update.pass(100);
+            let cut = if has_passed { update.rig.position() } else { update.rig.watermark() };
+            update.rig.remove(RemovalCause::Evicted, cut);
+            assert_eq!(update.deliver(Call::Control(Control::Flush(None))), told, "{delay}");
         }
     }
 }

@@ -453,6 +453,7 @@ impl Rig {
             .chain((cut.position > LogIndex(0)).then_some(cut.ttl))
             .min();
         News {
+            evictions: shard.eviction_cuts().clone(),
             cuts: PerTable::all(cut.position),
             ttls_ms: PerTable::all(ttl.unwrap_or_default().as_millis() as u64),
             outside_writes: match author {

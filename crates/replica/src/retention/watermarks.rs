@@ -17,7 +17,7 @@ use embank_planted::planted;
 use embank_rows::TableId;
 use embank_shard::Shard;
 use embank_wire::status::ExpiryLag;
-use embank_wire::{LogIndex, Progress, TableMap, TableSet, WriterId};
+use embank_wire::{LogIndex, Progress, Retention, TableMap, TableSet, WriterId};
 
 /// A silent writer is waited for during one part in this many of a long `ttl`.
 const PATIENCE_PART: u32 = 8;
@@ -121,6 +121,12 @@ impl Watermarks {
         let latest = shard.latest_cut(table);
         planted!(Bug::ExpiryIgnoresWatermarks, return latest);
         self.slowest(shard, table).map_or(latest, |(watermark, _)| watermark.min(latest))
+    }
+
+    /// The lowest watermark among the hosts that train `table`, and have not been seen at work for a while.
+    pub fn lowest_of_paused(&self, table: TableId) -> Option<LogIndex> {
+        let is_paused = |it: &&Report| self.now.saturating_sub(it.moved_at) >= Retention::HITCH;
+        self.reports.values().filter(is_paused).filter_map(|it| it.progress.watermark_of(table)).min()
     }
 
     /// How far back the updates may go that hosts have yet to deliver. A checkpoint lacks those, so it puts the table's

@@ -43,6 +43,7 @@ impl Recipient {
 /// The cuts cover every table, whichever the writer trains, so that no stale report can hide one.
 fn add_cuts(news: &mut News, shard: &Shard, progress: &Progress) {
     let watermark = progress.lowest_watermark().unwrap_or_default();
+    news.evictions = shard.eviction_cuts().filter_map(|cut| (cut > watermark).then_some(cut));
     if shard.highest_cut() <= watermark {
         news.cuts = PerTable::all(shard.highest_cut());
         let ttls_ms = shard.ttls_ms().zip(&progress.trained, |ttl_ms, trained| trained.and(ttl_ms));

@@ -121,6 +121,27 @@ fn a_row_whose_update_waits_in_a_round_for_another_host_does_not_expire() {
 }
 
 #[test]
+fn an_eviction_waits_for_no_host_and_tells_one_that_is_paused_if_it_takes_later_rows() {
+    for (is_paused, later_rows) in [(true, 400), (true, 20), (false, 400)] {
+        let mut cluster = Cluster::new().in_training();
+        cluster.set_retention(None, Some(100));
+        cluster.update(1000..1090, 1);
+        let holder = Holder { host: cluster.open(JobId(0), 0, 1), date: cluster.shard().applied() };
+        holder.report(&mut cluster, holder.date, 1);
+        cluster.wait(5 * SECOND);
+        holder.report(&mut cluster, holder.date, if is_paused { 1 } else { 2 });
+        cluster.update(2000..2000 + later_rows, 1);
+        cluster.wait(SECOND);
+        assert!(cluster.rows() <= 100);
+        cluster.fail_over();
+        cluster.wait(15 * SECOND);
+        holder.report(&mut cluster, holder.date, 3);
+        let is_told = cluster.news[&holder.host.connection].evictions.get(TABLE) > Some(holder.date);
+        assert_eq!(is_told, is_paused && later_rows > 100, "{is_paused}, {later_rows}");
+    }
+}
+
+#[test]
 fn a_new_ttl_takes_no_row_whose_update_a_host_holds() {
     let mut cluster = Cluster::new().in_training();
     cluster.update(100..200, 1);

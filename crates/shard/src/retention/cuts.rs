@@ -3,6 +3,9 @@
 //!
 //! An update was in time if it was made within `ttl` of its row's last change. If that row expires all the same, the
 //! update was made before the cut was logged, so its date is below the cut. That is how its host can tell.
+//!
+//! An eviction waits for nobody, since writes would stall. If it has to take rows that changed after a paused host's oldest
+//! update, it logs a cut too, so that the host is told.
 
 use std::time::Duration;
 
@@ -11,6 +14,7 @@ use embank_wire::{LogIndex, TableMap};
 use serde::{Deserialize, Serialize};
 
 use crate::shard::Shard;
+use crate::table::ShardTable;
 
 /// The highest cut under which a table has lost rows.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -42,6 +46,11 @@ impl Shard {
         self.overview.highest_cut
     }
 
+    /// For each table, the highest position that an eviction has passed while some host was paused before it.
+    pub fn eviction_cuts(&self) -> &TableMap<LogIndex> {
+        &self.overview.eviction_cuts
+    }
+
     /// See [`LoggedCut`].
     pub fn logged_cut(&self, table: TableId) -> LoggedCut {
         self.tables.get(&table).map(|table| table.push_stats.cut).unwrap_or_default()
@@ -61,6 +70,15 @@ impl Shard {
     /// The most by which a table's rows have aged in that time.
     pub fn aged_since(&self, table: TableId, position: LogIndex) -> Duration {
         self.ages(table).aged_since(position)
+    }
+
+    pub(crate) fn note_eviction_cut(&mut self, table: TableId, position: LogIndex) {
+        let is_new = |it: &&mut ShardTable| position > it.push_stats.eviction_cut && !table.is_candidates();
+        if let Some(stored) = self.tables.get_mut(&table).filter(is_new) {
+            stored.push_stats.eviction_cut = position;
+            let cuts = &mut self.overview.eviction_cuts;
+            *cuts = cuts.zip(&TableMap::from_iter([(table, position)]), Option::max);
+        }
     }
 
     pub(crate) fn note_cut(&mut self, table: TableId, position: LogIndex) {

@@ -54,11 +54,14 @@ pub struct Sweep {
     /// The time as it was when the threshold was set. By a later one more and more rows would be beyond it.
     timeline: Timeline,
     pauses: Pauses,
+    breaks: Pauses,
     /// How long an entry of the log has taken, over the life of half of the table's rows.
     entry_ms: f64,
     to_evict: u64,
     /// A row expires if it was older than its `ttl` at this position.
     cut: LogIndex,
+    /// The lowest watermark among the hosts that train the table and are paused. An eviction beyond it logs a cut.
+    pub paused_at: Option<LogIndex>,
     expired: Vec<RowId>,
     evicted: Vec<RowId>,
     victims_wait: FetchWait,
@@ -162,9 +165,11 @@ impl Shard {
             threshold: None,
             timeline: self.timeline.clone(),
             pauses: self.ages(id).pauses.clone(),
+            breaks: self.tables[&id.owner()].push_stats.breaks.clone(),
             entry_ms: f64::MAX,
             to_evict,
             cut,
+            paused_at: None,
             expired: Vec::new(),
             evicted: Vec::new(),
             victims_wait: FetchWait::default(),
@@ -186,8 +191,8 @@ impl Shard {
             });
         }
         let ages = Ages { timeline: &sweep.timeline, pauses: &sweep.pauses, ..self.ages(sweep.table) };
-        sweep.entry_ms = entry_ms(ages, sweep.began, headers).unwrap_or(sweep.entry_ms);
-        let judge = |row| uselessness(table, ages, sweep.began, sweep.entry_ms, row);
+        sweep.entry_ms = entry_ms(ages, &sweep.breaks, sweep.began, headers).unwrap_or(sweep.entry_ms);
+        let judge = |row| uselessness(table, ages, &sweep.breaks, sweep.began, sweep.entry_ms, row);
         let mut sample = Vec::from_iter(headers.iter().map(judge));
         sample.sort_unstable_by(|a, b| b.0.total_cmp(&a.0).then((b.1, b.2).cmp(&(a.1, a.2))));
         let (rows, to_evict) = (u64::from(table.row_count()), sweep.to_evict);
@@ -216,7 +221,8 @@ impl Shard {
         let first_ages = Ages { timeline: &sweep.timeline, pauses: &sweep.pauses, ..self.ages(sweep.table) };
         move |changed_at| {
             let rarest = RowHeader { changed_at, ..RowHeader::default() };
-            let (idle, entries, _) = uselessness(table, first_ages, sweep.began, sweep.entry_ms, &rarest);
+            let (idle, entries, _) =
+                uselessness(table, first_ages, &sweep.breaks, sweep.began, sweep.entry_ms, &rarest);
             has_expired(&rarest) || sweep.threshold.is_some_and(|it| (idle, entries, u64::MAX) >= it)
         }
     }
@@ -234,7 +240,8 @@ impl Shard {
         let has_expired = self.expiry_test(sweep.table, sweep.cut);
         let first_ages = Ages { timeline: &sweep.timeline, pauses: &sweep.pauses, ..self.ages(sweep.table) };
         let is_useless = |row: &RowHeader| {
-            threshold.is_some_and(|it| uselessness(table, first_ages, began, entry_ms, row) >= it)
+            threshold
+                .is_some_and(|it| uselessness(table, first_ages, &sweep.breaks, began, entry_ms, row) >= it)
         };
         let (batch_rows, mut rows_left) = (BATCH_BYTES.div_ceil(table.row_bytes()) as usize, SLICE_ROWS);
         let Sweep { cursor, expired, evicted, to_evict, .. } = sweep;
@@ -288,7 +295,13 @@ impl Shard {
         // Deletions may have made room since the sweep began.
         let excess = self.excess(table, u64::from(rows.row_count()) - expired.len() as u64);
         evicted.truncate(excess as usize);
-        let batches = [(RemovalCause::Expired, expired, cut), (RemovalCause::Evicted, evicted, LogIndex(0))];
+        let newest = |paused_at| {
+            let victims = fetch_headers(evicted.iter().map(|&id| (rows, id))).flatten();
+            victims.map(changed_at).max().filter(|&newest| newest > paused_at)
+        };
+        let eviction_cut =
+            sweep.paused_at.filter(|_| !table.is_candidates()).and_then(newest).unwrap_or_default();
+        let batches = [(RemovalCause::Expired, expired, cut), (RemovalCause::Evicted, evicted, eviction_cut)];
         let batches = batches.into_iter().filter(|(_, ids, _)| !ids.is_empty());
         batches.map(|(cause, ids, cut)| LogEntry::Remove { table, ids, cause, cut }).collect()
     }
@@ -346,19 +359,21 @@ const LEAST_FAVOUR: u32 = 64;
 /// A host may be holding back as many updates as the row has had occurrences, up to the write bound. Dividing by that
 /// keeps a row that is in steady use from looking idle, and favours frequent rows over those that were seen once.
 ///
-/// What a host holds back is steps, and one may take far longer than the rest. So a popular row is idle for no
-/// longer than the entries since its last one would have taken, at `entry_ms` each.
+/// What a host holds back is steps, and one may take far longer than the rest. So the `breaks` in the table's training do
+/// not count. And since others may train on while one host pauses, a popular row is idle for no longer than the entries
+/// since its last one would have taken, at `entry_ms` each.
 #[inline]
 fn uselessness(
     table: &ShardTable,
     ages: Ages<'_>,
+    breaks: &Pauses,
     now: LogIndex,
     entry_ms: f64,
     header: &RowHeader,
 ) -> Uselessness {
     let held =
         RowUsage::of(header).occurrences().min(table.staleness.write_bound.max(LEAST_FAVOUR) as f32).max(1.0);
-    let (entries, mut idle_ms) = (now.0.saturating_sub(changed_at(header).0), ages.idle_ms(header).1);
+    let (entries, mut idle_ms) = (now.0.saturating_sub(changed_at(header).0), ages.busy_ms(header, breaks));
     if held >= LEAST_FAVOUR as f32 && is_dated_by_the_log(header) {
         idle_ms = idle_ms.min(entries as f64 * entry_ms);
     }
@@ -367,11 +382,11 @@ fn uselessness(
 }
 
 /// The time that an entry has taken, on average, since the middle one of these rows changed.
-fn entry_ms(ages: Ages<'_>, now: LogIndex, rows: &[RowHeader]) -> Option<f64> {
+fn entry_ms(ages: Ages<'_>, breaks: &Pauses, now: LogIndex, rows: &[RowHeader]) -> Option<f64> {
     let mut rows = Vec::from_iter(rows.iter().filter(|row| is_dated_by_the_log(row)));
     rows.sort_unstable_by_key(|row| changed_at(row));
     let middle = rows.get(rows.len() / 2)?;
-    Some((ages.idle_ms(middle).1 + 1.0) / (now.0.saturating_sub(changed_at(middle).0) + 1) as f64)
+    Some((ages.busy_ms(middle, breaks) + 1.0) / (now.0.saturating_sub(changed_at(middle).0) + 1) as f64)
 }
 
 /// A row that came from a checkpoint is older than its position says.

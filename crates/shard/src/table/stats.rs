@@ -62,6 +62,10 @@ pub(crate) struct PushStats {
     pub usage_reset_at: LogIndex,
     /// Only while it is loading: the restore or the import has said that this shard has all of its rows.
     pub is_filled: bool,
+    /// The breaks in its training while it has had a `max_rows`.
+    pub breaks: Pauses,
+    /// The highest position that an eviction has passed while some host was paused before it.
+    pub eviction_cut: LogIndex,
     /// The latest entry that all its hosts have to hear of, even its author's. It may be too late.
     #[serde(skip)]
     pub news_at: LogIndex,

@@ -8,7 +8,7 @@ use embank_shard::{
 };
 use embank_wire::control::DeletionId;
 use embank_wire::transfer::{ResumedTable, TableStats};
-use embank_wire::{Found, LogIndex, Push, ReadKind, Retention, Staleness, Step, WriterId};
+use embank_wire::{Found, LogIndex, Push, ReadKind, Retention, Staleness, Step, TableSet, WriterId};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
@@ -290,6 +290,44 @@ fn one_long_step_costs_no_steady_row_its_place_and_a_popular_row_that_is_out_of_
     }
     assert!(steady.into_iter().all(|id| logged.row(id).1 == -30.0));
     assert_eq!(logged.stored(forgotten), [0; 0]);
+}
+
+#[test]
+fn a_break_in_training_costs_no_leased_row_its_place_however_few_occurrences_it_has() {
+    let (mut logged, writer) =
+        Logged::with_retention(Retention { max_rows: Some(2000), ..Retention::default() });
+    let (steady, rare) = (0..100, |step: u64| (step + 1) * 100..(step + 2) * 100);
+    for step in 0..200 {
+        // The table turns over in 20 steps.
+        if step % 30 == 0 {
+            logged.touch(writer, 4, steady.clone());
+        }
+        logged.touch(writer, 1, rare(step));
+        let is_last = step == 31;
+        logged
+            .apply(LogEntry::Tick { elapsed_ms: if is_last { 1000 } else { 10 }, idle: Default::default() });
+        if is_last {
+            logged.apply(LogEntry::Tick { elapsed_ms: 20_000, idle: TableSet::all(()) });
+            logged.apply(LogEntry::Tick { elapsed_ms: 9000, idle: Default::default() });
+        }
+        logged.sweep(logged.shard.applied());
+    }
+    assert!(steady.into_iter().all(|id| logged.row(id).1 == -7.0));
+}
+
+#[test]
+fn a_popular_row_that_is_out_of_use_goes_though_every_step_is_a_break() {
+    let (mut logged, writer) =
+        Logged::with_retention(Retention { max_rows: Some(2000), ..Retention::default() });
+    logged.touch(writer, 4, 0..100);
+    for step in 1..150 {
+        logged.apply(LogEntry::Tick { elapsed_ms: 3000, idle: TableSet::all(()) });
+        logged.touch(writer, 1, step * 100..(step + 1) * 100);
+        logged.sweep_after(1);
+        assert!(step > 30 || logged.stored(0..100).len() == 100);
+    }
+    assert_eq!(logged.stored(0..100), [0; 0]);
+    assert_eq!(logged.stored(13_500..15_000).len(), 1500);
 }
 
 #[test]

@@ -59,7 +59,7 @@ impl TableDates {
 
     /// Notes when the gradients of a step with this date were `made`.
     pub fn note_step(&mut self, step_date: Date, made: &TableMap<Made<Date>>) {
-        let tables = made.zip(made, |made, _| made.filter(|it| it.looked_up < step_date));
+        let tables = made.filter_map(|it| (it.looked_up < step_date).then_some(it));
         let earliest = tables
             .runs()
             .map(|it| it.1)
@@ -88,8 +88,8 @@ impl TableDates {
         now: Time,
     ) -> TableMap<LogIndex> {
         self.steps.retain(|it| oldest.is_some_and(|oldest| oldest <= it.step_date));
-        let of_holds = holds.zip(holds, |hold, _| {
-            Some(self.date_at(hold?.since(now)?).position).filter(|&position| position < shared)
+        let of_holds = holds.filter_map(|hold| {
+            Some(self.date_at(hold.since(now)?).position).filter(|&position| position < shared)
         });
         self.steps.iter().filter(|it| it.earliest.held.position < shared).fold(of_holds, |lowest, step| {
             lowest.zip(&step.tables, |lowest, made| {

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use embank_planted::planted;
 use embank_rows::TableId;
-use embank_wire::{LogIndex, Progress, TableMap, TableSet, Time};
+use embank_wire::{LogIndex, Progress, Retention, TableMap, TableSet, Time};
 
 use super::table_dates::TableDates;
 use crate::command::{JointStep, Ticket};
@@ -28,6 +28,8 @@ pub(crate) struct Watermark {
     /// The dates of the trainers' calls whose steps are not finished, in order of ticket.
     calls: Vec<(Ticket, Date)>,
     table_dates: TableDates,
+    /// How far evictions have gone past a paused host, and when this one first heard of that.
+    evictions: TableMap<(LogIndex, Time)>,
     /// By number: a date, and how many rows hold updates of which the first has it. So a row's loop searches nothing.
     dates: Vec<(Date, u32)>,
     numbers: BTreeMap<Date, DateNumber>,
@@ -59,11 +61,11 @@ pub(super) struct Cut {
     ttl: Duration,
 }
 
-/// What an expiry may have done to an update that the shard has now applied.
+/// What a removal may have done to an update that the shard has now applied.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Verdict {
     InTime,
-    /// Its row may have expired first, but in a mere hitch, or when that row would have gone anyway.
+    /// Its row may have been evicted first. Or it may have expired, but in a mere hitch, or when it would have gone anyway.
     Overtaken,
     /// Its row may have expired first, and would be alive if the update had come in time.
     Lost,
@@ -125,9 +127,8 @@ impl Watermark {
             true => self.table_dates.date_at(time).min(*step_date),
             false => *step_date,
         };
-        let made = made.zip(made, |made, _| {
-            made.map(|it| Made { looked_up: date_at(it.looked_up), held: date_at(it.held) })
-        });
+        let made =
+            made.filter_map(|it| Some(Made { looked_up: date_at(it.looked_up), held: date_at(it.held) }));
         // Most often all tables were looked up together, and then none needs a date of its own. A call that is not
         // accepted yet may share the step's, and must not get an earlier one.
         if *call < calls.end {
@@ -136,8 +137,28 @@ impl Watermark {
         self.table_dates.note_step(*step_date, &made);
     }
 
-    /// Judges the updates of a `table` that were pushed under this `date`, given a `judge` of single dates.
-    pub fn judge(&self, table: TableId, date: Date, judge: impl Fn(Date) -> Verdict) -> Verdict {
+    pub fn hear_of_evictions(&mut self, cuts: &TableMap<LogIndex>, now: Time) {
+        if !self.evictions.covers(cuts, |(known, _), cut| known >= cut) {
+            self.evictions = self.evictions.zip(cuts, |known, cut| match cut > known.map(|it| it.0) {
+                true => cut.map(|cut| (cut, now)),
+                false => known,
+            });
+        }
+    }
+
+    /// Judges the updates of a `table` that were pushed under this `date`, given what `expiry` has done to each date.
+    pub fn judge(&self, table: TableId, date: Date, expiry: impl Fn(Date) -> Verdict) -> Verdict {
+        let eviction = self.evictions.get(table);
+        let judge = |date: Date| {
+            // Any eviction may cross an update on its way, and an idle host's dates are early. So only a pause counts.
+            let has_passed =
+                |(cut, heard_at)| cut > date.position && date.time.age(heard_at) >= Retention::HITCH;
+            expiry(date).max(if eviction.is_some_and(has_passed) {
+                Verdict::Overtaken
+            } else {
+                Verdict::InTime
+            })
+        };
         let earlier = self.table_dates.late_dates(table, date, |it| judge(it) != Verdict::InTime);
         // Nobody has promised to wait for a gradient before it was held, so that is never worth an error.
         let verdicts = earlier.map(|it| judge(it.held).max(judge(it.looked_up).min(Verdict::Overtaken)));
@@ -203,7 +224,7 @@ impl Watermark {
     /// The next history's positions mean something else.
     pub fn end_history(&mut self) {
         self.calls.iter_mut().for_each(|it| it.1.position = LogIndex(0));
-        self.table_dates = TableDates::default();
+        (self.table_dates, self.evictions) = Default::default();
     }
 
     /// What a request says that is sent now, by a host that has `seen` this position and has `trained` these tables.
