@@ -174,7 +174,7 @@ def test_whatever_is_computed_from_a_gradient_has_its_date(tmp_path, recwarn, ha
 
 
 @pytest.mark.parametrize(
-    "way", ["eager", "compiled", "shared table", "later pass", "other update", "new job"]
+    "way", ["eager", "compiled", "eval mode", "shared table", "later pass", "other update", "new job"]
 )
 def test_a_gradient_is_reported_if_expiry_has_passed_its_forward_pass(tmp_path, recwarn, way):
     with Cluster(tmp_path, 2, 1) as cluster, embank.connect(cluster.address, timeout=60) as client:
@@ -182,8 +182,9 @@ def test_a_gradient_is_reported_if_expiry_has_passed_its_forward_pass(tmp_path, 
         modules = torch.nn.ModuleList(Embedding(table) for _ in range(1 + (way == "shared table")))
         optimizer = Optimizer(modules)
         model = torch.compile(modules[0], backend="aot_eager") if way == "compiled" else modules[0]
+        modules.train(way != "eval mode")
         loss = model(torch.tensor([7])).sum()
-        if way == "other update":
+        if way in ("other update", "eval mode"):
             table.update([8], torch.ones(1, 1).numpy())
             table.flush()
         await_expiry(table)
@@ -208,6 +209,7 @@ def test_a_gradient_is_reported_if_expiry_has_passed_its_forward_pass(tmp_path, 
         "plain copy",
         "first step",
         "whole weight",
+        "eval mode",
         "native",
     ],
 )
@@ -222,6 +224,7 @@ def test_expiry_waits_from_a_lookup_until_its_tables_next_step(tmp_path, recwarn
             theirs.flush()
             time.sleep(4)
             made_at = time.monotonic()
+            loop.model.train(way != "eval mode")
             if way == "native":
                 loop.table.lookup([7])
             elif way == "before backward":

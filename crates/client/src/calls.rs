@@ -5,6 +5,7 @@ use std::sync::Arc;
 use embank_cache::{Control, Objection, Stamp, Stats, Values};
 use embank_rows::Batch;
 use embank_wire::Cause;
+use rustix::time::{ClockId, clock_gettime};
 
 use crate::caches::{Caches, Routed};
 use crate::error::{Error, Result};
@@ -85,6 +86,12 @@ pub fn flush_many(tables: &[&Table]) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// The [date](Rows::looked_up) that a lookup would have which returned now.
+pub fn stamp_now() -> Stamp {
+    let now = clock_gettime(ClockId::Monotonic);
+    Stamp(now.tv_sec * 1_000_000_000 + now.tv_nsec)
 }
 
 /// See [`Control::HoldExpiry`].

@@ -35,7 +35,8 @@ mod side_by_side;
 mod table;
 
 pub use calls::{
-    Fetch, Update, fetch_many, flush_many, harmed, hold_expiry, prefetch_later, prefetch_many, update_many,
+    Fetch, Update, fetch_many, flush_many, harmed, hold_expiry, prefetch_later, prefetch_many, stamp_now,
+    update_many,
 };
 pub use client::Client;
 pub use control::ControlClient;

@@ -80,6 +80,11 @@ impl Packed {
         Self::new(tables, pack)
     }
 
+    /// Has its gradients count as computed from a lookup that returned now, for rows that were only read.
+    fn date_now(&self) -> PyResult<()> {
+        self.pack.get().map(|pack| pack.set_looked_up(Some(embank_client::stamp_now())))
+    }
+
     /// Whether it was made from these.
     #[pyo3(signature = (ids, ends = None))]
     fn matches(&self, ids: &Any<'_>, ends: Option<&Any<'_>>) -> PyResult<bool> {

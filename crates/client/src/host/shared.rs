@@ -10,7 +10,6 @@ use embank_cache::{Call, Control, Group, HostConfig, Outcome, PendingCall, Rank}
 use embank_rows::ShardId;
 use embank_wire::{Cause, ClusterId, JobId, Outage, Routes, Time};
 use parking_lot::{Mutex, MutexGuard};
-use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{Notify, mpsc, watch};
 
 use super::event::Event;
@@ -85,7 +84,7 @@ impl Shared {
             link_failed: Notify::new(),
             seat: watch::Sender::new(None),
             origin: Instant::now(),
-            origin_ns: monotonic_ns(),
+            origin_ns: crate::stamp_now().0,
         }
     }
 
@@ -248,11 +247,6 @@ impl State {
         }
         Outage { shards, detail: text + ". `embank status` may say more" }
     }
-}
-
-fn monotonic_ns() -> i64 {
-    let now = clock_gettime(ClockId::Monotonic);
-    now.tv_sec * 1_000_000_000 + now.tv_nsec
 }
 
 #[cfg(test)]
