@@ -72,7 +72,7 @@ def test_every_row_that_damage_has_spared_comes_out_exactly(left, tmp_path: Path
         done = salvage(folder, tmp_path / shard)
         assert done.returncode == 0, done.stderr
         said += done.stdout
-        for file in map(load_file, (tmp_path / shard / "t").iterdir()):
+        for file in map(load_file, (tmp_path / shard / "t").glob("*.safetensors")):
             is_exact[file["ids"]] = (file["weights"] == values[file["ids"]]).all(axis=1)
     assert (victim.name in said) == ("may be missing" in said) == (harm != "none"), said
     most_lost = {"none": 0, "block": 1100, "extent": 17_000, "log": 0.51 * ROWS}[harm]
@@ -84,13 +84,12 @@ def test_every_row_that_damage_has_spared_comes_out_exactly(left, tmp_path: Path
 def test_the_rows_can_be_imported_with_their_state(left, tmp_path: Path) -> None:
     data, values = left
     assert salvage(shutil.copytree(data / "shard-1", tmp_path / "copy"), tmp_path / "out").returncode == 0
-    [file] = map(load_file, (tmp_path / "out" / "t").iterdir())
+    [file] = map(load_file, (tmp_path / "out" / "t").glob("*.safetensors"))
     [state] = (array for name, array in file.items() if name.startswith("state."))
     assert (state > 0).all()
     with Cluster(tmp_path, servers=1, shards=1) as cluster, embank.connect(cluster.address) as client:
-        cluster.run(
-            "import", "rescued", tmp_path / "out" / "t", "--optimizer", "rowwise-adagrad", "--lr", 0.1
-        )
+        cluster.run("import", "rescued", tmp_path / "out" / "t")  # The index has the table's settings.
+        assert client.table("rescued").optimizer == OPTIMIZER
         assert (client.table("rescued").read(file["ids"])[0] == values[file["ids"]]).all()
     assert "name an empty folder" in salvage(tmp_path / "copy", tmp_path / "out").stderr
 
@@ -123,7 +122,7 @@ def test_a_copy_that_came_by_a_move_is_salvaged(tmp_path: Path) -> None:
         train()
     done = salvage(shutil.copytree(server.data / f"shard-{shard}", tmp_path / "copy"), tmp_path / "out")
     assert done.returncode == 0, done.stderr
-    [rows] = map(load_file, (tmp_path / "out" / "t").iterdir())
+    [rows] = map(load_file, (tmp_path / "out" / "t").glob("*.safetensors"))
     assert len(rows["ids"]) > 250 and (rows["weights"] == 2).all()
 
 
@@ -164,7 +163,7 @@ def test_two_damaged_copies_together_give_every_row_its_latest_value(tmp_path: P
         assert f"t: {ROWS - 2} rows" in done.stdout, done.stderr
         assert f"in {first}, " in done.stdout and f"in {second}, " in done.stdout
         with embank.connect(cluster.address, cache=NO_CACHE, timeout=PATIENCE_S) as client:
-            for file in map(load_file, (tmp_path / "out" / "t").iterdir()):
+            for file in map(load_file, (tmp_path / "out" / "t").glob("*.safetensors")):
                 client.table("t").overwrite(file["ids"], file["weights"])
             client.table("t").flush()
             assert (client.table("t").read(IDS)[0] == values).all()

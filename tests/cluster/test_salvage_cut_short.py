@@ -7,6 +7,7 @@ from harness import Cluster, run_embank
 
 SGD = ["--optimizer", "sgd", "--lr", 1]
 ROWS = 10_000
+STEM = "rows-00000-of-00001-00000-00000000"
 
 
 def test_the_folder_of_a_salvage_that_failed_between_two_files_is_not_imported(tmp_path):
@@ -15,11 +16,11 @@ def test_the_folder_of_a_salvage_that_failed_between_two_files_is_not_imported(t
             client.import_table("t", np.ones((ROWS, 1024), np.float32), optimizer=embank.Sgd(1.0))
         cluster.servers[0].stop()
         orphan = (cluster.servers[0].data / "shard-0").rename(tmp_path / "orphan-0")
-    obstacle = tmp_path / "part" / "t" / "rows-0001.safetensors"
+    obstacle = tmp_path / "part" / "t" / f"{STEM}-0001.safetensors"
     obstacle.mkdir(parents=True)
     assert run_embank("salvage", orphan, tmp_path / "part").returncode != 0
     obstacle.rmdir()
-    assert obstacle.with_name("rows-0000.safetensors").exists()
+    assert obstacle.with_name(f"{STEM}-0000.safetensors").exists()
     assert run_embank("salvage", orphan, tmp_path / "whole").returncode == 0
 
     with Cluster(tmp_path / "new", 1, 1) as cluster:

@@ -78,7 +78,7 @@ def test_a_table_that_was_being_loaded_comes_out_beside_the_live_one(tmp_path):
     done = run_embank(
         "salvage", (cluster.servers[0].data / "shard-0").rename(tmp_path / "copy"), tmp_path / "out"
     )
-    [file] = tmp_path.glob("out/t@unfinished-*/*")
+    [file] = tmp_path.glob("out/t@unfinished-*/*.safetensors")
     assert "t: 1 rows" in done.stdout and f"not finished with the rows in {file.parent.name}" in done.stdout
     assert load_file(file)["weights"].tolist() == [[7, 7]] * 3
 
@@ -165,7 +165,7 @@ def salvaged_past_a_damaged_record(tmp_path, deleted, adds_rows=False, tries=3):
     values = {
         folder.name: [
             value
-            for it in map(load_file, folder.iterdir())
+            for it in map(load_file, folder.glob("*.safetensors"))
             for value in it["weights"][np.isin(it["ids"] // BATCH, [0, 100]), 0]
         ]
         for folder in tmp_path.glob("out/*")
@@ -191,6 +191,5 @@ def test_an_older_tables_rows_that_only_the_sound_log_has_come_out(tmp_path):
     assert salvaged_past_a_damaged_record(tmp_path, deleted=[], adds_rows=True) == {"t": [101] * 2 * BATCH}
 
 
-def test_the_sound_log_is_still_written_for_a_table_that_has_lost_rows_since(tmp_path):
-    values = salvaged_past_a_damaged_record(tmp_path, deleted=[10**9])
-    assert values.get("t@unverified", values.get("t")) == [101] * BATCH
+def test_the_sound_log_counts_for_a_table_that_has_lost_other_rows_since(tmp_path):
+    assert salvaged_past_a_damaged_record(tmp_path, deleted=[10**9]) == {"t": [101] * BATCH}

@@ -77,13 +77,11 @@ impl Transfers {
     pub fn export_part(&self, name: &str, location: &Location, part: (u32, u32)) -> Result<u64> {
         check_part(part)?;
         let ((table, history), index_name) = (self.open_table(name)?, index_name(part));
-        let taken =
-            |name: &str| Cause::Other(format!("{location} already has {name}: export to an empty folder"));
         let is_in_the_way = |name: &str| {
             name == index_name || name == INDEX || parts_in(name).is_some_and(|parts| parts != part.1)
         };
         if let Some(file) = location.list("")?.iter().find(|file| is_in_the_way(&file.name)) {
-            return Err(taken(&file.name).into());
+            return Err(taken(location, &file.name));
         }
         let [first, end] =
             [0, 1].map(|i| (u64::from(part.0 + i) * u64::from(self.shards) / u64::from(part.1)) as u32);
@@ -97,12 +95,7 @@ impl Transfers {
                     (&wanted, Mark(0)),
                     (Pace::Gentle, None),
                     |job, snapshot| {
-                        let stem = format!(
-                            "{}-{:05}-{:08x}",
-                            index_name.trim_end_matches(".json"),
-                            shard.0,
-                            job.id.0 as u32
-                        );
+                        let stem = file_stem(part, shard, job.id.0 as u32);
                         let mut writer =
                             ShardWriter { location, table: &table, layout: &layout, stem, files: Vec::new() };
                         let outcome =
@@ -116,9 +109,7 @@ impl Transfers {
             })?;
         let rows = written.iter().map(|(rows, _)| rows).sum();
         let files = written.into_iter().flat_map(|(_, files)| files).collect();
-        let index = PartIndex { format: FORMAT, cluster: self.id, history, table, rows, files };
-        let text = seal(FORMAT, &serde_json::to_string_pretty(&index).expect("an index is plain data")[2..]);
-        if location.publish(&index_name, text.into())? { Ok(rows) } else { Err(taken(&index_name).into()) }
+        PartIndex::new((self.id, history), table, rows, files).publish(location, &index_name).map(|()| rows)
     }
 
     fn open_table(&self, name: &str) -> Result<(TableInfo, History)> {
@@ -129,12 +120,29 @@ impl Transfers {
 }
 
 impl PartIndex {
+    pub fn new(
+        (cluster, history): (ClusterId, History),
+        table: TableInfo,
+        rows: u64,
+        files: Vec<(String, u64)>,
+    ) -> Self {
+        Self { format: FORMAT, cluster, history, table, rows, files }
+    }
+
+    /// Writes it, unless its `name` is taken.
+    pub fn publish(&self, location: &Location, name: &str) -> Result<()> {
+        let text = seal(FORMAT, &serde_json::to_string_pretty(self).expect("an index is plain data")[2..]);
+        if location.publish(name, text.into())? { Ok(()) } else { Err(taken(location, name)) }
+    }
+
     /// Those of all parts, if any of the `names` in a folder is of one.
     pub fn read_all(location: &Location, names: &[String]) -> Result<Option<Vec<Self>>> {
         let Some(parts) = names.iter().filter_map(|name| parts_in(name)).max() else { return Ok(None) };
         let mut all = Vec::<Self>::new();
         for name in (0..parts).map(|part| index_name((part, parts))) {
-            let advice = format!("Each of the {parts} parts has to be exported to its end");
+            let advice = format!(
+                "Each of the {parts} parts has to be exported to its end, and a salvage that has not finished must be run again"
+            );
             let text = location
                 .read_small(&name)
                 .map_err(|it| it.reword_file_error(|why| format!("{why}. {advice}")))?;
@@ -174,8 +182,17 @@ pub(crate) fn check_part((part, parts): (u32, u32)) -> Result<()> {
     }
 }
 
-fn index_name((part, parts): (u32, u32)) -> String {
+pub(crate) fn index_name((part, parts): (u32, u32)) -> String {
     format!("rows-{part:05}-of-{parts:05}.json")
+}
+
+/// What the names of the files begin with that one `attempt` writes for a shard.
+pub(crate) fn file_stem(part: (u32, u32), shard: ShardId, attempt: u32) -> String {
+    format!("{}-{:05}-{attempt:08x}", index_name(part).trim_end_matches(".json"), shard.0)
+}
+
+fn taken(location: &Location, name: &str) -> Error {
+    Cause::Other(format!("{location} already has {name}: export to an empty folder")).into()
 }
 
 /// How many parts there are, if `name` is that of a part's index or of one of its files.

@@ -51,18 +51,56 @@ fn copy(top: &Path, epoch: u8, tail: Vec<Bytes>, damaged: Option<u32>) -> PathBu
 #[test]
 fn a_damaged_log_goes_on_past_the_others_overruled_tail() {
     for overruled in [0, 1, 3, 8] {
-        for damaged in
-            [(None, Some(2)), (None, Some(FORK - 1)), (Some(4), Some(2)), (Some(2), Some(4)), (Some(2), None)]
-        {
+        for damaged in [
+            (None, Some(2)),
+            (None, Some(FORK - 1)),
+            (None, Some(FORK)),
+            (Some(4), Some(2)),
+            (Some(2), Some(4)),
+            (Some(2), None),
+            (Some(2), Some(FORK)),
+        ] {
             let top = tempfile::tempdir().unwrap();
             let old = copy(top.path(), 1, vec![Bytes::from("never to be applied"); overruled], damaged.0);
             let new = copy(top.path(), 2, (FORK + 1..=10).map(entry).collect(), damaged.1);
-            let out = Location::open(top.path().join("out").to_str().unwrap()).unwrap();
-            for folders in [[old.clone(), new.clone()], [new, old]] {
+            for (out, folders) in [("a", [old.clone(), new.clone()]), ("b", [new, old])] {
+                let out = Location::open(top.path().join(out).to_str().unwrap()).unwrap();
                 let found = embank_admin::salvage(&folders, &out);
                 let is_whole = found.as_ref().is_ok_and(|it| it.tables.len() == 10);
                 assert!(is_whole, "{overruled} overruled, {damaged:?} damaged: {found:?}");
             }
         }
     }
+}
+
+fn salvaged_tables(top: &Path, folders: &[PathBuf]) -> usize {
+    let out = tempfile::tempdir_in(top).unwrap();
+    embank_admin::salvage(folders, &Location::open(out.path().to_str().unwrap()).unwrap())
+        .unwrap()
+        .tables
+        .len()
+}
+
+#[test]
+fn the_other_copy_makes_up_for_a_bad_byte_anywhere_before_the_failover() {
+    let top = tempfile::tempdir().unwrap();
+    let old = copy(top.path(), 1, vec![Bytes::from("never to be applied")], None);
+    let new = copy(top.path(), 3, (FORK + 1..=7).map(entry).collect(), None);
+    let log = new.join("log-000000000000");
+    let (sound, last) = (std::fs::read(&log).unwrap(), entry(FORK));
+    let end = sound.windows(last.len()).position(|it| it == last).unwrap() + last.len();
+    for at in (0..end).step_by(4) {
+        let mut bytes = sound.clone();
+        bytes[at] ^= 1;
+        std::fs::write(&log, bytes).unwrap();
+        assert_eq!(salvaged_tables(top.path(), &[old.clone(), new.clone()]), 7, "byte {at}");
+    }
+}
+
+#[test]
+fn an_overruled_record_never_takes_the_place_of_the_damaged_first_one_after_a_failover() {
+    let top = tempfile::tempdir().unwrap();
+    let old = copy(top.path(), 1, vec![entry(FORK + 1)], None);
+    let new = copy(top.path(), 2, (FORK + 1..=10).map(entry).collect(), Some(FORK + 1));
+    assert!(salvaged_tables(top.path(), &[old, new]) <= FORK as usize + 1);
 }

@@ -10,11 +10,12 @@ use crate::print_line;
 /// Get the rows out of a copy of a shard that no server will use
 ///
 /// It needs no cluster, but memory for all of the shard's rows. It writes a folder for each table, with the ids, weights
-/// and optimizer's state in safetensors files, which `embank import` takes.
+/// and optimizer's state in safetensors files, and an index by which `embank import` takes them.
 ///
 /// It reads past damaged extents, and names them. The rows that they held may then be missing, lack updates, or be
 /// back after a removal. All others are exact. If the log is damaged, rows lack the updates from the first record that no copy has.
-/// A table that may have lost rows after that comes out twice: as it was last flushed, and with the log as `NAME@unverified`.
+/// A table that was dropped after that comes out as `NAME@dropped`. If the files cannot tell which rows were removed after
+/// that, a table comes out twice: as it was last flushed, and with the log as `NAME@unverified`.
 /// It changes nothing in the folder, which may be read-only.
 #[derive(clap::Args)]
 #[command(after_help = "\

@@ -39,6 +39,7 @@ pub use config::{SaveConfig, ShardConfig};
 pub use embank_store::RowHeader;
 pub use persist::block::{BlockRow, RowBlock, RowBlockBuilder};
 pub use persist::loader::Loader;
+pub use persist::salvage::salvage;
 pub use persist::salvager::{SalvagedRows, Salvager};
 pub use persist::saver::{SaveStep, Saver};
 pub use persist::scan::Scan;

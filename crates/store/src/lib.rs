@@ -11,7 +11,7 @@ mod memory;
 
 pub use disk::{
     Command, Completion, Damaged, Disk, DiskConfig, ExtentId, ExtentPlace, MAX_PAYLOAD_BYTES, Manifest,
-    Record, Recovered, Remains, Save, SharedReserve,
+    Record, Recovered, Remains, Save, SharedReserve, latest_sound_record,
 };
 pub use fetch::{
     BlockNumber, Device, DirectReader, ExtentDirectory, ExtentReads, Fetch, PageRead, Purpose, ReadCounts,

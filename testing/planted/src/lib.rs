@@ -180,6 +180,10 @@ bugs! {
     RemovedRowLosesVersion = "removed-row-loses-version",
     /// A shard saves no tombstones, so a restart brings removed rows back.
     RemovedRowReturns = "removed-row-returns",
+    /// An extent or some of the log goes before the rows that were removed from it have tombstones.
+    RowsGoBeforeTheirTombstones = "rows-go-before-their-tombstones",
+    /// A salvage takes a row from an extent although a tombstone has made it void.
+    SalvageIgnoresTombstones = "salvage-ignores-tombstones",
     /// No row leaves memory until the log has been replayed.
     ReplayKeepsAllRows = "replay-keeps-all-rows",
     /// A restart applies entries again to rows that were saved after them.

@@ -48,11 +48,6 @@ impl Listing {
         let advice = "An import takes the folder of a full export, a file whose name ends in .safetensors, or a folder with a list of its parts";
         let with_advice = |error: Error| error.reword_file_error(|why| format!("{why}. {advice}"));
         let all = location.names_at_any_depth().map_err(with_advice)?;
-        if all.iter().any(|name| name == crate::salvage::UNFINISHED) {
-            return Err(Error::Invalid(format!(
-                "{location} is from a salvage that has not finished: let it end, or salvage again to an empty folder"
-            )));
-        }
         let listing = match PartIndex::read_all(location, &all)? {
             Some(_) if all.iter().any(|name| name == INDEX) => {
                 return Err(Error::Invalid(format!(

@@ -1,13 +1,14 @@
 //! The accounts of a shard's extents: how much of each is garbage, which can go, and which to compact.
 //!
 //! A row is *live* in the extent that has its latest copy, and its older copies are *garbage*. An extent with no
-//! live rows can go. A tombstone has to stay for as long as any older extent does, which may hold its row.
+//! live rows can go. A tombstone has to stay for as long as any older extent does, which may hold its row, and until
+//! replay starts after its removal. An early tombstone stays only for the second reason.
 
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use embank_store::{ExtentId, ExtentPlace, ExtentReads, SavedRows};
-use embank_wire::Malformed;
+use embank_wire::{LogIndex, Malformed};
 
 use crate::persist::scan::Block;
 use crate::shard::Shard;
@@ -17,9 +18,15 @@ const SMALLEST_PART: u64 = 1024;
 /// Once tombstones take one part in this many of the rows, the extents that keep them alive are compacted.
 const TOMBSTONES_PART: u64 = 32;
 
-/// Oldest first.
 #[derive(Default)]
-pub(crate) struct Extents(Vec<Extent>);
+pub(crate) struct Extents {
+    /// Oldest first.
+    all: Vec<Extent>,
+    /// Those that go with the next manifest. Their ids are not free until then.
+    forgotten: Vec<ExtentId>,
+    /// The latest removal whose tombstone has gone with its extent. Only damage or a low disk takes one that a salvage needs.
+    pub lost_through: LogIndex,
+}
 
 struct Extent {
     id: ExtentId,
@@ -27,6 +34,8 @@ struct Extent {
     /// The bytes of its rows, live or not.
     rows_bytes: u64,
     has_tombstones: bool,
+    /// The latest entry that any of its tombstones names, early ones included.
+    latest_removal: LogIndex,
     /// Where its next block goes, unless it has ended.
     next_block: Option<ExtentPlace>,
     /// Written since the latest flush began. Until the next, only overwritten rows count as its garbage: it may
@@ -39,13 +48,23 @@ struct Extent {
 impl Extent {
     fn new(id: ExtentId) -> Self {
         let (has_tombstones, is_recent, is_condemned) = (false, true, false);
-        Self { id, bytes: 0, rows_bytes: 0, has_tombstones, next_block: None, is_recent, is_condemned }
+        Self {
+            id,
+            bytes: 0,
+            rows_bytes: 0,
+            has_tombstones,
+            latest_removal: LogIndex(0),
+            next_block: None,
+            is_recent,
+            is_condemned,
+        }
     }
 
     fn count(&mut self, block: &Block, bytes: usize) {
         self.bytes += bytes as u64;
         self.rows_bytes += block.rows_bytes() as u64;
         self.has_tombstones |= matches!(block, Block::Tombstones(..));
+        self.latest_removal = self.latest_removal.max(block.latest_removal());
     }
 }
 
@@ -62,18 +81,25 @@ pub(crate) fn place_block<'a>(
 }
 
 impl Extents {
-    pub fn ids(&self) -> Vec<ExtentId> {
-        self.0.iter().map(|extent| extent.id).collect()
+    fn ids(&self) -> Vec<ExtentId> {
+        self.all.iter().map(|extent| extent.id).collect()
+    }
+
+    /// Ends the newest extent, and returns the ids for a manifest.
+    pub fn list(&mut self) -> Vec<ExtentId> {
+        self.close();
+        self.forgotten.clear();
+        self.ids()
     }
 
     /// The bytes of their rows, live or not.
     pub fn rows_bytes(&self) -> u64 {
-        self.0.iter().map(|extent| extent.rows_bytes).sum()
+        self.all.iter().map(|extent| extent.rows_bytes).sum()
     }
 
     /// The start of a new extent.
     pub fn new_extent(&self) -> ExtentPlace {
-        let used = BTreeSet::from_iter(self.ids());
+        let used = BTreeSet::from_iter(self.ids().into_iter().chain(self.forgotten.iter().copied()));
         ExtentId::all()
             .find(|id| !used.contains(id))
             .map(ExtentPlace::first_block)
@@ -82,58 +108,64 @@ impl Extents {
 
     /// The end of the newest extent, if that is open and smaller than `bytes`.
     pub fn open_below(&self, bytes: u64) -> Option<ExtentPlace> {
-        self.0.last().filter(|newest| newest.bytes < bytes)?.next_block
+        self.all.last().filter(|newest| newest.bytes < bytes)?.next_block
     }
 
     /// Ends the newest extent.
     pub fn close(&mut self) {
-        self.0.last_mut().into_iter().for_each(|newest| newest.next_block = None);
+        self.all.last_mut().into_iter().for_each(|newest| newest.next_block = None);
     }
 
     /// Counts a block, of so many `bytes` when encoded, that goes to a `place` from one of the calls above.
     pub fn record(&mut self, place: ExtentPlace, block: &Block, bytes: usize) {
-        if self.0.last().is_none_or(|newest| newest.id != place.extent()) {
+        if self.all.last().is_none_or(|newest| newest.id != place.extent()) {
             self.close();
-            self.0.push(Extent::new(place.extent()));
+            self.all.push(Extent::new(place.extent()));
         }
-        let newest = self.0.last_mut().expect("just made sure");
+        let newest = self.all.last_mut().expect("just made sure");
         newest.next_block = Some(place.next_block(bytes));
         newest.count(block, bytes);
     }
 
     /// The same for a block that lies before all others.
     pub fn record_older(&mut self, id: ExtentId, block: &Block, bytes: usize) -> Result<(), Malformed> {
-        if self.0.first().is_none_or(|oldest| oldest.id != id) {
-            if self.0.iter().any(|extent| extent.id == id) {
+        if self.all.first().is_none_or(|oldest| oldest.id != id) {
+            if self.all.iter().any(|extent| extent.id == id) {
                 return Err(Malformed::Content("two extents have one id"));
             }
-            self.0.insert(0, Extent::new(id));
+            self.all.insert(0, Extent::new(id));
         }
-        self.0[0].count(block, bytes);
+        self.all[0].count(block, bytes);
         Ok(())
     }
 
     /// Notes that a flush begins.
     pub fn age(&mut self) {
-        self.0.iter_mut().for_each(|extent| extent.is_recent = false);
+        self.all.iter_mut().for_each(|extent| extent.is_recent = false);
     }
 
     /// Has a damaged extent replaced. Memory has no copy of tombstones, so those are made needless instead.
     pub fn condemn(&mut self, id: ExtentId) {
-        let Some(at) = self.0.iter().position(|extent| extent.id == id) else { return };
-        let first = if self.0[at].has_tombstones { 0 } else { at };
-        self.0[first..=at].iter_mut().for_each(|extent| extent.is_condemned = true);
+        let Some(at) = self.all.iter().position(|extent| extent.id == id) else { return };
+        let first = if self.all[at].has_tombstones { 0 } else { at };
+        self.all[first..=at].iter_mut().for_each(|extent| extent.is_condemned = true);
     }
 
-    /// Forgets the extents that nothing needs, and says whether there were any.
-    pub fn drop_unneeded(&mut self, shard: &Shard) -> bool {
-        let (before, mut keeps_older) = (self.0.len(), false);
-        self.0.retain(|extent| {
+    /// Forgets the extents that nothing needs, and says whether there were any. The tombstones of entries after `position`
+    /// are kept for a salvage.
+    pub fn drop_unneeded(&mut self, shard: &Shard, position: LogIndex) -> bool {
+        let (before, mut keeps_older) = (self.all.len(), false);
+        self.all.retain(|extent| {
             let is_needed = shard.bytes_saved_in(extent.id) > 0 || (extent.has_tombstones && keeps_older);
             keeps_older |= is_needed;
-            is_needed
+            if is_needed || (extent.latest_removal > position && !extent.is_condemned) {
+                return true;
+            }
+            self.lost_through = self.lost_through.max(extent.latest_removal);
+            self.forgotten.push(extent.id);
+            false
         });
-        self.0.len() < before
+        self.all.len() < before
     }
 
     /// The extents whose live rows, about `batch_bytes` of them, should be written anew so that they can go.
@@ -151,8 +183,10 @@ impl Extents {
             true => extent.rows_bytes,
             false => extent.bytes.max(all_live / SMALLEST_PART),
         };
-        let tombstones: u64 = self.0.iter().filter(|it| it.has_tombstones).map(counted_bytes).sum();
-        let with_rows = self.0.iter().filter(|extent| !extent.has_tombstones);
+        // No compaction helps those before all rows, which only wait for the end of a flush.
+        let after_rows = self.all.iter().skip_while(|it| it.latest_removal > LogIndex(0));
+        let tombstones: u64 = after_rows.filter(|it| it.has_tombstones).map(counted_bytes).sum();
+        let with_rows = self.all.iter().filter(|it| !it.has_tombstones && it.latest_removal == LogIndex(0));
         let is_repairing = with_rows.clone().any(|extent| extent.is_condemned);
         let with_rows = with_rows.filter(|extent| extent.is_condemned || !is_repairing);
         let mut candidates: Vec<_> =

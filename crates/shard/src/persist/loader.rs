@@ -132,6 +132,8 @@ impl Loader {
             return Err(Malformed::Content("the scan ended before it began"));
         }
         self.shard.tier.is_loading = false;
+        // The extents may lack any row that was removed before then. The replay makes those tombstones anew.
+        self.saver.freed_at = consistent_at;
         for id in self.tombstones.keys() {
             self.shard.tables.of_rows_mut(*id).into_iter().for_each(|table| table.end_loading());
         }

@@ -4,6 +4,7 @@ pub(crate) mod block;
 pub(crate) mod copy_on_write;
 pub(crate) mod extents;
 pub(crate) mod loader;
+pub(crate) mod salvage;
 pub(crate) mod salvager;
 pub(crate) mod saver;
 pub(crate) mod scan;

@@ -4,12 +4,14 @@
 //! The blocks of several copies are one fuzzy scan: each row's newest copy counts, and the replay starts at the earliest header.
 //!
 //! A log that ends before a manifest's `consistent_at` is *short*. A removal in its lost records may have let the extent with
-//! a row's latest copy go, and the sound records would then update an older copy or a new row. So the replay of a table is
-//! *verified* only if the log has the table's whole life, or the manifest shows that no lost record removed any of its rows.
+//! a row's latest copy go, and the sound records then update an older copy or a new row. The row's
+//! [early tombstone](super::saver) takes that out again. The replay of a table is *verified* only if the log has the table's
+//! whole life, or the manifest shows that no such tombstone is missing and that the table was not dropped.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use embank_planted::planted;
 use embank_rows::TableId;
 use embank_store::Manifest;
 use embank_wire::{LogIndex, Malformed, Mark};
@@ -27,6 +29,7 @@ pub struct Salvager {
     /// The rows of the `unverified` tables, to which no entry is applied.
     flushed: Gathered,
     unverified: BTreeSet<TableId>,
+    dropped: BTreeSet<TableId>,
     /// The blocks of tables that a short log has yet to make. A whole log makes their rows too.
     waiting: Option<BTreeMap<TableId, Vec<Block>>>,
     /// What each copy's header says of the log up to its position.
@@ -39,7 +42,9 @@ pub struct SalvagedRows {
     pub replayed: Shard,
     /// The tables in which a row that a lost record removed may have a value there that it never had.
     pub unverified: Vec<TableId>,
-    /// Those tables, without the log.
+    /// Those of them that a lost record is known to have dropped or replaced.
+    pub dropped: Vec<TableId>,
+    /// The unverified tables, without the log.
     pub flushed: Shard,
 }
 
@@ -69,25 +74,29 @@ impl Salvager {
             Ok::<_, Malformed>(Gathered { shard, tombstones: BTreeMap::new() })
         };
         let (replayed, mut unverified, mut landmarks) = (start()?, BTreeSet::new(), Vec::new());
+        let mut dropped = BTreeSet::new();
         for manifest in manifests.flatten() {
             let head = header(Some(manifest))?;
             if log_end < manifest.consistent_at {
-                let tables = replayed.shard.tables.values().map(|it| it.rows_id);
+                let tables = || replayed.shard.tables.values().map(|it| it.rows_id);
+                dropped.extend(tables().filter(|&id| head.removals.has_dropped(id, manifest.consistent_at)));
                 unverified.extend(
-                    tables.filter(|&id| !head.removals.has_none(id, log_end, manifest.consistent_at)),
+                    tables().filter(|&id| !head.removals.has_none(id, log_end, manifest.consistent_at)),
                 );
             }
             landmarks.push((head.position, summary(&without_rows(config, *head)?)));
         }
         let waiting = (log_end < consistent_at).then(BTreeMap::new);
-        let salvager = Self { replayed, flushed: start()?, unverified, waiting, landmarks };
+        let salvager = Self { replayed, flushed: start()?, unverified, dropped, waiting, landmarks };
         salvager.check_landmarks().map(|()| salvager)
     }
 
     /// Takes a block of any copy's extents.
     pub fn add(&mut self, encoded: &Bytes) -> Result<(), Malformed> {
         let block = Block::decode(encoded)?;
-        let (Block::Rows(id, _) | Block::Tombstones(id, _)) = block else { return Ok(()) };
+        let (Block::Rows(id, _) | Block::Tombstones(id, _) | Block::EarlyTombstones(id, _)) = block else {
+            return Ok(());
+        };
         if self.unverified.contains(&id) {
             self.flushed.add(id, &block)?;
         }
@@ -127,14 +136,20 @@ impl Salvager {
                 "one copy's log ends before the other's begins: salvage each alone",
             ));
         }
-        let [replayed, flushed] = [self.replayed.shard, self.flushed.shard].map(|mut shard| {
+        let [replayed, flushed] = [self.replayed, self.flushed].map(|Gathered { mut shard, tombstones }| {
+            let end = shard.applied;
+            for (&id, known) in &tombstones {
+                shard.tables.of_rows_mut(id).into_iter().for_each(|it| it.remove_void_after(known, end));
+            }
             while !shard.is_consistent() {
                 shard.apply(shard.applied.next(), &LogEntry::Epoch);
             }
             shard
         });
-        let unverified = replayed.tables.values().filter(|it| self.unverified.contains(&it.rows_id));
-        Ok(SalvagedRows { unverified: unverified.map(|it| it.id).collect(), replayed, flushed })
+        let [unverified, dropped] = [self.unverified, self.dropped].map(|rows_ids| {
+            replayed.tables.values().filter(|it| rows_ids.contains(&it.rows_id)).map(|it| it.id).collect()
+        });
+        Ok(SalvagedRows { replayed, unverified, dropped, flushed })
     }
 
     fn check_landmarks(&self) -> Result<(), Malformed> {
@@ -152,7 +167,8 @@ impl Gathered {
         let known = self.tombstones.entry(id).or_default();
         match block {
             Block::Rows(_, rows) => table.keep_newest(rows, known)?,
-            Block::Tombstones(_, tombstones) => {
+            Block::Tombstones(_, tombstones) | Block::EarlyTombstones(_, tombstones) => {
+                planted!(Bug::SalvageIgnoresTombstones, return Ok(()));
                 known.add(tombstones);
                 table.remove_void(tombstones);
             }

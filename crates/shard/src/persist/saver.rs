@@ -12,6 +12,13 @@
 //! All take rows as they find them, which is safe at any moment, because a replay skips the entries that a row
 //! already contains. So every extent ends with a manifest, and gives back the space of those that it replaces.
 //! Saving therefore needs room for about one extent, however large the shard is.
+//!
+//! A row that is removed before a flush or a compaction comes to it is not written, and yet the log or the extent with its
+//! latest value goes. So a manifest that lets either go is preceded by **early tombstones** for all such rows, and a salvage
+//! whose log ends before their removal cannot take an older copy for the latest. They are kept apart from a flush's own, in
+//! extents that go after the next flush: that many lasting ones would have all rows compacted again and again.
+//!
+//! A disk that is short of room neither writes nor keeps any, since it must get room back first. Each manifest says which are missing.
 
 use bytes::Bytes;
 use embank_planted::planted;
@@ -65,6 +72,8 @@ pub struct Saver {
     /// Whether the next manifest lets an extent or some of the log go, and whether the latest did.
     will_free: bool,
     has_freed: bool,
+    /// The last entry that had been applied when an extent or some of the log was last found to be needless.
+    pub(super) freed_at: LogIndex,
     /// The live bytes, and whether the disk was low, when nothing was found to need compacting.
     found_compact: Option<(u64, bool)>,
     is_log_in_the_way: bool,
@@ -98,6 +107,7 @@ impl Compaction {
 #[derive(Clone, Copy, PartialEq)]
 enum Contents {
     Tombstones,
+    EarlyTombstones,
     ChangedRows,
     CompactedRows,
 }
@@ -120,6 +130,7 @@ impl Saver {
             is_manifest_due: false,
             will_free: false,
             has_freed: false,
+            freed_at: position,
             found_compact: None,
             is_log_in_the_way: false,
         }
@@ -184,7 +195,7 @@ impl Saver {
     ///
     /// The refused steps must still be carried out, even if their rows have gone: they count as saved.
     pub fn make_room(&mut self, shard: &Shard, log_bytes: u64) -> Option<u64> {
-        if self.drop_unneeded(shard) {
+        if self.drop_unneeded(shard, true) {
             return Some(0);
         }
         // One that would not begin now is given up. The rows that it has moved stay where they are.
@@ -241,7 +252,7 @@ impl Saver {
             self.plan_compaction(shard, is_disk_low);
         }
         if self.is_manifest_due {
-            return Some(self.manifest(shard));
+            return Some(self.advance_to_manifest(shard, is_disk_low));
         }
         let contents = match (self.filling, &self.compaction, &self.flush) {
             (Some(contents), ..) => contents,
@@ -254,7 +265,7 @@ impl Saver {
             None => self.extents.new_extent(),
             Some(_) => match self.extents.open_below(self.config.extent_bytes(shard.rows_bytes())) {
                 Some(place) => place,
-                None => return Some(self.manifest(shard)),
+                None => return Some(self.advance_to_manifest(shard, is_disk_low)),
             },
         };
         let mut places = Vec::new();
@@ -271,7 +282,7 @@ impl Saver {
                 self.filling = Some(contents);
                 self.write(shard, place, &block, &places)
             }
-            None => self.manifest(shard),
+            None => self.advance_to_manifest(shard, is_disk_low),
         })
     }
 
@@ -283,12 +294,11 @@ impl Saver {
 
     /// The manifest of all blocks so far, which ends the open extent.
     pub(super) fn list_extents(&mut self, consistent_at: LogIndex) -> Manifest {
-        self.extents.close();
         Manifest {
             position: self.position,
             consistent_at,
             header: self.header.clone(),
-            extents: self.extents.ids(),
+            extents: self.extents.list(),
         }
     }
 
@@ -327,10 +337,12 @@ impl Saver {
                 planted!(Bug::RemovedRowReturns, return None);
                 block
             }
+            Contents::EarlyTombstones => shard.copy_early_tombstones(self.freed_at, max_bytes),
             Contents::ChangedRows => {
                 let block = next_rows(&mut self.flush.as_mut()?.walk, shard);
                 if let Some(flush) = self.flush.take_if(|_| block.is_none()) {
                     (self.position, self.header, self.will_free) = (flush.position, flush.header, true);
+                    self.freed_at = shard.applied;
                 }
                 block
             }
@@ -347,7 +359,7 @@ impl Saver {
         if self.found_compact == Some((live_bytes, is_disk_low)) {
             return;
         }
-        if self.drop_unneeded(shard) {
+        if self.drop_unneeded(shard, is_disk_low) {
             return;
         }
         let victims = self.choose_victims(shard, is_disk_low);
@@ -383,19 +395,32 @@ impl Saver {
     }
 
     /// Forgets the extents that nothing needs. Returns whether a manifest is due that gives room back.
-    fn drop_unneeded(&mut self, shard: &Shard) -> bool {
-        self.will_free |= self.extents.drop_unneeded(shard);
+    fn drop_unneeded(&mut self, shard: &Shard, is_disk_low: bool) -> bool {
+        if self.extents.drop_unneeded(shard, if is_disk_low { shard.applied } else { self.position }) {
+            (self.will_free, self.freed_at) = (true, shard.applied);
+        }
         self.is_manifest_due |= self.will_free;
         self.will_free
     }
 
-    fn manifest(&mut self, shard: &Shard) -> SaveStep {
-        self.drop_unneeded(shard);
+    /// The manifest, or the next block of early tombstones that has to come before it.
+    fn advance_to_manifest(&mut self, shard: &mut Shard, is_disk_low: bool) -> SaveStep {
+        self.drop_unneeded(shard, is_disk_low);
+        planted!(Bug::RowsGoBeforeTheirTombstones, self.freed_at = LogIndex(0));
+        if !is_disk_low
+            && let Some(block) = self.next_block(shard, Contents::EarlyTombstones, &mut Vec::new())
+        {
+            if self.filling.replace(Contents::EarlyTombstones) != Some(Contents::EarlyTombstones) {
+                self.extents.close();
+            }
+            self.is_manifest_due = true;
+            return self.write(shard, self.next_place(shard), &block, &[]);
+        }
         self.has_freed = std::mem::take(&mut self.will_free);
         (self.filling, self.is_manifest_due, self.found_compact) = (None, false, None);
         if self.position < shard.applied {
             let mut head = decode_header(&self.header).expect("it was made or loaded here");
-            head.removals = LatestRemovals::of(shard);
+            head.removals = LatestRemovals::of(shard, self.freed_at, self.extents.lost_through);
             self.header = Block::Header(head).encode();
         }
         let consistent_at = shard.applied;
@@ -423,6 +448,12 @@ impl Shard {
     /// Whether any row that was removed by entry `until` takes memory until the next flush.
     pub fn has_tombstones(&self, until: LogIndex) -> bool {
         self.tables.values().any(|table| table.has_tombstones(until))
+    }
+
+    fn copy_early_tombstones(&mut self, until: LogIndex, max_bytes: usize) -> Option<Block> {
+        let id = self.tables.values().find(|table| table.lacks_early_tombstones(until))?.rows_id;
+        let at_most = max_bytes.div_ceil(size_of::<Tombstone>());
+        Some(Block::EarlyTombstones(id, self.tables.of_rows_mut(id)?.copy_early_tombstones(until, at_most)))
     }
 
     fn take_tombstones(&mut self, until: LogIndex, max_bytes: usize) -> Option<Block> {

@@ -28,6 +28,8 @@ pub(crate) enum Block {
     Header(Box<ScanHeader>),
     Rows(TableId, RowBlock),
     Tombstones(TableId, Vec<Tombstone>),
+    /// Copies of tombstones that no flush has come to yet. Only a salvage reads them, since a restart has them in its log.
+    EarlyTombstones(TableId, Vec<Tombstone>),
 }
 
 /// All replicated state but the rows.
@@ -46,29 +48,42 @@ pub(crate) struct ScanHeader {
     pub removals: LatestRemovals,
 }
 
-/// When each table last lost rows, as of a manifest's `consistent_at`. Only a [salvage](super::salvager) needs it.
+/// The removals of which a manifest's extents do not tell, as of its `consistent_at`. Only a [salvage](super::salvager) needs it.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct LatestRemovals {
-    /// An earlier release leaves this at 0, or passes a header on to later manifests unchanged.
+    /// It is 0 in an earlier release's manifest, and in the first one of a new copy. Nothing is known then.
     as_of: LogIndex,
+    /// Each table that still exists, and the latest entry whose removals may have cost saved rows but left no tombstones.
     tables: Vec<(TableId, LogIndex)>,
 }
 
 impl LatestRemovals {
-    pub fn of(shard: &Shard) -> Self {
-        // Release 0.3's restores date their removals back to the table's closing.
-        let is_dated = |it: &PushStats| it.closed_at == LogIndex(0) || it.removed_at != it.closed_at;
-        let tables = shard.tables.values().filter(|it| is_dated(&it.push_stats));
+    /// Removals up to `counted_through` may have cost saved rows. The tombstones of those up to `lost_through` are not to be
+    /// relied on.
+    pub fn of(shard: &Shard, counted_through: LogIndex, lost_through: LogIndex) -> Self {
+        let latest = |table: &ShardTable| {
+            let PushStats { closed_at, removed_at, .. } = table.push_stats;
+            // Release 0.3's restores date their removals back to the table's closing.
+            if closed_at > LogIndex(0) && removed_at == closed_at {
+                return shard.applied;
+            }
+            table.latest_removal_without_tombstone(counted_through).max(lost_through.min(removed_at))
+        };
         Self {
             as_of: shard.applied,
-            tables: tables.map(|it| (it.rows_id, it.push_stats.removed_at)).collect(),
+            tables: shard.tables.values().map(|it| (it.rows_id, latest(it))).collect(),
         }
     }
 
-    /// Whether it proves that no entry `after` one and `until` another has removed rows of a table, or dropped it.
+    /// Whether it proves that the extents tell of all that a table has lost `after` one entry and `until` another.
     pub fn has_none(&self, rows_id: TableId, after: LogIndex, until: LogIndex) -> bool {
         until <= self.as_of
             && self.tables.iter().any(|&(id, removed_at)| id == rows_id && removed_at <= after)
+    }
+
+    /// Whether it proves that a table of the manifest's header had been dropped by entry `until`.
+    pub fn has_dropped(&self, rows_id: TableId, until: LogIndex) -> bool {
+        until <= self.as_of && self.tables.iter().all(|&(id, _)| id != rows_id)
     }
 }
 
@@ -188,6 +203,12 @@ impl Block {
             Self::Header(_) => Err(Malformed::Content("a scan has one header")),
             block => Ok(block),
         }
+    }
+
+    /// The latest entry that one of its tombstones names, or 0.
+    pub fn latest_removal(&self) -> LogIndex {
+        let (Self::Tombstones(_, all) | Self::EarlyTombstones(_, all)) = self else { return LogIndex(0) };
+        all.iter().map(|it| it.removed_at).max().unwrap_or_default()
     }
 
     pub fn rows_bytes(&self) -> usize {

@@ -55,6 +55,8 @@ pub(crate) struct ShardTable {
     pub removed: RemovedIds,
     /// Those that no extent has yet, oldest first. Every flush takes them, so the log bounds them.
     tombstones: VecDeque<Tombstone>,
+    /// How many of those, from the oldest on, have been saved early.
+    early_tombstones: usize,
     /// The floats of the row that is being changed, unless they are stored as such.
     decoded: Vec<f32>,
 }
@@ -76,6 +78,7 @@ impl ShardTable {
             versions: 0,
             removed: RemovedIds::default(),
             tombstones: VecDeque::new(),
+            early_tombstones: 0,
             decoded: Vec::new(),
         }
     }

@@ -24,7 +24,7 @@ const REMOVED_AT_ONCE: usize = 256;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Tombstone {
     id: RowId,
-    removed_at: LogIndex,
+    pub removed_at: LogIndex,
 }
 
 /// The latest tombstone of each id, in the part of a table's extents that has been loaded.
@@ -116,6 +116,12 @@ impl ShardTable {
                 self.remove_row(slot);
             }
         }
+    }
+
+    /// The same for all `tombstones` of entries `after` this one, which no replay will come to.
+    pub fn remove_void_after(&mut self, tombstones: &LoadedTombstones, after: LogIndex) {
+        let later = tombstones.0.iter().filter(|it| *it.1 > after);
+        self.remove_void(&Vec::from_iter(later.map(|(&id, &removed_at)| Tombstone { id, removed_at })));
     }
 
     /// Notes that [`Self::load_saved`] has had all blocks.
@@ -218,11 +224,31 @@ impl ShardTable {
     /// The oldest of those tombstones, for the caller to save.
     pub fn take_tombstones(&mut self, until: LogIndex, at_most: usize) -> Vec<Tombstone> {
         let oldest = std::iter::from_fn(|| self.tombstones.pop_front_if(|it| it.removed_at <= until));
-        let taken = oldest.take(at_most).collect();
+        let taken = Vec::from_iter(oldest.take(at_most));
+        self.early_tombstones = self.early_tombstones.saturating_sub(taken.len());
         if self.tombstones.len() < self.tombstones.capacity() / 4 {
             self.tombstones.shrink_to_fit();
         }
         taken
+    }
+
+    /// Whether any row that was removed by entry `until` has no tombstone in an extent yet, not even an early one.
+    pub fn lacks_early_tombstones(&self, until: LogIndex) -> bool {
+        self.tombstones.get(self.early_tombstones).is_some_and(|oldest| oldest.removed_at <= until)
+    }
+
+    /// The oldest of those tombstones, for the caller to save early. They stay, for the next flush.
+    pub fn copy_early_tombstones(&mut self, until: LogIndex, at_most: usize) -> Vec<Tombstone> {
+        let unsaved = self.tombstones.range(self.early_tombstones..).take_while(|it| it.removed_at <= until);
+        let copied = Vec::from_iter(unsaved.take(at_most).copied());
+        self.early_tombstones += copied.len();
+        copied
+    }
+
+    /// The latest entry up to `until` that has removed a row which still lacks one, or 0.
+    pub fn latest_removal_without_tombstone(&self, until: LogIndex) -> LogIndex {
+        let end = self.tombstones.partition_point(|it| it.removed_at <= until);
+        if end > self.early_tombstones { self.tombstones[end - 1].removed_at } else { LogIndex(0) }
     }
 
     /// Whether a row is from before the entry `index`. A scan may have seen a removed row come back.

@@ -151,10 +151,11 @@ struct Files {
     written: Vec<(ExtentId, Bytes)>,
     manifest: Option<Manifest>,
     listed: Vec<Bytes>,
+    is_disk_low: bool,
 }
 
 impl Files {
-    fn new(rng: &mut SmallRng) -> Self {
+    fn new(rng: &mut SmallRng, is_disk_low: bool) -> Self {
         let save_config = SaveConfig {
             block_bytes: rng.random_range(1..600),
             min_extent_bytes: rng.random_range(1..1500),
@@ -162,7 +163,7 @@ impl Files {
         };
         let shard = Shard::new(ShardConfig { hash_seed: rng.random(), ..config() });
         let saver = Saver::new(save_config, &shard);
-        Self { shard, saver, written: Vec::new(), manifest: None, listed: Vec::new() }
+        Self { shard, saver, written: Vec::new(), manifest: None, listed: Vec::new(), is_disk_low }
     }
 
     fn follow(&mut self, entry: &LogEntry, rng: &mut SmallRng) {
@@ -171,7 +172,7 @@ impl Files {
             self.saver.begin_flush(&self.shard);
         }
         while rng.random_bool(0.5) {
-            match self.saver.step(&mut self.shard, false) {
+            match self.saver.step(&mut self.shard, self.is_disk_low) {
                 Some(SaveStep::Block(extent, block)) => self.written.push((extent, block)),
                 Some(SaveStep::Manifest(manifest)) => {
                     self.written.retain(|it| manifest.extents.contains(&it.0));
@@ -187,12 +188,12 @@ impl Files {
 const SALVAGED_IDS: u64 = 60;
 
 /// A random log, and the files of two replicas that have saved at their own pace.
-fn two_copies(rng: &mut SmallRng) -> (Logged, [Files; 2]) {
+fn two_copies(rng: &mut SmallRng, is_disk_low: bool) -> (Logged, [Files; 2]) {
     let mut logged = Logged::new(config(), ADAGRAD, staleness());
     let churn: Churn = if rng.random() { churn } else { churn_with_retention };
     (0..rng.random_range(20..400)).for_each(|_| churn(&mut logged, rng, SALVAGED_IDS));
     let copies = [(); 2].map(|()| {
-        let mut files = Files::new(rng);
+        let mut files = Files::new(rng, is_disk_low);
         logged.log.iter().for_each(|entry| files.follow(entry, rng));
         files
     });
@@ -211,7 +212,7 @@ fn salvage(copies: &[Files], log: &[LogEntry]) -> SalvagedRows {
 fn a_salvage_of_two_copies_is_exact_whichever_blocks_of_rows_one_has_lost() {
     for seed in 0..500 {
         let rng = &mut SmallRng::seed_from_u64(seed);
-        let (logged, mut copies) = two_copies(rng);
+        let (logged, mut copies) = two_copies(rng, false);
         assert_eq!(
             salvage(&copies[..1], &logged.log).replayed.digest(),
             logged.shard.digest(),
@@ -221,38 +222,87 @@ fn a_salvage_of_two_copies_is_exact_whichever_blocks_of_rows_one_has_lost() {
         let Some(rows) = std::iter::from_fn(|| logged.shard.next_block(&mut scan, 1)).nth(1) else {
             continue;
         };
-        // A block's first byte says whether it has rows or tombstones.
-        copies[seed as usize % 2].listed.retain(|block| block[0] != rows[0] || rng.random());
+        // A block's second byte says whether it has rows or tombstones.
+        copies[seed as usize % 2].listed.retain(|block| block[1] != rows[1] || rng.random());
         assert_eq!(salvage(&copies, &logged.log).replayed.digest(), logged.shard.digest(), "seed {seed}");
     }
 }
 
-#[test]
-fn a_salvage_of_a_short_log_verifies_only_values_that_rows_had_at_its_end_or_later() {
-    let (mut verified, mut invented) = (0, 0);
+/// Salvages random logs that are cut short, and checks that a verified table has only values that its rows had at the log's
+/// end or later. Returns how many tables were verified, how many others were not dropped, and how many of their rows are wrong.
+fn salvage_short_logs(is_disk_low: bool) -> (u32, u32, usize) {
+    let (mut verified, mut doubted, mut invented) = (0, 0, 0);
     for seed in 0..1000 {
         let rng = &mut SmallRng::seed_from_u64(seed);
-        let (logged, copies) = two_copies(rng);
+        let (logged, copies) = two_copies(rng, is_disk_low);
         let Some(manifest) = copies[0].manifest.as_ref().filter(|it| it.position < it.consistent_at) else {
             continue;
         };
         let end = rng.random_range(manifest.position.0..manifest.consistent_at.0);
-        let SalvagedRows { replayed, unverified, .. } = salvage(&copies[..1], &logged.log[..end as usize]);
+        let SalvagedRows { replayed, unverified, dropped, .. } =
+            salvage(&copies[..1], &logged.log[..end as usize]);
         for table in replayed.catalog().tables.iter().map(|it| it.id) {
             let (mut original, mut unseen) =
                 (Shard::new(config()), Vec::from_iter((0..SALVAGED_IDS).map(RowId)));
             for entry in &logged.log {
                 original.apply(original.applied().next(), entry);
                 if original.applied().0 >= end && original.catalog().table(table).is_some() {
-                    unseen.retain(|&id| original.inspect_row(table, id) != replayed.inspect_row(table, id));
+                    // An id with no row is not salvaged, so the version that it would start from does not matter.
+                    let row = |shard: &Shard, id| shard.inspect_row(table, id).filter(|it| it.0.age() > 0);
+                    unseen.retain(|&id| row(&original, id) != row(&replayed, id));
                 }
             }
             assert!(unseen.is_empty() || unverified.contains(&table), "seed {seed}: {unseen:?}");
             verified += u32::from(!unverified.contains(&table) && manifest.position.0 > 0);
-            invented += unseen.len();
+            if dropped.contains(&table) {
+                assert!(logged.shard.catalog().table(table).is_none(), "seed {seed}");
+            } else if unverified.contains(&table) {
+                (doubted, invented) = (doubted + 1, invented + unseen.len());
+            }
         }
     }
+    (verified, doubted, invented)
+}
+
+#[test]
+fn a_salvage_of_a_short_log_verifies_every_table_whatever_rows_the_lost_records_removed() {
+    let (verified, doubted, _) = salvage_short_logs(false);
+    assert!(verified > 200 && doubted == 0, "{verified} tables, and {doubted} others");
+}
+
+#[test]
+fn a_low_disk_writes_no_early_tombstones_and_its_manifest_says_so() {
+    let (verified, _, invented) = salvage_short_logs(true);
     assert!(verified > 50 && invented > 0, "{verified} tables, and {invented} rows of others");
+}
+
+#[test]
+fn that_check_catches_rows_that_go_before_their_tombstones() {
+    let check = || embank_planted::with(Bug::RowsGoBeforeTheirTombstones, || salvage_short_logs(false));
+    assert!(std::panic::catch_unwind(check).is_err());
+}
+
+#[test]
+fn early_tombstones_go_with_the_next_flush() {
+    let (mut saved, _) = filled();
+    let count_extents = |saved: &mut Saved| {
+        Disk::open(saved.disk.fs_mut().clone(), DISK).unwrap().1.manifest.unwrap().extents.len()
+    };
+    let mut with_lasting_ones_only = Vec::new();
+    for is_disk_low in [false, true] {
+        // Each removal empties an extent, and so is followed by a manifest.
+        for first in (0..ROWS / 2).step_by(1000) {
+            saved.logged.apply(crate::removal(TABLE, (first..first + 1000).map(RowId).collect()));
+            while saved.step(is_disk_low).unwrap() {}
+        }
+        let before = count_extents(&mut saved);
+        saved.flush(false);
+        with_lasting_ones_only.push((before, count_extents(&mut saved)));
+        assert!(saved.restart(0));
+        saved = filled().0;
+    }
+    let [early, none] = with_lasting_ones_only[..] else { unreachable!() };
+    assert!(early.0 > none.0 + 20 && early.1 <= none.1 + 2, "{early:?} and {none:?}");
 }
 
 const ROWS: u64 = 50_000;

@@ -12,8 +12,9 @@ use std::io::{self, IoSlice};
 use embank_wire::{Epoch, LogIndex};
 use zerocopy::IntoBytes;
 
-use super::checked::{DRAFT_SUFFIX, damage};
+use super::checked::DRAFT_SUFFIX;
 use super::log_file::{LogFile, Watermarks};
+use super::log_reader::{AtDamage, SoundLog};
 use super::unsynced::{self, UnsyncedNote};
 use super::{Manifest, Record, Recovered, tip};
 use crate::Fs;
@@ -46,15 +47,8 @@ impl DiskLog {
         if let Some(&newest) = run.last() {
             unsynced::cut_if_unreadable(fs, newest)?;
         }
-        let mut found = Watermarks::default();
-        let mut closed = VecDeque::<LogFile>::new();
-        for &serial in run {
-            let file = LogFile::open(fs, serial, &mut found)?;
-            if let Some(before) = closed.back().filter(|before| before.last() != file.base()) {
-                return Err(damage(format_args!("{} ends before {} begins", before.name, file.name)));
-            }
-            closed.push_back(file);
-        }
+        let SoundLog { mut runs, marks: found } = SoundLog::read(fs, run, AtDamage::Stop)?;
+        let mut closed = VecDeque::from(runs.pop().unwrap_or_default());
         // Before anything is written, so that a log which is put back does not meet one that was made meanwhile.
         tip::check(fs, closed.back().map(|newest| newest.last().1).unwrap_or_default())?;
         let newest = match closed.pop_back() {

@@ -5,6 +5,9 @@
 //! when it was written. Damage is a torn write only if no later header says that it had been synced. After
 //! each sync a *seal*, a header with no record, is left at the end to cover the last records too; the
 //! next record overwrites it.
+//!
+//! A header also says which epoch the record before it has. So a salvage can tell whether another copy's record is the
+//! one that is damaged here, even at a failover.
 
 use std::io::{self, IoSlice};
 
@@ -39,10 +42,30 @@ pub(super) struct RecordHeader {
     previous_checksum: U32,
     payload_checksum: U32,
     length: U32,
-    epoch: U64,
+    epoch: U32,
+    /// By how much that exceeds the epoch of the record before, if there is one. Folders before format 10 always have 0.
+    epoch_rise: U32,
     index: U64,
     synced: U64,
     committed: U64,
+}
+
+impl RecordHeader {
+    fn epoch(&self) -> Epoch {
+        Epoch(self.epoch.get().into())
+    }
+
+    /// The place before this header, which lies at `offset`.
+    ///
+    /// In an older folder the record before is taken to be of the same epoch, which is safe. If another log has one like
+    /// that, the same primary wrote both, so this is what follows it.
+    fn start(&self, offset: u64) -> Boundary {
+        let epoch = match self.index.get() {
+            1 => 0,
+            _ => self.epoch.get().saturating_sub(self.epoch_rise.get()),
+        };
+        Boundary { offset, chain: self.previous_checksum.get(), epoch: Epoch(epoch.into()) }
+    }
 }
 
 /// How far the log had got when a header was written.
@@ -98,7 +121,7 @@ impl LogFile {
 
     /// Reads a file up to the first record that fails its checks, which must not have been synced.
     /// Raises `marks` to the highest that the file mentions.
-    pub fn open(fs: &mut impl Fs, serial: u64, marks: &mut Watermarks) -> io::Result<Self> {
+    fn open(fs: &mut impl Fs, serial: u64, marks: &mut Watermarks) -> io::Result<Self> {
         Self::parse_all(serial, &fs.read(&Self::name(serial), 0, usize::MAX)?, marks)
     }
 
@@ -121,9 +144,21 @@ impl LogFile {
         Ok(file)
     }
 
+    /// As [`Self::parse_start`], if the file's header is damaged but its first record is sound. That one repeats the salt.
+    pub fn after_damaged_header(serial: u64, bytes: &[u8]) -> Option<Self> {
+        let (header, rest) = bytes.split_at_checked(FILE_HEADER_BYTES)?;
+        let name = Self::name(serial);
+        // A sound header that was refused is another file's, and so are the records.
+        checked::unwrap(&name, header).err()?;
+        let (first, _) = RecordHeader::read_from_prefix(rest).ok()?;
+        let base = LogIndex(first.index.get().checked_sub(1).filter(|&base| base <= u64::MAX / 2)?);
+        let start = first.start(FILE_HEADER_BYTES as u64);
+        let mut file = Self { serial, name, base, salt: start.chain, boundaries: vec![start] };
+        file.parse_on(bytes, &mut Watermarks::default());
+        (file.boundaries.len() > 1).then_some(file)
+    }
+
     /// The next sound records in the file's `bytes` after the damage at which these end, as if they were a file.
-    ///
-    /// The record before them is taken to be of their epoch. If another log has one like that, they are what follows it.
     pub fn after_damage(&self, bytes: &[u8]) -> Option<Self> {
         let (last, rest) = (self.last().1.0, &bytes[self.bytes() as usize..]);
         rest.windows(RECORD_HEADER_BYTES).zip(self.bytes()..).find_map(|(window, offset)| {
@@ -132,8 +167,7 @@ impl LogFile {
             if base <= last || base - last > rest.len() as u64 || !self.is_intact(&header) {
                 return None;
             }
-            let start =
-                Boundary { offset, chain: header.previous_checksum.get(), epoch: Epoch(header.epoch.get()) };
+            let start = header.start(offset);
             let mut piece =
                 Self { name: self.name.clone(), base: LogIndex(base), boundaries: vec![start], ..*self };
             piece.parse_on(bytes, &mut Watermarks::default());
@@ -257,11 +291,7 @@ impl LogFile {
             let payload = rest
                 .split_to(RECORD_HEADER_BYTES + header.length.get() as usize)
                 .slice(RECORD_HEADER_BYTES..);
-            records.push(Record {
-                epoch: Epoch(header.epoch.get()),
-                index: LogIndex(header.index.get()),
-                payload,
-            });
+            records.push(Record { epoch: header.epoch(), index: LogIndex(header.index.get()), payload });
         }
         Ok(records)
     }
@@ -303,11 +333,7 @@ impl LogFile {
 
     fn push(&mut self, header: &RecordHeader) {
         let offset = self.bytes() + RECORD_HEADER_BYTES as u64 + u64::from(header.length.get());
-        self.boundaries.push(Boundary {
-            offset,
-            chain: header.checksum.get(),
-            epoch: Epoch(header.epoch.get()),
-        });
+        self.boundaries.push(Boundary { offset, chain: header.checksum.get(), epoch: header.epoch() });
     }
 
     fn header(
@@ -317,12 +343,16 @@ impl LogFile {
         payload_checksum: u32,
         watermarks: Watermarks,
     ) -> RecordHeader {
+        let narrow =
+            |epoch: u64| U32::new(epoch.try_into().expect("epochs rise by one at each change of holders"));
+        let is_first = self.last().1 == LogIndex(0);
         let mut header = RecordHeader {
             checksum: U32::ZERO,
             previous_checksum: self.end().chain.into(),
             payload_checksum: payload_checksum.into(),
             length: length.into(),
-            epoch: epoch.0.into(),
+            epoch: narrow(epoch.0),
+            epoch_rise: narrow(if is_first { 0 } else { epoch.0.saturating_sub(self.end().epoch.0) }),
             index: (self.last().1.0 + 1).into(),
             synced: watermarks.synced.0.into(),
             committed: watermarks.committed.0.into(),

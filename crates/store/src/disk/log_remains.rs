@@ -1,4 +1,4 @@
-//! Reads what is left of a log, and changes none of it.
+//! What a salvage can replay of a log.
 //!
 //! A replay gets every record up to the first that is missing or damaged, and later ones if another copy fills the gap.
 //! Each reason to doubt that it got the last is named. The log's own files cannot show that none follows them, so its end needs
@@ -8,11 +8,9 @@ use std::io;
 
 use embank_wire::{Epoch, LogIndex};
 
-use super::checked::is_damage;
 use super::log::serials;
 use super::log_file::{LogFile, Watermarks};
-use super::remains::unless_damaged;
-use super::unsynced::PAGE_BYTES;
+use super::log_reader::{AtDamage, SoundLog};
 use super::{Record, tip, unsynced};
 use crate::Fs;
 
@@ -30,24 +28,14 @@ pub(super) struct LogRemains {
 impl LogRemains {
     /// Finds the records after `start`. What cannot be read is added to `damage`.
     pub fn open(fs: &mut impl Fs, start: LogIndex, damage: &mut Vec<String>) -> io::Result<Self> {
-        let (mut run, mut stranded, mut marks) = (Vec::<LogFile>::new(), Vec::new(), Watermarks::default());
-        for serial in serials(fs)? {
-            let name = LogFile::name(serial);
-            let bytes = readable_bytes(fs, &name, damage)?;
-            let parsed = LogFile::parse_start(serial, &bytes, &mut marks);
-            let Some(file) = unless_damaged(parsed, &name, damage)? else { continue };
-            let is_corrupt = unless_damaged(file.check_end(&bytes), &name, damage)?.is_none();
-            let next = if is_corrupt { file.after_damage(&bytes) } else { None };
-            let pieces = Vec::from_iter(std::iter::successors(next, |it| it.after_damage(&bytes)));
-            for file in std::iter::once(file).chain(pieces) {
-                match run.last() {
-                    _ if (file.base().1..=file.last().1).contains(&start) => run = vec![file],
-                    Some(before) if before.last() == file.base() => run.push(file),
-                    _ if file.last().1 > start => stranded.push(file),
-                    _ => {}
-                }
-            }
-        }
+        let serials = serials(fs)?;
+        let SoundLog { mut runs, marks } = SoundLog::read(fs, &serials, AtDamage::ReadOn(damage))?;
+        let has_start = |file: &LogFile| (file.base().1..=file.last().1).contains(&start);
+        // A log that has begun anew may still have the files of the old one before it.
+        let run = runs.iter().rposition(|run| run.iter().any(has_start)).map(|at| runs.remove(at));
+        let mut run = run.unwrap_or_default();
+        run.drain(..run.iter().rposition(has_start).unwrap_or(0));
+        let stranded = runs.into_iter().flatten().filter(|file| file.last().1 > start).collect();
         Ok(Self { start, run, stranded, marks })
     }
 
@@ -116,21 +104,9 @@ impl LogRemains {
     }
 }
 
-/// A file's bytes, with zeros for its bad sectors.
-fn readable_bytes(fs: &mut impl Fs, name: &str, damage: &mut Vec<String>) -> io::Result<Vec<u8>> {
-    if let Some(whole) = unless_damaged(fs.read(name, 0, usize::MAX), name, damage)? {
-        return Ok(whole);
-    }
-    let mut bytes = Vec::new();
-    for offset in (0..fs.size(name)?).step_by(PAGE_BYTES as usize) {
-        match fs.read(name, offset, PAGE_BYTES as usize) {
-            Ok(page) => {
-                bytes.resize(offset as usize, 0);
-                bytes.extend(page);
-            }
-            Err(error) if is_damage(&error) => {}
-            Err(error) => return Err(error),
-        }
-    }
-    Ok(bytes)
+/// The latest sound record that the log of a replica has, whatever damage comes before it. The log has reached at least this.
+pub fn latest_sound_record(fs: &mut impl Fs) -> io::Result<(Epoch, LogIndex)> {
+    let serials = serials(fs)?;
+    let log = SoundLog::read(fs, &serials, AtDamage::ReadOn(&mut Vec::new()))?;
+    Ok(log.runs.iter().flatten().map(LogFile::last).max().unwrap_or_default())
 }

@@ -16,6 +16,7 @@ mod extent;
 mod extent_set;
 mod log;
 mod log_file;
+mod log_reader;
 mod log_remains;
 mod manifest;
 mod remains;
@@ -35,6 +36,7 @@ pub use self::extent::{ExtentId, ExtentPlace};
 use self::extent_set::ExtentSet;
 use self::log::DiskLog;
 use self::log_file::LogFile;
+pub use self::log_remains::latest_sound_record;
 pub use self::manifest::Manifest;
 pub use self::remains::Remains;
 pub use self::reserve::SharedReserve;
@@ -174,6 +176,8 @@ pub struct Recovered {
     /// Why the disk cannot be trusted. It then appears empty, but its files stay for an operator to look at
     /// until a command needs their place.
     pub damage: Option<String>,
+    /// The epoch of the [latest sound record](latest_sound_record) in those files.
+    pub damaged_epoch: Epoch,
 }
 
 /// The sizes that a disk works in.
@@ -216,11 +220,11 @@ impl<F: Fs> Disk<F> {
         }
         let (log, extents, recovered) = match recover(&mut fs) {
             Ok((log, extents, recovered)) => (Some(log), extents, recovered),
-            Err(error) if is_damage(&error) => (
-                None,
-                ExtentSet::default(),
-                Recovered { damage: Some(error.to_string()), ..Recovered::default() },
-            ),
+            Err(error) if is_damage(&error) => {
+                let (damaged_epoch, _) = latest_sound_record(&mut fs).unwrap_or_default();
+                let damage = Some(error.to_string());
+                (None, ExtentSet::default(), Recovered { damage, damaged_epoch, ..Recovered::default() })
+            }
             Err(error) => return Err(error),
         };
         Ok((Self::new(fs, config, log, extents), recovered))

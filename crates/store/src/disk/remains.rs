@@ -6,8 +6,9 @@ use std::io;
 use bytes::Bytes;
 use embank_wire::{Epoch, LogIndex};
 
-use super::checked::{damage, is_damage};
+use super::checked::damage;
 use super::extent::{ExtentFile, ExtentReader};
+use super::log_reader::AtDamage;
 use super::log_remains::LogRemains;
 use crate::{Fs, Manifest, Record};
 
@@ -38,15 +39,15 @@ impl<F: Fs> Remains<F> {
 
     /// The next sound block of the extents, newest first.
     pub fn next_block(&mut self) -> io::Result<Option<Bytes>> {
+        let mut at_damage = AtDamage::ReadOn(&mut self.damage);
         loop {
             let Some((name, reader)) = &mut self.reader else {
                 let Some(file) = self.unread.pop() else { return Ok(None) };
-                let reader =
-                    unless_damaged(ExtentReader::open(&mut self.fs, file), &file.name(), &mut self.damage)?;
+                let reader = at_damage.check(ExtentReader::open(&mut self.fs, file), &file.name())?;
                 self.reader = reader.map(|reader| (file.name(), reader));
                 continue;
             };
-            match unless_damaged(reader.next_block(&mut self.fs), name, &mut self.damage)? {
+            match at_damage.check(reader.next_block(&mut self.fs), name)? {
                 Some(Some((_, block))) => return Ok(Some(block)),
                 None if reader.skip_block() => {}
                 _ => self.reader = None,
@@ -94,19 +95,5 @@ impl<F: Fs> Remains<F> {
 
     fn consistent_at(&self) -> LogIndex {
         self.manifest.as_ref().map_or(LogIndex(0), |it| it.consistent_at)
-    }
-}
-
-pub(super) fn unless_damaged<T>(
-    read: io::Result<T>,
-    name: &str,
-    damage: &mut Vec<String>,
-) -> io::Result<Option<T>> {
-    match read {
-        Err(error) if is_damage(&error) || error.kind() == io::ErrorKind::NotFound => {
-            damage.push(format!("cannot read all of {name} ({error})"));
-            Ok(None)
-        }
-        read => read.map(Some),
     }
 }
