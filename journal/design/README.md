@@ -41,6 +41,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [checkpoints](checkpoints.md): exact while training runs, and loadable at any size.
 - [lost-map](lost-map.md): when the map's store is empty or restored from a backup; one writer for a checkpoint URL.
 - [no-room](no-room.md): copies that fit on no server, how many shards to have, and forgetting a machine.
+- [nothing-goes-before-its-replacement](nothing-goes-before-its-replacement.md): old copies on a full disk, early tombstones, and one log reader for a restart and a salvage.
 - [memory-budget](memory-budget.md): the ways in which a request could exhaust a server, and sums that stopped growing.
 - [many-writers](many-writers.md): a hundred tables and thousands of workers on one shard, and which shard has a row.
 - [shard-hot-path](shard-hot-path.md): what a row costs a server, and why prefetching it made the processor wait.

@@ -1,5 +1,6 @@
 """A damaged copy stays until a new one is whole, and `salvage --with` makes the most of two copies."""
 
+import os
 import shutil
 from pathlib import Path
 
@@ -120,18 +121,79 @@ def test_a_damaged_copy_is_kept_until_the_new_one_is_whole_and_no_longer(tmp_pat
         wait_until(lambda: [it.name for it in damaged.data.glob("*-0*")] == ["shard-0"], "they are deleted")
 
 
+@pytest.mark.parametrize("ending", ["the primary reads its rows", "the operator moves them"])
+def test_a_damaged_copy_gives_up_its_room_only_when_needed_and_the_primary_has_read_its_own(
+    tmp_path: Path, ending: str
+) -> None:
+    def warnings() -> str:
+        return " ".join(cluster.status()["warnings"])
+
+    with Cluster(tmp_path, servers=2, shards=1, server_flags=["--copy-rate", "64KiB"]) as cluster:
+        add_one(cluster)
+        outlive_logs(cluster)
+        primary, backup = cluster.holders()
+        backup.kill()
+        flip(min(backup.data.glob("shard-0/log-*")), 20)
+        manifest = (backup.data / "shard-0/manifest").read_bytes()
+        # It comes back on a disk with less than twice its reserve free, but with room for a second copy.
+        left = backup.data.rename(tmp_path / "left")
+        backup.data.mkdir()
+        mount = 'mount -t tmpfs -o size=2g small "$0" && cp -a "$1"/. "$0" && shift && exec "$@"'
+        backup.launcher = ["unshare", "--map-root-user", "--mount", "sh", "-c", mount]
+        backup.launcher += map(str, [backup.data, left])
+        backup.args += ["--disk-reserve", "1GiB"]
+        backup.start()
+        disk = Path(f"/proc/{backup.pid}/root{backup.data}")
+        wait_until((disk / "former-0").exists, "its files are kept")
+        add_one(cluster)
+        assert (disk / "former-0/manifest").read_bytes() == manifest and "paused" not in warnings()
+
+        primary.pause()
+        with (disk / "clutter").open("wb") as clutter:
+            os.posix_fallocate(clutter.fileno(), 0, shutil.disk_usage(disk).free - (1 << 30))
+        wait_until(lambda: "The rebuild of shard 0" in warnings(), "the status tells of the pause")
+        wait_until(
+            lambda: "dead" in [it["state"] for it in cluster.status()["servers"]], "the primary is missed"
+        )
+        assert (disk / "former-0/manifest").read_bytes() == manifest
+
+        if ending == "the operator moves them":
+            shutil.rmtree(disk / "former-0")
+        else:
+            primary.resume()
+        wait_until(lambda: "paused" not in warnings(), "the rebuild goes on")
+        wait_until(lambda: not (disk / "former-0").exists(), "its room is free")
+        primary.resume()
+        add_one(cluster)
+
+
+def lose_both_holders(cluster: Cluster) -> None:
+    holders = cluster.holders()
+    without = ",".join(str(cluster.id_of(it)) for it in holders)
+    for step in Node.pause, Node.destroy, Node.start:
+        for server in holders:
+            step(server)
+    accept_loss(cluster, "--without", without)
+    cluster.wait_until_redundant()
+
+
+@pytest.mark.parametrize("at", [20, 500_000], ids=["its header", "a record"])
+def test_a_loss_from_before_a_damaged_log_makes_no_orphan_of_it(tmp_path: Path, at: int) -> None:
+    with Cluster(tmp_path, servers=3, shards=1) as cluster:
+        lose_both_holders(cluster)
+        add_one(cluster, times=3)
+        (damaged := cluster.holders()[1]).kill()
+        flip(min(damaged.data.glob("shard-0/log-*")), at)
+        cluster.id_of(damaged.start())
+        add_one(cluster)
+        cluster.wait_until_redundant()
+        assert "a replica is damaged" in damaged.log.read_text()
+        assert not list(damaged.data.glob("orphan-*"))
+
+
 def test_a_loss_from_before_a_damaged_copys_rows_makes_no_orphan_of_it(tmp_path: Path) -> None:
     with Cluster(tmp_path, servers=3, shards=1) as cluster:
-        holders = cluster.holders()
-        without = ",".join(str(cluster.id_of(it)) for it in holders)
-        for server in holders:
-            server.pause()
-        for server in holders:
-            server.destroy()
-        for server in holders:
-            server.start()
-        accept_loss(cluster, "--without", without)
-        cluster.wait_until_redundant()
+        lose_both_holders(cluster)
         add_one(cluster)
         outlive_logs(cluster)
         (damaged := cluster.holders()[1]).kill()

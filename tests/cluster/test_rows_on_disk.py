@@ -444,45 +444,6 @@ def test_a_restart_keeps_the_tables_that_damage_has_spared(tmp_path: Path) -> No
         assert client.table("spared").read([0])[0] == 1
 
 
-@known_issue("A restart loses a shard whose two copies each have a damaged block")
-def test_two_copies_with_different_bad_pages_survive_a_restart(tmp_path: Path) -> None:
-    cluster = Cluster(tmp_path, servers=2, shards=1, server_flags=[*memory_for(0.1), "--max-replay", 1])
-    with cluster, connect(cluster) as client:
-        table = client.table("t", dim=DIM, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros())
-        values = np.random.default_rng(1).random((ROWS // 2, DIM), np.float32)
-        parts, rows = np.arange(len(values)).reshape(-1, BATCH), values[[0, 3 * BATCH]]
-        for part in parts:
-            table.update(part, -values[part])
-            table.flush()
-        logs = [log for it in cluster.servers for log in it.data.glob("shard-0/log-*")]
-
-        def has_outlived_the_logs() -> bool:
-            table.update(parts[-1], np.zeros((BATCH, DIM), np.float32))
-            table.flush()
-            return not any(it.exists() for it in logs)
-
-        wait_until(has_outlived_the_logs, "only extents have the rows")
-        cluster.kill_all()
-        for server, row in zip(cluster.servers, map(np.ndarray.tobytes, rows), strict=True):
-            extents = [it for it in server.data.glob("shard-0/extent-*") if row in it.read_bytes()]
-            assert extents
-            for extent in extents:
-                extent.write_bytes(extent.read_bytes().replace(row, b"????" + row[4:]))
-        for node in cluster.coordinators + cluster.servers:
-            node.start()
-
-        def is_lost() -> bool:
-            return cluster.status()["shards"][0]["state"] == "lost"
-
-        def has_a_fate() -> bool:
-            expect(not is_lost(), "the shard is lost, though each row is sound in one copy")
-            with suppress(embank.Unavailable), embank.connect(cluster.address, timeout=2) as impatient:
-                return all((impatient.table("t").read(it)[0] == values[it]).all() for it in parts)
-            return False
-
-        wait_until(has_a_fate, "all rows are read")
-
-
 def test_an_extent_is_written_anew_once_its_unreadable_rows_are_dropped(tmp_path: Path) -> None:
     with Cluster(tmp_path, servers=1, shards=1, server_flags=memory_for(0.2)) as cluster:
         server, batches = cluster.servers[0], IDS.reshape(-1, BATCH // 2)

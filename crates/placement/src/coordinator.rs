@@ -537,6 +537,12 @@ impl Coordinator {
         self.monitor.report(member).is_some_and(|it| it.replicas.iter().any(|it| it.has_unreadable_rows))
     }
 
+    /// The shards whose older rows `member` keeps though it needs their room.
+    pub fn formers_in_the_way(&self, member: Member) -> Vec<ShardId> {
+        let replicas = self.monitor.report(member).into_iter().flat_map(|it| &it.replicas);
+        replicas.filter(|it| it.is_former_in_the_way).map(|it| it.shard).collect()
+    }
+
     /// What the servers that have reported lately say about their replicas of `shard`.
     pub fn shard_reports(&self, shard: ShardId) -> Vec<(ServerId, ReplicaReport)> {
         let of = |report: &Report| Some((report.member.server, *self.monitor.replica(report.member, shard)?));

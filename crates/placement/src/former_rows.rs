@@ -1,7 +1,8 @@
 //! A replica's rows that were too old to catch up, which its server keeps until the copy that replaces them is whole.
 //!
-//! Should both holders be lost meanwhile, they are all that is left, and an accepted loss starts from them. But they must
-//! never keep the new copy out. So their room is reported as free, and they go before the disk is full.
+//! Should both holders be lost meanwhile, they are all that is left, and an accepted loss starts from them. But they should
+//! not keep the new copy out, so their room is reported as free. They give it up only once the shard's primary has read
+//! all of its own rows back. Until then the new copy is paused.
 //!
 //! A loss starts from them only if no running server has better rows, and if they prove sound when all of them are
 //! read. Damaged files are kept in the same way, but with no `tip`: they are only for a salvage.
@@ -25,12 +26,14 @@ pub struct FormerRows {
 
 impl FormerRows {
     /// Whether it is time for the server `me` to give them up, now that its new `copy` is as reported.
+    ///
+    /// `may_make_room` says that the disk needs their room, and that another server has since read its own copy whole.
     pub fn are_due(
         &self,
         me: ServerId,
         copy: Option<&ReplicaReport>,
         map: Option<&ClusterMap>,
-        is_room_needed: bool,
+        may_make_room: bool,
     ) -> bool {
         let is_ready = copy.is_some_and(|copy| copy.rows == RowsHeld::Ready && copy.tip.index.0 > 0);
         // Damaged files may give way to a log from its first entry on, and such a copy is ready long before it is whole.
@@ -42,8 +45,8 @@ impl FormerRows {
         let Some(map) = map else { return false };
         // Until a shard has started from former rows, its loss may have to be accepted again, from these or others.
         match self.chosen_server(map) {
-            Some(chosen) => is_room_needed && chosen != me,
-            None => is_room_needed || self.were_given_up(map),
+            Some(chosen) => may_make_room && chosen != me,
+            None => may_make_room || self.were_given_up(map),
         }
     }
 

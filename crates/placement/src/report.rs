@@ -111,6 +111,8 @@ pub struct ReplicaReport {
     pub rows_bytes: u64,
     /// It has lately failed to read a row from its disk, so it cannot give anyone a copy.
     pub has_unreadable_rows: bool,
+    /// Its server needs the room of the shard's older rows, and keeps them until the primary has read its own whole.
+    pub is_former_in_the_way: bool,
 }
 
 /// A log's waits for one disk or follower to save entries, or to answer at all.

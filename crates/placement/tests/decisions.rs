@@ -135,6 +135,7 @@ impl Cluster {
             ReplicaReport {
                 rows_bytes: 0,
                 has_unreadable_rows: false,
+                is_former_in_the_way: false,
                 shard,
                 epoch,
                 base: Position::default(),

@@ -101,8 +101,10 @@ struct Core {
     copy_aside: Option<CopyAside>,
     /// See [`ReplicaReport::former`].
     former: Option<Position>,
-    /// The files could not be read, so the log only seems to be empty.
-    was_damaged: bool,
+    /// See [`ReplicaReport::is_former_in_the_way`].
+    is_former_in_the_way: bool,
+    /// The files could not be read, so the log only seems to be empty. It had reached at least this epoch.
+    damaged_in: Option<Epoch>,
     /// As a primary, it had its lease at the start of this turn: no later one can have committed anything.
     is_current: bool,
     /// How many reads have arrived.
@@ -142,7 +144,8 @@ impl Replica {
             is_set_aside: false,
             copy_aside: None,
             former: None,
-            was_damaged: found.damage.is_some(),
+            is_former_in_the_way: false,
+            damaged_in: found.damage.is_some().then_some(found.damaged_epoch),
             is_current: false,
             reads: 0,
             serial: 0,
@@ -229,7 +232,14 @@ impl Replica {
 
     /// Notes where the log ends of the rows that are kept after an [`Output::Supersede`], or that none are.
     pub fn note_former(&mut self, tip: Option<Position>) {
-        self.core.former = tip;
+        (self.core.former, self.core.is_former_in_the_way) = (tip, false);
+    }
+
+    /// Says whether the disk needs the room of those rows. Returns whether they may go for that, which is once the primary
+    /// has read all of its own. Meanwhile the new copy is paused, so keep asking.
+    pub fn ask_for_room_of_former(&mut self, is_needed: bool) -> bool {
+        self.core.is_former_in_the_way = is_needed;
+        is_needed && matches!(&self.role, Role::Follower(it) if it.mender.is_partner_whole())
     }
 
     /// Answers the [`Output::CopyAside`] of that `revision`. One that has failed is repeated for as long as it is needed.
@@ -500,6 +510,7 @@ impl Replica {
             learner_waits,
             rows_bytes: state.partial_shard().map_or(0, Shard::rows_bytes),
             has_unreadable_rows: state.has_unreadable_rows(),
+            is_former_in_the_way: self.core.is_former_in_the_way,
             learner: follower_statuses.and_then(|follower_statuses| follower_statuses.1),
         }
     }
@@ -621,7 +632,7 @@ impl Core {
                 false => Output::SupersedeRemains,
             });
         }
-        self.was_damaged = false;
+        self.damaged_in = None;
         self.log.reset(base, &mut self.out);
         self.state.restart(&self.log, &mut self.out);
     }
@@ -629,8 +640,10 @@ impl Core {
     fn note_given_up(&mut self, given_up: Option<GivenUp>) {
         if given_up != self.given_up {
             (self.given_up, self.is_set_aside) = (given_up, false);
-            // Damaged files are of no use where they are, and the first entry would take their place.
-            if std::mem::take(&mut self.was_damaged) && self.log.tip().0 == 0 {
+            // Damaged files are of no use where they are, and the first entry would take their place. Those that went on
+            // after the loss have nothing that it gave up, and are kept only until they are replaced.
+            let may_have_some = |epoch: &mut Epoch| given_up.is_some_and(|it| *epoch < it.before);
+            if self.damaged_in.take_if(may_have_some).is_some() && self.log.tip().0 == 0 {
                 self.out.push(Output::SetAside);
             }
         }

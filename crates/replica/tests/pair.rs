@@ -310,6 +310,32 @@ fn a_backup_whose_arithmetic_drifts_notices_and_takes_a_new_copy() {
 }
 
 #[test]
+fn a_copy_that_needs_the_room_of_older_rows_waits_until_the_primary_has_read_its_own() {
+    let config = ReplicaConfig {
+        min_log_bytes: 4096,
+        batch_bytes: 256,
+        window_bytes: 512,
+        ..ReplicaConfig::default()
+    };
+    let mut pair = Pair::with_config(config, ["one", "other"], 0);
+    let writer = pair.open();
+    (1..200).for_each(|sequence| drop(pair.push(writer, sequence, 1.0)));
+    pair.wait(Duration::from_secs(1));
+    assert!(!pair.replicas[1].0.ask_for_room_of_former(true));
+    pair.make_backup_drift();
+    pair.wait(FETCH_TIME / 2);
+    let backup = &mut pair.replicas[1].0;
+    assert!(!backup.ask_for_room_of_former(true), "the primary's disk has not answered yet");
+    assert_eq!((backup.report().rows, backup.report().is_former_in_the_way), (RowsHeld::Missing, true));
+
+    pair.wait(FETCH_TIME);
+    assert!(pair.replicas[1].0.ask_for_room_of_former(true));
+    pair.replicas[1].0.note_former(None);
+    pair.wait(Duration::from_secs(3));
+    assert_eq!(pair.replicas[1].0.report().rows, RowsHeld::Ready);
+}
+
+#[test]
 fn damaged_copies_mend_each_other_however_long_a_proofreading_takes() {
     let config = ReplicaConfig {
         min_log_bytes: 4096,

@@ -10,6 +10,6 @@
 
 **What it cost.** That log is read once more, at the start of the copy and at a restart during it.
 
-**What is left.** A copy whose log or manifest is damaged is set aside by the replica as soon as it hears of any loss, as in 0.3. That rule is also what keeps both copies for a salvage, and was not touched this late. A copy from before the loss is set aside even if it ends before what was given up, since only its epoch is trusted. The case is `damaged_log_after_an_old_loss_becomes_an_orphan.py`.
+**What is left.** A copy whose log or manifest is damaged is set aside by the replica as soon as it hears of any loss, as in 0.3. That rule is also what keeps both copies for a salvage, and was not touched this late. A copy from before the loss is set aside even if it ends before what was given up, since only its epoch is trusted. The first has been fixed [since](../../design/nothing-goes-before-its-replacement.md).
 
 **The test.** `test_a_loss_from_before_a_damaged_copys_rows_makes_no_orphan_of_it` in `tests/cluster/test_damaged_copies.py`.

@@ -8,7 +8,7 @@
 
 **The fix.** Every new beginning of a log now supersedes the files. Those that have a manifest or a damaged log become `former-N`, with no tip, so no accepted loss starts from them and any sets them aside. They never replace an earlier `former-N`. They go once the shard has two whole copies. A former copy is set aside before the unfinished one, so it gets the name `orphan-N`.
 
-**What it cost.** The damaged files take room during the copy. Like any former copy they count as free, and go, or are not kept, on a nearly full disk: healing comes first there. That part stays open, as the case `nearly_full_disk_keeps_no_damaged_copy.py`. A shard whose loss was ever accepted kept them as an orphan, [which was a bug](old-loss-made-an-orphan-of-a-damaged-copy.md).
+**What it cost.** The damaged files take room during the copy. Like any former copy they count as free, and go, or are not kept, on a nearly full disk: healing comes first there. That part has been fixed [since](../../design/nothing-goes-before-its-replacement.md). A shard whose loss was ever accepted kept them as an orphan, [which was a bug](old-loss-made-an-orphan-of-a-damaged-copy.md).
 
 **Not tried.** A primary could offer no anchor until it has read its extents. That would cover the nearly full disk too, but delays every pair at a cold start, and does nothing for a primary that is lost in mid-copy.
 

@@ -1,6 +1,6 @@
 # A restart loses a shard whose two copies each have a damaged block
 
-Open. **Found by** a model that read [the mending of two copies](../../design/two-damaged-copies.md). A model that fixed the cluster reproduced it.
+Now [a stated limit](../../design/nothing-goes-before-its-replacement.md) of two holders. **Found by** a model that read [the mending of two copies](../../design/two-damaged-copies.md). A model that fixed the cluster reproduced it.
 
 **How it shows.** Each holder has four bad bytes in a different row, and the cluster restarts. The shard is `lost`, though each row is sound somewhere.
 
@@ -14,4 +14,4 @@ With one random block taken from each of two small copies, the merge gave a wron
 So servers do not use it, and [`embank salvage --with`](two-copies-could-not-be-salvaged-together.md) does.
 Rebuilding the block from the partner's rows until its checksum holds would be a proof. That was not built: it needs the ids and their order, which a lost sector takes with it.
 
-**The test.** `test_two_copies_with_different_bad_pages_survive_a_restart` in `tests/cluster/test_rows_on_disk.py` is expected to fail.
+**The test.** `tests/cluster/test_two_damaged_copies.py` checks the limit as it is stated.

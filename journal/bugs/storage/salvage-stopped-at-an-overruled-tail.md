@@ -10,6 +10,6 @@
 
 **What it cost.** Two copies that forked at an accepted loss are now refused in this case too, where the older one used to win.
 
-**What is left.** The test first also damaged the last record before the failover, and that fails with or without a tail. The record after it names no earlier epoch, and checksums chain only within one file, so the damaged one may as well have been the new primary's first. Trusting its header where that is sound would cover most of this, and was not tried. The case is `salvage_stops_at_damage_right_before_a_failover.py`.
+**What is left.** The test first also damaged the last record before the failover, and that fails with or without a tail. The record after it names no earlier epoch, and checksums chain only within one file, so the damaged one may as well have been the new primary's first. Trusting its header where that is sound would cover most of this, and was not tried. It has been fixed [since](../../design/nothing-goes-before-its-replacement.md).
 
 **The test.** `a_damaged_log_goes_on_past_the_others_overruled_tail` in `crates/admin/tests/salvage.rs`.

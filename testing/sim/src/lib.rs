@@ -31,6 +31,7 @@ mod retention;
 mod rival;
 mod roll_backs;
 mod rules;
+mod salvage;
 mod server;
 mod tier;
 mod tier_attacks;

@@ -22,7 +22,7 @@ use crate::oracle::Oracle;
 use crate::rules::Epochs;
 use crate::tier::{self, ReadFaults, TieredReplica};
 use crate::watched::Watched;
-use crate::{loader, removals, rival, roll_backs, rules};
+use crate::{loader, removals, rival, roll_backs, rules, salvage};
 
 /// A disk this large has room for the log, and none for an extent.
 const RESERVE_BYTES: u64 = 1 << 30;
@@ -308,7 +308,8 @@ impl Server {
 
 impl Process {
     fn open(&mut self, shard: ShardId, fs: SimFs, former: Option<FormerCopy>, env: &mut Env) {
-        let (disk, found) = Disk::open(fs, DISK).expect("a disk that works can be opened");
+        let (as_left, (disk, found)) =
+            (fs.clone(), Disk::open(fs, DISK).expect("a disk that works can be opened"));
         env.count("damaged logs found", found.damage.is_some().into());
         env.trace(format_args!("server {} opens shard {shard}: {found:?}", self.member.server));
         let mut settings = embank_shard::ShardConfig::new(shard, env.plan.settings.shards, env.rng.random());
@@ -317,6 +318,7 @@ impl Process {
         if let Some(tier) = env.plan.tier {
             (settings.hash_bits, settings.is_inspected) = (tier.hash_bits, true);
         }
+        salvage::compare_with_restart(as_left, settings, self.member, env);
         let epochs = Epochs::new(&found);
         let mut replica =
             Replica::new(settings, self.member, env.plan.replica.clone(), found, self.clock.read(env));
@@ -585,7 +587,8 @@ impl Hosted {
                     self.queue.push(command);
                 }
                 Output::Fetch(fetch) => {
-                    let delay = env.up_to(env.plan.tier.expect("a table that fits reads nothing").latency);
+                    // Without a tier, only a proofreading reads rows.
+                    let delay = env.up_to(env.plan.tier.map_or(env.plan.disk_latency, |it| it.latency));
                     env.schedule(delay, Event::Input(host, Input::Fetch(shard, fetch, false)));
                 }
                 Output::Submitted(ticket, outcome) if loader::is_ticket(ticket) => {
@@ -621,7 +624,9 @@ impl Hosted {
     }
 
     fn review_former(&mut self, me: ServerId, map: Option<&ClusterMap>, free: Space, env: &mut Env) {
-        let is_due = |it: &mut FormerCopy| it.rows.are_due(me, Some(&self.report), map, free.disk_bytes == 0);
+        let may_make_room =
+            self.former.is_some() && self.replica.ask_for_room_of_former(free.disk_bytes == 0);
+        let is_due = |it: &mut FormerCopy| it.rows.are_due(me, Some(&self.report), map, may_make_room);
         if let Some(former) = self.former.take_if(is_due) {
             let is_kept = map.is_some_and(|map| former.rows.were_given_up(map));
             env.count(if is_kept { "former rows set aside" } else { "former rows deleted" }, 1);

@@ -59,6 +59,7 @@ impl Coordinator {
                 self.slow_warnings(),
                 self.hang_warnings(&map),
                 self.unreadable_row_warnings(&map),
+                self.paused_rebuild_warnings(&map),
                 self.dial_warnings(&map),
                 missed.collect(),
             ]
@@ -159,6 +160,22 @@ impl Coordinator {
             )
         };
         runs.filter(|&run| placement.has_unreadable_rows(run)).map(warning).collect()
+    }
+
+    fn paused_rebuild_warnings(&self, map: &ClusterMap) -> Vec<String> {
+        let placement = self.placement.lock();
+        let warning = |(&server, entry): (&ServerId, &ServerEntry)| {
+            let shards = placement.formers_in_the_way(Member { server, incarnation: entry.incarnation });
+            let shards = Vec::from_iter(shards.iter().map(ToString::to_string)).join(", ");
+            (!shards.is_empty()).then(|| {
+                format!(
+                    "The rebuild of shard {shards} on server {server} is paused: it needs the room of its old rows, which \
+                     are kept until the primary has read all of its own. If this lasts, free some disk or move the \
+                     server's former-N folders elsewhere."
+                )
+            })
+        };
+        map.servers.iter().filter_map(warning).collect()
     }
 
     fn dial_warnings(&self, map: &ClusterMap) -> Vec<String> {

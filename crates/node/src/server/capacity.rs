@@ -52,7 +52,7 @@ pub(super) struct Capacity {
     compaction_bytes: AtomicU64,
     /// Besides the room that the [ballast](super::data_dir::ballast) holds, or should hold.
     disk_free_bytes: AtomicU64,
-    /// Files that go as soon as their room is needed.
+    /// Files that go once their room is needed, and another server has read its copy of them whole.
     reclaimable_bytes: AtomicU64,
     has_removal: AtomicBool,
     /// The replicas that the last run left are open, if not yet loaded.
@@ -118,7 +118,14 @@ impl Capacity {
         }
     }
 
-    /// Whether what can be reclaimed has to go now, so that no write is refused.
+    /// Whether the room of what can be reclaimed is needed: the disk is nearly full, and could not take as much again
+    /// with so many `log_bytes`.
+    pub fn needs_reclaimable_room(&self, log_bytes: u64) -> bool {
+        let spare_bytes = self.disk_free_bytes.load(Relaxed).saturating_sub(self.disk_reserve_bytes);
+        self.is_disk_nearly_full() && spare_bytes <= self.reclaimable_bytes.load(Relaxed) + log_bytes
+    }
+
+    /// Whether less than the reserve is free beyond the reserve.
     pub fn is_disk_nearly_full(&self) -> bool {
         self.disk_free_bytes.load(Relaxed) / 2 <= self.disk_reserve_bytes
     }

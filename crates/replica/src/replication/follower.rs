@@ -93,6 +93,8 @@ impl Follower {
         {
             core.state.finish_copy(end, &mut core.log);
         }
+        // The primary sends no more of a copy while its chunks go unacknowledged.
+        let chunks = if core.is_former_in_the_way { 0 } else { self.chunks };
         let ack = Ack {
             session: self.session,
             stamp: self.stamp,
@@ -104,7 +106,7 @@ impl Follower {
             headroom: Headroom { memory: core.headroom.memory && core.can_catch_up(), ..core.headroom },
             spare_bytes: core.spare_bytes(),
             copy: self.copy,
-            chunks: core.state.copy_backlog(&core.config).map(|backlog| self.chunks.saturating_sub(backlog)),
+            chunks: core.state.copy_backlog(&core.config).map(|backlog| chunks.saturating_sub(backlog)),
             is_flush_overdue: core.state.is_flush_overdue(),
             is_awaited: self.is_awaited,
             pauses_loads: core.state.pauses_loads(),
@@ -139,7 +141,7 @@ impl Follower {
                 (Some(shared), anchor) if !is_empty || anchor.is_none_or(|anchor| anchor == shared) => {
                     if shared.index < core.log.tip() {
                         core.log.truncate(shared, &mut core.out);
-                    } else if is_empty && core.was_damaged {
+                    } else if is_empty && core.damaged_in.is_some() {
                         // Or the first entry would take the place of its files.
                         core.start_after(shared);
                     }

@@ -2,10 +2,11 @@
 //!
 //! That one asks its partner to proofread all of its rows. Only if the partner can read them all does it give up its own, for
 //! a new copy. Otherwise both keep their rows, and each takes from the other those that it lacks.
+//! A follower asks the same before its server deletes the shard's [older rows](embank_placement::FormerRows) for their room.
 //! `journal/design/two-damaged-copies.md` has the reasons.
 
 use embank_placement::RowsHeld;
-use embank_shard::{Findings, Proofreading, WantedRows};
+use embank_shard::{Findings, Proofreading, Shard, WantedRows};
 use embank_wire::{Epoch, ServerId, Time};
 
 use crate::Core;
@@ -18,7 +19,7 @@ pub(crate) struct Mender {
     asked: Option<(u64, WantedRows)>,
     /// When a request is next sent. Either it or its answer may get lost.
     ask_at: Time,
-    /// The latest answer since our reads began to fail, and the shard's `fetch_progress` when it was last used.
+    /// The latest answer since we came to need one, and the shard's `fetch_progress` when it was last used.
     findings: Option<(Findings, Option<u64>)>,
     /// The number of the partner's latest request, and the work on it.
     answering: (u64, Option<Proofreading>),
@@ -51,12 +52,13 @@ impl Mender {
     }
 
     fn ask(&mut self, core: &mut Core) -> Option<Message> {
-        let is_needed = core.state.has_unreadable_rows();
-        let Some(shard) = core.state.shard_mut().filter(|_| is_needed) else {
+        let is_damaged = core.state.has_unreadable_rows() && core.state.shard().is_some();
+        if !is_damaged && !core.is_former_in_the_way {
             (self.asked, self.findings) = (None, None);
             return None;
-        };
-        if let Some((findings, used_at)) = self.findings.as_mut().filter(|_| shard.is_consistent())
+        }
+        if let Some(shard) = core.state.shard_mut().filter(|shard| is_damaged && shard.is_consistent())
+            && let Some((findings, used_at)) = &mut self.findings
             && used_at.replace(shard.fetch_progress()) != *used_at
             && shard.mend(findings) > 0
         {
@@ -70,8 +72,8 @@ impl Mender {
         if self.asked.is_none() {
             // Naming the rows takes long, and is of no use if the partner can give a whole copy.
             let is_partner_damaged = self.findings.as_ref().is_some_and(|(findings, _)| !findings.is_whole);
-            let wanted = if is_partner_damaged { shard.wanted_rows() } else { WantedRows::default() };
-            self.asked = Some((core.next_serial(), wanted));
+            let wanted = core.state.shard().filter(|_| is_partner_damaged).map(Shard::wanted_rows);
+            self.asked = Some((core.next_serial(), wanted.unwrap_or_default()));
         }
         self.asked.clone().map(|(number, wanted)| Message::Proofread(number, wanted))
     }

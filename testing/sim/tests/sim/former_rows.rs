@@ -69,6 +69,22 @@ fn they_give_their_room_to_the_copy() {
 }
 
 #[test]
+fn they_keep_their_room_while_no_primary_has_read_its_own_rows() {
+    let counters = stage(3, keeping_former_rows, |world, primary, stale| {
+        let tip = begin_copy(world, stale);
+        world.inject(Fault::Stop(primary, Stop::Kill));
+        world.inject(Fault::SetHeadroom(stale, FULL_DISK));
+        world.run_for(seconds(5.0));
+        let report = world.replica(stale, 0).unwrap().report();
+        assert_eq!((report.former, report.is_former_in_the_way), (Some(tip), true));
+        world.inject(Fault::SetHeadroom(stale, Headroom::AMPLE));
+        accept_loss_of(world, primary);
+        assert!(trains(world, 5.0) && is_led_by(world, stale));
+    });
+    assert_eq!(counters["former rows taken back"], SEEDS);
+}
+
+#[test]
 fn a_loss_in_mid_copy_goes_back_to_them() {
     let counters = stage(3, keeping_former_rows, |world, primary, stale| {
         let tip = begin_copy(world, stale);

@@ -200,6 +200,11 @@ fn run_removals(mode: Mode) {
 }
 
 #[test]
+fn a_salvage_that_differs_from_a_restart_is_caught() {
+    assert_caught_within(0..100, Mode::Removals, Bug::SalvageIgnoresTombstones, &["salvage"]);
+}
+
+#[test]
 fn a_removed_row_that_returns_after_a_restart_is_caught() {
     assert_caught_within(0..100, Mode::Removals, Bug::RemovedRowReturns, &["resurrected"]);
 }

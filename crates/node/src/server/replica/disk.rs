@@ -13,10 +13,9 @@ use embank_rows::ShardId;
 use embank_store::{Command, Completion, Disk, DiskConfig, RealFs, Recovered, wait_for_room};
 
 use super::disk_queue::{DiskQueue, DiskRequest, Shutdown};
-use super::former_copy::FormerCopy;
+use super::former_copy::FormerKeeper;
 use super::hosted::HostedReplica;
 use crate::server::Server;
-use crate::server::capacity::POLL_INTERVAL;
 
 /// How long a server whose disk has failed waits for its other replicas' syncs, which are likely to fail too.
 const LAST_BATCH_TIMEOUT: Duration = Duration::from_millis(500);
@@ -62,13 +61,14 @@ fn run_disk(
         None => tracing::info!(shard = shard.0, last = found.last.1.0, found.log_bytes, "opened a replica"),
     }
     let hosted = HostedReplica::start(server.clone(), shard, found, queue, disk.directory());
-    let mut former = FormerCopy::find(server, &hosted, None)?;
+    let mut former = FormerKeeper::start(server, &hosted, None)?;
     server.replicas.write().insert(shard, Some(hosted.clone()));
     server.opened.notify_waiters();
     server.report_due.notify_one();
 
     match run_requests(server, &hosted, &mut disk, &mut former, requests)? {
         Shutdown::Stop(done) => {
+            former.take();
             disk.close()?;
             let _ = done.send(());
         }
@@ -89,7 +89,7 @@ fn run_disk(
             server.replicas.write().insert(shard, None);
             let base = replica.report().base;
             drop((replica, disk));
-            if !former.map_or(Ok(false), |former| former.put_back(server))? {
+            if !former.take().map_or(Ok(false), |former| former.put_back(server))? {
                 keep_unfinished(server, shard, base)?;
             }
             start(server.clone(), shard);
@@ -126,20 +126,17 @@ fn copy_aside(server: &Server, shard: ShardId) -> bool {
 }
 
 fn run_requests(
-    server: &Server,
-    hosted: &HostedReplica,
+    server: &Arc<Server>,
+    hosted: &Arc<HostedReplica>,
     disk: &mut Disk<RealFs>,
-    former: &mut Option<FormerCopy>,
+    former: &mut FormerKeeper,
     requests: &Receiver<DiskRequest>,
 ) -> io::Result<Shutdown> {
     loop {
         let (mut commands, mut shutdown, mut sets_aside, mut supersedes) = (Vec::new(), None, false, false);
         let (mut to_copy, mut former_tip) = (None, None);
-        let first = match former {
-            Some(_) => requests.recv_timeout(POLL_INTERVAL).ok(),
-            None => Some(requests.recv().expect("a queue ends with its last request")),
-        };
-        for request in first.into_iter().chain(requests.try_iter()) {
+        let first = requests.recv().expect("a queue ends with its last request");
+        for request in std::iter::once(first).chain(requests.try_iter()) {
             match request {
                 DiskRequest::Run(more) => commands.extend(more),
                 DiskRequest::SetAside => {
@@ -178,10 +175,12 @@ fn run_requests(
             hosted.drive(|replica, _| replica.note_copy_aside(revision, is_kept));
         }
         // This comes first, so that the orphan with the rows gets the first name, and an unfinished copy the second.
-        let is_replaced = former_tip.is_some() || matches!(shutdown, Some(Shutdown::Retire(_)));
-        let has_ended =
-            |it: &mut FormerCopy| is_replaced || (shutdown.is_none() && it.is_due(server, hosted));
-        former.take_if(has_ended).map_or(Ok(()), |former| former.end(server, hosted))?;
+        let is_overtaken = former_tip.is_some() && former_tip >= former.reached();
+        if is_overtaken || matches!(shutdown, Some(Shutdown::Retire(_))) {
+            former.end()?;
+        } else if sets_aside || supersedes {
+            former.end_if_due()?;
+        }
         if sets_aside {
             let orphan = server.data_dir.set_aside(hosted.shard)?;
             tracing::error!(
@@ -190,14 +189,13 @@ fn run_requests(
             );
             *disk = open(server, hosted.shard)?.0.listing_in(&disk.directory());
         }
-        let is_worth_keeping =
-            supersedes && former.is_none() && (former_tip.is_some() || disk.has_remains()?);
-        if is_worth_keeping && !server.capacity.is_disk_nearly_full() {
+        if supersedes && former.reached().is_none() && (former_tip.is_some() || disk.has_remains()?) {
             // Or a power cut could leave its log shorter than is noted, which counts as damage.
             disk.run(Command::Sync { ticket: 0 })?;
             server.data_dir.supersede(hosted.shard)?;
+            // Before the new folder, which may need their room.
+            *former = FormerKeeper::start(server, hosted, former_tip)?;
             *disk = open(server, hosted.shard)?.0.listing_in(&disk.directory());
-            *former = FormerCopy::find(server, hosted, former_tip)?;
         }
         if let Some(shutdown) = shutdown {
             return Ok(shutdown);

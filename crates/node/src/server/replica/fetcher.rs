@@ -21,7 +21,10 @@ impl Fetcher {
             let mut reader =
                 DirectReader::new(server.data_dir.replica_path(shard), server.spare_files.clone());
             if reader.has_queue() {
-                tracing::info!(shard = shard.0, "memory is full, so some rows are read from the disk");
+                tracing::info!(
+                    shard = shard.0,
+                    "some rows are read from the disk, since memory is full or they are checked"
+                );
             } else {
                 tracing::warn!(
                     shard = shard.0,
