@@ -68,7 +68,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A separate dense optimizer's cleared state was missed after a resume](torch/separate-clearing-was-missed.md)
 - [A roll-back applied a refused setting, and undid an earlier one](torch/roll-back-applied-a-refused-setting.md)
 - [Resetting the head's state in a separate dense optimizer was refused](torch/reset-of-the-head-was-refused.md)
-- [An optimizer's own state dict was refused on several hosts](torch/state-dict-raced-the-last-step.md) (open in part)
+- [An optimizer's own state dict was refused on several hosts](torch/state-dict-raced-the-last-step.md)
 - [`prefetch` missed a reused batch of plain numbers or bytes](torch/prefetch-missed-reused-numbers.md)
 - [`prefetch` refused or slowed sound loaders after its check of reused batches was widened](torch/prefetch-refused-a-loaders-bookkeeping.md)
 - [`prefetch` missed reused tensors in a deque or an inherited slot, and a few changes to a large one](torch/prefetch-missed-reused-tensors.md)

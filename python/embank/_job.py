@@ -273,6 +273,11 @@ class Job:
                 )
         return self._client._prepare(tables, lambda: _native.Updates(updates, lr))
 
+    def _last_step(self) -> str | None:
+        """Names the latest `step()`, if there has been one. Trainers agree on it, and a drain keeps it."""
+        steps = self._native.handovers()
+        return f"{self._native.ids()[1]:x}.{steps}" if steps else None
+
     def _check_open(self) -> None:
         if self.closed:
             raise Error(f"the job {self.name!r} is closed")
@@ -285,6 +290,8 @@ class Job:
             self._client._forget(self)
             if was_open and not self._connection.native.is_forked():
                 _holders.note_closed(self)
+                if last_step := self._last_step():
+                    self._client._last_steps |= {table.name: last_step for table in self.tables}
 
 
 def _check_number(name: str, value: int, *, bits: int) -> None:

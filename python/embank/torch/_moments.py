@@ -12,7 +12,16 @@ from dataclasses import dataclass, field
 from typing import ClassVar
 from weakref import WeakKeyDictionary
 
-from embank import Client, HistoryChanged, Moment, StalenessChanged, Table, TableDropped, TableNotFound
+from embank import (
+    Client,
+    HistoryChanged,
+    Moment,
+    StalenessChanged,
+    Table,
+    TableDropped,
+    TableNotFound,
+    _holders,
+)
 from embank.torch import _migration
 from embank.torch._job import flush_before_read
 
@@ -102,9 +111,15 @@ def is_trained_on(table: Table, saved: str) -> bool:
     return saved != UNKNOWN and table.client.moments([table.name])[0].follows(Moment.parse(saved))
 
 
-def has_only_taken_updates(saved: str, now: str) -> bool:
-    """Whether no row was overwritten or deleted between these moments, and no state reset."""
-    if UNKNOWN in (saved, now):
+def step_on_its_way(table: Table) -> str | None:
+    """The job's latest step, if the table's moment may still lack gradients of that or of earlier ones."""
+    return table.job._last_step() if table.job and _holders.is_undrained(table.job) else None
+
+
+def has_only_caught_up(table: Table, saved: str, step: str) -> bool:
+    """Whether the table has only taken gradients since ``saved``, and this trainer no step since ``step``."""
+    last_step = (table.job and table.job._last_step()) or table.client._last_steps.get(table.name)
+    if step != last_step or UNKNOWN in (saved, now := moments_of([table])[0]):
         return False
     earlier, later = Moment.parse(saved), Moment.parse(now)
     return later.follows(earlier) and later._edits == earlier._edits

@@ -29,12 +29,13 @@ from embank.torch._moments import (
     UNKNOWN,
     TableRecord,
     describe,
-    has_only_taken_updates,
+    has_only_caught_up,
     is_at,
     is_trained_on,
     is_untrained,
     moments_of,
     record_of,
+    step_on_its_way,
 )
 from embank.torch._state_dict import current_visit, moments_to_save
 from embank.torch._together import change_in_declared_job, change_on_ranks, has_others, pool_stale_states
@@ -42,7 +43,8 @@ from embank.torch._together import change_in_declared_job, change_on_ranks, has_
 if TYPE_CHECKING:
     from embank.torch._optimizer import Optimizer
 
-# A table's label in a state dict is its name, one of these words and its moment.
+# A table's label in a state dict is its name, one of these words and its moment. If a job's
+# gradients were still on their way to that moment, "@" and the job's last step follow the word.
 _TRAINED, _UNTRAINED, _TO_BE_RESET = "trained", "untrained", "reset"
 _UNDECIDED = "undecided"  # A step would have asked whether to keep the state or to reset it.
 
@@ -71,8 +73,6 @@ class RowsState:
         """From the labels that were loaded since the last step."""
         self._found: dict[Table, object] = {}
         """Those that had that state at the load, with their ``resumed`` then, which a restore replaces."""
-        self._fresh_labels: list[tuple[str, tuple[Job, int]]] = []
-        """Those that it has made between two steps of several hosts, with the job and its next step."""
         self._had_entries: WeakSet[torch.optim.Optimizer] = WeakSet()
         """The dense optimizers whose state was not empty after a step or a load."""
         self._holders: WeakSet[torch.optim.Optimizer] = WeakSet()
@@ -195,7 +195,6 @@ class RowsState:
         is_emptied = self._dense is not None and self._is_emptied(self._dense)
         labels, undecided = [], {it.name for it in self._undecided(self._banks)}
         for table, moment in zip(tables, moments_to_save(tables), strict=True):
-            step = None
             if self._choices[table.name] == "reset":
                 kind = _TO_BE_RESET
             elif table.name in undecided or is_emptied:
@@ -204,21 +203,12 @@ class RowsState:
                 kind, moment = self._awaited[table]
             else:
                 is_blank = isinstance(table.optimizer, Sgd) or is_untrained(table.client, table.name, moment)
-                kind, step = _UNTRAINED if is_blank else _TRAINED, _joint_step(table)
+                kind = _UNTRAINED if is_blank else _TRAINED
+                # With `members`, other replica groups take steps without this one.
+                if not (members_of(table.job) or current_visit()) and (step := step_on_its_way(table)):
+                    kind += f"@{step}"
             labels.append(f"{table.name} {kind} {moment}")
-            if step:
-                self._fresh_labels.append((labels[-1], step))
-        self._fresh_labels = [it for it in self._fresh_labels if _is_next(*it[1])]
         return labels
-
-    def _is_fresh(self, table: Table, label: str, moment: str) -> bool:
-        """Whether only the rest of this trainer's last step has reached the table since it made the label.
-
-        A label of the step before may have the same text, so this goes by identity, which copies keep.
-        """
-        step = _joint_step(table)
-        is_ours = any(it is label and made_at == step for it, made_at in self._fresh_labels)
-        return is_ours and has_only_taken_updates(moment, *moments_of([table]))
 
     def _forget_claims(self) -> None:
         self._states, self._unclaimed, self._awaited, self._found = {}, list(self._banks), {}, {}
@@ -230,6 +220,7 @@ class RowsState:
         self._has_loaded, fresh = True, set()
         for table, label in labels.items():
             kind, _, moment = (_migration.upgrade_label(label) or label).partition(" ")[2].partition(" ")
+            kind, _, step = kind.partition("@")
             self._choices[table.name] = "keep"
             if is_accepting():
                 continue
@@ -239,7 +230,7 @@ class RowsState:
                 self._choices[table.name] = self._choice or _UNDECIDED
             elif not isinstance(table.optimizer, Sgd):
                 self._awaited[table] = kind, moment
-                if self._is_fresh(table, label, moment):
+                if step and has_only_caught_up(table, moment, step):
                     fresh.add(table)
         # It has a trained state as if it had stepped, so a later optimizer is asked what to do with that.
         for bank in (it for it in self._banks if it.weight().requires_grad):
@@ -408,21 +399,6 @@ def _fresh_dense_state(what: str) -> RowsMismatch:
         "too, call reset_state() on embank.torch.Optimizer, on every rank. To keep their state, make a new "
         'one with rows_state="keep".'
     )
-
-
-def _joint_step(table: Table) -> tuple[Job, int] | None:
-    """The table's job and its next step, if other hosts take part in each step and none without this one.
-
-    After a drain, nothing of theirs is on its way.
-    """
-    job = table.job
-    if job and job.synchronous and job.hosts > 1 and not (members_of(job) or current_visit()):
-        return (job, job.next_step) if job._drained_at != job.next_step else None
-    return None
-
-
-def _is_next(job: Job, step: int) -> bool:
-    return not job.closed and job.next_step == step
 
 
 def _enforce_load(bank: Bank) -> None:
