@@ -4,7 +4,7 @@ kind: StatefulSet
 metadata:
   name: coordinator
 spec:
-  replicas: 2
+  replicas: 3 # One is left after two machines are lost.
   serviceName: nodes
   podManagementPolicy: Parallel
   selector:

@@ -1,4 +1,4 @@
-# One server on each machine, so that a shard's two copies never share one. Drain before scaling down.
+# One server on each machine, so that a shard's copies never share one. Drain before scaling down.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
@@ -46,7 +46,7 @@ spec:
             capabilities: {drop: [ALL]}
           startupProbe: {httpGet: {path: /healthz, port: metrics}, failureThreshold: 180}
           livenessProbe: {httpGet: {path: /healthz, port: metrics}, timeoutSeconds: 5, failureThreshold: 6}
-          # Ready means that every shard has both its copies again, so the next pod may be replaced.
+          # Ready means that every shard has all its copies again, so the next pod may be replaced.
           readinessProbe: {httpGet: {path: /readyz, port: metrics}}
           # The server budgets 85% of the memory limit. A CPU limit would look like a pause: set none.
           resources: {requests: {cpu: "8", memory: 32Gi}, limits: {memory: 32Gi}}

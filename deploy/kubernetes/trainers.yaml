@@ -42,7 +42,7 @@ spec:
             - --rdzv-endpoint=trainers-0.trainers:29400
             - --rdzv-id=trainers
             - train.py
-            - coordinator-0.nodes.embank.svc:7400,coordinator-1.nodes.embank.svc:7400
+            - coordinator-0.nodes.embank.svc:7400,coordinator-1.nodes.embank.svc:7400,coordinator-2.nodes.embank.svc:7400
           envFrom: [{secretRef: {name: embank-s3, optional: true}}]
           env:
             - {name: EMBANK_TLS_CA, value: /etc/embank/ca.pem}

@@ -20,11 +20,11 @@ groups:
           runbook: docs/operate/runbook.md#training-is-stalled-or-slow
 
       - alert: EmbankShardHasNoRoom
-        expr: max(embank_shards{state="degraded"}) > 0
+        expr: max(embank_shards{state="degraded"}) > 0 and max(embank_losses_tolerated) == 0
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "{{ $value }} shards have one copy of their rows, and no server has room for a second."
+          summary: "{{ $value }} shards lack a copy for which no server has room, and some shard has only one."
           runbook: docs/operate/runbook.md#no-server-has-room-for-a-copy
 
       - alert: EmbankShardUnderReplicated
@@ -32,8 +32,16 @@ groups:
         for: 30m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $value }} shards have been short of a whole second copy for half an hour."
+          summary: "{{ $value }} shards have been short of a whole copy for half an hour."
           runbook: docs/operate/runbook.md#a-server-died
+
+      - alert: EmbankToleratesTooFewLosses
+        expr: max(embank_losses_tolerated) < max(embank_losses_to_tolerate)
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "For half an hour the cluster has tolerated the loss of only {{ $value }} machines, which is fewer than it is set to."
+          runbook: docs/operate/runbook.md#the-cluster-tolerates-fewer-losses-than-it-should
 
       - alert: EmbankServerDead
         expr: max(embank_servers{state="dead"}) > 0

@@ -34,7 +34,7 @@ from earlier.write import (
 )
 
 import embank
-from harness import Node, free_port, wait_until
+from harness import Node, free_port, run_embank, wait_until
 
 EARLIER = Path(__file__).with_name("earlier")
 
@@ -75,6 +75,15 @@ def bits(arrays: Arrays) -> dict[str, bytes]:
 def assert_has_taken_the_step(client: embank.Client, wanted: Arrays) -> None:
     for name in NAMES:
         assert client.table(name).read(IDS)[0].tobytes() == wanted[f"{name}.stepped"].tobytes(), name
+
+
+def test_an_upgraded_cluster_takes_on_third_holders(stored: Path) -> None:
+    flags = "--data", stored / "cluster", "--listen", f"127.0.0.1:{free_port()}", "--servers", 3
+    with Node(stored / "cluster", ["up", *flags]) as up, connect(up.address) as client:
+        assert "losses tolerated: 1;" in run_embank("status", up.address).stdout
+        changed = run_embank("tolerate", up.address, 2, "--full-copies", 3)
+        assert "tolerates the loss of any two machines" in changed.stdout, changed.stderr
+        assert bits(observe_tables(client)) == bits(expected(stored, "cluster"))
 
 
 def test_a_killed_folder_opens_whole_and_adds_to_its_checkpoints_and_exports(

@@ -31,12 +31,13 @@ class Cluster:
         coordinators: int = 1,
         coordinator_flags: Sequence[object] = (),
         server_flags: Sequence[object] = (),
+        init_flags: Sequence[object] = (),
         env: Mapping[str, str] | None = None,
     ) -> None:
         folder.mkdir(parents=True, exist_ok=True)
         self.folder = folder
         self.env = dict(env or {})
-        self._server_flags = server_flags
+        self._server_flags, self._init_flags = server_flags, init_flags
         addresses = [f"127.0.0.1:{free_port()}" for _ in range(coordinators)]
         self.address = ",".join(addresses)
         urls = ",".join(member.url for member in ([etcd] if isinstance(etcd, Etcd) else etcd))
@@ -77,7 +78,7 @@ class Cluster:
         for node in [node.spawn() for node in self.coordinators + self.servers]:
             node.wait_until_ready()
         if is_new:
-            self.run("init")
+            self.run("init", *self._init_flags)
         self.wait_until_redundant()
 
     def kill_all(self) -> None:
@@ -114,7 +115,7 @@ class Cluster:
         return [next(node for node in self.servers if node.data.name == folders[server]) for server in ids]
 
     def wait_until_redundant(self, without: Sequence[Node] = ()) -> dict[str, Any]:
-        """Wait until every shard serves with two full copies on running servers, and none is moving."""
+        """Wait until every shard serves with all its copies on running servers, and none is moving."""
 
         def redundant() -> dict[str, Any] | None:
             status = self.status()
@@ -124,12 +125,13 @@ class Cluster:
             sound = all(
                 shard["state"] == "healthy"
                 and shard["primary"] in ids
-                and len(ids.intersection(shard["in_sync"])) == min(2, len(self.servers))
+                and len(ids.intersection(shard["in_sync"]))
+                == min(status.get("tolerate", 1) + 1, len(self.servers))
                 for shard in status["shards"]
             )
             return status if sound and len(ids) == len(running) else None
 
-        return wait_until(redundant, "every shard has two copies")
+        return wait_until(redundant, "every shard has all its copies")
 
     def get(self, server: Node, path: str) -> tuple[int, str]:
         """The HTTP status and text of a server's `/metrics`, `/healthz` or `/readyz`."""

@@ -164,6 +164,24 @@ def test_a_run_with_faults_and_other_timing_gives_the_bits_of_a_calm_one(tmp_pat
             assert finish(team, served) == calm
 
 
+@pytest.mark.parametrize("places", [(0, 1), (0, 2), (1, 2)], ids=str)
+def test_a_job_gives_a_calm_runs_bits_though_two_holders_of_a_shard_are_destroyed(tmp_path, places):
+    source, three_copies = "model.train(table, 100, 2)", ["--tolerate", 2, "--full-copies", 3]
+    with Cluster(tmp_path, servers=5, shards=4, init_flags=three_copies) as cluster:
+        job = [2, 1], cluster.address, "t"
+        with team_of(*job, optimizer=embank.RowwiseAdagrad(0.03), staleness=LEASED) as team:
+            calm = finish(team, [team.run(source) for _ in range(4)])
+        with team_of(*job, optimizer=embank.RowwiseAdagrad(0.03), staleness=LEASED) as team:
+            served, holders = [team.run(source) for _ in range(3)], cluster.holders()
+            victims = [holders[place] for place in places]
+            # Both stand still before either is destroyed, so no repair comes between the two losses.
+            fault = lambda: ([it.pause() for it in victims], [it.destroy() for it in victims])  # noqa: E731
+            served.append(team.run_with_a_fault_in_an_open_round(source, fault))
+            assert finish(team, served) == calm
+        status = cluster.wait_until_redundant()
+        assert (status["tolerates_now"], status["history"]) == (2, 0)
+
+
 def test_one_trainer_may_evaluate_alone_without_changing_a_bit(cluster, name):
     results = []
     for evaluates in False, True:

@@ -88,7 +88,7 @@ impl Cluster {
             nodes.addresses().await.map(drop)
         })?;
         let options = Options { security: security.load()?, ..Options::default() };
-        Ok(Operator::new(address, options)?.init()?)
+        Ok(Operator::new(address, options)?.init(None)?)
     }
 
     /// Starts the PyTorch RPC peer's servers, which serve only once its workers have come too.

@@ -9,7 +9,7 @@ use embank_wire::control::{
     AcceptedLoss, Answer, Call, GradientHolder, ServerAnswer, ServerCall, TableStats,
 };
 use embank_wire::status::Status;
-use embank_wire::{ClusterId, ServerId, TableInfo};
+use embank_wire::{ClusterId, ServerId, TableInfo, ThirdRole};
 
 use crate::Result;
 use crate::transfers::{Transfers, read_catalog, totals, unexpected};
@@ -139,14 +139,19 @@ impl Operator {
     }
 
     /// Creates the cluster, once the servers that the coordinator expects have joined. Fails if it exists.
-    pub fn init(&self) -> Result<()> {
+    pub fn init(&self, third_holder: Option<ThirdRole>) -> Result<()> {
         let Status { cluster, initialized, trouble, .. } = self.status()?;
         if initialized {
             let trouble = trouble.map_or(String::new(), |why| format!(": {why}"));
             let why = format!("cluster {cluster} exists already, so nothing was changed{trouble}");
             return Err(embank_wire::Cause::Other(why).into());
         }
-        self.control.call(Call::Init { cluster }).map(drop)
+        self.control.call(Call::Init { cluster, third_holder }).map(drop)
+    }
+
+    /// Has every shard begin to take on a third holder in this `role`, or to give its third holder up.
+    pub fn set_third_holder(&self, role: Option<ThirdRole>) -> Result<()> {
+        self.control.call(Call::SetThirdHolder { role }).map(drop)
     }
 
     /// Starts moving all shards off `server` or, if not `drained`, lets it hold shards again.

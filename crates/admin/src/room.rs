@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use embank_checkpoint::{Checkpoint, Location, row_file};
 use embank_rows::{RowId, TableId, TableSpec};
 use embank_shard::RowBlock;
-use embank_wire::status::{ServerStatus, ShardCondition, ShardStatus, Status, Usage};
+use embank_wire::status::{ServerStatus, ShardStatus, Status, Usage};
 use embank_wire::{Cause, Full, TableInfo, size};
 
 use crate::transfers::{MAX_DIRECT_SHARDS, totals};
@@ -163,9 +163,8 @@ fn shortage(
     leaving: &[Vec<Load>],
 ) -> Option<Shortage> {
     status.servers.iter().find_map(|&ServerStatus { id, usage, .. }| {
-        let has_rows = |it: &&ShardStatus| {
-            it.primary == Some(id) || (it.in_sync.contains(&id) && it.state != ShardCondition::Degraded)
-        };
+        // A backup that takes only the log is not in sync.
+        let has_rows = |it: &&ShardStatus| it.primary == Some(id) || it.in_sync.contains(&id);
         let part = status.shards.iter().filter(has_rows).count() as f64 / status.shards.len() as f64;
         let held = |shards: &[Vec<Load>], bytes: &dyn Fn(&Load) -> f64| {
             let own = status.shards.iter().zip(shards).filter(|(it, _)| has_rows(it));

@@ -14,7 +14,7 @@ use crate::print_line;
 /// Move all shards off a server while training goes on, so that it can be removed
 ///
 /// Returns once the server holds nothing that is needed. The move goes on if this command is interrupted.
-/// A server that is dead already is forgotten. So is one that stops later, once all shards have two copies without it.
+/// A server that is dead already is forgotten. So is one that stops later, once all shards have all their copies without it.
 /// Started again, it is back in service.
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -67,7 +67,7 @@ fn wait_until_drained(operator: &Operator, server: ServerId) -> Result<()> {
             // An operator may have forgotten it, though it has the only second copy of a shard.
             None if status.redundant && status.trouble.is_none() => break,
             None => progress
-                .set_message("the server is gone: waiting until every shard has two copies without it"),
+                .set_message("the server is gone: waiting until every shard has all its copies without it"),
             Some((ServerCondition::Up, _)) if status.trouble.is_none() => bail!(
                 "server {server} is in service again, since the drain was undone or the server has restarted: \
                  do not stop it, or drain it again"

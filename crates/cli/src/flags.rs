@@ -3,12 +3,13 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use embank_admin::{Operator, Options};
 use embank_link::SecurityArgs;
 use embank_node::Addresses;
 use embank_node::coordinator::{EtcdConfig, NewClusterConfig};
 use embank_placement::Durability;
+use embank_wire::ThirdRole;
 
 /// The cluster that an operator's command is about.
 #[derive(clap::Args)]
@@ -64,8 +65,8 @@ pub(crate) struct NewClusterArgs {
     #[arg(long, env = "EMBANK_SHARDS", value_name = "N", value_parser = clap::value_parser!(u32).range(1..=4096))]
     pub shards: Option<u32>,
     // `memory` is off by default: see `Durability::Memory` in crates/placement/src/map/settings.rs.
-    /// Acknowledge once both copies are on `disk`, or in `memory`. With `memory`, a shard whose two servers
-    /// both crash stays down until an operator accepts the loss [default: disk]
+    /// Acknowledge once all copies are on `disk`, or in `memory`. With `memory`, a shard whose servers
+    /// all crash stays down until an operator accepts the loss [default: disk]
     #[arg(long, env = "EMBANK_DURABILITY", value_name = "WHERE", value_parser = ["disk", "memory"])]
     #[arg(hide_possible_values = true)]
     pub durability: Option<String>,
@@ -83,6 +84,47 @@ impl From<&NewClusterArgs> for NewClusterConfig {
             durability: args.durability.as_deref().map(durability),
             failure_timeout: args.failure_timeout,
         }
+    }
+}
+
+/// How many machines may be lost.
+#[derive(clap::Args)]
+#[command(next_help_heading = "A new cluster")]
+pub(crate) struct ToleranceArgs {
+    // 2 is off by default. Gain: no shard is lost when two machines are. Why off: a third copy takes half as much
+    // memory again. Turn on: from about twelve machines, or wherever a restore costs more than that memory.
+    // Journal: journal/design/third-holder.md.
+    /// How many machines may be lost at once without losing data: 1 or 2. `embank tolerate` changes it later
+    /// [default: 1]
+    #[arg(long, env = "EMBANK_TOLERATE", value_name = "N", value_parser = clap::value_parser!(u32).range(1..=2))]
+    tolerate: Option<u32>,
+    /// How many servers keep each shard's rows in memory: 2, or 3 to tolerate two losses [default: 2]
+    #[arg(long, env = "EMBANK_FULL_COPIES", value_name = "N", value_parser = clap::value_parser!(u32).range(2..=3))]
+    full_copies: Option<u32>,
+}
+
+impl ToleranceArgs {
+    pub fn is_given(&self) -> bool {
+        self.tolerate.is_some() || self.full_copies.is_some()
+    }
+
+    pub fn third_holder(&self) -> Result<Option<ThirdRole>> {
+        third_holder(self.tolerate, self.full_copies)
+    }
+}
+
+/// The third holder that it takes to `tolerate` so many losses with so many `full_copies`.
+pub(crate) fn third_holder(tolerate: Option<u32>, full_copies: Option<u32>) -> Result<Option<ThirdRole>> {
+    match (tolerate, full_copies) {
+        (Some(1), Some(3)) => {
+            bail!("three full copies tolerate two losses: ask for 2, or leave --full-copies out")
+        }
+        (_, Some(3)) => Ok(Some(ThirdRole::Copy)),
+        (Some(2), _) => bail!(
+            "tolerating two losses takes a third copy of every shard, and so half as much memory and disk again: \
+             add --full-copies 3"
+        ),
+        _ => Ok(None),
     }
 }
 

@@ -9,8 +9,8 @@ use crate::print_line;
 
 /// Stop waiting for a dead server whose machine will never return
 ///
-/// After a power cut, a shard waits for both its servers, since either may have come back with an old disk. This
-/// command vouches for the disk of the one that is back. The shard then serves again, in the same history, and
+/// After a power cut, a shard waits for all its servers, since any may have come back with an old disk. This
+/// command vouches for the disks of those that are back. The shard then serves again, in the same history, and
 /// running trainers carry on. A disk that is damaged, or that lacks updates which the cluster had on record a
 /// minute before the cut, is still refused: that needs `embank accept-loss`.
 ///

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 
-use crate::flags::ClusterArgs;
+use crate::flags::{ClusterArgs, ToleranceArgs};
 use crate::print_line;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -24,15 +24,19 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 #[command(after_help = "\
 Examples:
   embank init 127.0.0.1:7400
+  embank init 127.0.0.1:7400 --tolerate 2 --full-copies 3             any two machines may be lost
   embank init coordinator-0:7400,coordinator-1:7400 --timeout 600    while machines are still starting")]
 pub(crate) struct Args {
     #[command(flatten)]
     cluster: ClusterArgs,
+    #[command(flatten)]
+    tolerance: ToleranceArgs,
 }
 
-pub(crate) fn run(Args { cluster }: Args) -> Result<()> {
+pub(crate) fn run(Args { cluster, tolerance }: Args) -> Result<()> {
+    let third_holder = tolerance.third_holder()?;
     let operator = cluster.operator()?;
-    operator.init()?;
+    operator.init(third_holder)?;
     let created = Instant::now();
     loop {
         let status = operator.status()?;

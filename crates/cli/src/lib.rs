@@ -25,6 +25,7 @@ mod server;
 mod shutdown;
 mod status;
 mod tables;
+mod tolerate;
 mod top;
 mod up;
 
@@ -88,6 +89,7 @@ enum Command {
     Serve(serve::Args),
     Import(import::Args),
     Drain(drain::Args),
+    Tolerate(tolerate::Args),
     Forget(forget::Args),
     AcceptLoss(accept_loss::Args),
     RewriteMap(rewrite_map::Args),
@@ -121,6 +123,7 @@ pub fn run(args: impl IntoIterator<Item = OsString>, respawn: Respawn) -> u8 {
         Command::Serve(args) => serve::run(args),
         Command::Import(args) => import::run(args),
         Command::Drain(args) => drain::run(args),
+        Command::Tolerate(args) => tolerate::run(args),
         Command::Forget(args) => forget::run(args),
         Command::AcceptLoss(args) => accept_loss::run(args),
         Command::RewriteMap(args) => rewrite_map::run(args),

@@ -36,7 +36,7 @@ pub(crate) struct Args {
     #[arg(long, env = "EMBANK_COORDINATOR", value_name = "ADDRESS", value_delimiter = ',', required = true)]
     #[arg(value_parser = embank_link::parse_address)]
     coordinator: Vec<String>,
-    /// What fails together with it, such as a rack or a zone: a shard's two copies never share one. The folder remembers it
+    /// What fails together with it, such as a rack or a zone: a shard's copies never share one. The folder remembers it
     /// [default: the host's name; on loopback, each server is a machine of its own]
     #[arg(long, env = "EMBANK_MACHINE", value_name = "NAME", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     machine: Option<String>,

@@ -45,9 +45,10 @@ fn describe(status: &Status, address: &str) -> String {
     let Status { cluster, history, durability, servers, shards, tables, .. } = status;
     let healthy = shards.iter().filter(|shard| shard.state <= ShardCondition::Moving).count();
     let summary = format!(
-        "{healthy} of {} shards healthy{}; tables: {}; durability: {durability}; history: {history}; cluster: {cluster}",
+        "{healthy} of {} shards healthy{}; {}; tables: {}; durability: {durability}; history: {history}; cluster: {cluster}",
         shards.len(),
         describe_full(status),
+        describe_tolerance(status),
         tables.len()
     );
     let is_listed =
@@ -70,6 +71,13 @@ pub(crate) fn describe_full(status: &Status) -> String {
         0 => String::new(),
         1 => ", but 1 FULL server refuses writes".into(),
         full => format!(", but {full} FULL servers refuse writes"),
+    }
+}
+
+fn describe_tolerance(&Status { tolerate, tolerates_now, .. }: &Status) -> String {
+    match tolerates_now == tolerate {
+        true => format!("losses tolerated: {tolerates_now}"),
+        false => format!("losses tolerated: {tolerates_now} now, {tolerate} wanted"),
     }
 }
 

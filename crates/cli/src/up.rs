@@ -13,7 +13,7 @@ use embank_wire::status::{ServerCondition, ServerStatus, ShardCondition, ShardSt
 
 use crate::Respawn;
 use crate::children::{Children, Flags};
-use crate::flags::{EtcdArgs, NewClusterArgs};
+use crate::flags::{EtcdArgs, NewClusterArgs, ToleranceArgs};
 use crate::logs::LogArgs;
 use crate::server::ResourceArgs;
 use crate::shutdown::{ShutdownArgs, print_ready};
@@ -34,6 +34,7 @@ const NOTICE_INTERVAL: Duration = Duration::from_secs(5);
 #[command(after_help = "\
 Examples:
   embank up --servers 4 --shards 8 --data ./cluster
+  embank up --servers 6 --data ./cluster --tolerate 2 --full-copies 3
   embank up --servers 4 --data ./cluster --etcd http://127.0.0.1:2379 --coordinators 2")]
 pub(crate) struct Args {
     /// The folder for all the cluster's data
@@ -58,6 +59,8 @@ pub(crate) struct Args {
     #[command(flatten)]
     new_cluster: NewClusterArgs,
     #[command(flatten)]
+    tolerance: ToleranceArgs,
+    #[command(flatten)]
     resources: ResourceArgs,
     #[command(flatten)]
     etcd: EtcdArgs,
@@ -69,6 +72,7 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: Args, respawn: &Respawn, logs: LogArgs) -> Result<()> {
     ensure!(args.coordinators == 1 || !args.etcd.etcd.is_empty(), "several coordinators need --etcd");
+    args.tolerance.third_holder()?;
     let folder = LockedDir::open(&args.data, ADDRESS_FILE)?.with_spare();
     let last_address = folder.read(ADDRESS_FILE)?.unwrap_or_default();
     folder.replace(ADDRESS_FILE, &last_address)?;
@@ -106,6 +110,10 @@ impl Args {
         let has_run = |number: &u32| folder.path().join(format!("server-{number}")).exists();
         let asked_for = NewClusterConfig::from(&self.new_cluster).servers();
         let servers = (0..2048).rfind(has_run).map_or(0, |last| last + 1).max(asked_for);
+        ensure!(
+            servers >= 3 || self.tolerance.third_holder()?.is_none(),
+            "three copies of each shard need --servers 3 or more"
+        );
         for name in (0..servers).map(|number| format!("server-{number}")) {
             let flags = Flags::default()
                 .with("data", folder.path().join(&name))
@@ -145,7 +153,7 @@ impl Args {
         let options =
             Options { timeout: NOTICE_INTERVAL, security: self.security.load()?, ..Options::default() };
         let (mut last_notice, mut last_hope) = (Instant::now(), Instant::now());
-        let mut is_new = false;
+        let (mut is_new, third_holder) = (false, self.tolerance.third_holder()?);
         loop {
             if let Some(exit) = children.next_exit() {
                 bail!(exit);
@@ -156,7 +164,7 @@ impl Args {
                 let operator = Operator::new(&coordinators, options)?;
                 let status = operator.status()?;
                 if is_new && !status.initialized {
-                    operator.init()?;
+                    operator.init(third_holder)?;
                 }
                 // The map's one store and all the servers are in our folder, so there is nothing to ask a person.
                 if owns_store && status.trouble.is_some() && operator.rewrite_map(Vec::new()).unwrap_or(false)
@@ -175,6 +183,13 @@ impl Args {
                 answer => answer?,
             };
             let have_reported = have_reported(&status, own_folders, children);
+            ensure!(
+                !(have_reported && status.initialized && self.tolerance.is_given())
+                    || status.third_holder == third_holder,
+                "this cluster is set to tolerate {}: leave --tolerate and --full-copies out, and change that with \
+                 `embank tolerate` once it runs",
+                status.tolerate
+            );
             // A server that has a cluster's map never reports under a blank one.
             is_new = have_reported && !status.initialized;
             let waiting = Vec::from_iter(status.shards.iter().filter(|shard| !serves(&status, shard)));

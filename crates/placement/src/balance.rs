@@ -1,11 +1,12 @@
 //! What can wait: drains, trials of servers that were slow, and spreading copies and primaries evenly.
 //!
-//! A copy moves by way of a learner, so a planned move never leaves a shard with fewer than two
-//! whole copies. The pair changes by [switches](Placement::switch), so training goes on after any step.
+//! A copy moves by way of a learner, so a planned move never leaves a shard with fewer
+//! whole copies than it had. A [third holder](crate::third_holder) joins in the same way.
+//! The pair changes by [switches](Placement::switch), so training goes on after any step.
 //!
 //! Copies are kept within one of each other on all servers, as far as machines allow, and then the primaries are evened
 //! out. A learner is first marked as awaited, and switched in once its primary reports that it has all that is
-//! committed. A primary that is to leave changes places with its backup first, and a drained one does so before any row
+//! committed. A primary that is to leave changes places with a follower first, and a drained one does so before any row
 //! is copied.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -15,9 +16,10 @@ use embank_rows::ShardId;
 use embank_wire::ServerId;
 
 use crate::free_space::FreeSpace;
-use crate::map::{ClusterMap, Learner, Member, Pair, Placement};
+use crate::map::{ClusterMap, Learner, Member, Pair, Placement, Third};
 use crate::monitor::{Dial, Monitor};
 use crate::report::{FollowerStatus, RowsHeld};
+use crate::third_holder;
 
 /// How many copies a server sends or takes at once before planned moves wait.
 const COPIES_AT_ONCE: usize = 2;
@@ -54,7 +56,7 @@ impl Load {
     pub fn count(&mut self, placement: &Placement, sign: isize) {
         let Some(pair) = placement.newest() else { return };
         let add = |count: &mut usize, times: usize| *count = count.wrapping_add_signed(sign * times as isize);
-        let replaced = placement.learner.map(|learner| learner.replaces);
+        let replaced = placement.learner.and_then(|learner| learner.relieves());
         let learner = placement.learner.map(|learner| learner.member);
         let backup = pair.backup.filter(|_| !placement.fully_replicated && !placement.lacks_room);
         let targets = || learner.into_iter().chain(backup);
@@ -88,8 +90,12 @@ pub(crate) fn balance(map: &mut ClusterMap, monitor: &Monitor) {
     for shard in (0..map.settings.shards).map(ShardId) {
         end_move(map, monitor, shard);
         recall_retiring_replica(map, monitor, shard);
+        if let Some(learner) = third_holder::recall(map, monitor, shard) {
+            map.shards[shard.0 as usize].learner = Some(learner);
+        }
     }
     FreeSpace::of(map, monitor).review(map);
+    give_up_thirds(map, monitor);
     hand_over_unwanted(map, monitor);
     while let Some((shard, learner)) = next_move(map, monitor) {
         map.shards[shard.0 as usize].learner = Some(learner);
@@ -100,10 +106,27 @@ pub(crate) fn balance(map: &mut ClusterMap, monitor: &Monitor) {
             || (!placement.fully_replicated && placement.members().all(|m| map.is_running(m)))
     };
     if !map.shards.iter().any(is_changing) {
-        for (shard, pair) in next_handovers(map, monitor).unwrap_or_default() {
-            let backup = pair.backup.expect("a handover is to a backup");
-            map.shards[shard.0 as usize].switch(backup, Some(pair.primary));
+        for (shard, next) in next_handovers(map, monitor).unwrap_or_default() {
+            map.shards[shard.0 as usize].switch(next);
         }
+    }
+}
+
+/// Once the cluster is to tolerate only one loss, each shard with three whole copies gives up the one on the fuller server.
+fn give_up_thirds(map: &mut ClusterMap, monitor: &Monitor) {
+    if map.settings.third_holder.is_some() || !map.shards.iter().any(Placement::has_third) {
+        return;
+    }
+    let mut load = Load::of(map);
+    for (shard, pair) in Vec::from_iter(stable_shards(map, monitor).filter(|(_, pair)| pair.third.is_some()))
+    {
+        let burden =
+            |&it: &Member| (map.servers[&it.server].drained, monitor.is_slow(it), load.copies(it.server));
+        let leaves = pair.followers().max_by_key(burden).expect("it has two followers");
+        let placement = &mut map.shards[shard.0 as usize];
+        load.count(placement, -1);
+        placement.switch(pair.without(leaves));
+        load.count(placement, 1);
     }
 }
 
@@ -111,35 +134,37 @@ pub(crate) fn balance(map: &mut ClusterMap, monitor: &Monitor) {
 /// because its link is bad. One that workers cannot reach stops leading too, and keeps its copies.
 fn hand_over_unwanted(map: &mut ClusterMap, monitor: &Monitor) {
     planted!(Bug::CopiesFromDrainedServer, return);
-    let is_due = |&(_, pair, backup): &(ShardId, Pair, Member)| {
-        (map.servers[&pair.primary.server].drained || monitor.is_out_of_reach(pair.primary))
-            && may_lead(map, monitor, backup)
+    let handover = |(shard, pair): (ShardId, Pair)| {
+        let is_due = map.servers[&pair.primary.server].drained || monitor.is_out_of_reach(pair.primary);
+        let successor = pair.followers().find(|&it| is_due && may_lead(map, monitor, it))?;
+        Some((shard, pair.led_by(successor)))
     };
-    for (shard, pair, backup) in Vec::from_iter(stable_shards(map, monitor).filter(is_due)) {
-        map.shards[shard.0 as usize].switch(backup, Some(pair.primary));
+    for (shard, next) in Vec::from_iter(stable_shards(map, monitor).filter_map(handover)) {
+        map.shards[shard.0 as usize].switch(next);
     }
 }
 
-/// Whether a backup is one that a shard may be handed to by choice.
-fn may_lead(map: &ClusterMap, monitor: &Monitor, backup: Member) -> bool {
-    monitor.is_steady(backup)
-        && monitor.dial(backup) == Dial::Reached
-        && !monitor.is_distrusted(backup)
-        && !monitor.is_out_of_reach(backup)
-        && !map.servers[&backup.server].drained
+/// Whether a follower is one that a shard may be handed to by choice.
+fn may_lead(map: &ClusterMap, monitor: &Monitor, follower: Member) -> bool {
+    monitor.is_steady(follower)
+        && monitor.dial(follower) == Dial::Reached
+        && !monitor.is_distrusted(follower)
+        && !monitor.is_out_of_reach(follower)
+        && !map.servers[&follower.server].drained
 }
 
 fn end_move(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) {
     let placement = map.placement(shard);
     let (Some(pair), Some(learner)) = (placement.active, placement.learner) else { return };
-    let Learner { member, replaces, is_awaited } = learner;
+    let Learner { member, is_awaited, .. } = learner;
+    let (leaves, third_role) = (learner.relieves(), map.settings.third_holder);
     // Only a repair may give this shard its next epoch: after a lost map, that number may be in a log already.
     if is_awaited && !pair.members().all(|holder| map.is_running(holder)) {
         return;
     }
     let primary_report = monitor.replica(pair.primary, shard).filter(|report| report.epoch == pair.epoch);
-    let stays = pair.members().find(|holder| holder.server != replaces);
     if !map.is_running(member)
+        || (leaves.is_none() && third_role.is_none())
         || map.servers[&member.server].drained
         || monitor.is_unfit(member)
         || monitor.is_link_broken(pair.primary, member)
@@ -158,13 +183,17 @@ fn end_move(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) {
     let needed = if is_awaited { FollowerStatus::Level } else { FollowerStatus::CaughtUp };
     let is_due = placement.is_settled()
         && primary_report.is_some_and(|report| report.learner == Some((member, needed)));
-    let Some(stays) = stays.filter(|&stays| is_due && is_ready(monitor, stays, shard, pair)) else { return };
-    if stays != pair.primary {
+    let leads = pair.members().find(|holder| Some(holder.server) != leaves);
+    let Some(leads) = leads.filter(|&leads| is_due && is_ready(monitor, leads, shard, pair)) else { return };
+    if leads != pair.primary {
         // A primary that is to leave hands over first, and is then relieved like any backup.
-        placement.switch(stays, Some(pair.primary));
+        placement.switch(pair.led_by(leads));
         placement.learner = Some(learner);
     } else if is_awaited {
-        placement.switch(stays, Some(member));
+        placement.switch(match leaves {
+            Some(leaves) => pair.replacing(leaves, member),
+            None => Pair { third: third_role.map(|role| Third { member, role }), ..pair },
+        });
     } else {
         placement.learner = Some(Learner { is_awaited: true, ..learner });
     }
@@ -173,16 +202,17 @@ fn end_move(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) {
 /// Whether the move has to be made, and only slow servers could take it.
 fn is_last_resort(map: &ClusterMap, monitor: &Monitor, shard: ShardId, learner: Learner) -> bool {
     let placement = map.placement(shard);
-    if !placement.lacks_room && !map.servers.get(&learner.replaces).is_some_and(|entry| entry.drained) {
+    let is_drained = |server| map.servers.get(&server).is_some_and(|entry| entry.drained);
+    if !placement.lacks_room && !learner.relieves().is_none_or(is_drained) {
         return false;
     }
     let space = FreeSpace::of(map, monitor);
-    let stays = placement.members().find(|holder| holder.server != learner.replaces);
+    let holders = || placement.newest().into_iter().flat_map(|pair| pair.members());
     let is_better = |other: Member| {
         !monitor.is_slow(other)
             && !map.names(shard, other.server)
             && is_target(map, monitor, other)
-            && stays.is_some_and(|stays| map.are_apart(other.server, stays.server))
+            && map.is_apart_from(other, holders().filter(|it| Some(it.server) != learner.relieves()))
             && space.has_room(map, shard, other)
     };
     !monitor.reports().map(|report| report.member).any(is_better)
@@ -205,19 +235,12 @@ fn recall_retiring_replica(map: &mut ClusterMap, monitor: &Monitor, shard: Shard
     let Some(log) = monitor.replica(backup, shard).filter(|report| report.rows == RowsHeld::Missing) else {
         return;
     };
-    let retiring = monitor.reports().map(|report| report.member).find(|&member| {
-        monitor.replica(member, shard).is_some_and(|kept| kept.has_rows_for(log, map))
-            && map.are_apart(member.server, pair.primary.server)
-            && !map.servers[&member.server].drained
-            && !monitor.is_unfit(member)
-            && !monitor.is_distrusted(member)
-            && !monitor.is_link_broken(pair.primary, member)
-    });
+    let retiring = monitor.former_holder(map, shard, log, pair.without(backup));
     map.shards[shard.0 as usize].learner = retiring.map(|member| Learner::new(member, backup.server));
 }
 
-/// The move that helps most: from a backup that has no room for the rows or is slow, off a drained server,
-/// or from a fuller server to an emptier one.
+/// The move that helps most: from a follower that has no room for the rows or is slow, to a shard's third holder, off
+/// a drained server, or from a fuller server to an emptier one.
 fn next_move(map: &ClusterMap, monitor: &Monitor) -> Option<(ShardId, Learner)> {
     let (load, space) = (Load::of(map), FreeSpace::of(map, monitor));
     let is_free = |member: Member| load.get(member.server).copying < COPIES_AT_ONCE;
@@ -227,37 +250,44 @@ fn next_move(map: &ClusterMap, monitor: &Monitor) -> Option<(ShardId, Learner)> 
     targets
         .sort_by_key(|&member| (monitor.dial(member), monitor.is_slow(member), load.copies(member.server)));
 
-    let target_for = |shard, leaves: Member, stays: Member| {
-        let fits = |target: &Member| {
-            *target != leaves
-                && map.are_apart(target.server, stays.server)
-                && space.has_room(map, shard, *target)
-                && (!monitor.is_slow(*target)
-                    || is_last_resort(map, monitor, shard, Learner::new(*target, leaves.server)))
+    let learner_for = |shard, pair: Pair, leaves: Option<Member>| {
+        let fits = |learner: &Learner| {
+            let target = learner.member;
+            Some(target) != leaves
+                && map.is_apart_from(target, pair.members().filter(|&it| Some(it) != leaves))
+                && space.has_room(map, shard, target)
+                && (!monitor.is_slow(target) || is_last_resort(map, monitor, shard, *learner))
         };
-        targets.iter().copied().find(fits)
+        let on =
+            |&target| leaves.map_or(Learner::third(target), |leaves| Learner::new(target, leaves.server));
+        targets.iter().map(on).find(fits)
     };
     let rescue = map.placements().find_map(|(shard, placement)| {
         let pair = placement.active.filter(|_| placement.forming.is_none() && placement.learner.is_none())?;
-        let slow = pair.backup.filter(|&backup| monitor.leaves_by_learner(map, shard, backup));
-        let backup =
+        let slow = pair.followers().find(|&it| monitor.leaves_by_learner(map, shard, it));
+        let leaves =
             placement.log_only_backup().or(slow).filter(|_| is_ready(monitor, pair.primary, shard, pair))?;
-        Some((shard, Learner::new(target_for(shard, backup, pair.primary)?, backup.server)))
+        Some((shard, learner_for(shard, pair, Some(leaves))?))
     });
-    if rescue.is_some() {
-        return rescue;
+    let movable = || stable_shards(map, monitor).filter(|(_, pair)| is_free(pair.primary));
+    let third = || {
+        let mut lacking = movable().filter(|&(shard, _)| map.lacks_third(map.placement(shard)));
+        lacking.find_map(|(shard, pair)| Some((shard, learner_for(shard, pair, None)?)))
+    };
+    if let Some(urgent) = rescue.or_else(third) {
+        return Some(urgent);
     }
 
     let mut moves = Vec::new();
-    for (shard, pair, backup) in stable_shards(map, monitor).filter(|(_, pair, _)| is_free(pair.primary)) {
-        for (leaves, stays) in [(backup, pair.primary), (pair.primary, backup)] {
-            let Some(member) = target_for(shard, leaves, stays) else { continue };
+    for (shard, pair) in movable() {
+        for leaves in pair.followers().chain([pair.primary]) {
+            let Some(learner) = learner_for(shard, pair, Some(leaves)) else { continue };
+            let member = learner.member;
             let gain = load.copies(leaves.server).saturating_sub(load.copies(member.server));
             if is_drained(leaves) || (gain >= 2 && monitor.dial(member) == Dial::Reached) {
-                let learner = Learner::new(member, leaves.server);
                 // If its primary has too many, one handover afterwards evens that out as well.
                 let primaries = load.get(pair.primary.server).primaries;
-                moves.push(((is_drained(leaves), gain, leaves == backup, primaries), shard, learner));
+                moves.push(((is_drained(leaves), gain, leaves != pair.primary, primaries), shard, learner));
             }
         }
     }
@@ -268,12 +298,17 @@ fn next_move(map: &ClusterMap, monitor: &Monitor) -> Option<(ShardId, Learner)> 
 /// two fewer. Single handovers would not do: they get stuck on counts like 3, 2, 1.
 ///
 /// It is the shortest chain from any of the busiest servers. Any other giver might need a primary back later.
+/// Each shard comes with its members after the handover.
 fn next_handovers(map: &ClusterMap, monitor: &Monitor) -> Option<Vec<(ShardId, Pair)>> {
     let load = Load::of(map);
     let mut edges = BTreeMap::<ServerId, Vec<(ShardId, Pair, ServerId)>>::new();
-    for (shard, pair, backup) in stable_shards(map, monitor) {
-        if may_lead(map, monitor, backup) {
-            edges.entry(pair.primary.server).or_default().push((shard, pair, backup.server));
+    for (shard, pair) in stable_shards(map, monitor) {
+        for follower in pair.followers().filter(|&it| may_lead(map, monitor, it)) {
+            edges.entry(pair.primary.server).or_default().push((
+                shard,
+                pair.led_by(follower),
+                follower.server,
+            ));
         }
     }
     let fewest = edges.values().flatten().map(|edge| load.get(edge.2).primaries).min()?;
@@ -297,15 +332,15 @@ fn next_handovers(map: &ClusterMap, monitor: &Monitor) -> Option<Vec<(ShardId, P
     })
 }
 
-/// The shards with two ready copies and nothing under way, each with its pair and backup.
+/// The shards with two or three copies, all ready, and nothing under way, each with its members.
 fn stable_shards<'a>(
     map: &'a ClusterMap,
     monitor: &'a Monitor,
-) -> impl Iterator<Item = (ShardId, Pair, Member)> + 'a {
+) -> impl Iterator<Item = (ShardId, Pair)> + 'a {
     map.placements().filter_map(move |(shard, placement)| {
         let pair = placement.active.filter(|_| placement.fully_replicated && placement.learner.is_none())?;
         let is_stable = pair.members().all(|member| is_ready(monitor, member, shard, pair));
-        is_stable.then_some((shard, pair, pair.backup?))
+        (is_stable && pair.backup.is_some()).then_some((shard, pair))
     })
 }
 

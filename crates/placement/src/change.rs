@@ -4,7 +4,9 @@
 use std::collections::BTreeSet;
 
 use embank_rows::{ShardId, TableId, TableSpec};
-use embank_wire::{Catalog, Cause, ClusterId, Epoch, Error, Full, Retention, ServerId, Staleness, TableInfo};
+use embank_wire::{
+    Catalog, Cause, ClusterId, Epoch, Error, Full, Retention, ServerId, Staleness, TableInfo, ThirdRole,
+};
 
 use crate::free_space::FreeSpace;
 use crate::init::init;
@@ -13,12 +15,15 @@ use crate::map::{
 };
 use crate::monitor::{Monitor, is_replaced};
 use crate::report::RowsHeld;
+use crate::third_holder::NEEDS_THREE_MACHINES;
 use crate::twins::{Twin, stored};
 
 /// One that is being loaded and the one that it will replace count once.
 const MAX_TABLES: usize = 4096;
 /// The tables must leave the map room for failovers. This is the most that a shard takes, while it changes hands.
 const BYTES_PER_SHARD: usize = 128;
+/// A third holder adds this to that.
+const BYTES_PER_THIRD: usize = 48;
 /// And this is for more servers, and the map's other lists.
 const RESERVED_BYTES: usize = 96 << 10;
 /// No table takes more than this beside its name. A catalog that is far from full need not be measured.
@@ -31,7 +36,7 @@ const SETTINGS_BYTES: usize = 32 << 10;
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Change {
     /// Places the shards of the blank map of this `cluster`. Nothing else does.
-    Init { cluster: ClusterId },
+    Init { cluster: ClusterId, third_holder: Option<ThirdRole> },
     /// Creates the table, or checks its spec and sets whichever other settings are given.
     OpenTable {
         name: String,
@@ -54,6 +59,8 @@ pub enum Change {
     Forget { server: ServerId },
     /// Restarts a shard that has no eligible primary from its best remaining copy, in a new history.
     AcceptLoss { shard: ShardId },
+    /// Has every shard take on a third holder in this role, or give its third holder up.
+    SetThirdHolder(Option<ThirdRole>),
 }
 
 /// Whether `change` only opens a table as it is. Every trainer does that with every table, so it must cost little.
@@ -76,7 +83,8 @@ pub(crate) fn apply(
     change: &Change,
 ) -> Result<(), Error> {
     let made = match change {
-        Change::Init { cluster } => return init(map, monitor, *cluster),
+        &Change::Init { cluster, third_holder } => return init(map, monitor, cluster, third_holder),
+        Change::SetThirdHolder(role) => set_third_holder(map, *role),
         Change::OpenTable { name, spec, staleness, retention, by_operator } => {
             map.catalog.check_not_reserved(name)?;
             let before = map.catalog.named(name).map(|table| table.retention);
@@ -128,9 +136,15 @@ pub(crate) fn apply(
     Ok(())
 }
 
+/// The room in the stored map that all but the tables may need.
+fn room_beside_tables(map: &ClusterMap) -> usize {
+    let per_shard = BYTES_PER_SHARD + map.settings.third_holder.map_or(0, |_| BYTES_PER_THIRD);
+    stored(&(&map.servers,)).len() + map.shards.len() * per_shard + RESERVED_BYTES
+}
+
 /// Fails if the catalog has grown from `before` into the room that the rest of the map may need.
 fn check_room(map: &ClusterMap, before: &Catalog) -> Result<(), Cause> {
-    let rest = stored(&(&map.servers,)).len() + map.shards.len() * BYTES_PER_SHARD + RESERVED_BYTES;
+    let rest = room_beside_tables(map);
     let at_most: usize = map.catalog.tables.iter().map(|table| table.name.len() + MAX_SETTINGS_BYTES).sum();
     if at_most + rest + SETTINGS_BYTES <= MAX_MAP_BYTES - TWINS_BYTES {
         return Ok(());
@@ -264,6 +278,28 @@ fn count_names(catalog: &Catalog) -> usize {
     catalog.tables.iter().map(|table| table.name.split(' ').next()).collect::<BTreeSet<_>>().len()
 }
 
+/// The servers that run, and may be given shards.
+fn in_service(map: &ClusterMap) -> impl Iterator<Item = ServerId> {
+    map.servers
+        .iter()
+        .filter(|(_, entry)| entry.state == ServerState::Up && !entry.drained)
+        .map(|(&id, _)| id)
+}
+
+fn set_third_holder(map: &mut ClusterMap, role: Option<ThirdRole>) -> Result<(), Cause> {
+    let before = std::mem::replace(&mut map.settings.third_holder, role);
+    if before.is_some() || role.is_none() {
+        return Ok(());
+    }
+    ensure(map.count_machines(in_service(map)) >= 3, || NEEDS_THREE_MACHINES.to_owned())?;
+    // The tables must fit as if they were added now.
+    check_room(map, &Catalog::default()).map_err(|_| {
+        Cause::Other(
+            "the map has no room to name a third holder for each shard: drop some tables first".to_owned(),
+        )
+    })
+}
+
 fn drain(map: &mut ClusterMap, server: ServerId, drained: bool) -> Result<(), Cause> {
     if let Some(retired) = map.retired.iter_mut().find(|retired| retired.server == server) {
         // No run has this number, so whichever returns is in service. The entry stays for a repeat of this call.
@@ -274,17 +310,17 @@ fn drain(map: &mut ClusterMap, server: ServerId, drained: bool) -> Result<(), Ca
         }
         return Ok(());
     }
-    let others: Vec<ServerId> = (map.servers.iter())
-        .filter(|(id, entry)| **id != server && entry.state == ServerState::Up && !entry.drained)
-        .map(|(id, _)| *id)
-        .collect();
-    let has_room = others.iter().any(|&other| map.are_apart(others[0], other));
+    let has_room = map.count_machines(in_service(map).filter(|&id| id != server)) >= map.settings.holders();
+    let shortage = match map.settings.third_holder {
+        Some(_) => "three machines: add a server first, or tolerate only one loss with `embank tolerate`",
+        None => "two machines: add a server first",
+    };
     // To drain a server that is dead and has been replaced is to give it up.
     let is_given_up = map.servers.get(&server).is_some_and(|it| !it.drained && is_replaced(map, server, it));
     let entry =
         map.servers.get_mut(&server).ok_or_else(|| Cause::Other(format!("there is no server {server}")))?;
     ensure(has_room || !drained || entry.drained, || {
-        format!("draining server {server} would leave fewer than two machines: add a server first")
+        format!("draining server {server} would leave fewer than {shortage}")
     })?;
     (entry.drained, entry.forgotten) = (drained, (entry.forgotten || is_given_up) && drained);
     Ok(())
@@ -413,7 +449,7 @@ fn accept_loss(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) -> Resul
     let placement = &mut map.shards[shard.0 as usize];
     placement.form(primary, backup);
     placement.lacks_room = is_log_only;
-    placement.forming = Some(Pair { epoch, primary, backup });
+    placement.forming = Some(Pair { epoch, primary, backup, third: None });
     (placement.from_scratch, placement.from_former) = (best.is_none() && former.is_none(), former.is_some());
     let salvaged = former.map_or(best_tip, |(tip, _)| tip);
     map.give_up(shard, salvaged, epoch);

@@ -28,10 +28,10 @@ use crate::map::{ClusterMap, CoordinatorId, Incarnation, Intent, Member, Pair, P
 use crate::marks::Mark;
 use crate::monitor::{Dial, Monitor};
 use crate::planted_bugs::create_cluster;
-use crate::report::{HeartbeatAck, ReplicaReport, Report, SomeTables};
+use crate::report::{HeartbeatAck, ReplicaReport, Report, RowsHeld, SomeTables};
 use crate::slow_servers::Standing;
 use crate::spare_copies::SpareCopies;
-use crate::{balance, cold_starts, lost_epochs, repair};
+use crate::{balance, cold_starts, lost_epochs, repair, third_holder};
 
 /// How many failure timeouts a standby waits before it takes over on the word of a minority.
 const MINORITY_TIMEOUTS: u32 = 10;
@@ -404,7 +404,7 @@ impl Coordinator {
         // The same goes for one that is handing over, and has not heard of that.
         let has_outgoing_primary = |&(shard, placement): &(ShardId, &Placement)| {
             placement.active.is_some_and(|pair| {
-                pair.backup.filter(|it| Some(it.server) == placement.switched_from).is_some_and(|it| {
+                placement.outgoing_primary().is_some_and(|it| {
                     self.monitor.replica(it, shard).is_none_or(|report| report.epoch < pair.epoch)
                         && !self.monitor.has_left(&self.map, shard, pair, it)
                 })
@@ -432,7 +432,7 @@ impl Coordinator {
     }
 
     /// The silent holders of all pairs that may be serving workers under a primary that neither reports nor is about to
-    /// be replaced, unless one of the two is among the `stopped`.
+    /// be replaced, unless one of the holders is among the `stopped`.
     pub fn unheard_pairs(&self, stopped: &[ServerId]) -> Vec<ServerId> {
         let is_unheard = |it: &Member| self.monitor.report(*it).is_none();
         let of = |(shard, placement): (ShardId, &Placement)| {
@@ -447,7 +447,7 @@ impl Coordinator {
         BTreeSet::from_iter(self.map.placements().filter_map(of).flatten()).into_iter().collect()
     }
 
-    /// Whether both holders of a shard have reported after `time`, and no server has a newer map than ours. Nobody can
+    /// Whether all holders of a shard have reported after `time`, and no server has a newer map than ours. Nobody can
     /// have replaced their primary then, and a primary has seen every change of retention that was confirmed. So this
     /// vouches for our map when the store cannot.
     pub fn is_vouched_for_since(&self, time: Time) -> bool {
@@ -586,6 +586,24 @@ impl Coordinator {
             (!servers.is_empty() && !self.is_lost(shard)).then_some((shard, servers))
         };
         map.placements().filter_map(declining).collect()
+    }
+
+    /// The shards that lack a third holder, and for which no server on a third machine has room.
+    pub fn shards_without_place_for_third(&self) -> Vec<ShardId> {
+        third_holder::shards_without_place(&self.map, &self.monitor)
+    }
+
+    /// How many more machines `shard` could lose now, and still have all that was committed on one that runs.
+    pub fn losses_tolerated(&self, shard: ShardId) -> u32 {
+        let placement = self.map.placement(shard);
+        let Some(pair) = placement.active else { return 0 };
+        // An older report may be of the empty replica that it was before it began to take a copy.
+        let least_epoch = pair.epoch.0 - u64::from(placement.switched_from.is_some());
+        let is_whole = |it: &ReplicaReport| {
+            it.rows != RowsHeld::Missing && !it.has_unreadable_rows && it.tip.epoch.0 >= least_epoch
+        };
+        let whole = pair.members().filter(|&it| self.monitor.replica(it, shard).is_some_and(is_whole));
+        self.map.count_machines(whole.map(|it| it.server)).saturating_sub(1)
     }
 
     /// The servers that hold up training or lately did, and what is done about each.

@@ -27,8 +27,8 @@ pub struct Candidate {
 
 /// The candidates that may be the next primary, given at most one for each server.
 ///
-/// `known_committed` is any position known to be committed. It is not needed against one bad disk, but lets
-/// a coordinator that stayed up notice when both holders come back with old ones.
+/// `known_committed` is any position known to be committed. It is not needed while one disk is sound, but lets
+/// a coordinator that stayed up notice when all holders come back with old ones.
 pub fn eligible(
     placement: &Placement,
     durability: Durability,
@@ -43,7 +43,7 @@ pub fn eligible(
         return candidates.iter().map(|candidate| candidate.member).collect();
     };
 
-    // After both holders have restarted, either disk may be old or damaged, but not both.
+    // After all holders have restarted, any disk may be old or damaged, but not all of them.
     let restarted: Option<Vec<&Candidate>> = active
         .members()
         .map(|holder| {
@@ -67,8 +67,8 @@ pub fn eligible(
         let already_chosen = placement.forming.is_some_and(|pair| pair.primary == candidate.member);
         // A later epoch's first entry was logged by an eligible primary, after all that is committed.
         let outlived_the_epoch = candidate.tip.epoch > active.epoch;
-        let best_of_both = restarted.contains(candidate) && candidate.tip == best;
-        never_stopped || already_chosen || outlived_the_epoch || best_of_both
+        let best_of_all = restarted.contains(candidate) && candidate.tip == best;
+        never_stopped || already_chosen || outlived_the_epoch || best_of_all
     };
     candidates.iter().filter(may_lead).map(|candidate| candidate.member).collect()
 }

@@ -37,6 +37,7 @@ impl Intent {
                 Some(Self::Drop(map.catalog.tables.iter().find(|table| table.name == *name)?.id))
             }
             Change::Drain { server, .. } | Change::Forget { server } => Some(Self::Server(*server)),
+            Change::SetThirdHolder(_) => Some(Self::ThirdHolder),
             Change::Init { .. }
             | Change::SetPaddings(_)
             | Change::ReplaceCatalog(_)

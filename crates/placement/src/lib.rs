@@ -36,6 +36,7 @@ mod reporter;
 mod server_maps;
 mod slow_servers;
 mod spare_copies;
+mod third_holder;
 mod twins;
 
 pub use change::Change;
@@ -46,7 +47,7 @@ pub use lineage::{Lineage, MapVersion, Relation};
 pub use map::{
     ClusterMap, ClusterSettings, ColdStart, Contact, CoordinatorId, Durability, GivenUp, Incarnation, Intent,
     Learner, MAX_MAP_BYTES, Member, NotedIntent, Pair, Placement, Position, RetentionChange, ServerEntry,
-    ServerState,
+    ServerState, Third,
 };
 pub use map_change::MapChange;
 pub use map_pace::MapPace;

@@ -14,7 +14,7 @@ use crate::monitor::{Monitor, is_replaced};
 ///
 /// That needs the word of every server, since any may have had a part in it or in a later one. None has a newer map,
 /// so no run that took part is left. And the best log has all that was committed, as after any power cut.
-/// Returns whether there was such an epoch.
+/// A third holder is left out, and joins again as a learner. Returns whether there was such an epoch.
 pub(crate) fn recall(map: &mut ClusterMap, monitor: &Monitor) -> bool {
     let is_unknown = |map: &ClusterMap, shard, epoch| map.placement(shard).epoch() < epoch;
     let replicas = monitor.reports().flat_map(|report| &report.replicas);
@@ -38,7 +38,7 @@ pub(crate) fn recall(map: &mut ClusterMap, monitor: &Monitor) -> bool {
         let earlier_run = |it: &Member| Member { incarnation: Incarnation(!it.incarnation.0), ..*it };
         let (primary, backup) = (earlier_run(&members[0]), members.get(1).map(earlier_run));
         if backup.is_some() || map.settings.min_copies < 2 {
-            let active = Some(Pair { epoch: tip(members[0]).epoch, primary, backup });
+            let active = Some(Pair { epoch: tip(members[0]).epoch, primary, backup, third: None });
             map.shards[shard.0 as usize] = Placement { active, ..Placement::default() };
             has_recalled = true;
         }

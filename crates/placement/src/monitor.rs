@@ -307,7 +307,7 @@ impl Monitor {
         else {
             return;
         };
-        for (follower, state) in pair.backup.zip(replica.backup).into_iter().chain(replica.learner) {
+        for (follower, state) in replica.followers(pair) {
             // A follower that waits for room on its disk has no trouble with the link.
             if state == FollowerStatus::Stalled && self.report(follower).is_some_and(|it| !it.disk_full) {
                 self.broken_links.insert((primary.min(follower), primary.max(follower)), self.now);
@@ -325,11 +325,13 @@ impl Monitor {
             let pair = map.placement(after.shard).newest();
             let leads = pair.filter(|it| it.primary == me && [before.epoch, after.epoch] == [it.epoch; 2]);
             let backup = leads.and_then(|pair| pair.backup);
+            let third = leads.and_then(|pair| pair.third).map(|third| third.member);
             let [old_learner, learner] = [before, after].map(|it| it.learner.map(|(member, _)| member));
             let learner = learner.filter(|_| leads.is_some() && learner == old_learner);
             for (awaited, before, after) in [
                 (Some(me), before.disk_waits, after.disk_waits),
                 (backup, before.backup_waits, after.backup_waits),
+                (third, before.third_waits, after.third_waits),
                 (learner, before.learner_waits, after.learner_waits),
             ] {
                 let Some(awaited) = awaited else { continue };
@@ -584,6 +586,29 @@ impl Monitor {
             && !self.last_lacked_rows(member, shard)
             && (map.placement(shard).forming.is_none()
                 || self.slow_servers.has_time_to_join(self.now, member.server))
+    }
+
+    /// Whether it is slow, and commits of `shard` should stop waiting for it at once.
+    pub fn is_too_slow_to_wait_for(&self, map: &ClusterMap, shard: ShardId, member: Member) -> bool {
+        self.is_slow(member) && !self.leaves_by_learner(map, shard, member)
+    }
+
+    /// A server that has rows of `shard` from which `log` carries on, and that could join the holders who stay.
+    pub fn former_holder(
+        &self,
+        map: &ClusterMap,
+        shard: ShardId,
+        log: &ReplicaReport,
+        stay: Pair,
+    ) -> Option<Member> {
+        self.reports().map(|report| report.member).find(|&member| {
+            self.replica(member, shard).is_some_and(|kept| kept.has_rows_for(log, map))
+                && map.is_apart_from(member, stay.members())
+                && !map.servers[&member.server].drained
+                && !self.is_unfit(member)
+                && !self.is_distrusted(member)
+                && !self.is_link_broken(stay.primary, member)
+        })
     }
 
     /// Whether its last report, however old, said that it has no rows of `shard`.

@@ -5,5 +5,5 @@ use crate::monitor::Monitor;
 
 pub(crate) fn create_cluster(map: &mut ClusterMap, monitor: &Monitor) {
     let cluster = map.cluster;
-    drop(crate::init::init(map, monitor, cluster));
+    drop(crate::init::init(map, monitor, cluster, map.settings.third_holder));
 }

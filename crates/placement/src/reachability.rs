@@ -11,7 +11,7 @@ use std::time::Duration;
 use embank_rows::ShardId;
 use embank_wire::Time;
 
-use crate::map::{ClusterMap, Member};
+use crate::map::{ClusterMap, Member, Pair};
 use crate::report::{FollowerStatus, ReplicaReport};
 
 /// For how many failure timeouts answered pings excuse the silence of a connection.
@@ -21,17 +21,18 @@ pub(crate) const EXCUSED_TIMEOUTS: u32 = 30;
 pub(crate) struct Reachability {
     /// The followers of this server's primaries, with when each last answered a ping.
     followers: BTreeMap<Member, Option<Time>>,
-    backups: BTreeMap<ShardId, Member>,
+    /// The epochs that this server leads.
+    led: BTreeMap<ShardId, Pair>,
     stalled_since: BTreeMap<(ShardId, Member), Time>,
 }
 
 impl Reachability {
     pub fn handle_map(&mut self, map: &ClusterMap, me: Member) {
         let before = std::mem::take(&mut self.followers);
-        self.backups.clear();
+        self.led.clear();
         for (shard, placement) in map.placements() {
             if let Some(pair) = placement.newest().filter(|pair| pair.primary == me) {
-                self.backups.extend(pair.backup.map(|backup| (shard, backup)));
+                self.led.insert(shard, pair);
                 let followers = placement.members().skip(1);
                 self.followers.extend(followers.map(|it| (it, before.get(&it).copied().flatten())));
             }
@@ -55,10 +56,10 @@ impl Reachability {
         timeout: Duration,
     ) {
         let before = std::mem::take(&mut self.stalled_since);
-        for ReplicaReport { shard, backup, learner, .. } in replicas {
-            let backup = self.backups.get(shard).zip(backup.as_mut());
-            let learner = learner.as_mut().map(|(member, status)| (&*member, status));
-            for (&follower, status) in backup.into_iter().chain(learner) {
+        for ReplicaReport { shard, backup, third, learner, .. } in replicas {
+            let holders = self.led.get(shard).into_iter().flat_map(Pair::followers);
+            let learner = learner.as_mut().map(|(member, status)| (*member, status));
+            for (follower, status) in holders.zip(backup.iter_mut().chain(third)).chain(learner) {
                 if *status != FollowerStatus::Stalled {
                     continue;
                 }

@@ -1,16 +1,17 @@
 //! What cannot wait: activating a formed epoch, and replacing a member that has failed.
 //!
 //! Failover, restart, a wiped disk, a one-way partition, a slow server and SIGTERM are all one case here: the
-//! shard's pair is in trouble, so every possible pair is given a cost and the cheapest is proposed.
+//! shard's pair is in trouble, so every possible pair is given a cost and the cheapest is proposed. A
+//! [third holder](crate::third_holder) is one of the candidates, and is chosen after the pair.
 
 use embank_rows::ShardId;
 
 use crate::balance::Load;
-use crate::cold_starts;
 use crate::free_space::FreeSpace;
 use crate::map::{ClusterMap, Member, Pair, Placement};
 use crate::monitor::{Dial, Monitor};
 use crate::report::{FollowerStatus, RowsHeld};
+use crate::{cold_starts, third_holder};
 
 /// Takes the next urgent step, if any, for every shard.
 pub(crate) fn repair(map: &mut ClusterMap, monitor: &Monitor) {
@@ -31,13 +32,11 @@ pub(crate) fn repair(map: &mut ClusterMap, monitor: &Monitor) {
                 || (rows == RowsHeld::Ready && primary_report.is_some_and(|report| report.rebuild.is_none()));
             map.shards[index].fully_replicated = rows != RowsHeld::Missing && has_caught_up;
         }
-        if needs_repair(map, monitor, shard, pair)
-            && let Some((primary, backup)) = cheapest_pair(map, monitor, &load, &space, shard, pair)
-            && (primary, backup) != (pair.primary, pair.backup)
-        {
+        if let Some(next) = repaired(map, monitor, &load, &space, shard, pair).filter(|&next| next != pair) {
+            let Pair { primary, backup, third, .. } = next;
             let lacks_room = backup.is_some_and(|backup| !space.has_room(map, shard, backup));
             cold_starts::note(map, monitor, shard, primary);
-            map.shards[index].form(primary, backup);
+            map.shards[index].form_with_third(primary, backup, third);
             map.shards[index].lacks_room = lacks_room;
         }
         if map.shards[index] != before {
@@ -53,49 +52,78 @@ pub(crate) fn repair(map: &mut ClusterMap, monitor: &Monitor) {
     }
 }
 
-/// The worse of the two members' rows, if both have reported on them.
+/// The worst of the members' rows, if all have reported on them.
 fn least_rows(monitor: &Monitor, shard: ShardId, pair: Pair) -> Option<RowsHeld> {
     // An older report may be of the empty replica that it was before it began to take a copy.
     let rows = |member| monitor.replica(member, shard).filter(|r| r.tip.epoch >= pair.epoch).map(|r| r.rows);
     pair.members().map(rows).min().flatten()
 }
 
-fn needs_repair(map: &ClusterMap, monitor: &Monitor, shard: ShardId, pair: Pair) -> bool {
+/// The members that `shard` should have in place of those of `pair`. They are the same if nothing is wrong.
+fn repaired(
+    map: &ClusterMap,
+    monitor: &Monitor,
+    load: &Load,
+    space: &FreeSpace<'_>,
+    shard: ShardId,
+    pair: Pair,
+) -> Option<Pair> {
+    if must_wait(map, monitor, shard, pair) {
+        return None;
+    }
+    let (primary, backup) = match needs_repair(map, monitor, shard, pair) {
+        true => cheapest_pair(map, monitor, load, space, shard, pair)?,
+        false => (pair.primary, pair.backup),
+    };
+    let next = Pair { primary, backup, third: None, ..pair };
+    let next = Pair { third: third_holder::beside(map, monitor, space, shard, pair, next), ..next };
+    // Even a primary that stays must be eligible, since the map may have been restored from a backup.
+    (next == pair || monitor.eligible(map, shard).contains(&primary)).then_some(next)
+}
+
+/// Whether the shard is better left as it is for now, whatever is wrong with it.
+fn must_wait(map: &ClusterMap, monitor: &Monitor, shard: ShardId, pair: Pair) -> bool {
     // A slow server's reports may be as late as all else that it sends.
     if pair.members().any(|member| monitor.is_overdue(map, member) && !monitor.is_slow(member)) {
-        return false;
+        return true;
     }
     // Only disks are left, and any server may have a mark which shows that they are old.
     if map.placement(shard).active.is_some_and(|active| !active.members().any(|it| map.is_running(it)))
         && map.servers.keys().any(|&server| monitor.is_server_overdue(map, server))
     {
-        return false;
+        return true;
     }
-    // A primary that was asked to stop serves on while its backup replays, or the shard would stall for that.
+    // A primary that was asked to stop serves on while all its followers replay, or the shard would stall for that.
     let is_replaying = |backup| {
         !monitor.is_unhealthy(backup)
             && !monitor.is_link_broken(pair.primary, backup)
             && monitor.replica(backup, shard).is_some_and(|report| report.rows == RowsHeld::Loading)
     };
-    if monitor.report(pair.primary).is_some_and(|report| report.leaving && !report.hung)
+    monitor.report(pair.primary).is_some_and(|report| report.leaving && !report.hung)
         && monitor.replica(pair.primary, shard).is_some_and(|report| report.rows == RowsHeld::Ready)
-        && pair.backup.is_some_and(is_replaying)
-    {
-        return false;
-    }
-    pair.members().any(|member| !map.is_running(member) || monitor.is_unhealthy(member))
+        && pair.backup.is_some()
+        && pair.followers().all(is_replaying)
+}
+
+/// Whether the primary or the backup should be replaced.
+fn needs_repair(map: &ClusterMap, monitor: &Monitor, shard: ShardId, holders: Pair) -> bool {
+    let pair = Pair { third: None, ..holders };
+    let lacks_rows = |member| {
+        monitor
+            .replica(member, shard)
+            .is_some_and(|it| it.epoch == pair.epoch && it.rows == RowsHeld::Missing)
+    };
+    // The third holder has the rows, so it makes a better backup.
+    (holders.third.is_some() && pair.backup.is_some_and(lacks_rows))
+        || pair.members().any(|member| !map.is_running(member) || monitor.is_unhealthy(member))
         || monitor.is_slow(pair.primary)
-        || pair.backup.is_some_and(|backup| is_too_slow_to_wait_for(map, monitor, shard, backup))
+        || pair.backup.is_some_and(|backup| monitor.is_too_slow_to_wait_for(map, shard, backup))
         || !map.is_spread(pair)
         || pair.backup.is_none_or(|backup| monitor.is_link_broken(pair.primary, backup))
         || pair.backup.is_some_and(|backup| is_unreachable_newcomer(map, monitor, shard, backup))
         || monitor
             .replica(pair.primary, shard)
             .is_some_and(|it| it.rows == RowsHeld::Missing || it.has_unreadable_rows)
-}
-
-fn is_too_slow_to_wait_for(map: &ClusterMap, monitor: &Monitor, shard: ShardId, backup: Member) -> bool {
-    monitor.is_slow(backup) && !monitor.leaves_by_learner(map, shard, backup)
 }
 
 /// Whether `backup` cannot be dialled, and is no holder. A holder has shown that its partner can reach it.
@@ -206,7 +234,7 @@ fn cheapest_pair(
             primary_slow: monitor.is_slow(primary),
             broken_links: monitor.broken_links_of(primary)
                 + backup.map_or(0, |backup| monitor.broken_links_of(backup)),
-            backup_slow: backup.is_some_and(|backup| is_too_slow_to_wait_for(map, monitor, shard, backup)),
+            backup_slow: backup.is_some_and(|backup| monitor.is_too_slow_to_wait_for(map, shard, backup)),
             backup_on_trial: backup
                 .is_some_and(|it| monitor.is_on_trial(it) && !current.members().any(|held| held == it)),
             backup_needs,

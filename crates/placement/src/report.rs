@@ -8,7 +8,7 @@ use embank_wire::{Epoch, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::lineage::MapVersion;
-use crate::map::{ClusterMap, Contact, CoordinatorId, Member, Position};
+use crate::map::{ClusterMap, Contact, CoordinatorId, Member, Pair, Position};
 use crate::marks::Mark;
 
 /// A server's heartbeat. Each is complete, so that a coordinator needs no memory of earlier ones.
@@ -85,11 +85,12 @@ pub struct ReplicaReport {
     pub memory_bytes: u64,
     /// A sync has been outstanding for too long.
     pub disk_stalled: bool,
-    /// From a primary: how its backup is doing. With no backup, whether its own log is ready.
+    /// From a primary: how its backup is doing. It is caught up only once the third holder is too, and the primary's
+    /// own log is ready.
     pub backup: Option<FollowerStatus>,
     /// From a primary: how its learner is doing.
     pub learner: Option<(Member, FollowerStatus)>,
-    /// From a primary: what its backup has to do before it could take over at once, if anything.
+    /// From a primary: what its backup, or else its third holder, has to do before it could take over at once.
     pub rebuild: Option<Rebuild>,
     /// When it last ran, by its server's clock. It runs at least once in each heartbeat.
     pub ran_at: Time,
@@ -113,6 +114,10 @@ pub struct ReplicaReport {
     pub has_unreadable_rows: bool,
     /// Its server needs the room of the shard's older rows, and keeps them until the primary has read its own whole.
     pub is_former_in_the_way: bool,
+    /// From a primary: how its third holder is doing, if it has one.
+    pub third: Option<FollowerStatus>,
+    /// From a primary: how it has waited for that one, in this epoch.
+    pub third_waits: Waits,
 }
 
 /// A log's waits for one disk or follower to save entries, or to answer at all.
@@ -154,12 +159,12 @@ pub enum RowsHeld {
     Ready,
 }
 
-/// A primary's opinion of its backup or learner.
+/// A primary's opinion of another holder or of its learner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FollowerStatus {
     /// It is catching up.
     Behind,
-    /// A backup has logged this epoch's first entry; a learner has the rows and keeps up with the log.
+    /// A holder has logged this epoch's first entry; a learner has the rows and keeps up with the log.
     CaughtUp,
     /// It does not answer, or does not get anywhere.
     Stalled,
@@ -191,6 +196,12 @@ impl Report {
 }
 
 impl ReplicaReport {
+    /// From the primary of `pair`: each of its followers, the learner included, with how it is doing.
+    pub fn followers(&self, pair: Pair) -> impl Iterator<Item = (Member, FollowerStatus)> + use<> {
+        let third = pair.third.map(|third| third.member).zip(self.third);
+        pair.backup.zip(self.backup).into_iter().chain(third).chain(self.learner)
+    }
+
     /// Whether this replica has rows that another's `log` carries on from.
     pub(crate) fn has_rows_for(&self, log: &ReplicaReport, map: &ClusterMap) -> bool {
         // It has applied entries that an accepted loss went on without, and that cannot be undone.
@@ -213,5 +224,6 @@ impl ReplicaReport {
 pub(crate) fn summary(report: &ReplicaReport) -> impl PartialEq + use<> {
     let ReplicaReport { shard, epoch, tip, rows, disk_stalled, backup, learner, rebuild, catalog, .. } =
         *report;
-    (shard, epoch, tip.epoch, rows, disk_stalled, backup, learner, rebuild.is_some(), catalog, report.notices)
+    let followers = (backup, report.third, learner);
+    (shard, epoch, tip.epoch, rows, disk_stalled, followers, rebuild.is_some(), catalog, report.notices)
 }

@@ -1,7 +1,7 @@
 //! Which copies may be deleted. A server deletes none but those that the map lists for its present run.
 //!
-//! That a shard was once fully replicated proves nothing now: both holders may have died since, unnoticed, and the
-//! copy may have been brought back for that very reason. So a copy is spare only once both holders have reported
+//! That a shard was once fully replicated proves nothing now: its holders may have died since, unnoticed, and the
+//! copy may have been brought back for that very reason. So a copy is spare only once all holders have reported
 //! whole rows *after* it was found to be unneeded, and have by then seen a map in which its server runs.
 
 use std::collections::BTreeMap;
@@ -25,7 +25,9 @@ impl SpareCopies {
             let (member, server) = (report.member, report.member.server);
             for shard in report.replicas.iter().map(|replica| replica.shard) {
                 let placement = next.placement(shard);
-                let is_unneeded = placement.has_had_two_copies() && !next.names(shard, server);
+                // While a shard lacks its third holder, this copy may be the quickest way to one.
+                let is_whole = placement.has_had_two_copies() && !next.lacks_third(placement);
+                let is_unneeded = is_whole && !next.names(shard, server);
                 let Some(pair) = placement.active.filter(|_| is_unneeded) else {
                     continue;
                 };

@@ -11,12 +11,12 @@ use embank_placement::{
 };
 use embank_rows::{Init, Optimizer, ShardId, TableId, TableSpec};
 use embank_wire::{
-    Catalog, ClusterId, Epoch, LogIndex, Retention, ServerId, Staleness, TableInfo, Time, frame,
+    Catalog, ClusterId, Epoch, LogIndex, Retention, ServerId, Staleness, TableInfo, ThirdRole, Time, frame,
 };
 use rustix::time::{ClockId, clock_gettime};
 
 const SHARD_BYTES: u64 = 1000;
-const INIT: Change = Change::Init { cluster: ClusterId(1) };
+const INIT: Change = Change::Init { cluster: ClusterId(1), third_holder: None };
 
 struct Cluster {
     coordinator: Coordinator,
@@ -131,11 +131,14 @@ impl Cluster {
             let over_link = |it: Option<Member>| {
                 it.and_then(|it| self.link_waits.get(&it.server.0).copied()).unwrap_or(waits_for(it))
             };
+            let third = placement.newest().and_then(|pair| pair.third).filter(|_| leads).map(|it| it.member);
             let has_rows = placement.log_only_backup() != Some(member(server));
             ReplicaReport {
                 rows_bytes: 0,
                 has_unreadable_rows: false,
                 is_former_in_the_way: false,
+                third: third.map(|_| FollowerStatus::CaughtUp),
+                third_waits: over_link(third),
                 shard,
                 epoch,
                 base: Position::default(),
@@ -187,7 +190,7 @@ impl Cluster {
         Ok(next.map(|next| self.coordinator.handle_stored(self.now, Arc::new(next))).is_some())
     }
 
-    /// The fewest and the most that a running server holds: primaries if `places` is 1, copies if 2.
+    /// The fewest and the most that a running server holds: primaries if `places` is 1, copies if it is 2 or 3.
     fn spread(&self, places: usize) -> (usize, usize) {
         let count = |&server: &u32| {
             self.map().shards.iter().filter(|p| p.members().take(places).any(|m| m == member(server))).count()
@@ -205,7 +208,8 @@ impl Cluster {
 
     fn assert_apart(&self) {
         for pair in self.map().shards.iter().map(|placement| placement.active.unwrap()) {
-            assert_ne!(self.servers[&pair.primary.server.0], self.servers[&pair.backup.unwrap().server.0]);
+            let machines = BTreeSet::from_iter(pair.members().map(|it| self.servers[&it.server.0]));
+            assert_eq!(machines.len() as u32, self.map().settings.holders());
         }
     }
 }
@@ -214,7 +218,7 @@ impl Cluster {
 fn only_init_places_shards_and_only_once() {
     let mut cluster = Cluster::blank(4, 2, 1);
     cluster.run(60);
-    assert!(cluster.change(Change::Init { cluster: ClusterId(2) }).is_err());
+    assert!(cluster.change(Change::Init { cluster: ClusterId(2), third_holder: None }).is_err());
     assert!(cluster.map().is_blank());
     assert_eq!((cluster.change(INIT), cluster.change(INIT)), (Ok(true), Ok(false)));
     cluster.run(1);
@@ -278,6 +282,77 @@ fn a_new_cluster_is_even_without_a_single_move() {
         let ((fewest, most), (least_led, most_led)) = (cluster.spread(2), cluster.spread(1));
         assert!(most - fewest <= 1 && most_led - least_led <= 1, "{shards} on {servers}");
         assert_eq!(cluster.learners, 0, "{shards} on {servers}, {per_machine} to a machine");
+    }
+}
+
+const TOLERATE_TWO: Change = Change::SetThirdHolder(Some(ThirdRole::Copy));
+
+fn with_three_copies(shards: u32, servers: u32, per_machine: u32) -> Cluster {
+    let mut cluster = Cluster::blank(shards, servers, per_machine);
+    cluster.tick();
+    let init = Change::Init { cluster: ClusterId(1), third_holder: Some(ThirdRole::Copy) };
+    assert_eq!(cluster.change(init), Ok(true));
+    cluster.run(5);
+    cluster
+}
+
+#[test]
+fn a_new_cluster_with_three_copies_is_even_and_on_three_machines() {
+    for (shards, servers, per_machine) in [(120, 120, 1), (120, 120, 4), (12, 3, 1), (64, 12, 4), (7, 4, 1)] {
+        let cluster = with_three_copies(shards, servers, per_machine);
+        cluster.assert_apart();
+        let ((fewest, most), (least_led, most_led)) = (cluster.spread(3), cluster.spread(1));
+        assert!(most - fewest <= 1 && most_led - least_led <= 1, "{shards} on {servers}");
+        assert!(cluster.map().is_redundant() && cluster.coordinator.losses_tolerated(ShardId(0)) == 2);
+    }
+}
+
+#[test]
+fn three_copies_are_evenly_replaced_after_two_of_five_racks_are_lost() {
+    let mut cluster = with_three_copies(60, 20, 4);
+    cluster.servers.split_off(&12);
+    cluster.run(30);
+    cluster.assert_apart();
+    assert_eq!((cluster.spread(3), cluster.spread(1)), ((15, 15), (5, 5)));
+}
+
+#[test]
+fn a_running_cluster_stays_even_as_it_gains_and_gives_up_third_holders() {
+    let mut cluster = Cluster::new(24, 6, 1);
+    assert_eq!(cluster.coordinator.losses_tolerated(ShardId(0)), 1);
+    for (change, copies) in [(TOLERATE_TWO, 12), (Change::SetThirdHolder(None), 8)] {
+        assert_eq!((cluster.change(change.clone()), cluster.change(change)), (Ok(true), Ok(false)));
+        cluster.run(20);
+        cluster.assert_apart();
+        assert_eq!((cluster.spread(3), cluster.spread(1)), ((copies, copies), (4, 4)));
+    }
+}
+
+#[test]
+fn three_holders_need_three_machines() {
+    let mut blank = Cluster::blank(4, 4, 2);
+    blank.tick();
+    let init = Change::Init { cluster: ClusterId(1), third_holder: Some(ThirdRole::Copy) };
+    assert!(blank.change(init).unwrap_err().contains("three machines") && blank.map().is_blank());
+    assert!(Cluster::new(4, 4, 2).change(TOLERATE_TWO).unwrap_err().contains("three machines"));
+
+    let mut cluster = with_three_copies(2, 3, 1);
+    let drain = Change::Drain { server: ServerId(0), drained: true };
+    assert!(cluster.change(drain).unwrap_err().contains("fewer than three machines"));
+    cluster.servers.remove(&0);
+    cluster.run(5);
+    assert_eq!(cluster.coordinator.shards_without_place_for_third(), [ShardId(0), ShardId(1)]);
+    assert!(!cluster.map().is_redundant() && cluster.coordinator.losses_tolerated(ShardId(0)) == 1);
+}
+
+#[test]
+fn a_slow_disk_keeps_its_third_copies_only_if_no_other_server_can_take_them() {
+    for (servers, copies) in [(3, 12), (6, 0)] {
+        let mut cluster = with_three_copies(12, servers, 1);
+        cluster.slow.insert(1);
+        cluster.run(20);
+        assert!(cluster.is_only_relieved(1) && cluster.map().is_redundant());
+        assert_eq!(cluster.copies_on(1), copies);
     }
 }
 
@@ -985,7 +1060,7 @@ fn tables_are_refused_while_the_map_still_has_room_for_a_failover() {
     let (mut map, mut stored) = (cluster.map().clone(), Vec::new());
     let run = Member { server: ServerId(1000), incarnation: Incarnation(u64::MAX) };
     for placement in &mut map.shards {
-        placement.active = Some(Pair { epoch: Epoch(1 << 20), primary: run, backup: Some(run) });
+        placement.active = Some(Pair { epoch: Epoch(1 << 20), primary: run, backup: Some(run), third: None });
         placement.form(run, Some(run));
     }
     map.committed.fill(Position { epoch: Epoch(1 << 20), index: LogIndex(1 << 40) });

@@ -1,38 +1,46 @@
-//! Every interleaving of failover and reconfiguration for one shard on three servers, within bounds.
+//! Every interleaving of failover and reconfiguration for one shard on three or four servers, within bounds.
 //!
 //! The choice of a primary and the changes to the map are the real code. The replicas are reduced to
 //! their logs and leases. Any eligible pair may be proposed at any time, so no failure detector is
 //! trusted; servers hear of maps late or never; and one report may be arbitrarily old. So may any planned switch.
+//! Where shards are to have a third holder, any epoch may have one or lack it.
 //!
 //! No state may lose a commit or serve a stale read. The model has no rows, and so no retiring replicas, and only
 //! learners that are awaited.
 
 use embank_placement::eligibility::{Candidate, eligible};
-use embank_placement::{Durability, Incarnation, Learner, Member, Pair, Placement, Position};
-use embank_wire::{Epoch, LogIndex, ServerId};
+use embank_placement::{Durability, Incarnation, Learner, Member, Pair, Placement, Position, Third};
+use embank_wire::{Epoch, LogIndex, ServerId, ThirdRole};
 use stateright::{Checker, Model, Property};
 
-const SERVERS: usize = 3;
+const MOST_SERVERS: usize = 4;
+/// A primary's followers, in the order in which it keeps what it knows of them.
+const BACKUP: usize = 0;
+const THIRD: usize = 1;
+const LEARNER: usize = 2;
 
 #[derive(Clone, Copy)]
 struct Protocol {
+    servers: usize,
+    has_thirds: bool,
     epochs: u64,
     pushes: u8,
     restarts: u8,
+    /// Where shards are to have a third holder, the first is harmed while this one has it.
     harmed_disks: u8,
     has_planned_moves: bool,
     /// The safeguards, which the tests remove one at a time.
     fences: bool,
-    waits_for_backup: bool,
     waits_out_leases: bool,
-    waits_for_learner: bool,
-    needs_learners_lease: bool,
+    /// The follower that commits do not wait for, and the one whose lease reads do not need.
+    commits_without: Option<usize>,
+    reads_without: Option<usize>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct State {
     placement: Placement,
-    servers: [Server; SERVERS],
+    servers: [Server; MOST_SERVERS],
     /// The longest log that has been committed.
     committed: Vec<u8>,
     is_forked: bool,
@@ -54,16 +62,14 @@ struct Server {
     /// The newest pair that it knows of, if it is a member.
     pair: Option<Pair>,
     is_active: bool,
-    /// As a primary: how much its backup has saved, how much it has committed, and whether it has a lease.
-    acknowledged: usize,
+    /// As a primary: how much it has committed, how much each follower has saved, and whether it has each one's lease.
     committed: usize,
-    has_lease: bool,
-    /// The learner that it knows to be awaited, and as a primary how much that has saved, and whether it has its lease.
+    acknowledged: [usize; 3],
+    has_lease: [bool; 3],
+    /// The learner that it knows to be awaited.
     learner: Option<Member>,
-    learner_acknowledged: usize,
-    has_learners_lease: bool,
-    /// As a follower: whom it last gave a lease, and in which epoch.
-    grant: Option<(usize, Epoch)>,
+    /// As a follower: in which epoch it last gave each server a lease.
+    grants: [Option<Epoch>; MOST_SERVERS],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -71,21 +77,29 @@ enum Action {
     Form {
         primary: Member,
         backup: Member,
+        third: Option<Member>,
     },
     Activate,
-    AwaitLearner,
+    AwaitLearner(usize),
     ReportLevel,
     DropLearner,
-    HandOver,
-    ReplaceBackup,
-    ReplicateToLearner(usize),
-    LearnersLeaseEnds(usize),
+    /// These three name a follower by its place.
+    HandOver(usize),
+    /// The learner takes that place, whether or not it is empty.
+    AdmitLearner(usize),
+    GiveUp(usize),
     HearMap(usize),
     /// Log the epoch's first entry, or after that a push.
     Log(usize),
-    Replicate(usize),
+    Replicate {
+        from: usize,
+        place: usize,
+    },
     Commit(usize),
-    LeaseEnds(usize),
+    LeaseEnds {
+        of: usize,
+        place: usize,
+    },
     DelayReport(usize),
     Restart {
         server: usize,
@@ -110,10 +124,9 @@ impl State {
         Candidate { member: self.member(server), tip, clean_start: false, has_seen_map }
     }
 
-    fn candidates(&self, old: Option<Candidate>) -> [Candidate; SERVERS] {
-        std::array::from_fn(|at| {
-            old.filter(|old| old.member.server.0 as usize == at).unwrap_or(self.report(at))
-        })
+    fn candidates(&self, servers: usize, old: Option<Candidate>) -> Vec<Candidate> {
+        let of = |at| old.filter(|old| old.member.server.0 as usize == at).unwrap_or(self.report(at));
+        (0..servers).map(of).collect()
     }
 
     /// Forgets what can no longer matter, so that states that differ only in that count as one.
@@ -123,15 +136,16 @@ impl State {
             old.has_seen_map &= !map_changed;
         }
         self.is_learner_level &= !map_changed && !is_last_epoch;
-        for at in 0..SERVERS {
+        for at in 0..MOST_SERVERS {
             // A grant outlasts the lease that it gave, which is all that is assumed of clocks.
-            let is_held = |&(holder, epoch): &(usize, Epoch)| {
-                let Server { has_lease, has_learners_lease, learner, .. } = self.servers[holder];
-                let is_learner = learner.is_some_and(|it| it.server.0 as usize == at);
-                (if is_learner { has_learners_lease } else { has_lease })
+            let is_held = |holder: usize, epoch: Epoch| {
+                let has_lease = self.servers[holder].has_lease;
+                self.followers(holder).any(|(place, it)| it.server.0 as usize == at && has_lease[place])
                     && self.led_by(holder).is_some_and(|pair| pair.epoch == epoch)
             };
-            self.servers[at].grant = self.servers[at].grant.filter(is_held);
+            let grants = self.servers[at].grants;
+            self.servers[at].grants =
+                std::array::from_fn(|to| grants[to].filter(|&epoch| is_held(to, epoch)));
             self.servers[at].has_seen_map &=
                 !map_changed && !is_last_epoch && self.servers[at].incarnation > 0;
         }
@@ -142,18 +156,35 @@ impl State {
         self.servers[server].pair.filter(|pair| pair.primary == self.member(server))
     }
 
+    /// The followers that `server` believes that it has, each with its place.
+    fn followers(&self, server: usize) -> impl Iterator<Item = (usize, Member)> + use<> {
+        let learner = self.servers[server].learner;
+        let all = self.led_by(server).map(|pair| [pair.backup, pair.third.map(|it| it.member), learner]);
+        all.into_iter().flatten().enumerate().filter_map(|(place, it)| Some((place, it?)))
+    }
+
+    /// Whether all holders of the epoch that `server` leads have its first entry.
+    fn has_opened(&self, server: usize) -> bool {
+        let mut holders = self.followers(server).filter(|&(place, _)| place != LEARNER);
+        self.led_by(server).is_some()
+            && holders.all(|(place, _)| self.reaches_epoch(server, self.servers[server].acknowledged[place]))
+    }
+
     /// Whether the first `length` entries of a primary's log include its epoch's first.
     fn reaches_epoch(&self, server: usize, length: usize) -> bool {
         let last = self.servers[server].log[..length].last();
         self.led_by(server).is_some_and(|pair| last == Some(&(pair.epoch.0 as u8)))
     }
 
-    fn serves_reads(&self, server: usize, needs_learners_lease: bool) -> bool {
-        let Server { has_lease, has_learners_lease, learner, committed, .. } = self.servers[server];
-        has_lease
-            && (has_learners_lease || learner.is_none() || !needs_learners_lease)
+    fn serves_reads(&self, server: usize, without: Option<usize>) -> bool {
+        let Server { has_lease, committed, .. } = self.servers[server];
+        self.followers(server).all(|(place, _)| has_lease[place] || Some(place) == without)
             && self.reaches_epoch(server, committed)
     }
+}
+
+fn as_third(member: Member) -> Third {
+    Third { member, role: ThirdRole::Copy }
 }
 
 impl Model for Protocol {
@@ -161,37 +192,52 @@ impl Model for Protocol {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let mut state = State::default();
-        let (primary, backup) = (state.member(0), state.member(1));
-        state.placement.form(primary, Some(backup));
-        vec![state]
+        let start = |has_third: bool| {
+            let mut state = State::default();
+            let (primary, backup, third) = (state.member(0), state.member(1), as_third(state.member(2)));
+            state.placement.form_with_third(primary, Some(backup), has_third.then_some(third));
+            state
+        };
+        let may_gain_third = self.has_thirds && self.has_planned_moves;
+        [start(self.has_thirds)].into_iter().chain(may_gain_third.then(|| start(false))).collect()
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        if state.placement.epoch().0 < self.epochs {
-            for candidates in [state.candidates(None), state.candidates(state.old_report)] {
-                for primary in eligible(&state.placement, Durability::Disk, Position::default(), &candidates)
-                {
-                    let backups =
-                        candidates.iter().map(|w| w.member).filter(|other| other.server != primary.server);
-                    actions.extend(backups.map(|backup| Action::Form { primary, backup }));
+        let has_epochs_left = state.placement.epoch().0 < self.epochs;
+        for old in [None, state.old_report].into_iter().filter(|_| has_epochs_left) {
+            let candidates = state.candidates(self.servers, old);
+            for primary in eligible(&state.placement, Durability::Disk, Position::default(), &candidates) {
+                let others =
+                    || candidates.iter().map(|it| it.member).filter(|it| it.server != primary.server);
+                for backup in others() {
+                    // The two followers are alike, so one order of them will do.
+                    let thirds = others().filter(|&it| self.has_thirds && it > backup).map(Some);
+                    actions.extend(thirds.chain([None]).map(|third| Action::Form { primary, backup, third }));
                 }
             }
         }
         actions.push(Action::Activate);
-        if self.has_planned_moves && state.placement.epoch().0 < self.epochs && state.placement.is_settled() {
-            use Action::{AwaitLearner, DropLearner, HandOver, ReplaceBackup, ReportLevel};
-            actions.extend([AwaitLearner, ReportLevel, DropLearner, HandOver, ReplaceBackup]);
-        }
-        for server in 0..SERVERS {
-            let steps = [Action::HearMap, Action::Log, Action::Replicate, Action::Commit, Action::LeaseEnds];
-            actions.extend(steps.map(|step| step(server)));
-            if state.servers[server].learner.is_some() {
-                actions.extend([Action::ReplicateToLearner(server), Action::LearnersLeaseEnds(server)]);
+        if self.has_planned_moves && has_epochs_left && state.placement.is_settled() {
+            actions.extend([Action::ReportLevel, Action::DropLearner]);
+            actions.extend((0..self.servers).map(Action::AwaitLearner));
+            for place in [BACKUP].into_iter().chain(self.has_thirds.then_some(THIRD)) {
+                actions.extend([Action::HandOver(place), Action::AdmitLearner(place), Action::GiveUp(place)]);
             }
-            if state.restarts < self.restarts && state.placement.epoch().0 < self.epochs {
+        }
+        let mut epochs = state.placement.active.iter().chain(&state.placement.forming);
+        let has_all_holders = epochs.all(|pair| pair.third.is_some() == self.has_thirds);
+        let may_harm = state.harmed_disks < self.harmed_disks && (has_all_holders || state.harmed_disks > 0);
+        for server in 0..self.servers {
+            actions.extend([Action::HearMap, Action::Log, Action::Commit].map(|step| step(server)));
+            for (place, _) in state.followers(server) {
+                actions.extend([
+                    Action::Replicate { from: server, place },
+                    Action::LeaseEnds { of: server, place },
+                ]);
+            }
+            if state.restarts < self.restarts && has_epochs_left {
                 let length = state.servers[server].log.len();
-                let least = if state.harmed_disks < self.harmed_disks { 0 } else { length };
+                let least = if may_harm { 0 } else { length };
                 actions.extend((least..=length).map(|keeps| Action::Restart { server, keeps }));
                 actions.extend(state.old_report.is_none().then_some(Action::DelayReport(server)));
             }
@@ -201,54 +247,56 @@ impl Model for Protocol {
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
         let mut next = state.clone();
         match action {
-            Action::Form { primary, backup } => next.placement.form(primary, Some(backup)),
+            Action::Form { primary, backup, third } => {
+                next.placement.form_with_third(primary, Some(backup), third.map(as_third));
+            }
             Action::Activate => {
                 let pair = state.placement.newest()?;
                 let primary = pair.primary.server.0 as usize;
-                let is_level = state.reaches_epoch(primary, state.servers[primary].acknowledged);
-                (state.led_by(primary) == Some(pair) && is_level).then(|| next.placement.activate())?;
+                (state.led_by(primary) == Some(pair) && state.has_opened(primary))
+                    .then(|| next.placement.activate())?;
             }
-            Action::AwaitLearner => {
+            Action::AwaitLearner(at) => {
                 let pair = state.placement.active.filter(|_| state.placement.learner.is_none())?;
-                let third = (0..SERVERS).find(|&at| pair.members().all(|it| it.server.0 as usize != at))?;
-                let learner = Learner::new(state.member(third), pair.backup?.server);
+                pair.members().all(|it| it.server.0 as usize != at).then_some(())?;
+                let learner = Learner::new(state.member(at), pair.backup?.server);
                 next.placement.learner = Some(Learner { is_awaited: true, ..learner });
             }
             Action::ReportLevel => {
                 let pair = state.placement.active?;
                 let at = pair.primary.server.0 as usize;
-                let Server { learner_acknowledged, committed, .. } = state.servers[at];
+                let Server { acknowledged, committed, .. } = state.servers[at];
                 next.is_learner_level |= state.led_by(at) == Some(pair)
-                    && state.reaches_epoch(at, learner_acknowledged)
-                    && learner_acknowledged >= committed;
+                    && state.reaches_epoch(at, acknowledged[LEARNER])
+                    && acknowledged[LEARNER] >= committed;
             }
             Action::DropLearner => next.placement.drop_learner(),
-            Action::HandOver => {
+            Action::HandOver(place) => {
                 let pair = state.placement.active?;
-                next.placement.switch(pair.backup?, Some(pair.primary));
+                next.placement.switch(pair.led_by(pair.followers().nth(place)?));
             }
-            Action::ReplaceBackup => {
-                let learner = state.placement.learner.filter(|_| state.is_learner_level)?;
-                next.placement.switch(state.placement.active?.primary, Some(learner.member));
+            Action::AdmitLearner(place) => {
+                let learner = state.placement.learner.filter(|_| state.is_learner_level)?.member;
+                let pair = state.placement.active?;
+                next.placement.switch(match pair.followers().nth(place) {
+                    Some(leaves) => pair.replacing(leaves.server, learner),
+                    None => Pair { third: Some(as_third(learner)), ..pair },
+                });
             }
-            Action::ReplicateToLearner(at) => {
-                let (pair, learner) = (state.led_by(at)?, state.servers[at].learner?);
-                let follower = &mut next.servers[learner.server.0 as usize];
-                (follower.pair == Some(pair) && follower.learner == Some(learner)).then_some(())?;
-                follower.log.clone_from(&state.servers[at].log);
-                follower.grant = Some((at, pair.epoch));
-                (next.servers[at].learner_acknowledged, next.servers[at].has_learners_lease) =
-                    (state.servers[at].log.len(), true);
+            Action::GiveUp(place) => {
+                // That is an operator's wish to tolerate only one loss, which must not come between two.
+                let pair =
+                    state.placement.active.filter(|it| it.third.is_some() && state.harmed_disks == 0)?;
+                next.placement.switch(pair.without(pair.followers().nth(place)?));
             }
-            Action::LearnersLeaseEnds(at) => next.servers[at].has_learners_lease = false,
             Action::HearMap(at) => {
                 let (server, me) = (&mut next.servers[at], state.member(at));
                 let pair = state.placement.newest().filter(|_| state.placement.members().any(|it| it == me));
                 let learner = state.placement.learner.map(|it| it.member);
-                server.learner = learner.filter(|_| pair.is_some_and(|pair| pair.backup != Some(me)));
+                server.learner =
+                    learner.filter(|_| pair.is_some_and(|pair| pair.followers().all(|it| it != me)));
                 if std::mem::replace(&mut server.pair, pair) != pair {
-                    (server.acknowledged, server.committed, server.has_lease) = (0, 0, false);
-                    (server.learner_acknowledged, server.has_learners_lease) = (0, false);
+                    (server.acknowledged, server.committed, server.has_lease) = Default::default();
                 }
                 server.is_active =
                     state.placement.forming.is_none() && pair.is_some_and(|p| p.primary == state.member(at));
@@ -259,32 +307,31 @@ impl Model for Protocol {
                 if state.reaches_epoch(at, server.log.len()) {
                     (state.reaches_epoch(at, server.committed) && state.pushes < self.pushes).then_some(())?;
                     next.pushes += 1;
-                } else if server.grant.is_some() && self.waits_out_leases {
+                } else if server.grants.iter().any(Option::is_some) && self.waits_out_leases {
                     return None;
                 }
                 next.servers[at].log.push(pair.epoch.0 as u8);
             }
-            Action::Replicate(at) => {
-                let pair = state.led_by(at)?;
-                let backup =
-                    pair.backup.filter(|&backup| backup == state.member(backup.server.0 as usize))?;
-                let follower = &mut next.servers[backup.server.0 as usize];
+            Action::Replicate { from, place } => {
+                let (pair, (_, to)) = (state.led_by(from)?, state.followers(from).find(|it| it.0 == place)?);
+                (to == state.member(to.server.0 as usize)).then_some(())?;
+                let follower = &mut next.servers[to.server.0 as usize];
                 if follower.pair == Some(pair) {
-                    follower.log.clone_from(&state.servers[at].log);
-                    follower.grant = Some((at, pair.epoch));
+                    follower.log.clone_from(&state.servers[from].log);
+                    follower.grants[from] = Some(pair.epoch);
                 } else if self.fences || follower.pair?.epoch < pair.epoch {
                     return None;
                 }
-                (next.servers[at].acknowledged, next.servers[at].has_lease) =
-                    (state.servers[at].log.len(), true);
+                let primary = &mut next.servers[from];
+                (primary.acknowledged[place], primary.has_lease[place]) = (primary.log.len(), true);
             }
             Action::Commit(at) => {
                 let server = &state.servers[at];
-                (server.is_active && state.reaches_epoch(at, server.acknowledged)).then_some(())?;
-                let log =
-                    if self.waits_for_backup { &server.log[..server.acknowledged] } else { &server.log };
-                let is_awaited = server.learner.is_some() && self.waits_for_learner;
-                let log = if is_awaited { &log[..log.len().min(server.learner_acknowledged)] } else { log };
+                (server.is_active && state.has_opened(at)).then_some(())?;
+                let awaited = state.followers(at).filter(|&(place, _)| Some(place) != self.commits_without);
+                let saved =
+                    awaited.map(|(place, _)| server.acknowledged[place]).fold(server.log.len(), usize::min);
+                let log = &server.log[..saved];
                 (log.len() > server.committed).then_some(())?;
                 next.servers[at].committed = log.len();
                 next.is_forked |= log.iter().zip(&state.committed).any(|(new, old)| new != old);
@@ -292,7 +339,7 @@ impl Model for Protocol {
                     next.committed = log.to_vec();
                 }
             }
-            Action::LeaseEnds(at) => next.servers[at].has_lease = false,
+            Action::LeaseEnds { of, place } => next.servers[of].has_lease[place] = false,
             Action::DelayReport(at) => next.old_report = Some(state.report(at)),
             Action::Restart { server, keeps } => {
                 let Server { incarnation, log, .. } = &state.servers[server];
@@ -313,11 +360,11 @@ impl Model for Protocol {
                 let is_current = |server: usize| {
                     state.led_by(server).is_some_and(|pair| Some(pair) == state.placement.newest())
                 };
-                !state.is_forked && (0..SERVERS).all(|server| !is_current(server) || has_all(server))
+                !state.is_forked && (0..MOST_SERVERS).all(|server| !is_current(server) || has_all(server))
             }),
             Property::always(FRESH, |protocol: &Self, state: &State| {
-                (0..SERVERS).all(|at| {
-                    !state.serves_reads(at, protocol.needs_learners_lease)
+                (0..MOST_SERVERS).all(|at| {
+                    !state.serves_reads(at, protocol.reads_without)
                         || state.servers[at].committed >= state.committed.len()
                 })
             }),
@@ -327,7 +374,9 @@ impl Model for Protocol {
                     state.servers[server].incarnation > 0 || server >= protocol.restarts.into()
                 };
                 let has_moved_on = state.committed.starts_with(&[1, 1]) && state.committed.last() > Some(&1);
-                restarted(0) && restarted(1) && state.harmed_disks > 0 && has_moved_on
+                (0..MOST_SERVERS).all(restarted)
+                    && state.harmed_disks == protocol.harmed_disks
+                    && has_moved_on
             }),
         ]
     }
@@ -335,20 +384,26 @@ impl Model for Protocol {
 
 const SAVED: &str = "the newest primary has all that was committed";
 const FRESH: &str = "whoever serves reads has applied all that was committed";
-const RECOVERS: &str = "the shard commits again after both holders restarted, one with an old disk";
+const RECOVERS: &str = "the shard commits again after its holders restarted, some with old disks";
 
 const SOUND: Protocol = Protocol {
+    servers: 3,
+    has_thirds: false,
     epochs: 3,
     pushes: 1,
     restarts: 2,
     harmed_disks: 1,
     has_planned_moves: false,
     fences: true,
-    waits_for_backup: true,
     waits_out_leases: true,
-    waits_for_learner: true,
-    needs_learners_lease: true,
+    commits_without: None,
+    reads_without: None,
 };
+
+/// All three holders restart, and two of them with old disks.
+const THREE_HOLDERS: Protocol =
+    Protocol { has_thirds: true, epochs: 2, restarts: 3, harmed_disks: 2, ..SOUND };
+const THREE_MOVING: Protocol = Protocol { has_planned_moves: true, restarts: 2, ..THREE_HOLDERS };
 
 fn check(protocol: Protocol) {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
@@ -374,6 +429,20 @@ fn nor_does_any_with_planned_moves() {
 }
 
 #[test]
+fn nor_does_any_with_three_holders_and_two_old_disks() {
+    check(THREE_HOLDERS);
+    check(THREE_MOVING);
+    check(Protocol { epochs: 3, restarts: 0, harmed_disks: 0, ..THREE_MOVING });
+}
+
+#[test]
+#[ignore = "takes minutes: make model"]
+fn nor_does_any_with_three_holders_within_wider_bounds() {
+    check(Protocol { servers: 4, ..THREE_MOVING });
+    check(Protocol { epochs: 3, restarts: 2, ..THREE_HOLDERS });
+}
+
+#[test]
 #[ignore = "takes minutes: make model"]
 fn nor_does_any_within_wider_bounds() {
     check(Protocol { epochs: 4, ..SOUND });
@@ -385,14 +454,18 @@ fn nor_does_any_within_wider_bounds() {
 fn each_safeguard_is_needed() {
     let calm = Protocol { restarts: 0, ..SOUND };
     assert_breaks(Protocol { fences: false, ..calm }, SAVED);
-    assert_breaks(Protocol { waits_for_backup: false, ..calm }, SAVED);
+    assert_breaks(Protocol { commits_without: Some(BACKUP), ..calm }, SAVED);
     assert_breaks(Protocol { waits_out_leases: false, ..calm }, FRESH);
     let moving = Protocol { has_planned_moves: true, ..calm };
-    assert_breaks(Protocol { waits_for_learner: false, ..moving }, SAVED);
-    assert_breaks(Protocol { needs_learners_lease: false, ..moving }, FRESH);
+    assert_breaks(Protocol { commits_without: Some(LEARNER), ..moving }, SAVED);
+    assert_breaks(Protocol { reads_without: Some(LEARNER), ..moving }, FRESH);
+    let three = Protocol { restarts: 0, ..THREE_HOLDERS };
+    assert_breaks(Protocol { commits_without: Some(THIRD), ..three }, SAVED);
+    assert_breaks(Protocol { reads_without: Some(THIRD), ..three }, FRESH);
 }
 
 #[test]
-fn two_old_disks_are_beyond_it() {
+fn old_disks_on_all_holders_are_beyond_it() {
     assert_breaks(Protocol { harmed_disks: 2, epochs: 2, ..SOUND }, SAVED);
+    assert_breaks(Protocol { harmed_disks: 3, ..THREE_HOLDERS }, SAVED);
 }

@@ -34,6 +34,7 @@ fn what_earlier_builds_stored_is_still_read() {
         check_earlier::<Catalog>(&format!("catalog-{commit}"));
         check_earlier::<ClusterMap>(&format!("map-{commit}"));
     }
+    check_earlier::<ClusterMap>("map-6778d18");
 }
 
 /// Every field that there was has its old value, and no newer field adds a byte.

@@ -4,7 +4,7 @@
 //! burst of them, and does what [`Replica::poll_output`] asks. What arrives in one burst shares one
 //! write, one sync and one message to the backup.
 //!
-//! An entry is committed once both members of the active epoch have saved it, and only committed
+//! An entry is committed once all members of the active epoch have saved it, and only committed
 //! entries are applied. `docs/internals/replication.md` has the protocol and why it is safe.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
@@ -33,10 +33,11 @@ use embank_wire::{Epoch, JobId, Refusal, ReplyBody, Request, RoundTimes, ServerI
 use crate::interface::Outbox;
 pub use crate::interface::{ConnectionId, MemoryShare, Output, ReplicaConfig, ReplicaStats, ReserveReply};
 use crate::replication::follower::Follower;
+use crate::replication::grants::Grants;
 use crate::replication::log::Log;
 use crate::replication::message::Message;
 pub use crate::replication::message::{Headroom, PeerMessage};
-use crate::replication::primary::Primary;
+use crate::replication::primary::{FollowerStatuses, Primary};
 pub use crate::replication::short_ids::{PeerExpander, PeerShortener};
 use crate::service::WorkerService;
 use crate::service::caller::Caller;
@@ -93,8 +94,7 @@ struct Core {
     out: Outbox,
     /// What has been timed since the driver last asked.
     round_times: Option<RoundTimes>,
-    /// The epoch of the last lease that we granted, and when that ends.
-    granted_lease: Option<(Epoch, Time)>,
+    grants: Grants,
     /// What accepted losses went on without, and whether our files have been set aside for it.
     given_up: Option<GivenUp>,
     is_set_aside: bool,
@@ -139,7 +139,7 @@ impl Replica {
             state,
             out,
             round_times: None,
-            granted_lease: None,
+            grants: Grants::default(),
             given_up: None,
             is_set_aside: false,
             copy_aside: None,
@@ -175,10 +175,10 @@ impl Replica {
         self.epoch = pair.epoch;
         core.note_given_up(map.given_up.get(&core.out.shard).copied());
 
-        let (is_primary, is_backup) = (pair.primary == core.me, pair.backup == Some(core.me));
+        let (is_primary, is_holder) = (pair.primary == core.me, pair.followers().any(|it| it == core.me));
         let learner = placement.learner.filter(|learner| learner.member == core.me);
         let (follows, is_awaited) =
-            (is_backup || learner.is_some(), is_backup || learner.is_some_and(|it| it.is_awaited));
+            (is_holder || learner.is_some(), is_holder || learner.is_some_and(|it| it.is_awaited));
         let mut service = None;
         match std::mem::replace(&mut self.role, Role::Idle) {
             Role::Primary(primary, kept) if primary.epoch == pair.epoch => {
@@ -311,9 +311,7 @@ impl Replica {
         let core = &mut self.core;
         core.now = now;
         match (&mut self.role, message) {
-            (_, Message::Release) => {
-                core.granted_lease = core.granted_lease.filter(|&(granted, _)| granted != epoch)
-            }
+            (_, Message::Release) => core.grants.release(from, epoch),
             (Role::Primary(primary, _), message) if primary.epoch == epoch => {
                 primary.handle(from, message, core)
             }
@@ -387,10 +385,8 @@ impl Replica {
             Role::Follower(it) => {
                 OtherCopy::of_partner(it.has_other_copy(core), it.mender.is_partner_whole())
             }
-            Role::Primary(it, _) if it.saved_by_backup().is_some() => {
-                OtherCopy::of_partner(it.has_other_copy(core), it.is_backup_whole())
-            }
-            _ => OtherCopy::Absent,
+            Role::Primary(it, _) => it.other_copy(core),
+            Role::Idle => OtherCopy::Absent,
         };
         core.state.handle_unreadable(now, other_copy, &mut core.out);
         let mut unneeded = core.log.tip();
@@ -473,16 +469,15 @@ impl Replica {
     /// What to tell the coordinators.
     pub fn report(&self) -> ReplicaReport {
         let Core { log, state, now, settings, .. } = &self.core;
-        let follower_statuses = if let Role::Primary(primary, _) = &self.role {
-            Some(primary.follower_statuses(&self.core))
-        } else {
-            None
+        let FollowerStatuses { backup, third, learner } = match &self.role {
+            Role::Primary(primary, _) => primary.follower_statuses(&self.core),
+            _ => Default::default(),
         };
         let (catalog, notices) = match &self.role {
             Role::Primary(_, service) => service.catalog_in_force(&self.core),
             _ => Default::default(),
         };
-        let [backup_waits, learner_waits] = match &self.role {
+        let [backup_waits, third_waits, learner_waits] = match &self.role {
             Role::Primary(primary, _) => primary.follower_waits(*now),
             _ => Default::default(),
         };
@@ -498,7 +493,7 @@ impl Replica {
                 .into_iter()
                 .flatten()
                 .any(|at| *now >= at + settings.failure_timeout * DISK_TIMEOUTS),
-            backup: follower_statuses.map(|follower_statuses| follower_statuses.0),
+            backup,
             rebuild: if let Role::Primary(primary, _) = &self.role { primary.rebuild() } else { None },
             ran_at: *now,
             former: self.core.former,
@@ -511,7 +506,9 @@ impl Replica {
             rows_bytes: state.partial_shard().map_or(0, Shard::rows_bytes),
             has_unreadable_rows: state.has_unreadable_rows(),
             is_former_in_the_way: self.core.is_former_in_the_way,
-            learner: follower_statuses.and_then(|follower_statuses| follower_statuses.1),
+            learner,
+            third,
+            third_waits,
         }
     }
 

@@ -32,6 +32,14 @@ number! {
     ServerId(u32)
 }
 
+/// What a shard's third holder keeps, in a cluster that tolerates the loss of two machines.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ThirdRole {
+    /// The log and the rows, as the backup does, so it can take over at once.
+    Copy,
+}
+
 number! {
     /// Raised with every change to who holds a shard.
     Epoch(u64)

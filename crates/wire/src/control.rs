@@ -12,7 +12,7 @@ use crate::staleness::Staleness;
 use crate::Step;
 use crate::activity::WorkerReport;
 use crate::cluster::{
-    Catalog, ClusterId, Fingerprint, History, JobId, LogIndex, Routes, ServerId, TableInfo,
+    Catalog, ClusterId, Fingerprint, History, JobId, LogIndex, Routes, ServerId, TableInfo, ThirdRole,
 };
 use crate::error::{Cause, Error};
 use crate::generation::{Fence, Generation};
@@ -65,7 +65,7 @@ pub enum Call {
     /// For the [`Answer::Table`] of this name. That there is none is said only once servers have confirmed the map.
     FindTable { name: String },
     /// Places the shards of a new cluster. It names the cluster, so that a late copy cannot create another.
-    Init { cluster: ClusterId },
+    Init { cluster: ClusterId, third_holder: Option<ThirdRole> },
     /// Does nothing but need the operator's token: [`Answer::Done`].
     ProveOperator,
     /// For [`Answer::Listing`].
@@ -83,6 +83,8 @@ pub enum Call {
     /// All tables, hidden ones too, of a map that was just read from the store and that servers have confirmed:
     /// [`Answer::Listing`].
     AllTables,
+    /// Has every shard take on a third holder in this `role`, or give its third holder up.
+    SetThirdHolder { role: Option<ThirdRole> },
 }
 
 /// From a coordinator.

@@ -44,7 +44,7 @@ pub use access::Access;
 pub use block::{Run, Runs, Shape};
 pub use catalog_change::CatalogChange;
 pub use cluster::{
-    Catalog, ClusterId, Epoch, Fingerprint, History, JobId, LogIndex, Routes, ServerId, TableInfo,
+    Catalog, ClusterId, Epoch, Fingerprint, History, JobId, LogIndex, Routes, ServerId, TableInfo, ThirdRole,
 };
 pub use columns::{MAX_REQUEST_FRAME_BYTES, MAX_ROWS_BYTES, MAX_TABLES_NAMED};
 pub use error::{Absence, Cause, DeltaFault, Error, FileFault, Full, Lost, Outage, Result};

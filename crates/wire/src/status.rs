@@ -4,7 +4,7 @@ use embank_rows::ShardId;
 use serde::{Deserialize, Serialize};
 
 use crate::WriterId;
-use crate::cluster::{ClusterId, Epoch, History, LogIndex, ServerId, TableInfo};
+use crate::cluster::{ClusterId, Epoch, History, LogIndex, ServerId, TableInfo, ThirdRole};
 use crate::retention::RetentionCounts;
 use crate::round_times::RoundTimes;
 
@@ -35,6 +35,12 @@ pub struct Status {
     pub initialized: bool,
     /// The sum over the shards.
     pub updates_abandoned: u64,
+    /// How many machines the cluster is set to lose without losing data: 1, or 2 with a third holder.
+    pub tolerate: u32,
+    /// How many it could lose at this moment: the least of any shard.
+    pub tolerates_now: u32,
+    /// What each shard's third holder keeps, if it is to have one.
+    pub third_holder: Option<ThirdRole>,
 }
 
 impl Status {
@@ -56,7 +62,7 @@ pub struct ServerStatus {
     pub pid: u32,
     /// Its data folder.
     pub data: String,
-    /// A shard's two copies never share one.
+    /// A shard's copies never share one.
     pub machine: String,
     /// Whether it can be counted on.
     pub state: ServerCondition,
@@ -147,6 +153,8 @@ pub struct ShardStatus {
     pub expiry_lag: Option<ExpiryLag>,
     /// What hosts still held for it when it closed their writers. One that was only paused may have delivered them since.
     pub updates_abandoned: u64,
+    /// How many machines it could lose at this moment: one fewer than it has whole copies on running servers.
+    pub tolerates_now: u32,
 }
 
 /// How far a table's expiry is behind, because a host may still have updates to deliver.
@@ -189,13 +197,13 @@ pub enum RebuildPhase {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum ShardCondition {
-    /// It serves, and its backup could take over at once.
+    /// It serves, and has all of its holders, any of which could take over at once.
     Healthy,
     /// The same, while a further copy is made to even out the load.
     Moving,
-    /// It serves, but its backup is still getting the rows or replaying the log.
+    /// It serves, but its backup or its third holder is still getting the rows or replaying the log.
     Rebuilding,
-    /// It serves, but its backup has only the log, because no server has room for the rows.
+    /// It serves, but its backup has only the log or it has no third holder, because no server has room for the rows.
     Degraded,
     /// It does not serve: it is starting, changing hands, or waiting for a second machine.
     Waiting,

@@ -1,4 +1,4 @@
-# Keeps a shard's two copies in different zones, so that a whole zone may fail. See docs/operate/deployment.md.
+# Keeps a shard's copies in different zones, so that a whole zone may fail. See docs/operate/deployment.md.
 # It needs three zones, and Kubernetes 1.35 or later, which copies a node's zone into its pods' labels.
 apiVersion: kustomize.config.k8s.io/v1alpha1
 kind: Component

@@ -150,6 +150,8 @@ bugs! {
     NoWaitForBackup = "no-wait-for-backup",
     /// A primary commits without the learner that is about to become its backup.
     NoWaitForLearner = "no-wait-for-learner",
+    /// A primary commits what only it and its backup have saved, though the shard has a third holder.
+    NoWaitForThird = "no-wait-for-third",
     /// A server lets its replicas log a table that is not in its saved map.
     ObeysUnsavedCatalog = "obeys-unsaved-catalog",
     /// An answer does not list some table that has changed since the position that its host names.
@@ -226,6 +228,8 @@ bugs! {
     TakesRowsOverForeignWrite = "takes-rows-over-foreign-write",
     /// A host begins its job's next term without waiting for its flush.
     TermEndsUnflushed = "term-ends-unflushed",
+    /// A primary serves reads on its backup's word alone, though the shard has a third holder.
+    ThirdGrantsNoLease = "third-grants-no-lease",
     /// A restarted server is trusted to hold all that it acknowledged before.
     TrustsOwnDisk = "trusts-own-disk",
     /// A slow server's back-off does not grow.

@@ -147,7 +147,7 @@ impl Process {
             decision.next
         });
         // The operator's call is repeated until a scenario ends it, and must never create a cluster over a map that was lost.
-        let init = Change::Init { cluster: env.cluster() };
+        let init = Change::Init { cluster: env.cluster(), third_holder: env.plan.settings.third_holder };
         let created = if core.map().is_blank() && env.calls_init {
             core.change(now, &init).ok().flatten()
         } else {
@@ -215,6 +215,7 @@ fn describe(old: &ClusterMap, new: &ClusterMap, env: &mut Env) {
         let has_switched = placement.forming.is_none() && placement.epoch() > before.epoch();
         env.count("planned switches", has_switched.into());
         env.count("copies without room", (placement.lacks_room && !before.lacks_room).into());
+        env.count("third holders added", (placement.has_third() && !before.has_third()).into());
         env.count("learners added", (placement.learner.is_some() && before.learner.is_none()).into());
         env.trace(format_args!("map {}: {}", new.revision, summary(shard, placement)));
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use embank_placement::ClusterSettings;
 use embank_rows::mix;
-use embank_wire::Retention;
+use embank_wire::{Retention, ThirdRole};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
@@ -80,6 +80,8 @@ pub enum Mode {
     /// A job whose parts take several pushes, and whose rounds reach the backup in fragments. If it follows no script, some
     /// of its rounds are refused as too large.
     LargeRounds,
+    /// One of the modes that attack servers, with three copies of each shard. Two disks may lose data at once.
+    ThreeCopies,
 }
 
 impl Mode {
@@ -160,6 +162,9 @@ impl Mode {
                 ..Self::Restarts.draw(seed)
             },
             Self::Tier => Self::model_of_tier(seed).draw(seed).with_any_tier(),
+            Self::ThreeCopies => {
+                Self::model_of_three_copies(seed).draw(seed).with_third_holder(ThirdRole::Copy)
+            }
             Self::Watermarks => Self::Loads.draw(seed).with_ttl(),
             Self::ManyTables => self.model(seed).draw(seed).with_many_tables(),
             Self::LargeRounds => self.model(seed).draw(seed).with_large_rounds(),
@@ -224,7 +229,20 @@ impl Mode {
         models[mix(mix(seed)) as usize % models.len()]
     }
 
+    fn model_of_three_copies(seed: u64) -> Self {
+        use Mode::*;
+        #[rustfmt::skip]
+        let models = [
+            Undeclared, Undeclared, Undeclared, Undeclared, Repeatable, Repeatable, Moves, Moves, Tier, Tier,
+            LittleMemory, HalfBroken, Operator, OldMap, LostEpochs, LateRetention, LargeRounds,
+        ];
+        models[mix(!seed) as usize % models.len()]
+    }
+
     fn attack_and_judge(self, plan: Plan) -> Counters {
+        if self == Self::ThreeCopies {
+            return Self::model_of_three_copies(plan.seed).attack_and_judge(plan);
+        }
         if self == Self::Tier {
             return Self::model_of_tier(plan.seed).attack_and_judge(plan);
         }

@@ -1,7 +1,8 @@
 //! Chooses faults at random, and aims them: at whoever holds a shard, and at the moment the map changes.
 //!
 //! It keeps to what is promised in one respect only. A second disk loses data only after the cluster
-//! has been whole since the first. Everything else may overlap.
+//! has been whole since the first, unless every shard had three copies: then that holds for a third disk. Everything else
+//! may overlap.
 //!
 //! The faults are kills in the middle of a write; power cuts that tear and reorder sectors; wiped, old, corrupt, full,
 //! slow and failing disks; pauses; partitions in one direction or both; lost, late and repeated messages; congested
@@ -15,6 +16,7 @@ use embank_replica::Headroom;
 use embank_rows::TableId;
 use embank_wire::{Retention, Staleness, TableInfo};
 use rand::Rng;
+use rand::seq::IteratorRandom;
 
 use crate::env::Event;
 use crate::fault::{DiskFault, Fault, Stop};
@@ -113,6 +115,9 @@ fn attack_with(world: &mut World, extra: &[Attack]) {
     let mut attacks: Vec<Attack> = ATTACKS.into_iter().filter(|_| world.env.chance(0.5)).collect();
     attacks.push(pick(&mut world.env.rng, &ATTACKS));
     attacks.extend(extra);
+    if world.env.plan.settings.third_holder.is_some() {
+        attacks.extend([damage_two_disks, damage_two_disks, damage_two_disks, strand_two, go_without_thirds]);
+    }
     attacks.extend(world.env.plan.tier.iter().flat_map(|_| crate::tier_attacks::ATTACKS));
     let gap = Duration::from_millis(pick(&mut world.env.rng, &[800, 2000, 5000]));
     let end = world.now() + ATTACK_DURATION;
@@ -301,9 +306,18 @@ pub(crate) fn for_a_while(world: &mut World, fault: Fault, repair: Fault) {
     world.env.schedule(delay, Event::Fault(repair));
 }
 
-/// Whether a disk may lose data now. If so, none may after it for a while.
+/// Whether a disk may lose data now. If so, it counts against those that may until the cluster is whole again.
 pub(crate) fn may_lose_data(world: &mut World) -> bool {
-    world.map.settings.min_copies > 1 && !std::mem::replace(&mut world.has_harmed_disk, true)
+    if world.map.settings.min_copies < 2 {
+        return false;
+    }
+    if std::mem::replace(&mut world.has_harmed_disk, true) {
+        let may = std::mem::take(&mut world.may_harm_second_disk);
+        world.env.count("second disks harmed", may.into());
+        return may;
+    }
+    world.may_harm_second_disk = world.has_three_copies() && !world.has_hidden_damage();
+    true
 }
 
 /// Where acknowledgements do not wait for the disk, any crash loses data.
@@ -338,6 +352,39 @@ fn damage_disk(world: &mut World, victim: usize) {
         world.env.count("disks wiped, rolled back or corrupted", 1);
         for_a_while(world, Fault::Harm(victim, how), Fault::Start(Host::Server(victim)));
     }
+}
+
+/// Damages the disks of two holders of a shard, at once or a little apart. It first gives the cluster time to heal.
+fn damage_two_disks(world: &mut World, _: usize) {
+    world.run_until(Duration::from_secs(5), World::has_three_copies);
+    world.has_harmed_disk &= !world.is_fully_replicated() || world.has_hidden_damage();
+    let victims = two_holders(world);
+    let longest = Duration::from_millis(pick(&mut world.env.rng, &[0, 100, 3000]));
+    for victim in victims {
+        damage_disk(world, victim);
+        let gap = world.env.up_to(longest);
+        world.run_for(gap);
+    }
+}
+
+/// Cuts two holders of a shard and a worker off from all else. The two go on together, while the third takes over.
+fn strand_two(world: &mut World, _: usize) {
+    let worker = Host::Worker(world.env.rng.random_range(0..world.workers.len()));
+    let side = Vec::from_iter(two_holders(world).into_iter().map(Host::Server).chain([worker]));
+    let links = world.links_around(&side);
+    for_a_while(world, Fault::Cut(links.clone()), Fault::Mend(links));
+}
+
+fn two_holders(world: &mut World) -> Vec<usize> {
+    let shard = world.env.rng.random_range(0..world.env.plan.settings.shards);
+    world.holders(shard).into_iter().take(3).choose_multiple(&mut world.env.rng, 2)
+}
+
+/// Has the cluster tolerate only one loss for a while. It may stay so, if the call that undoes this is refused.
+fn go_without_thirds(world: &mut World, _: usize) {
+    world.may_harm_second_disk = false;
+    let set = |role| Fault::Change(Change::SetThirdHolder(role));
+    for_a_while(world, set(None), set(world.env.plan.settings.third_holder));
 }
 
 fn slow_or_fill_disk(world: &mut World, victim: usize) {

@@ -7,7 +7,9 @@ use embank_cache::CacheConfig;
 use embank_placement::{ClusterSettings, Durability};
 use embank_replica::ReplicaConfig;
 use embank_rows::{Format, Init, Optimizer, Storage, TableSpec, mix};
-use embank_wire::{MAX_ROUND_BYTES, MAX_ROWS_BYTES, PushedRowsBuilder, Retention, Staleness, TableInfo};
+use embank_wire::{
+    MAX_ROUND_BYTES, MAX_ROWS_BYTES, PushedRowsBuilder, Retention, Staleness, TableInfo, ThirdRole,
+};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -361,6 +363,15 @@ impl Plan {
         self.replica.copy_bytes_per_s = self.replica.copy_bytes_per_s.max(8192);
         // A writer that is forgotten leaves its updates in doubt.
         self.tombstones = 1024;
+        self
+    }
+
+    /// The same plan with a third holder for each shard, and at least the three machines that this takes.
+    pub fn with_third_holder(mut self, role: ThirdRole) -> Self {
+        let least = 2 * self.servers_per_machine as u32 + 1;
+        let settings = &mut self.settings;
+        settings.initial_servers = settings.initial_servers.max(least);
+        (settings.min_copies, settings.third_holder) = (2, Some(role));
         self
     }
 

@@ -519,8 +519,12 @@ impl Process {
 
 fn check_machines(map: &ClusterMap, shard: ShardId) {
     let holders = map.placement(shard).active.into_iter().flat_map(|pair| pair.members());
-    let mut machines = holders.map(|member| &map.servers[&member.server].contact.machine);
-    assert_ne!(machines.next(), machines.next(), "shard {shard} serves with both copies on one machine");
+    let mut machines = Vec::from_iter(holders.map(|member| &map.servers[&member.server].contact.machine));
+    machines.sort();
+    assert!(
+        machines.is_sorted_by(|one, next| one < next),
+        "shard {shard} serves with two copies on one machine"
+    );
 }
 
 impl Hosted {

@@ -160,6 +160,7 @@ impl World {
             process.replicas.keys().all(|&shard| self.map.names(shard, process.member.server))
         });
         self.is_fully_replicated()
+            && self.map.shards.iter().all(|it| it.has_third() == self.map.settings.third_holder.is_some())
             && self.are_all_up()
             && has_no_strays
             && self.map.shards.iter().all(|p| p.learner.is_none())

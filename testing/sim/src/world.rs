@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_placement::{ClusterMap, Member, ReplicaReport, RowsHeld, Standing};
+use embank_placement::{ClusterMap, Member, Placement, ReplicaReport, RowsHeld, Standing};
 use embank_replica::Replica;
 use embank_rows::{ShardId, TableId};
 use embank_wire::{Catalog, ClusterId, ServerId, TableInfo, Time};
@@ -30,6 +30,8 @@ pub struct World {
     pub(crate) paused: BTreeMap<Host, Vec<Input>>,
     /// A disk has lost data since the cluster was last whole.
     pub(crate) has_harmed_disk: bool,
+    /// Every shard had three whole copies at that moment, so one more disk may.
+    pub(crate) may_harm_second_disk: bool,
 }
 
 impl World {
@@ -44,6 +46,7 @@ impl World {
             coordinators: (0..plan.coordinators).map(|_| None).collect(),
             paused: BTreeMap::new(),
             has_harmed_disk: false,
+            may_harm_second_disk: false,
             map,
             env,
         };
@@ -132,7 +135,7 @@ impl World {
         &self.env.counters
     }
 
-    /// The numbers of the hosts of a shard's newest primary, its backup, and its learner if it has one.
+    /// The numbers of the hosts of a shard's newest primary, its backup, and its third holder and its learner if it has them.
     pub fn holders(&self, shard: u32) -> Vec<usize> {
         self.map.placement(ShardId(shard)).members().map(|member| host_number(member.server)).collect()
     }
@@ -181,6 +184,11 @@ impl World {
                 |report: ReplicaReport| report.rows == RowsHeld::Ready && report.tip.epoch == pair.epoch;
             pair.members().all(|member| self.replica_of(member, shard).is_some_and(|r| is_ready(r.report())))
         })
+    }
+
+    /// The same, and every shard has a third holder.
+    pub fn has_three_copies(&self) -> bool {
+        self.is_fully_replicated() && self.map.shards.iter().all(Placement::has_third)
     }
 
     /// How many steps each worker has taken.

@@ -347,12 +347,16 @@ mod tests {
             rebuild: None,
             expiry_lag: Default::default(),
             updates_abandoned: 0,
+            tolerates_now: 1,
         };
         let (cluster, revision, history, durability, redundant, trouble, servers, tables) =
             Default::default();
         let shards = (0..120).map(shard).collect();
         let status = Status {
             initialized: true,
+            tolerate: 1,
+            tolerates_now: 1,
+            third_holder: None,
             updates_abandoned: 0,
             warnings: Vec::new(),
             cluster,

@@ -12,7 +12,7 @@
 //!   waited for. A pair that is only silent is, and the call is then unavailable with its change stored.
 //! - The caller takes an answer from an old map only if no coordinator has a better one. A coordinator without its
 //!   store gets newer maps from the servers. It never denies that a table exists, and confirms a table's settings only
-//!   once both holders of some shard have vouched for its map.
+//!   once all holders of some shard have vouched for its map.
 //!
 //! A loss is not accepted while a holder does not report, since a pair that is cut off from the coordinators serves on.
 //! The operator has to name such a server with `--without`, or forget it, unless another has its place or it is seen to
@@ -303,7 +303,9 @@ async fn change(
                 .map(|()| Answer::LossAccepted(loss))
         }
         // The store is not asked, since it cannot be used once a server has brought the map that it lost.
-        Call::Init { cluster } if coordinator.map().cluster != cluster && !coordinator.map().is_blank() => {
+        Call::Init { cluster, .. }
+            if coordinator.map().cluster != cluster && !coordinator.map().is_blank() =>
+        {
             Err(Cause::Other(
                 "the cluster exists already, so nothing was changed: see `embank status`".into(),
             )
@@ -460,7 +462,8 @@ fn planner(call: Call, by_operator: bool) -> impl Fn(&ClusterMap) -> Option<Chan
         }
         Call::SetPaddings { paddings } => Some(Change::SetPaddings(paddings)),
         Call::SetSpec { name, spec } => Some(Change::SetSpec { name, spec }),
-        Call::Init { cluster } => Some(Change::Init { cluster }),
+        Call::Init { cluster, third_holder } => Some(Change::Init { cluster, third_holder }),
+        Call::SetThirdHolder { role } => Some(Change::SetThirdHolder(role)),
         Call::Drain { server, drained } => Some(Change::Drain { server, drained }),
         Call::Forget { server } => Some(Change::Forget { server }),
         Call::ReplaceCatalog(next) => Some(Change::ReplaceCatalog(next)),

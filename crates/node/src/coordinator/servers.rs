@@ -273,7 +273,8 @@ fn joined(map: &ClusterMap, identity: Identity) -> Joined {
     let others = map.servers.keys().filter(|&&other| other != identity.server).count() as u32;
     let awaited = if map.is_blank() { map.settings.initial_servers.saturating_sub(1) } else { 0 };
     let (shards, others) = (map.settings.shards, others.max(awaited));
-    let share_among = |servers: u32| (2 * shards).div_ceil(servers.max(2));
+    let holders = map.settings.holders();
+    let share_among = |servers: u32| (holders * shards).div_ceil(servers.max(holders));
     let first_copies = if map.is_blank() { share_among(awaited + 1) } else { 0 };
     Joined { identity, shards, copies: share_among(others), has_peers: others > 0, first_copies }
 }

@@ -33,7 +33,7 @@ impl Coordinator {
             shard.expiry_lag = self.expiry_lag(&map, shard.id);
         }
         for (server, registration) in self.registrations.lock().iter() {
-            // Both holders count the same, once they have their rows.
+            // All holders count the same, once they have their rows.
             for &(id, count) in &registration.figures.updates_abandoned {
                 let is_holder = |it: &&mut ShardStatus| map.names(it.id, *server);
                 if let Some(shard) = shards.get_mut(id.0 as usize).filter(is_holder) {
@@ -56,6 +56,7 @@ impl Coordinator {
                 self.refusals.recent(),
                 Vec::from_iter(self.room_warning()),
                 Vec::from_iter(self.files_warning()),
+                Vec::from_iter(self.third_holder_warning()),
                 self.slow_warnings(),
                 self.hang_warnings(&map),
                 self.unreadable_row_warnings(&map),
@@ -66,6 +67,9 @@ impl Coordinator {
             .concat(),
             servers: map.servers.iter().map(|(&id, entry)| self.server_status(&map, id, entry)).collect(),
             updates_abandoned: shards.iter().map(|it| it.updates_abandoned).fold(0, u64::saturating_add),
+            tolerate: map.settings.holders() - 1,
+            tolerates_now: shards.iter().map(|it| it.tolerates_now).min().unwrap_or(0),
+            third_holder: map.settings.third_holder,
             shards,
             tables: map.catalog.tables.clone(),
             initialized: !map.is_blank(),
@@ -94,6 +98,17 @@ impl Coordinator {
                  or add a server, or raise the hard limit on open files and restart.",
                 shards.join(", "),
                 Vec::from_iter(servers.iter().map(ToString::to_string)).join(", ")
+            )
+        })
+    }
+
+    fn third_holder_warning(&self) -> Option<String> {
+        let shards = self.placement.lock().shards_without_place_for_third();
+        (!shards.is_empty()).then(|| {
+            format!(
+                "Shard {} has two holders and tolerates only one loss, since no server on a third machine has the \
+                 memory, the disk and the open files for it: bring back or add a server.",
+                Vec::from_iter(shards.iter().map(ToString::to_string)).join(", ")
             )
         })
     }
@@ -279,7 +294,10 @@ fn shard_status(
                     && !coordinator.is_hung(member)
             })
         });
+    let gets_third = placement.learner.is_some_and(|learner| learner.relieves().is_none());
     let state = match (serves, placement.fully_replicated && rebuild.is_none()) {
+        (true, true) if gets_third => ShardCondition::Rebuilding,
+        (true, true) if map.lacks_third(placement) => ShardCondition::Degraded,
         (true, true) if placement.learner.is_none() => ShardCondition::Healthy,
         (true, true) => ShardCondition::Moving,
         _ if coordinator.is_lost(id) => ShardCondition::Lost,
@@ -302,6 +320,7 @@ fn shard_status(
         rebuild,
         expiry_lag: None,
         updates_abandoned: 0,
+        tolerates_now: coordinator.losses_tolerated(id),
     }
 }
 
@@ -316,6 +335,13 @@ impl Observable for Coordinator {
             .map(|state| (name(&state), status.shards.iter().filter(|it| it.state == state).count()));
         page.family(Gauge, ("embank_servers", "Servers in each state."), "state", servers)?;
         page.family(Gauge, ("embank_shards", "Shards in each state."), "state", shards)?;
+        let help = "How many machines the cluster is set to lose without losing data.";
+        page.gauge("embank_losses_to_tolerate", help, status.tolerate)?;
+        page.gauge(
+            "embank_losses_tolerated",
+            "How many it could lose at this moment.",
+            status.tolerates_now,
+        )?;
         let unreachable = status.servers.iter().filter(|it| it.reachable == Some(false)).count();
         page.gauge("embank_unreachable_servers", "Servers that report, but cannot be dialled.", unreachable)?;
         page.gauge("embank_map_revision", "Rises with every change to the map.", status.revision)?;
@@ -390,6 +416,7 @@ pub(super) fn log_changes(before: &ClusterMap, map: &ClusterMap) {
             epoch = pair.epoch.0,
             primary = pair.primary.server.0,
             backup = pair.backup.map(|backup| backup.server.0),
+            third = pair.third.map(|third| third.member.server.0),
             learner = new.learner.map(|learner| learner.member.server.0),
             active = new.is_settled(),
             fully_replicated = new.fully_replicated,

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 pub use self::records::{ColdStart, GivenUp, Intent, NotedIntent, RetentionChange};
 pub use self::servers::{Contact, CoordinatorId, Incarnation, Member, ServerEntry, ServerState};
 pub use self::settings::{ClusterSettings, Durability};
-pub use self::shards::{Learner, Pair, Placement, Position};
+pub use self::shards::{Learner, Pair, Placement, Position, Third};
 use crate::lineage::{Lineage, MapVersion, Relation};
 
 /// The most that a map may take when it is stored. etcd refuses requests of over 1.5 MiB unless told otherwise.
@@ -145,7 +145,7 @@ impl ClusterMap {
     pub fn outgoing_primary(&self, shard: ShardId) -> Option<ServerId> {
         let placement = self.placement(shard);
         let pair = placement.active.filter(|_| placement.forming.is_none())?;
-        let outgoing = pair.backup.filter(|backup| Some(backup.server) == placement.switched_from)?;
+        let outgoing = placement.outgoing_primary()?;
         pair.members().all(|member| self.is_running(member)).then_some(outgoing.server)
     }
 
@@ -174,7 +174,7 @@ impl ClusterMap {
     /// The running servers that are known to hold all of `shard`, the primary first.
     pub fn in_sync(&self, shard: ShardId) -> Vec<ServerId> {
         let placement = self.placement(shard);
-        let known = if placement.fully_replicated { 2 } else { 1 };
+        let known = if placement.fully_replicated { usize::MAX } else { 1 };
         let holders = placement.active.iter().flat_map(Pair::members).take(known);
         holders.filter(|&member| self.is_running(member)).map(|member| member.server).collect()
     }
@@ -185,9 +185,15 @@ impl ClusterMap {
         let is_one_machine = machines.next().is_none_or(|first| machines.all(|other| other == first));
         self.shards.iter().all(|placement| {
             placement.fully_replicated
+                && !self.lacks_third(placement)
                 && (is_one_machine || placement.active.is_some_and(|pair| pair.backup.is_some()))
                 && placement.active.iter().flat_map(Pair::members).all(|m| self.is_running(m))
         })
+    }
+
+    /// Whether the shard with this `placement` is to have a third holder, and has none.
+    pub fn lacks_third(&self, placement: &Placement) -> bool {
+        self.settings.third_holder.is_some() && !placement.has_third()
     }
 
     /// Whether a server that is leaving has handed over all that anyone can take from it.
@@ -214,7 +220,7 @@ impl ClusterMap {
 
     /// Whether a pair's members are on different machines, as they must be for it to serve workers.
     pub fn is_spread(&self, pair: Pair) -> bool {
-        pair.backup.is_none_or(|backup| self.are_apart(pair.primary.server, backup.server))
+        pair.members().enumerate().all(|(at, member)| self.is_apart_from(member, pair.members().take(at)))
     }
 
     /// What to compare with the version of a map that is not at hand.
@@ -262,11 +268,9 @@ impl ClusterMap {
                     pair.members().all(|it| self.servers.contains_key(&it.server)),
                     "shard {shard}'s holders are known"
                 );
-                assert_ne!(
-                    pair.backup.map(|it| it.server),
-                    Some(pair.primary.server),
-                    "shard {shard} has two servers"
-                );
+                let servers = BTreeSet::from_iter(pair.members().map(|it| it.server));
+                assert_eq!(servers.len(), pair.members().count(), "shard {shard}'s servers differ");
+                assert!(pair.third.is_none() || pair.backup.is_some(), "shard {shard} gets its backup first");
                 assert!(pair.backup.is_some() || self.settings.min_copies < 2, "shard {shard} has a backup");
             }
             assert!(
@@ -317,7 +321,9 @@ impl ClusterMap {
 
     /// Whether the two differ in anything that rows depend on.
     pub(crate) fn changes_shards_or_tables_of(&self, previous: &ClusterMap) -> bool {
-        self.shards != previous.shards || self.catalog != previous.catalog
+        self.shards != previous.shards
+            || self.catalog != previous.catalog
+            || self.settings.third_holder != previous.settings.third_holder
     }
 
     /// Makes this edited copy of `previous` its next revision. The `author` is the coordinator's run.
@@ -332,5 +338,16 @@ impl ClusterMap {
     pub(crate) fn are_apart(&self, one: ServerId, other: ServerId) -> bool {
         let machine = |id| self.servers.get(&id).map(|entry| &entry.contact.machine);
         machine(one) != machine(other)
+    }
+
+    /// Whether `member` shares its machine with none of the `others`.
+    pub(crate) fn is_apart_from(&self, member: Member, others: impl IntoIterator<Item = Member>) -> bool {
+        others.into_iter().all(|other| self.are_apart(member.server, other.server))
+    }
+
+    /// On how many different machines these `servers` are.
+    pub(crate) fn count_machines(&self, servers: impl IntoIterator<Item = ServerId>) -> u32 {
+        let machines = servers.into_iter().map(|server| &self.servers[&server].contact.machine);
+        BTreeSet::from_iter(machines).len() as u32
     }
 }

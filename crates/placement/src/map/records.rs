@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::servers::CoordinatorId;
 use super::shards::{Pair, Position};
 
-/// A shard went on from a disk, since neither of its holders had kept running.
+/// A shard went on from a disk, since none of its holders had kept running.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ColdStart {
     /// The shard.
@@ -56,6 +56,8 @@ pub enum Intent {
     Drop(TableId),
     /// Whether a server is drained or forgotten.
     Server(ServerId),
+    /// Whether shards have a third holder.
+    ThirdHolder,
 }
 
 /// An intent in the map. Each coordinator notes its own.

@@ -34,7 +34,7 @@ pub struct ServerEntry {
     pub drained: bool,
     /// An operator has said that it will never return, so no shard waits for it.
     pub forgotten: bool,
-    /// The shards whose copies this run may delete, since both of their holders have just vouched for better ones.
+    /// The shards whose copies this run may delete, since all of their holders have just vouched for better ones.
     pub spare: Vec<ShardId>,
 }
 
@@ -43,7 +43,7 @@ pub struct ServerEntry {
 pub struct Contact {
     /// `host:port`, for workers and peers.
     pub address: String,
-    /// A shard's two copies never share one.
+    /// A shard's copies never share one.
     pub machine: String,
     /// The URL of its metrics.
     pub metrics: String,

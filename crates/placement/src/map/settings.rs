@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use embank_wire::ThirdRole;
 use serde::{Deserialize, Serialize};
 
-/// What is fixed for the life of a cluster, except that `min_copies` rises once it has grown to two machines.
+/// What is fixed for the life of a cluster. There are two exceptions: `min_copies` rises once the cluster has grown to
+/// two machines, and an operator may change `third_holder`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterSettings {
     /// How many shards there are.
@@ -17,13 +19,15 @@ pub struct ClusterSettings {
     pub durability: Durability,
     /// How long a server may be silent before it is replaced. Leases and heartbeats scale with it.
     pub failure_timeout: Duration,
+    /// Whether each shard is to have a third holder, so that any two machines may be lost, and what that one keeps.
+    pub third_holder: Option<ThirdRole>,
 }
 
 /// What an acknowledgement waits for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Durability {
-    /// Both copies are synced to disk.
+    /// All copies are synced to disk.
     #[default]
     Disk,
     // Off by default. Gain: 6% more samples/s on a real disk, with a range from -5% to +17%
@@ -31,7 +35,7 @@ pub enum Durability {
     // Why off: that is no reason to give up safety in a power cut.
     // Turn on: for a cluster whose rows you can afford to lose, as in the quality benchmarks.
     // Journal: journal/design/control-plane.md, journal/design/replication.md.
-    /// Both copies are in memory. If both processes crash, an operator must accept the loss.
+    /// All copies are in memory. If all their processes crash, an operator must accept the loss.
     Memory,
 }
 
@@ -44,7 +48,13 @@ impl ClusterSettings {
             min_copies: if servers > 1 { 2 } else { 1 },
             durability: Durability::Disk,
             failure_timeout: Duration::from_secs(1),
+            third_holder: None,
         }
+    }
+
+    /// How many holders each shard is to have, in a cluster of several machines.
+    pub fn holders(&self) -> u32 {
+        2 + u32::from(self.third_holder.is_some())
     }
 
     /// How often servers report, and primaries renew their leases.

@@ -1,6 +1,6 @@
 //! Who holds one shard, and the two ways from one epoch to the next.
 
-use embank_wire::{Epoch, LogIndex, ServerId};
+use embank_wire::{Epoch, LogIndex, ServerId, ThirdRole};
 use serde::{Deserialize, Serialize};
 
 use super::servers::Member;
@@ -17,13 +17,13 @@ pub struct Position {
 /// Who holds one shard.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Placement {
-    /// The last epoch that was allowed to commit. Both its members logged every committed entry.
+    /// The last epoch that was allowed to commit. All its members logged every committed entry.
     pub active: Option<Pair>,
     /// Its intended successor, which commits and serves nothing until it is made active.
     pub forming: Option<Pair>,
-    /// A third copy that catches up in the background, in order to take a holder's place.
+    /// A further copy that catches up in the background, in order to take a holder's place or to become the third.
     pub learner: Option<Learner>,
-    /// Both holders have the rows and have caught up with the log, or did when they last reported.
+    /// All holders have the rows and have caught up with the log, or did when they last reported.
     pub fully_replicated: bool,
     /// The backup has no room for the rows, so it takes only the log.
     pub lacks_room: bool,
@@ -39,7 +39,7 @@ pub struct Placement {
     pub from_former: bool,
 }
 
-/// The members of one epoch.
+/// The members of one epoch: a pair, and a third holder in a cluster that tolerates two losses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Pair {
     /// No other pair ever has this epoch.
@@ -48,14 +48,26 @@ pub struct Pair {
     pub primary: Member,
     /// Must log an entry before it commits. Absent only where `min_copies` is 1.
     pub backup: Option<Member>,
+    /// Commits and leases need it as they need the backup. It joins only with the rows, so it is absent for a while
+    /// after each loss.
+    pub third: Option<Third>,
 }
 
-/// A third copy. No commit waits for it until it has caught up.
+/// A shard's third holder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Third {
+    /// Where it is.
+    pub member: Member,
+    /// What it keeps.
+    pub role: ThirdRole,
+}
+
+/// A further copy. No commit waits for it until it has caught up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Learner {
     /// Where it is.
     pub member: Member,
-    /// The holder that it is to relieve.
+    /// The holder that it is to relieve. One that is to become the third holder names its own server.
     pub replaces: ServerId,
     /// From now until the epoch ends, commits and leases need it as they need the backup.
     pub is_awaited: bool,
@@ -65,6 +77,16 @@ impl Learner {
     /// One that has yet to catch up.
     pub fn new(member: Member, replaces: ServerId) -> Self {
         Self { member, replaces, is_awaited: false }
+    }
+
+    /// One that is to become the third holder, and so relieves nobody.
+    pub fn third(member: Member) -> Self {
+        Self::new(member, member.server)
+    }
+
+    /// The holder that leaves when this one joins, if any does.
+    pub fn relieves(&self) -> Option<ServerId> {
+        Some(self.replaces).filter(|&server| server != self.member.server)
     }
 }
 
@@ -85,9 +107,14 @@ impl Placement {
         pair.chain(self.learner.map(|learner| learner.member))
     }
 
-    /// Whether the holders are two, and both have had all of it.
+    /// Whether the holders are two or more, and all have had all of it.
     pub(crate) fn has_had_two_copies(&self) -> bool {
         self.fully_replicated && self.active.is_some_and(|pair| pair.backup.is_some())
+    }
+
+    /// Whether the newest epoch has a third holder.
+    pub fn has_third(&self) -> bool {
+        self.newest().is_some_and(|pair| pair.third.is_some())
     }
 
     /// The backup, if it has no room for the rows.
@@ -97,47 +124,80 @@ impl Placement {
 
     /// Proposes the next epoch. `primary` must be one that [`crate::eligibility`] allows.
     pub fn form(&mut self, primary: Member, backup: Option<Member>) {
-        self.forming = Some(Pair { epoch: self.epoch().next(), primary, backup });
+        self.form_with_third(primary, backup, None);
+    }
+
+    /// The same, for an epoch that may have a third holder.
+    pub fn form_with_third(&mut self, primary: Member, backup: Option<Member>, third: Option<Third>) {
+        self.forming = Some(Pair { epoch: self.epoch().next(), primary, backup, third });
         self.learner = None;
         (self.fully_replicated, self.lacks_room, self.from_scratch, self.from_former) = Default::default();
     }
 
-    /// Notes that the newest epoch's primary has reported that its backup has caught up. A forming one may then commit.
+    /// Notes that the newest epoch's primary has reported that its followers have caught up. A forming one may then commit.
     pub fn activate(&mut self) {
         self.active = self.forming.take().or(self.active);
         (self.from_scratch, self.from_former, self.switched_from) = (false, false, None);
     }
 
-    /// Whether both members of the newest epoch are known to have its first entry.
+    /// Whether all members of the newest epoch are known to have its first entry.
     pub fn is_settled(&self) -> bool {
         self.forming.is_none() && self.switched_from.is_none()
     }
 
-    /// Makes the next epoch active at once, so that a planned change needs no coordinator after this.
+    /// Makes the next epoch active at once, with the members of `next`, so that a planned change needs no coordinator
+    /// after this.
     ///
-    /// The present epoch must be settled. Each of the two must have all that it has committed, and be needed for its
+    /// The present epoch must be settled. Each new member must have all that it has committed, and be needed for its
     /// commits and leases: that holds for its members, and for a learner that is reported level. And one of them must be
-    /// its primary, whose lease could otherwise outlast the restarts of both.
-    pub fn switch(&mut self, primary: Member, backup: Option<Member>) {
+    /// its primary, whose lease could otherwise outlast the restarts of them all.
+    pub fn switch(&mut self, next: Pair) {
         let before = self.active.filter(|_| self.is_settled()).expect("only a settled epoch is switched");
-        let pair = Pair { epoch: before.epoch.next(), primary, backup };
+        let pair = Pair { epoch: before.epoch.next(), ..next };
         assert!(pair.members().any(|member| member == before.primary), "a switch keeps the primary's copy");
         (self.active, self.switched_from) = (Some(pair), Some(before.primary.server));
         (self.learner, self.fully_replicated) = (None, false);
-        self.lacks_room &= backup == before.backup;
+        self.lacks_room &= pair.backup == before.backup;
     }
 
     /// Gives up the learner. If commits wait for it, that takes a new epoch.
     pub fn drop_learner(&mut self) {
         if let (Some(Learner { is_awaited: true, .. }), Some(pair)) = (self.learner.take(), self.active) {
-            self.switch(pair.primary, pair.backup);
+            self.switch(pair);
         }
+    }
+
+    /// The primary of the epoch before, while it may not have heard that it has handed the shard over.
+    pub(crate) fn outgoing_primary(&self) -> Option<Member> {
+        self.active?.followers().find(|follower| Some(follower.server) == self.switched_from)
     }
 }
 
 impl Pair {
-    /// The primary, then the backup.
+    /// The primary, then the backup, then the third holder.
     pub fn members(&self) -> impl Iterator<Item = Member> + use<> {
-        std::iter::once(self.primary).chain(self.backup)
+        std::iter::once(self.primary).chain(self.followers())
+    }
+
+    /// The backup, then the third holder.
+    pub fn followers(&self) -> impl Iterator<Item = Member> + use<> {
+        self.backup.into_iter().chain(self.third.map(|third| third.member))
+    }
+
+    /// The same members, after `follower` and the primary have changed places.
+    pub fn led_by(self, follower: Member) -> Self {
+        Self { primary: follower, ..self.replacing(follower.server, self.primary) }
+    }
+
+    /// The members after `newcomer` has taken the place of the follower on the server `leaves`.
+    pub fn replacing(self, leaves: ServerId, newcomer: Member) -> Self {
+        let in_place_of = |member: Member| if member.server == leaves { newcomer } else { member };
+        let third = self.third.map(|third| Third { member: in_place_of(third.member), ..third });
+        Self { backup: self.backup.map(in_place_of), third, ..self }
+    }
+
+    /// The two members that are left of three, without the follower `leaves`.
+    pub fn without(self, leaves: Member) -> Self {
+        Self { backup: self.followers().find(|&follower| follower != leaves), third: None, ..self }
     }
 }

@@ -1,4 +1,4 @@
-//! A backup or a learner: it takes the log, and the rows if it lacks them, from one epoch's primary.
+//! A backup, a third holder or a learner: it takes the log, and the rows if it lacks them, from one epoch's primary.
 //!
 //! It compares digests of sampled pushes and rounds with the primary's, and takes a new copy if one differs.
 
@@ -17,7 +17,7 @@ const HEAD_START_BYTES: u64 = 64 << 10;
 pub(crate) struct Follower {
     pub epoch: Epoch,
     pub primary: ServerId,
-    /// Whether commits wait for it, as they always do for a backup.
+    /// Whether commits wait for it, as they always do for a holder.
     pub is_awaited: bool,
     /// What the log had been given by the last turn, and whether that turn left its applying to the next.
     appended_bytes: u64,
@@ -170,10 +170,7 @@ impl Follower {
             return;
         }
         // A learner grants one too, since its primary may be the first to hear that it is awaited.
-        // A shorter lease does not take back a longer one, of whichever epoch.
-        let until =
-            core.granted_lease.map_or(core.now, |(_, until)| until).max(core.now + append.stamp.lease);
-        core.granted_lease = Some((self.epoch, until));
+        core.grants.grant(core.now, self.primary, self.epoch, core.now + append.stamp.lease);
         if append.records.is_empty() {
             self.last_ack = None;
         }

@@ -5,6 +5,7 @@ pub(crate) mod copy_pace;
 pub(crate) mod estimate;
 pub(crate) mod follower;
 mod fragments;
+pub(crate) mod grants;
 pub(crate) mod kept_log;
 mod lag;
 pub(crate) mod log;

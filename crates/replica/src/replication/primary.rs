@@ -1,7 +1,7 @@
 //! The primary of one epoch: it opens the epoch, commits entries, and holds the lease.
 //!
 //! An epoch opens in three steps. The primary waits out any lease that it granted as a backup, and
-//! logs the epoch's first entry. Its backup saves the log up to that entry. A coordinator, told so,
+//! logs the epoch's first entry. The other holders save the log up to that entry. A coordinator, told so,
 //! makes the epoch active. Only then is anything committed, or any worker answered.
 //! A planned change is active from the start, and needs only the first two steps.
 
@@ -20,6 +20,7 @@ use crate::replication::kept_log::KeptLog;
 use crate::replication::message::Headroom;
 use crate::replication::message::Message;
 use crate::replication::progress::Progress;
+use crate::storage::state::OtherCopy;
 
 /// The primary trusts this much of a lease, in tenths, which allows for clocks that run apart by 10%.
 const LEASE_TRUSTED: u32 = 9;
@@ -52,9 +53,21 @@ pub(crate) struct Primary {
     /// See [`Placement::keeps_log`].
     keeps_log: bool,
     own_log: KeptLog,
+    /// It had the rows when it joined. If it loses them, the coordinators soon end the epoch.
+    third: Option<Progress>,
     learner: Option<Progress>,
     /// Commits and leases need the learner too. That lasts until the epoch ends.
     awaits_learner: bool,
+    /// The learner is to be the third holder, so like a new backup it gets no rows while the last one may return.
+    learner_succeeds_absent: bool,
+}
+
+/// The fields of these names in a [report](embank_placement::ReplicaReport).
+#[derive(Default)]
+pub(crate) struct FollowerStatuses {
+    pub backup: Option<FollowerStatus>,
+    pub third: Option<FollowerStatus>,
+    pub learner: Option<(Member, FollowerStatus)>,
 }
 
 impl Primary {
@@ -79,8 +92,10 @@ impl Primary {
             is_backup_log_only: false,
             keeps_log: false,
             own_log: KeptLog::default(),
+            third: pair.third.map(|third| Progress::new(third.member, pair.epoch, core)),
             learner: None,
             awaits_learner: false,
+            learner_succeeds_absent: false,
         }
     }
 
@@ -98,11 +113,12 @@ impl Primary {
                 (learner.map(|it| Progress::new(it, self.epoch, core)), false);
         }
         self.awaits_learner |= placement.learner.is_some_and(|learner| learner.is_awaited);
+        self.learner_succeeds_absent = placement.learner.is_some_and(|learner| learner.relieves().is_none());
     }
 
     /// Ends the epoch, and tells the followers that they need not wait out the lease.
     pub fn resign(self, core: &mut Core) {
-        for follower in self.backup.iter().chain(&self.learner) {
+        for follower in self.holders().chain(&self.learner) {
             core.out.send(follower.member.server, self.epoch, Message::Release);
         }
     }
@@ -114,7 +130,17 @@ impl Primary {
     }
 
     pub fn followers(&mut self) -> impl Iterator<Item = &mut Progress> {
-        self.backup.iter_mut().chain(&mut self.learner)
+        self.backup.iter_mut().chain(&mut self.third).chain(&mut self.learner)
+    }
+
+    /// The other members of the epoch: the backup, and then the third holder.
+    fn holders(&self) -> impl Iterator<Item = &Progress> {
+        self.backup.iter().chain(&self.third)
+    }
+
+    /// Those of them that keep the rows in memory.
+    fn holders_with_room(&self) -> impl Iterator<Item = &Progress> {
+        self.backup.iter().filter(|_| !self.is_backup_log_only).chain(&self.third)
     }
 
     pub fn note_wall_clock(&mut self, now: Time, wall: Duration) {
@@ -126,10 +152,17 @@ impl Primary {
     fn awaited(&self) -> impl Iterator<Item = &Progress> {
         let awaits_learner = self.awaits_learner;
         planted!(Bug::NoWaitForLearner, let awaits_learner = false);
-        self.backup.iter().chain(self.learner.iter().filter(move |_| awaits_learner))
+        self.holders().chain(self.learner.iter().filter(move |_| awaits_learner))
     }
 
-    /// Opens the epoch if it is time, and commits what both holders have saved.
+    /// The followers whose word a read needs.
+    fn grantors(&self) -> impl Iterator<Item = &Progress> {
+        let most = usize::MAX;
+        planted!(Bug::ThirdGrantsNoLease, let most = if self.third.is_some() { 1 } else { most });
+        self.awaited().take(most)
+    }
+
+    /// Opens the epoch if it is time, and commits what all holders have saved.
     pub fn commit(&mut self, core: &mut Core) {
         // A machine that has stood still may have been resumed from a snapshot of its memory, and not for the first time.
         let has_paused = core.now > self.ran_at + core.settings.failure_timeout * PAUSE_TIMEOUTS;
@@ -143,10 +176,10 @@ impl Primary {
             );
         }
         if self.start.is_none() {
-            let granted_lease = core.granted_lease.filter(|&(_, until)| core.now < until);
+            let granted_lease = core.grants.end(core.now);
             planted!(Bug::NoLeaseWait, let granted_lease = None);
             match granted_lease {
-                Some((_, until)) => core.wake_by(until),
+                Some(until) => core.wake_by(until),
                 // So whoever finds this entry in a log knows that all earlier leases are over.
                 None => {
                     let mark = Mark(embank_rows::mix(core.config.mark_seed ^ self.epoch.0));
@@ -157,6 +190,7 @@ impl Primary {
         if self.is_active && self.is_caught_up(core) {
             let saved = self.awaited().map(|follower| follower.saved).fold(core.log.saved, LogIndex::min);
             planted!(Bug::NoWaitForBackup, let saved = core.log.saved);
+            planted!(Bug::NoWaitForThird, let saved = self.third.as_ref().and(self.backup.as_ref()).map_or(saved, |it| it.saved.min(core.log.saved)));
             core.log.commit(saved);
             self.release_logs(core);
         }
@@ -213,8 +247,16 @@ impl Primary {
             let needs_copy = !self.is_backup_log_only && core.now >= self.copy_after;
             backup.advance(self.is_active && needs_copy, reads_waiting, core);
         }
+        if let Some(third) = &mut self.third {
+            third.advance(self.is_active, reads_waiting, core);
+        }
         if let Some(learner) = &mut self.learner {
-            learner.advance(self.is_active, if self.awaits_learner { reads_waiting } else { 0 }, core);
+            let needs_copy = !self.learner_succeeds_absent || core.now >= self.copy_after;
+            learner.advance(
+                self.is_active && needs_copy,
+                if self.awaits_learner { reads_waiting } else { 0 },
+                core,
+            );
         }
     }
 
@@ -226,37 +268,33 @@ impl Primary {
 
     /// Whether no other primary can have committed anything yet, going by the clock.
     pub fn has_lease(&self, core: &Core) -> bool {
-        self.awaited().all(|follower| lease_end(follower).is_some_and(|end| core.now < end))
+        self.grantors().all(|follower| lease_end(follower).is_some_and(|end| core.now < end))
     }
 
     /// Whether no other primary had committed anything when read number `read` arrived, by the
-    /// backup's word.
+    /// followers' word.
     pub fn has_confirmed(&self, read: u64) -> bool {
-        self.awaited().all(|follower| follower.stamp.is_some_and(|stamp| stamp.reads >= read))
+        self.grantors().all(|follower| follower.stamp.is_some_and(|stamp| stamp.reads >= read))
     }
 
     /// Whether writes must wait for a follower to catch up, or for a holder to save its rows.
     pub fn is_throttled(&self, core: &Core) -> bool {
         let is_moving = |it: &Progress| !it.is_silent(core) && !it.is_stuck(core) && !it.has_unreadable_rows;
         core.state.is_flush_overdue()
-            || self.backup.iter().any(|backup| backup.is_flush_overdue && is_moving(backup))
-            || self
-                .backup
-                .iter()
-                .chain(&self.learner)
-                .any(|it| it.lag.throttles_writes(core) && is_moving(it))
+            || self.holders().any(|holder| holder.is_flush_overdue && is_moving(holder))
+            || self.holders().chain(&self.learner).any(|it| it.lag.throttles_writes(core) && is_moving(it))
     }
 
-    /// Refuses if either holder is short of memory or disk. Its [kept log](KeptLog) then makes way for the next try.
+    /// Refuses if any holder is short of memory or disk. Its [kept log](KeptLog) then makes way for the next try.
     pub fn check_headroom(&self, core: &Core) -> Result<(), Refusal> {
         let backup = self.backup.iter().map(|backup| {
             let memory = backup.headroom.memory || self.is_backup_log_only;
             (backup.member.server, Headroom { memory, ..backup.headroom })
         });
-        let learner =
-            self.learner.iter().filter(|_| self.awaits_learner).map(|it| (it.member.server, it.headroom));
+        let learner = self.learner.iter().filter(|_| self.awaits_learner);
+        let others = self.third.iter().chain(learner).map(|it| (it.member.server, it.headroom));
         for (server, Headroom { memory, disk }) in
-            backup.chain(learner).chain([(core.me.server, core.headroom)])
+            backup.chain(others).chain([(core.me.server, core.headroom)])
         {
             if !memory {
                 return Err(Refusal::Full(Full::Memory(server)));
@@ -273,11 +311,11 @@ impl Primary {
         Ok(())
     }
 
-    /// Refuses the rows of a restore or an import while either holder keeps its disk for other writes.
+    /// Refuses the rows of a restore or an import while any holder keeps its disk for other writes.
     pub fn check_room_for_loads(&self, core: &Core) -> Result<(), Refusal> {
-        if let Some(backup) = self.backup.as_ref().filter(|it| it.pauses_loads) {
-            backup.kept_log.give_up();
-            return Err(Refusal::Full(Full::Disk(backup.member.server)));
+        if let Some(holder) = self.holders().find(|it| it.pauses_loads) {
+            holder.kept_log.give_up();
+            return Err(Refusal::Full(Full::Disk(holder.member.server)));
         }
         if core.state.pauses_loads() {
             self.own_log.give_up();
@@ -288,60 +326,57 @@ impl Primary {
 
     /// The holder whose rows may grow the least, and by how much.
     pub fn least_spare_memory(&self, core: &Core) -> (u64, ServerId) {
-        let backup = self.backup.iter().filter(|_| !self.is_backup_log_only);
-        let backup = backup.map(|backup| (backup.spare_bytes, backup.member.server));
-        backup.fold((core.spare_bytes(), core.me.server), Ord::min)
+        let others = self.holders_with_room().map(|holder| (holder.spare_bytes, holder.member.server));
+        others.fold((core.spare_bytes(), core.me.server), Ord::min)
     }
 
-    /// Whether the backup could take over, and knows of no row that it cannot read.
-    pub fn has_other_copy(&self, core: &Core) -> bool {
-        self.is_active
-            && self.backup.as_ref().is_some_and(|it| {
-                it.rows == RowsHeld::Ready && !it.has_unreadable_rows && !it.is_silent(core)
-            })
+    /// The best copy that another holder has, for when our own reads fail.
+    pub fn other_copy(&self, core: &Core) -> OtherCopy {
+        let copy_of = |it: &Progress| {
+            let could_take_over =
+                it.rows == RowsHeld::Ready && !it.has_unreadable_rows && !it.is_silent(core);
+            OtherCopy::of_partner(self.is_active && could_take_over, it.mender.is_partner_whole())
+        };
+        self.holders().map(copy_of).max().unwrap_or(OtherCopy::Absent)
     }
 
-    /// Whether the backup has read all of its rows since our own reads began to fail.
-    pub fn is_backup_whole(&self) -> bool {
-        self.backup.as_ref().is_some_and(|backup| backup.mender.is_partner_whole())
+    /// The other holders, and how far each has saved the log.
+    pub fn saved_by_holders(&self) -> impl Iterator<Item = (ServerId, LogIndex)> {
+        self.holders().map(|holder| (holder.member.server, holder.saved))
     }
 
-    /// The backup, and how far it has saved the log.
-    pub fn saved_by_backup(&self) -> Option<(ServerId, LogIndex)> {
-        self.backup.as_ref().map(|backup| (backup.member.server, backup.saved))
-    }
-
-    /// How much of the log the backup's spare memory allows for. One that has yet to get its rows is not waited for.
-    pub fn counted_by_backup(&self) -> Option<LogIndex> {
-        self.backup.as_ref().filter(|backup| backup.rows == RowsHeld::Ready).map(Progress::counted)
+    /// How much of the log the other holders' spare memory allows for. One that has yet to get its rows is not waited for.
+    pub fn counted_by_holders(&self) -> Option<LogIndex> {
+        self.holders().filter(|holder| holder.rows == RowsHeld::Ready).map(Progress::counted).min()
     }
 
     /// The followers that are getting anywhere have been sent the log up to here.
     pub fn sent_to_all(&self, core: &Core) -> LogIndex {
-        let moving = self.backup.iter().chain(&self.learner).filter(|progress| !progress.is_stuck(core));
+        let moving = self.holders().chain(&self.learner).filter(|progress| !progress.is_stuck(core));
         moving.map(|progress| progress.sent().unwrap_or(progress.saved)).fold(core.log.tip(), LogIndex::min)
     }
 
-    /// What the backup has to do before it could take over at once, if anything.
+    /// What the backup, or else the third holder, has to do before it could take over at once.
     pub fn rebuild(&self) -> Option<Rebuild> {
-        self.backup.as_ref()?.estimator.latest
+        self.holders().find_map(|holder| holder.estimator.latest)
     }
 
-    /// How it has waited for the backup and for the learner.
-    pub fn follower_waits(&self, now: Time) -> [Waits; 2] {
-        [&self.backup, &self.learner]
+    /// How it has waited for the backup, the third holder and the learner.
+    pub fn follower_waits(&self, now: Time) -> [Waits; 3] {
+        [&self.backup, &self.third, &self.learner]
             .map(|it| it.as_ref().map(|it| it.wait_timer.waits(now)).unwrap_or_default())
     }
 
-    /// What to tell the coordinators about the backup and the learner.
-    pub fn follower_statuses(&self, core: &Core) -> (FollowerStatus, Option<(Member, FollowerStatus)>) {
+    /// What to tell the coordinators about the followers.
+    pub fn follower_statuses(&self, core: &Core) -> FollowerStatuses {
         let status = |is_stalled, is_caught_up| match (is_stalled, is_caught_up) {
             (true, _) => FollowerStatus::Stalled,
             (false, true) => FollowerStatus::CaughtUp,
             (false, false) => FollowerStatus::Behind,
         };
-        let is_stalled =
-            self.backup.as_ref().is_some_and(|backup| backup.is_silent(core) || backup.is_stuck(core));
+        let of_holder = |it: Option<&Progress>| {
+            status(it.is_some_and(|it| it.is_silent(core) || it.is_stuck(core)), self.is_caught_up(core))
+        };
         let learner = self.learner.as_ref().map(|it| {
             let is_level = self.awaits_learner
                 && it.knows_it_is_awaited
@@ -351,24 +386,25 @@ impl Primary {
                 status => (it.member, status),
             }
         });
-        (status(is_stalled, self.is_caught_up(core)), learner)
+        let third = self.third.as_ref().map(|third| of_holder(Some(third)));
+        FollowerStatuses { backup: Some(of_holder(self.backup.as_ref())), third, learner }
     }
 
     pub fn check_invariants(&self, core: &Core) {
-        self.backup.iter().chain(&self.learner).for_each(|progress| progress.check_invariants(core));
+        self.holders().chain(&self.learner).for_each(|progress| progress.check_invariants(core));
         let has_begun = core.log.outline.tip.epoch == self.epoch;
         assert_eq!(has_begun, self.start.is_some(), "only this primary logs in its epoch");
     }
 
-    /// Whether both holders have saved the epoch's first entry.
+    /// Whether all holders have saved the epoch's first entry.
     fn is_caught_up(&self, core: &Core) -> bool {
-        let saved = self.backup.iter().map(|backup| backup.saved).fold(core.log.saved, LogIndex::min);
+        let saved = self.holders().map(|holder| holder.saved).fold(core.log.saved, LogIndex::min);
         self.start.is_some_and(|start| saved >= start)
     }
 }
 
-fn lease_end(backup: &Progress) -> Option<Time> {
-    backup.stamp.map(|stamp| stamp.sent + stamp.lease * LEASE_TRUSTED / 10)
+fn lease_end(follower: &Progress) -> Option<Time> {
+    follower.stamp.map(|stamp| stamp.sent + stamp.lease * LEASE_TRUSTED / 10)
 }
 
 /// How long the copy to a new backup will take at least.

@@ -21,7 +21,7 @@ struct Commit {
     index: LogIndex,
     logged_at: Time,
     /// By the primary, and by the backup.
-    is_saved: [bool; 2],
+    is_saved: [bool; 3],
 }
 
 impl Stopwatch {
@@ -45,16 +45,16 @@ impl CommitTimer {
     /// Takes over from the `stopwatch` of a round that is being logged at `index`.
     pub fn start(&mut self, index: LogIndex, mut stopwatch: Stopwatch, core: &mut Core) {
         round_times(core).held_us += stopwatch.lap_us(core.now);
-        self.0.push_back(Commit { index, logged_at: core.now, is_saved: [false; 2] });
+        self.0.push_back(Commit { index, logged_at: core.now, is_saved: [false; 3] });
     }
 
     /// Counts the saves and the commits that have happened since the last call.
     pub fn advance(&mut self, primary: &Primary, core: &mut Core) {
         let (now, committed) = (core.now, core.log.committed);
-        let holders = [Some((core.me.server, core.log.saved)), primary.saved_by_backup()];
+        let own = (core.me.server, core.log.saved);
         let age_us = |commit: &Commit| (now - commit.logged_at).as_micros() as u64;
         for commit in &mut self.0 {
-            for (which, (server, saved)) in holders.into_iter().flatten().enumerate() {
+            for (which, (server, saved)) in [own].into_iter().chain(primary.saved_by_holders()).enumerate() {
                 if saved >= commit.index && !std::mem::replace(&mut commit.is_saved[which], true) {
                     *round_times(core).saves.entry(server).or_default() += 1;
                     *round_times(core).saves_us.entry(server).or_default() += age_us(commit);

@@ -35,7 +35,7 @@ const REREAD_INTERVAL: Duration = Duration::from_secs(1);
 const SHORT_MEMORY_PART: u64 = 8;
 
 /// What is known of a partner's rows.
-#[derive(Clone, Copy, PartialEq, PartialOrd)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum OtherCopy {
     /// There is no partner.
     Absent,

@@ -459,7 +459,7 @@ impl Writes {
         let Some(applied) = core.state.shard().map(Shard::applied) else { return };
         self.scheduler
             .growth
-            .forget_through(primary.counted_by_backup().map_or(applied, |other| other.min(applied)));
+            .forget_through(primary.counted_by_holders().map_or(applied, |other| other.min(applied)));
         self.recent_writes.forget_through(applied);
         while let Some((caller, index)) = self.waiters.pop(applied) {
             if let Caller::Worker { connection, subject: Subject::Open(_), .. } = caller

@@ -18,4 +18,5 @@ mod seeds;
 mod slow_servers;
 mod staging;
 mod storage;
+mod third_holder;
 mod tier;

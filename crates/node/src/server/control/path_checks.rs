@@ -32,7 +32,7 @@ impl PathChecks {
         let Some(map) = server.map() else { return };
         let followers = replicas.iter().flat_map(|replica| {
             let pair = map.shards.get(replica.shard.0 as usize).and_then(|placement| placement.newest());
-            pair.and_then(|pair| pair.backup).zip(replica.backup).into_iter().chain(replica.learner)
+            pair.into_iter().flat_map(|pair| replica.followers(pair))
         });
         let stalled =
             BTreeSet::from_iter(followers.filter(|it| it.1 == FollowerStatus::Stalled).map(|it| it.0));

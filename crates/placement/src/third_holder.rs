@@ -1,0 +1,102 @@
+//! Who a shard's third holder is, in a cluster that tolerates the loss of two machines.
+//!
+//! One rule keeps this apart from the pair's own troubles: a third holder always has the rows. A repair chooses the pair
+//! as if there were no third, and keeps a further holder only if that one is sound. Otherwise the shard goes on with two,
+//! and a learner joins as the third once it is whole. The same learners give a running cluster its first third holders.
+
+use embank_rows::ShardId;
+
+use crate::free_space::FreeSpace;
+use crate::map::{ClusterMap, Learner, Member, Pair, Placement, Third};
+use crate::monitor::Monitor;
+use crate::report::RowsHeld;
+
+pub(crate) const NEEDS_THREE_MACHINES: &str = "to tolerate two losses, shards need servers on three machines: start more, or name them apart with --machine";
+
+/// The holder of `current` that stays on beside the pair `next`, if one is fit to. It may have restarted.
+pub(crate) fn beside(
+    map: &ClusterMap,
+    monitor: &Monitor,
+    space: &FreeSpace<'_>,
+    shard: ShardId,
+    current: Pair,
+    next: Pair,
+) -> Option<Third> {
+    let role = current.third.filter(|_| next.backup.is_some())?.role;
+    let log = monitor.replica(next.primary, shard);
+    let is_same_pair = (next.primary, next.backup) == (current.primary, current.backup);
+    let has_rows = |member: Member| {
+        let copy = monitor.replica(member, shard);
+        if current.members().any(|it| it == member) {
+            // A report from before this epoch may be from when it was still a learner.
+            copy.is_none_or(|copy| copy.rows != RowsHeld::Missing || copy.epoch < current.epoch)
+        } else {
+            copy.zip(log).is_some_and(|(copy, log)| copy.tip.index.0 > 0 && copy.has_rows_for(log, map))
+        }
+    };
+    let is_fit = |&member: &Member| {
+        let pair_is_failing = next.members().any(|it| monitor.is_failing(it));
+        let is_burden = monitor.is_unhealthy(member) || monitor.is_too_slow_to_wait_for(map, shard, member);
+        map.is_running(member)
+            && map.is_apart_from(member, next.members())
+            && has_rows(member)
+            && !monitor.is_link_broken(next.primary, member)
+            // When the whole cluster is being stopped, all three copies must stay whole.
+            && (pair_is_failing || !monitor.is_failing(member))
+            // A log that waits for room does not take a new epoch's first entry.
+            && (is_same_pair || !monitor.waits_for_room(member))
+            // A slow or full server keeps what no other can take.
+            && (pair_is_failing || !is_burden || places(map, monitor, space, shard, next).all(|it| !is_well(monitor, it)))
+    };
+    let mut runs =
+        current.members().map(|it| Member { incarnation: map.servers[&it.server].incarnation, ..it });
+    runs.find(is_fit).map(|member| Third { member, role })
+}
+
+/// The pair of a shard that is ready to be given a third holder. The backup's rows come first.
+pub(crate) fn pair_awaiting(map: &ClusterMap, placement: &Placement) -> Option<Pair> {
+    placement.active.filter(|_| map.lacks_third(placement) && placement.has_had_two_copies())
+}
+
+/// A former holder that can be the third again, if it is sent the log that it missed. It takes the place of a learner
+/// that has no rows yet.
+pub(crate) fn recall(map: &ClusterMap, monitor: &Monitor, shard: ShardId) -> Option<Learner> {
+    let placement = map.placement(shard);
+    let pair = pair_awaiting(map, placement)?;
+    let is_worth_keeping = |it: Learner| it.is_awaited || !monitor.last_lacked_rows(it.member, shard);
+    if placement.learner.is_some_and(is_worth_keeping) {
+        return None;
+    }
+    let log = monitor.replica(pair.primary, shard)?;
+    monitor.former_holder(map, shard, log, pair).map(Learner::third)
+}
+
+/// The shards that wait for a third holder, and that no server could take.
+pub(crate) fn shards_without_place(map: &ClusterMap, monitor: &Monitor) -> Vec<ShardId> {
+    let space = FreeSpace::of(map, monitor);
+    let is_stuck = |&(shard, placement): &(ShardId, &Placement)| {
+        pair_awaiting(map, placement)
+            .is_some_and(|pair| places(map, monitor, &space, shard, pair).next().is_none())
+    };
+    map.placements().filter(is_stuck).map(|(shard, _)| shard).collect()
+}
+
+/// The servers that could hold `shard` beside this `pair`.
+fn places(
+    map: &ClusterMap,
+    monitor: &Monitor,
+    space: &FreeSpace<'_>,
+    shard: ShardId,
+    pair: Pair,
+) -> impl Iterator<Item = Member> {
+    monitor.reports().map(|report| report.member).filter(move |&member| {
+        map.is_running(member)
+            && !map.servers[&member.server].drained
+            && map.is_apart_from(member, pair.members())
+            && space.has_room(map, shard, member)
+    })
+}
+
+fn is_well(monitor: &Monitor, member: Member) -> bool {
+    !monitor.is_unfit(member) && !monitor.is_slow(member)
+}

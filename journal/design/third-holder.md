@@ -1,0 +1,45 @@
+# A third holder
+
+## The problem
+
+With two copies, a shard is on one copy for as long as a rebuild takes. For shards of 31 GB under training we estimated two minutes.
+If one of 240 servers loses its disk every ten minutes, some shard then loses both copies about once a day. That figure is arithmetic, and not a measurement.
+What we did see on real processes: destroy one holder, then the other during the rebuild, and the shard is lost. No speed of rebuild cures that.
+
+## The options
+
+| Option | For | Against | Chosen |
+|---|---|---|---|
+| Commit on two of three | The slowest disk does not count | No single holder has every commit, and the rules of eligibility rest on just that | No |
+| Commit on all three | Eligibility and fencing need no new rule | The slowest of three disks counts | **Yes** |
+| A new third joins the epoch at once and takes its rows later, as a new backup does | The log is on three machines sooner | A log without rows survives no further loss. And the kept log, the backup without room, the recall of a former holder and the primary without rows would each need a second case | No |
+| A third joins as a learner, once it is whole | All of those stay about the backup alone. Changing the setting on a running cluster is the same code as a repair. No commit waits for a server that is taking a copy | Each loss costs one more switch. While one holder is away the shard has two, and the status must say so | **Yes** |
+| Choose the cheapest triple in a repair | | The search over pairs is already quadratic, and the ranking of pairs must not change for clusters with two copies | No: the pair first, then the third |
+
+So the rule is that **a third holder always has the rows**. `Pair` gained `third`, a member with a role. `Primary` gained one more follower that commits and leases wait for.
+
+## Decisions on the way
+
+- **A slow or full follower stays unless another server can take its copy.** The first sketch dropped it, since the shard can go on with two. But that trades a promise for speed without anyone's asking.
+- **A third is not dropped while the pair is failing too.** Otherwise SIGTERM to a whole cluster would leave two current copies on disk, and one stale.
+- **No copy is spare while a shard lacks its third.** Otherwise a server that restarts would be told to delete the copy that it is about to be recalled for.
+- **After a power cut a shard waits for all three,** or for `embank forget`. Two that are back may both have old disks, and nobody can tell an absent third from a destroyed one.
+- **The backup's rows come first.** After two losses the third is copied only once the second is whole, so that the last copy's link serves one rebuild.
+- **A learner that relieves nobody names its own server** in `replaces`. A stored field may not change its type.
+
+## What the model found
+
+We had assumed that leases need no new rule. The model showed a stale read within seconds, with no restart at all. A follower remembered only the last lease that it had granted.
+With two holders that is enough. With three: A leads, and hands over to B, but does not hear of it. C follows B, which replaces C's record of A's lease. B resigns and releases its lease, C leads at once, and A still reads.
+The code did keep the later of two ends, but B's release erased both. A follower now keeps each primary's lease apart (`replica/src/replication/grants.rs`). 400 seeds of the simulator had passed with that bug.
+
+## How it is checked
+
+- The model has three holders, of which any epoch may lack the third, and two old disks. It finds a commit without the third and a read without its lease, and that three old disks are beyond it.
+- The simulator's mode `three-copies` runs the modes that attack servers with a third holder. It harms two disks at once, cuts two holders off together, and changes the setting meanwhile. It catches the planted `no-wait-for-third`.
+  A staged scenario catches `third-grants-no-lease`.
+- On real processes, two holders of a shard are destroyed under a synchronous job, which ends with a calm run's bits.
+
+## Not built
+
+The archive, a third holder that keeps only files. Until it exists `--tolerate 2` needs `--full-copies 3`, and the default stays at one loss.

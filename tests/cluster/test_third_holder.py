@@ -1,0 +1,69 @@
+"""A cluster tolerates the loss of one machine or of two, as its operator chooses."""
+
+from pathlib import Path
+
+import pytest
+
+import embank
+from harness import Cluster, Load, Node, free_port, run_embank, wait_until
+
+THREE_COPIES = "--tolerate", 2, "--full-copies", 3
+
+
+def copies_on_disk(cluster: Cluster) -> int:
+    return sum(len(list(server.data.glob("shard-*"))) for server in cluster.servers)
+
+
+def test_a_running_cluster_comes_to_tolerate_two_losses_and_goes_back(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=4, shards=4) as cluster, Load(cluster.address) as load:
+        assert "losses tolerated: 1;" in cluster.run("status")
+        assert "any two machines" in cluster.run("tolerate", 2, "--full-copies", 3)
+        status = cluster.wait_until_redundant()
+        assert (status["tolerate"], status["tolerates_now"], status["third_holder"]) == (2, 2, "copy")
+        load.advance()
+
+        assert "any one machine" in cluster.run("tolerate", 1)
+        wait_until(lambda: copies_on_disk(cluster) == 8, "the third copies are deleted")
+        load.advance()
+
+
+def test_three_machines_go_on_with_two_and_say_so(tmp_path: Path) -> None:
+    with Cluster(tmp_path, shards=2, init_flags=THREE_COPIES) as cluster, Load(cluster.address) as load:
+        refused = run_embank("drain", cluster.address, cluster.id_of(cluster.servers[0]))
+        assert "fewer than three machines" in refused.stderr
+        cluster.servers[0].destroy()
+        wait_until(lambda: "Shard 0, 1 has two holders" in cluster.run("status"), "the status warns")
+        status = cluster.status()
+        assert (status["tolerate"], status["tolerates_now"], status["redundant"]) == (2, 1, False)
+        load.advance()
+
+        cluster.new_server().start()
+        assert cluster.wait_until_redundant()["tolerates_now"] == 2
+
+
+def test_up_keeps_three_copies_from_one_run_to_the_next(tmp_path: Path) -> None:
+    up = ["up", "--data", tmp_path / "cluster", "--listen", f"127.0.0.1:{free_port()}", "--servers", 3]
+    for value, flags in enumerate([THREE_COPIES, ()], start=1):
+        with (
+            Node(tmp_path / "up", [*up, "--shards", 2, *flags]) as node,
+            embank.connect(node.address) as client,
+        ):
+            assert "losses tolerated: 2;" in run_embank("status", node.address).stdout
+            table = client.table("t", dim=1, optimizer=embank.Sgd(1.0), init=embank.Zeros())
+            table.update([7], [[-1.0]])
+            table.flush()
+            assert table.read([7])[0].item() == value
+    assert "change that with `embank tolerate`" in run_embank(*up, "--tolerate", 1).stderr
+
+
+@pytest.mark.parametrize(
+    ("flags", "remedy"),
+    [
+        (["--servers", 3, "--tolerate", 2], "add --full-copies 3"),
+        (["--servers", 3, "--tolerate", 1, "--full-copies", 3], "leave --full-copies out"),
+        (["--servers", 2, *THREE_COPIES], "--servers 3 or more"),
+    ],
+)
+def test_a_tolerance_that_cannot_be_had_is_refused(tmp_path: Path, flags: list[object], remedy: str) -> None:
+    refused = run_embank("up", "--data", tmp_path, *flags)
+    assert refused.returncode != 0 and remedy in refused.stderr
