@@ -21,7 +21,7 @@ trainer first made each call, and which cache owns each writer.
 
 | Promise | A failure begins with | Planted bugs |
 |---|---|---|
-| No row expires under an update of a host that is waited for | `expired:` | `ExpiryIgnoresWatermarks`, `NewPrimaryForgetsWriters`, `WatermarkSkipsHeldRows`, `WatermarkSkipsSentPushes`, `DatesStepWhenTaken` |
+| No row expires under an update of a host that is waited for | `expired:` | `ExpiryIgnoresWatermarks`, `NewPrimaryForgetsWriters`, `WatermarkSkipsLookups`, `WatermarkSkipsHeldRows`, `WatermarkSkipsSentPushes`, `DatesStepWhenTaken` |
 | Such a host gets no alarm | `false alarm:` | The same |
 | Any other host is told | `untold:` | `CutNotLogged`, `OvertakenUntold` |
 | A dead, hung or idle host does not stop expiry | Staged scenarios | `WaitsForSilentHost`, `WaitsForHungHost`, `IdleHostIsSilent` |
