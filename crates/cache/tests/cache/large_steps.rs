@@ -81,13 +81,17 @@ fn the_pushes_of_a_step_do_not_multiply_on_a_slow_link_while_their_shard_refuses
 fn the_rest_of_a_step_whose_first_part_was_too_large_is_not_sent_by_itself() {
     let (mut rig, ids) = (Rig::with_pushes_of(2048, true), batch(0..ROWS));
     rig.refusal = Some(Refusal::RoundTooLarge { step: Step(0), bytes: 2, limit: 1 });
-    // The last part is made only after the trainer has its next rows, or after a while.
+    rig.holds_chores = true;
     rig.call(0, Call::Step(vec![Gradients::new(TABLE, ids.clone(), tally(0, &ids), 1.0).unwrap()]))
         .unwrap()
         .unwrap();
-    rig.settle();
+    // After a pause the host closes its writer, and only then makes the last part.
     rig.refusal = None;
+    rig.now = rig.now + Duration::from_millis(10);
+    rig.settle();
+    rig.holds_chores = false;
     rig.wait(Duration::from_secs(2));
+    assert!(!rig.sent.iter().any(|it| matches!(it, RequestBody::Push(push, _) if push.tag.is_none())));
     assert_eq!(rig.workers[0].stats().updates_refused, ROWS);
     assert!((0..ROWS).all(|id| rig.truth(RowId(id)).0[0] == 0.0));
 }

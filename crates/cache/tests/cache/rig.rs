@@ -37,6 +37,8 @@ pub struct Rig {
     pub stalled: BTreeSet<ShardId>,
     /// Whether pushes stay in the network while everything else is delivered.
     pub holds_pushes: bool,
+    /// Whether lanes put off the work that no trainer waits for, such as a step's last part.
+    pub holds_chores: bool,
     /// What every shard says to pushes instead of applying them.
     pub refusal: Option<Refusal>,
     /// Every request that a worker has sent.
@@ -174,6 +176,7 @@ impl Rig {
             network: VecDeque::new(),
             stalled: BTreeSet::new(),
             holds_pushes: false,
+            holds_chores: false,
             refusal: None,
             sent: Vec::new(),
             watermarks: BTreeMap::new(),
@@ -314,7 +317,7 @@ impl Rig {
             let mut has_worked = true;
             while has_worked {
                 lane.handle_commands(self.now, &group.take_commands());
-                has_worked = lane.advance(self.now) | lane.do_a_chore(self.now);
+                has_worked = lane.advance(self.now) | (!self.holds_chores && lane.do_a_chore(self.now));
                 lane.check_invariants();
                 for (Request { shard, body, seen, tables, heard, .. }, is_retry) in lane.take_requests() {
                     *retries += u64::from(is_retry);
