@@ -4,11 +4,12 @@
 //! whole copies than it had. A [third holder](crate::third_holder) joins in the same way.
 //! The pair changes by [switches](Placement::switch), so training goes on after any step.
 //!
-//! Copies are kept within one of each other on all servers, as far as machines allow, and then the primaries are evened
+//! Servers get copies in proportion to their memory, to within one and as far as machines allow, and then the primaries are evened
 //! out. A learner is first marked as awaited, and switched in once its primary reports that it has all that is
 //! committed. A primary that is to leave changes places with a follower first, and a drained one does so before any row
 //! is copied.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
 use embank_planted::planted;
@@ -35,8 +36,27 @@ pub(crate) struct Load {
 struct Counts {
     copies: usize,
     primaries: usize,
+    /// The copies that it sends or takes.
     copying: usize,
+    /// Those of them that it takes.
+    taking: usize,
+    /// Those of them that give a shard its second copy back.
+    rebuilding: usize,
     machine: usize,
+}
+
+/// A server's copies over its memory budget, in a unit that is only for comparing.
+///
+/// The copy that may move counts as three quarters on either side. With a half, two servers whose budgets differ by a
+/// few bytes would trade a copy for nothing.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Fullness(u128);
+
+impl Fullness {
+    fn of(quarter_copies: usize, monitor: &Monitor, member: Member) -> Self {
+        let budget = monitor.report(member).map_or(0, |report| report.free.memory_budget_bytes);
+        Self(((quarter_copies as u128) << 96) / u128::from(budget.max(1)))
+    }
 }
 
 impl Load {
@@ -67,12 +87,29 @@ impl Load {
             add(&mut counts.primaries, leads);
             add(&mut counts.copies, stays);
             add(&mut counts.copying, targets().filter(|&target| leads > 0 || target == member).count());
+            add(&mut counts.taking, targets().filter(|&target| target == member).count());
+            add(&mut counts.rebuilding, usize::from(backup.is_some_and(|it| leads > 0 || it == member)));
             add(&mut self.machines[counts.machine], leads + stays);
         }
     }
 
     pub fn copies(&self, server: ServerId) -> usize {
         self.get(server).copies
+    }
+
+    /// The copies that it is taking now, through its one link and onto its one disk.
+    pub fn taking(&self, server: ServerId) -> usize {
+        self.get(server).taking
+    }
+
+    /// How full `member` would be with one more copy, for its memory.
+    pub fn with_another(&self, monitor: &Monitor, member: Member) -> Fullness {
+        Fullness::of(4 * self.copies(member.server) + 3, monitor, member)
+    }
+
+    /// The same with one copy less. A copy should move only to a server whose [`Self::with_another`] is lower.
+    fn with_one_less(&self, monitor: &Monitor, member: Member) -> Fullness {
+        Fullness::of((4 * self.copies(member.server)).saturating_sub(3), monitor, member)
     }
 
     /// The copies and primaries on all the servers of its machine.
@@ -120,8 +157,9 @@ fn give_up_thirds(map: &mut ClusterMap, monitor: &Monitor) {
     let mut load = Load::of(map);
     for (shard, pair) in Vec::from_iter(stable_shards(map, monitor).filter(|(_, pair)| pair.third.is_some()))
     {
-        let burden =
-            |&it: &Member| (map.servers[&it.server].drained, monitor.is_slow(it), load.copies(it.server));
+        let burden = |&it: &Member| {
+            (map.servers[&it.server].drained, monitor.is_slow(it), load.with_one_less(monitor, it))
+        };
         let leaves = pair.followers().max_by_key(burden).expect("it has two followers");
         let placement = &mut map.shards[shard.0 as usize];
         load.count(placement, -1);
@@ -240,15 +278,16 @@ fn recall_retiring_replica(map: &mut ClusterMap, monitor: &Monitor, shard: Shard
 }
 
 /// The move that helps most: from a follower that has no room for the rows or is slow, to a shard's third holder, off
-/// a drained server, or from a fuller server to an emptier one.
+/// a drained server, or from a fuller server to an emptier one. One that has run out of room gives first.
 fn next_move(map: &ClusterMap, monitor: &Monitor) -> Option<(ShardId, Learner)> {
     let (load, space) = (Load::of(map), FreeSpace::of(map, monitor));
     let is_free = |member: Member| load.get(member.server).copying < COPIES_AT_ONCE;
     let is_drained = |member: Member| map.servers[&member.server].drained;
     let mut targets: Vec<Member> = monitor.reports().map(|report| report.member).collect();
     targets.retain(|&member| is_target(map, monitor, member) && is_free(member));
-    targets
-        .sort_by_key(|&member| (monitor.dial(member), monitor.is_slow(member), load.copies(member.server)));
+    targets.sort_by_key(|&member| {
+        (monitor.dial(member), monitor.is_slow(member), load.with_another(monitor, member))
+    });
 
     let learner_for = |shard, pair: Pair, leaves: Option<Member>| {
         let fits = |learner: &Learner| {
@@ -283,11 +322,14 @@ fn next_move(map: &ClusterMap, monitor: &Monitor) -> Option<(ShardId, Learner)> 
         for leaves in pair.followers().chain([pair.primary]) {
             let Some(learner) = learner_for(shard, pair, Some(leaves)) else { continue };
             let member = learner.member;
-            let gain = load.copies(leaves.server).saturating_sub(load.copies(member.server));
-            if is_drained(leaves) || (gain >= 2 && monitor.dial(member) == Dial::Reached) {
+            let (giver, taker) = (load.with_one_less(monitor, leaves), load.with_another(monitor, member));
+            // A rebuild has the link and the disk first.
+            let must_wait = [pair.primary, member].iter().any(|it| load.get(it.server).rebuilding > 0);
+            if is_drained(leaves) || (giver > taker && monitor.dial(member) == Dial::Reached && !must_wait) {
                 // If its primary has too many, one handover afterwards evens that out as well.
                 let primaries = load.get(pair.primary.server).primaries;
-                moves.push(((is_drained(leaves), gain, leaves != pair.primary, primaries), shard, learner));
+                let urgency = (is_drained(leaves), space.is_full(leaves), giver, Reverse(taker));
+                moves.push(((urgency, leaves != pair.primary, primaries), shard, learner));
             }
         }
     }

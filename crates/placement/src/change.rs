@@ -11,7 +11,7 @@ use embank_wire::{
 use crate::free_space::FreeSpace;
 use crate::init::init;
 use crate::map::{
-    ClusterMap, Incarnation, MAX_MAP_BYTES, Member, Pair, RetentionChange, ServerState, TWINS_BYTES,
+    ClusterMap, Contact, Incarnation, MAX_MAP_BYTES, Member, Pair, RetentionChange, ServerState, TWINS_BYTES,
 };
 use crate::monitor::{Monitor, is_replaced};
 use crate::report::RowsHeld;
@@ -24,6 +24,8 @@ const MAX_TABLES: usize = 4096;
 const BYTES_PER_SHARD: usize = 128;
 /// A third holder adds this to that.
 const BYTES_PER_THIRD: usize = 48;
+/// A server's entry takes at most this beside its [`Contact`].
+const BYTES_BESIDE_CONTACT: usize = 32;
 /// And this is for more servers, and the map's other lists.
 const RESERVED_BYTES: usize = 96 << 10;
 /// No table takes more than this beside its name. A catalog that is far from full need not be measured.
@@ -140,6 +142,16 @@ pub(crate) fn apply(
 fn room_beside_tables(map: &ClusterMap) -> usize {
     let per_shard = BYTES_PER_SHARD + map.settings.third_holder.map_or(0, |_| BYTES_PER_THIRD);
     stored(&(&map.servers,)).len() + map.shards.len() * per_shard + RESERVED_BYTES
+}
+
+/// Whether the map could name these `newcomers` too, and still store any failover.
+pub(crate) fn has_room_for_servers(map: &ClusterMap, newcomers: &[&Contact]) -> bool {
+    // Servers may take half of the reserve. The rest is for the map's other lists.
+    let servers = stored(&(newcomers,)).len() + newcomers.len() * BYTES_BESIDE_CONTACT;
+    let rest = room_beside_tables(map) + servers - RESERVED_BYTES / 2;
+    let mut catalog = map.catalog.clone();
+    let twins = stored(&(Twin::take_from(&mut catalog),)).len();
+    stored(&(&catalog.tables,)).len() + twins.max(TWINS_BYTES) + rest <= MAX_MAP_BYTES
 }
 
 /// Fails if the catalog has grown from `before` into the room that the rest of the map may need.

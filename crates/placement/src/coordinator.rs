@@ -16,7 +16,7 @@ use std::time::Duration;
 use embank_planted::planted;
 use embank_rows::ShardId;
 use embank_wire::control::AcceptedLoss;
-use embank_wire::{Error, Retention, ServerId, TableInfo, Time};
+use embank_wire::{Cause, Error, Retention, ServerId, TableInfo, Time};
 
 use crate::abandoned_restores::AbandonedRestores;
 use crate::change::{self, Change};
@@ -125,6 +125,22 @@ impl Coordinator {
             Some((shard, (pair.primary, since, now >= since + Retention::NOTICE)))
         });
         self.left = left.collect();
+    }
+
+    /// Fails for a new server that the map has no room to name. No change could be stored while that one reports, so its
+    /// `report` must not be [handled](Self::handle_report).
+    pub fn check_room_for(&self, report: &Report) -> Result<(), Cause> {
+        let is_new = |it: &&Report| !self.map.servers.contains_key(&it.member.server);
+        if !is_new(&report) || self.monitor.report(report.member).is_some() {
+            return Ok(());
+        }
+        let newcomers = self.monitor.reports().filter(is_new).chain([report]).map(|it| &it.contact);
+        match change::has_room_for_servers(&self.map, &Vec::from_iter(newcomers)) {
+            true => Ok(()),
+            false => Err(Cause::Other(
+                "the map has no room for another server: forget dead servers, or drop some tables".into(),
+            )),
+        }
     }
 
     /// Takes a server's report. Answer it with [`Self::heartbeat_ack`], and with the map if that is newer.

@@ -77,6 +77,11 @@ impl<'a> FreeSpace<'a> {
         self.sizes[shard.0 as usize]
     }
 
+    /// Whether `member` has too little memory or disk left for its shards to grow into.
+    pub fn is_full(&self, member: Member) -> bool {
+        self.left.get(&member.server).is_some_and(|left| left.memory < left.slack || left.disk <= 0)
+    }
+
     /// Whether `member` has the rows of `shard`, or room that is reserved for them, or room to reserve.
     pub fn has_room(&self, map: &ClusterMap, shard: ShardId, member: Member) -> bool {
         planted!(Bug::IgnoresFreeSpace, return true);

@@ -27,13 +27,17 @@ use embank_wire::{ServerId, Time};
 
 use crate::eligibility::{self, Candidate};
 use crate::lateness::{Evidence, Sample};
-use crate::map::{ClusterMap, Contact, Incarnation, Member, Pair, Position, ServerEntry, ServerState};
+use crate::map::{
+    ClusterMap, Contact, Incarnation, Member, Pair, Placement, Position, ServerEntry, ServerState,
+};
 use crate::marks::{Mark, Marks};
 use crate::reachability::EXCUSED_TIMEOUTS;
 use crate::report::{FollowerStatus, ReplicaReport, Report, RowsHeld};
 use crate::slow_servers::{Culprit, SlowServers, Standing};
 
 const MAX_RETIRED: usize = 256;
+/// A dead server stays in the map for this long, so that an operator can see which it was.
+const DEAD_SERVER_SHOWN: Duration = Duration::from_secs(3600);
 
 /// A server that refuses connections is dead after this fraction of a failure timeout. The wait costs little, since
 /// its lease has to run out anyway, and it shows whether the whole cluster is being stopped.
@@ -408,7 +412,33 @@ impl Monitor {
                 entry.state = ServerState::Dead;
             }
         }
+        self.retire_dead(map);
         forget_retired(map);
+    }
+
+    /// Drops the servers that have long been dead, at a moment when every shard is whole without them.
+    fn retire_dead(&self, map: &mut ClusterMap) {
+        let is_due = |&(&id, entry): &(&ServerId, &ServerEntry)| {
+            entry.state == ServerState::Dead && self.is_silent_for(id, DEAD_SERVER_SHOWN)
+        };
+        let due = Vec::from_iter(map.servers.iter().filter(is_due).map(|(&id, _)| id));
+        // The map's own word would not do, since it may have been restored from a backup.
+        let is_whole = |(shard, placement): (ShardId, &Placement)| {
+            let holds = |pair: Pair, it| self.replica(it, shard).is_some_and(|it| it.tip.epoch == pair.epoch);
+            placement.is_settled()
+                && placement.fully_replicated
+                && placement.active.is_some_and(|pair| pair.members().all(|it| holds(pair, it)))
+        };
+        if due.is_empty() || !map.placements().all(is_whole) {
+            return;
+        }
+        for server in due {
+            if !map.servers[&server].drained && !map.placements().any(|(shard, _)| map.names(shard, server)) {
+                map.servers.remove(&server);
+                // No run has this number, so whichever comes back is in service.
+                map.retired.push(Member { server, incarnation: Incarnation(0) });
+            }
+        }
     }
 
     /// The latest report of every server that has reported lately.

@@ -6,7 +6,7 @@
 
 use embank_rows::ShardId;
 
-use crate::balance::Load;
+use crate::balance::{Fullness, Load};
 use crate::free_space::FreeSpace;
 use crate::map::{ClusterMap, Member, Pair, Placement};
 use crate::monitor::{Dial, Monitor};
@@ -169,7 +169,9 @@ struct Cost {
     moves_backup: bool,
     /// It has only just joined. That counts for little, or a holder that restarts would lose its place.
     backup_untried: bool,
-    backup_load: usize,
+    /// An empty server would otherwise take all of a lost one's copies, through its one link.
+    backup_taking: usize,
+    backup_load: Fullness,
     /// Servers that share a machine share its link, and a rebuild is heavy on that.
     backup_machine_load: usize,
 }
@@ -243,7 +245,8 @@ fn cheapest_pair(
             moves_primary: primary != current.primary,
             moves_backup: backup != current.backup,
             backup_untried: backup.is_some_and(|backup| monitor.dial(backup) == Dial::Untried),
-            backup_load: backup.map_or(0, |backup| load.copies(backup.server)),
+            backup_taking: backup.map_or(0, |backup| load.taking(backup.server)),
+            backup_load: backup.map(|backup| load.with_another(monitor, backup)).unwrap_or_default(),
             backup_machine_load: backup.map_or(0, |backup| load.on_machine(backup.server)),
         })
     };

@@ -36,6 +36,9 @@ struct Cluster {
     /// What is free on the disks that are not ample.
     disk_bytes: BTreeMap<u32, u64>,
     max_replicas: BTreeMap<u32, u32>,
+    out_of_memory: BTreeSet<u32>,
+    /// The memory budgets that are not ample.
+    budgets: BTreeMap<u32, u64>,
     /// The replicas that a server has yet to close, though the map has no more use for them.
     closing: BTreeMap<u32, Vec<ReplicaReport>>,
     /// Those that the coordinator cannot dial.
@@ -75,6 +78,8 @@ impl Cluster {
             stalled: BTreeSet::new(),
             disk_bytes: BTreeMap::new(),
             max_replicas: BTreeMap::new(),
+            budgets: BTreeMap::new(),
+            out_of_memory: BTreeSet::new(),
             closing: BTreeMap::new(),
             unreachable: BTreeSet::new(),
         }
@@ -176,7 +181,13 @@ impl Cluster {
             silent_leader: None,
             leaving: false,
             disk_full: disk_bytes == 0,
-            free: Space { disk_bytes, max_replicas: self.max_replicas.get(&server).copied(), ..Space::AMPLE },
+            free: Space {
+                memory_budget_bytes: self.budgets.get(&server).copied().unwrap_or(u64::MAX),
+                memory_bytes: if self.out_of_memory.contains(&server) { 0 } else { u64::MAX },
+                disk_bytes,
+                max_replicas: self.max_replicas.get(&server).copied(),
+                ..Space::AMPLE
+            },
             hung: false,
             clean_start: false,
             marks: Vec::new(),
@@ -1405,4 +1416,96 @@ fn a_failover_or_a_drop_is_not_held_back_with_new_tables() {
         assert!(pace.handle_map(cluster.now, cluster.coordinator.map().clone()).is_some());
         assert_eq!(pace.next_wake(), None);
     }
+}
+
+#[test]
+fn an_empty_newcomer_takes_no_more_of_a_lost_servers_copies_than_the_others() {
+    let mut cluster = Cluster::new(48, 12, 1);
+    let lost = Vec::from_iter((0..48).map(ShardId).filter(|&it| cluster.map().names(it, ServerId(5))));
+    let (before, mut takers) = (cluster.map().clone(), BTreeMap::new());
+    cluster.servers.remove(&5);
+    cluster.servers.insert(12, 12);
+    for _ in 0..50 {
+        cluster.tick();
+        for &shard in &lost {
+            let members = cluster.map().placement(shard).members();
+            if let Some(taker) = members.into_iter().find(|it| !before.names(shard, it.server)) {
+                takers.entry(shard).or_insert(taker.server);
+            }
+        }
+    }
+    assert_eq!((lost.len(), BTreeSet::from_iter(takers.values()).len()), (8, 8));
+    cluster.run(60);
+    assert_eq!(cluster.spread(2), (8, 8));
+}
+
+#[test]
+fn servers_get_copies_in_proportion_to_their_memory_and_then_keep_them() {
+    let mut cluster = Cluster::new(42, 6, 1);
+    cluster.budgets = (0..6).map(|server| (server, 1 << 30 << (server / 2))).collect();
+    cluster.run(120);
+    assert_eq!([0, 1, 2, 3, 4, 5].map(|it| cluster.copies_on(it)), [6, 6, 12, 12, 24, 24]);
+    let learners = cluster.learners;
+    cluster.run(60);
+    assert_eq!(cluster.learners, learners);
+}
+
+#[test]
+fn budgets_that_hardly_differ_move_no_copy() {
+    let mut cluster = Cluster::new(10, 3, 1);
+    for turn in 0..3 {
+        cluster.budgets = (0..3).map(|it| (it, (100 << 30) + u64::from(it == turn) * (1 << 30))).collect();
+        cluster.run(20);
+    }
+    assert_eq!(cluster.learners, 0);
+}
+
+#[test]
+fn a_server_that_is_nearly_out_of_memory_gives_to_a_newcomer_first() {
+    for full in 0..12 {
+        let mut cluster = Cluster::new(24, 12, 1);
+        cluster.out_of_memory.insert(full);
+        cluster.servers.insert(12, 12);
+        cluster.run(60);
+        assert_eq!(cluster.copies_on(full), 2, "it gives until the newcomer has as many");
+    }
+}
+
+#[test]
+fn a_dead_server_leaves_the_map_after_an_hour_unless_a_shard_may_need_it() {
+    for (servers, leaves) in [(3, true), (2, false)] {
+        let mut cluster = Cluster::new(2, servers, 1);
+        cluster.servers.remove(&0);
+        cluster.run(3590);
+        assert!(cluster.map().servers.contains_key(&ServerId(0)));
+        cluster.run(20);
+        assert_eq!(cluster.map().servers.contains_key(&ServerId(0)), !leaves);
+        cluster.servers.insert(0, 0);
+        cluster.run(60);
+        assert!(cluster.copies_on(0) > 0, "it is in service when it comes back");
+    }
+}
+
+#[test]
+fn a_newcomer_that_the_map_has_no_room_for_is_refused() {
+    let mut cluster = Cluster::new(2, 3, 1);
+    let with_long_name = |cluster: &Cluster, server| {
+        let mut report = Report { member: member(server), replicas: Vec::new(), ..cluster.report(0) };
+        report.contact.machine = "m".repeat(50_000);
+        report
+    };
+    let admitted = (3..100).take_while(|&server| {
+        let report = with_long_name(&cluster, server);
+        let fits = cluster.coordinator.check_room_for(&report).is_ok();
+        if fits {
+            cluster.coordinator.handle_report(cluster.now, report);
+        }
+        fits
+    });
+    assert!((15..25).contains(&admitted.count()));
+    cluster.tick();
+    let mut stored = Vec::new();
+    frame::serialize(cluster.map(), &mut stored);
+    assert!(cluster.map().servers.len() > 15 && stored.len() < MAX_MAP_BYTES);
+    assert!(cluster.coordinator.check_room_for(&cluster.report(0)).is_ok());
 }

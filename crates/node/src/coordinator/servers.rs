@@ -161,6 +161,7 @@ async fn exchange_messages(
                 }
                 let mut placement = coordinator.placement.lock();
                 ensure!(placement.map().cluster == identity.cluster, "the cluster that it joined was replaced");
+                placement.check_room_for(&report).inspect_err(|why| coordinator.refusals.add(identity, why)).map_err(Error::from)?;
                 let theirs = report.newest_map;
                 placement.handle_report(host::now(), report);
                 let ack = placement.heartbeat_ack(host::now());

@@ -57,6 +57,7 @@ impl Coordinator {
                 Vec::from_iter(self.room_warning()),
                 Vec::from_iter(self.files_warning()),
                 Vec::from_iter(self.third_holder_warning()),
+                Vec::from_iter(few_shards_warning(&map)),
                 self.slow_warnings(),
                 self.hang_warnings(&map),
                 self.unreadable_row_warnings(&map),
@@ -393,6 +394,17 @@ fn describe_expiry(status: &Status, page: &mut MetricsPage) -> fmt::Result {
         "host",
         by_host,
     )
+}
+
+fn few_shards_warning(map: &ClusterMap) -> Option<String> {
+    let servers = map.servers.values().filter(|it| it.state == ServerState::Up && !it.drained).count() as u32;
+    let shards = map.settings.shards;
+    (servers > shards.max(map.settings.holders())).then(|| {
+        format!(
+            "There are {servers} servers and only {shards} shards, so some servers answer no trainer. To use them, \
+             restore a checkpoint into a new cluster with 4 to 8 shards for each server."
+        )
+    })
 }
 
 /// Logs what an operator would want to find after an incident.
