@@ -819,6 +819,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A paused publisher mixed two steps in one version](checkpoints/paused-publisher-mixes-two-steps.md)
 - [A version lacked the other ranks' dense weights](checkpoints/version-lacks-other-ranks-weights.md)
 - [A version carried another job's step](checkpoints/version-has-another-jobs-step.md)
+- [A version counted only one table's steps](checkpoints/version-counts-one-tables-steps.md)
 - [A reader stayed on an old export beside new versions](checkpoints/reader-stays-on-an-export.md)
 - [A lost manifest gave one number to two versions](checkpoints/one-number-for-two-versions.md)
 - [A background version ended a job that had no coordinator](checkpoints/background-version-needs-a-coordinator.md)

@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 import torch
 import torch.distributed as dist
+from counters import Counting, program
 from ranks import on_ranks
 from torch import nn
 from torch.distributed.device_mesh import init_device_mesh
@@ -157,6 +158,48 @@ def test_a_lone_trainers_step_goes_on_after_it_has_resumed(client, tmp_path):
         publish(tmp_path / "served", job.model)
         steps.append(Reader(tmp_path / "served").step)
     assert steps[1] == steps[0] + 5
+
+
+def take_turns(job, url, turns):
+    """Returns the step of the version that follows them."""
+    for name in turns:
+        job.train(name)
+    publish(url, job.model)
+    return Reader(url).step
+
+
+@pytest.mark.parametrize("way", ["roll back", "skip ahead", "keep going", "restore_tables"])
+def test_the_step_counts_those_of_tables_that_take_turns_and_goes_on_after_a_resume(client, tmp_path, way):
+    with program(client, "a", "b") as job:
+        Counting(job.model["a"].table.client, "another model's").train("another model's", steps=9)
+        assert take_turns(job, tmp_path / "served", "ababab") == 6
+        embank.torch.save(tmp_path / "run", job.state)
+        tables = embank.torch.save_tables(job.model, tmp_path / "tables")
+        job.train("a", "b", steps=2)
+    with program(client, "a", "b") as job:
+        if way == "restore_tables":
+            embank.torch.restore_tables(job.model, tables)
+        else:
+            embank.torch.resume(tmp_path / "run", job.state, tables=way)
+        assert take_turns(job, tmp_path / "served", "abab") == (
+            12 if way in ("skip ahead", "keep going") else 10
+        )
+
+
+def take_turns_on_ranks(url, table, _rank):
+    assert take_turns(Counting(table.client, "a", "b"), url, "ababab") == 6
+
+
+def test_the_step_leaves_out_the_empty_steps_of_drains(make_table, tmp_path):
+    on_ranks(2, partial(take_turns_on_ranks, tmp_path / "served"), make_table(), tmp_path)
+
+
+def test_optimizers_of_one_model_share_a_step(client, tmp_path):
+    jobs = [Counting(client, it) for it in "ab"]
+    for job, name in list(zip(jobs, "ab", strict=True)) * 3:
+        job.train(name)
+    publish(tmp_path, nn.ModuleList(it.model for it in jobs))
+    assert Reader(tmp_path).step == 3
 
 
 def test_a_publisher_that_is_held_up_takes_no_later_rows(client, tmp_path, monkeypatch):

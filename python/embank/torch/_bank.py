@@ -65,6 +65,8 @@ class Bank:
         """That of the latest ``Optimizer``."""
         self.first_step = 0
         """Where the next job begins. A restore may come before the optimizer is made."""
+        self.steps = 0
+        """Of its optimizers, with or without a gradient for it. A resume continues the save's count."""
         self.holder: Callable[[], Any] = _nothing
         """A weak reference to the separate dense optimizer that has the weight, once it has stepped."""
         self.due: Sparse | None = None

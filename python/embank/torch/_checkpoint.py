@@ -26,6 +26,7 @@ from embank.torch._ownership import Notes
 from embank.torch._prefetch import is_loader
 from embank.torch._ranks import Ranks
 from embank.torch._read_ahead import state_dict_of
+from embank.torch._renamed import features_of
 from embank.torch._save_writer import SaveWriter, await_background_save, name_of_save, refuse_unreadable
 from embank.torch._saver import step_named
 from embank.torch._saving import Saving
@@ -174,6 +175,7 @@ def save(
             stack.callback(cut.transfers.end_cut)
         notes = Notes.take(banks, cut.moments, cut.cluster, url, ranks)
         saved = _gather_dense_state(state, client, notes, ranks)
+        saved["features"] = features_of(banks)
         saved["families"] = families_on_one_host(tables_of(banks))
         if wait:
             done = ranks.on_first(lambda: writer.finish(saved, notes))

@@ -253,6 +253,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             raise
         if members:
             members.end_step()
+        for bank in self._banks:
+            bank.steps += 1
         self._is_cut_short = False  # No signal handler can run between this and the return.
         return result
 

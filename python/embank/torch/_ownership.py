@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import json
 from collections.abc import Collection, Iterable, Mapping, Sequence
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, field
 from typing import Any, TypeVar
 
 from embank import Checkpoint, Client, Moment
@@ -33,6 +33,8 @@ class Notes:
     """Names the files that list the tables which the job has begun to train since: see ``_runs``."""
     elsewhere: int | None = None
     """The cluster of the program that has read them, unless that is the save's."""
+    steps: dict[str, int] = field(default_factory=dict)
+    """See ``steps_taken``. Version 0.4 did not note them."""
 
     @staticmethod
     def take(
@@ -46,7 +48,9 @@ class Notes:
         names, named, trained = ([it for at, it in found if at == kind] for kind in range(len(own)))
         run = join_run(tables, url, run.id, trained, ranks)
         note_save(tables, run)
-        return Notes({name: str(moments[name]) for name in names}, named, trained, cluster, run.id)
+        saved, steps = {name: str(moments[name]) for name in names}, steps_taken(banks, ranks)
+        steps = {name: max(it, moments[name].steps) for name, it in steps.items()}
+        return Notes(saved, named, trained, cluster, run.id, steps=steps)
 
     @staticmethod
     def read(saved: Mapping[str, Any], url: str, banks: Sequence[Bank], ranks: Ranks) -> Notes:
@@ -63,7 +67,8 @@ class Notes:
         if run and not trained.issuperset(fields["moments"]):
             runs = {run, run_on(elsewhere, run)}
             trained.update(*ranks.on_first(lambda: [noted_tables(url, it) for it in runs]) or ())
-        return Notes(fields["moments"], fields["aliases"], sorted(trained), fields["cluster"], run, elsewhere)
+        moments, steps = fields["moments"], fields.get("steps", {})
+        return Notes(moments, fields["aliases"], sorted(trained), fields["cluster"], run, elsewhere, steps)
 
     def __str__(self) -> str:
         fields = {key: it for key, it in asdict(self).items() if key != "elsewhere"}
@@ -151,6 +156,11 @@ def trained_here(banks: Sequence[Bank]) -> list[str]:
         for table in bank.tables
         if record_of(table).is_own or (bank.weight().requires_grad and has_been_updated(table))
     ]
+
+
+def steps_taken(banks: Sequence[Bank], ranks: Ranks) -> dict[str, int]:
+    """By each table's optimizers. The table's own count leaves out the steps that had no gradient for it."""
+    return dict(on_any_rank(((name, it.steps) for it in banks for name in it.names), ranks))  # The highest.
 
 
 def trainable(banks: Sequence[Bank], ranks: Ranks) -> list[str]:

@@ -15,7 +15,7 @@ from embank.torch import _sharded
 from embank.torch._checkpoint import find_banks
 from embank.torch._cut import Cut, tables_of
 from embank.torch._members import members_of
-from embank.torch._ownership import on_any_rank, trained_here
+from embank.torch._ownership import on_any_rank, steps_taken, trained_here
 from embank.torch._ranks import Ranks
 from embank.torch._saving import Saving
 from embank.torch._served import dense_weights, paddings_of
@@ -107,8 +107,9 @@ def publish(  # type: ignore[misc]
     def write(cuts_left: int = 0) -> int:
         if outages:
             raise outages.pop()
-        # The job's own count has the empty steps of its drains in it.
-        step = max(cut.moments[name].steps for name in own or cut.moments)
+        # A job's `next_step` would count its drains' empty steps. Only the tables' counts outlive a program
+        # that never saves.
+        step = max(max(cut.moments[name].steps, steps[name]) for name in own or steps)
         try:
             number = cut.transfers.publish(place, cut.needed, dense, (*options, step), paddings)
         except Conflict:  # A shard that has lost the cut cannot make it again if others write its tables.
@@ -139,7 +140,7 @@ def publish(  # type: ignore[misc]
             return earlier
         unfrozen = (name for it in banks if it.weight().requires_grad for name in it.names)
         own = on_any_rank(trained_here(banks), ranks) or on_any_rank(unfrozen, ranks)
-        paddings = paddings_of(model, banks, ranks)
+        steps, paddings = steps_taken(banks, ranks), paddings_of(model, banks, ranks)
         _sharded.align(states, ranks)
         dense = dense_weights(model, states["model"], ranks)
         ranks.on_first(hold_rows)

@@ -32,7 +32,7 @@ from embank.torch._moments import describe, is_at, is_trained_on, moments_of
 from embank.torch._ownership import Notes, Ownership, on_any_rank
 from embank.torch._ranks import Ranks
 from embank.torch._read_ahead import drop_read_ahead
-from embank.torch._renamed import IF_RENAMED, warn_of_unused_rows
+from embank.torch._renamed import IF_RENAMED, refuse_renamed
 from embank.torch._runs import run_at
 from embank.torch._save_folder import SaveFolder
 from embank.torch._save_writer import await_background_save
@@ -55,6 +55,7 @@ def resume(
     tables: Literal["roll back", "skip ahead", "keep going"],
     trains: Collection[str] | None = None,
     strict: bool = True,
+    new_tables: Collection[str] = (),
     group: dist.ProcessGroup | None = None,
 ) -> Saved | None:
     """Loads what :func:`save` wrote, with any number of ranks. Every rank must call it.
@@ -93,6 +94,8 @@ def resume(
         trains: The names of the tables that this job trains, as for :func:`restore_tables`.
         strict: Turn it off if the model has gained or lost tables since the save. Tables then go by their
             names, those that the save lacks stay as they are, and modules load with ``strict=False``.
+        new_tables: With ``strict=False``, the names of the tables that take a saved table's place in the
+            model on purpose, and so go without the rows that the dense weights were trained on.
         group: The ranks that train together. By default, all of ``torch.distributed``.
 
     Returns:
@@ -101,7 +104,8 @@ def resume(
     Raises:
         RowsMismatch: The save lacks one of the model's tables, or without a roll-back the cluster holds
             other rows than those that were saved or trained on from there. Or it was saved with another
-            optimizer or initialiser than the script names. Or ``trains`` is needed. The cluster is as it was.
+            optimizer or initialiser than the script names. Or ``trains`` or ``new_tables`` is needed. The
+            cluster is as it was.
         Conflict: Two programs have trained on from the folder's saves, and the one with the higher step may
             be a job that was given up for dead. Pass the save that you want.
         ValueError: An object's state differed between the ranks, and their number has changed.
@@ -137,7 +141,7 @@ def resume(
             if key not in saved["stateful"]:
                 raise ValueError(f"the save in {url} holds no {key!r}, only {list(saved['stateful'])}")
         plain = _take_own_part(saved, targets, ranks)
-        resuming = _Resuming(url, saved, targets, trains, strict, ranks)
+        resuming = _Resuming(url, saved, targets, trains, strict, new_tables, ranks)
         if tables == "roll back":
             resuming.roll_back(source)
         else:
@@ -204,10 +208,12 @@ class _Resuming:
         targets: Mapping[str, Any],
         trains: Collection[str] | None,
         strict: bool,
+        new_tables: Collection[str],
         ranks: Ranks,
     ) -> None:
         self._url, self._saved, self._targets = url, saved, targets
         self._trains, self._ranks = trains, ranks
+        self._new_tables = [new_tables] if isinstance(new_tables, str) else list(new_tables)
         banks, present = find_banks(targets, ranks)
         self._visit = Visit(is_resuming=True, is_strict=strict, banks=dict.fromkeys(banks))
         self._reference = saved["tables"] | {"url": saved["tables"]["url"] or own_tables(url)}
@@ -225,6 +231,8 @@ class _Resuming:
             for key, it in targets.items()
         }
         self._wanting_rows = list(self._copies)
+        self._counted_ahead = 0
+        """The most steps that one of the job's tables has taken since the save. Only rank 0 knows it."""
 
     @property
     def client(self) -> embank.Client:
@@ -242,7 +250,7 @@ class _Resuming:
             )
 
         roll_back, known = plan(), self._banks()
-        self._ranks.on_all(lambda: self._load(self._targets))
+        self._load_all()
         if any(self._ranks.gather(self._banks() != known)):  # An object may make its model only in its load.
             roll_back = plan()
         if not self._notes.moments and self._trains is None:
@@ -261,19 +269,21 @@ class _Resuming:
         self._ranks.on_all(self._deliver_held_steps, is_long=True)
         undelivered = max(self._ranks.gather(self._steps_in_an_old_agent()))
         ahead = self._steps_ahead(models, skips)
-        self._ranks.on_all(lambda: self._load(self._targets))
+        self._load_all()
         # An object may accept its model's rows, or leave out a frozen model that it makes anew each time.
         inside = [
             it for it in self._banks() if it not in models and loaded.get(it, it.weight().requires_grad)
         ]
         ahead = max(ahead, self._steps_ahead(inside, skips))
         ahead += undelivered if skips else 0  # Nothing says that those were ever taken.
-        ahead += self._ranks.on_first(self._take_over_gaps) or 0
+        ahead += (gaps := self._ranks.on_first(self._take_over_gaps) or 0)
+        taken = self._ranks.from_first(self._counted_ahead) + gaps
         reference = self._reference | {"step": self._reference.get("step", 0) + (ahead if skips else 0)}
         with between_jobs(banks := self._banks()):
             go_on_from(banks, reference, self._url, self._notes, self._ownership(), self._ranks)
         for bank in banks:  # The caller has asked for the current rows, also of tables that the save lacks.
             bank.saved.of_earlier_run.difference_update(bank.names)
+            bank.steps += taken
         self._finish()
         return ahead
 
@@ -312,6 +322,13 @@ class _Resuming:
     def _banks(self) -> list[Bank]:
         return without_guests(self._visit.banks, self._targets)
 
+    def _load_all(self) -> None:
+        self._ranks.on_all(lambda: self._load(self._targets))
+        if not self._visit.is_strict:
+            loaded = {it: self._visit.loaded.get(it) or {} for it in self._banks()}
+            features = self._saved.get("features", {})
+            refuse_renamed(loaded, self._notes.moments, features, self._new_tables, self._ranks)
+
     def _load(self, keys: Iterable[str]) -> None:
         with visiting(self._visit) as visit:
             for key in list(keys):
@@ -336,8 +353,6 @@ class _Resuming:
             self._load(self._wanting_rows)
 
         self._ranks.on_all(load_again)
-        if self._ranks.is_first and not self._visit.is_strict:
-            warn_of_unused_rows(self._visit.loaded, self._notes.moments)
 
     def _check_loaded(self) -> None:
         """Raises if a model was given the state of other tables than it is about to get."""
@@ -406,7 +421,9 @@ class _Resuming:
                 if then and now.follows(then) and not (is_trained_on_in_place and has_forked()):
                     was_trained = (now.steps, now.updates) != (then.steps, then.updates)
                     uncounted = UNCOUNTED_STEPS if skips and was_trained else 0
-                    ahead = max(ahead, now.steps - then.steps + uncounted if name in own else 0)
+                    if name in own:
+                        self._counted_ahead = max(self._counted_ahead, now.steps - then.steps)
+                        ahead = max(ahead, now.steps - then.steps + uncounted)
                 elif is_accepting() or (not saved and self._continues_old_save(client, name, now)):
                     continue
                 elif saved and name not in saved:

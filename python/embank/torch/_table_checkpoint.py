@@ -296,6 +296,7 @@ def go_on_from(
             record.restored_at, record.named = None, set()
         for bank in banks:
             bank.first_step = saved.get("step", 0)
+            bank.steps = max(notes.steps.get(it, 0) for it in bank.names)
             bank.saved.has_stale_state = bank.saved.was_loaded = False
             bank.saved.of_earlier_run.difference_update(notes.moments or bank.names)
             # One that a dense optimizer holds stays until it is cleared, as the dense gradients do.
