@@ -5,6 +5,7 @@ import operator
 import os
 import sys
 import threading
+import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
@@ -110,7 +111,7 @@ class Client:
         self._on_close = on_close
         self._connection: Connection | None = None
         self._connecting = threading.Lock()
-        self._closed = False
+        self._closed, self._connected_at = False, time.time()
         self._jobs: dict[str, Job] = {}  # By the names of their tables.
         self._seats: list[Seat] = []  # Its latest ones in jobs that have had other trainers.
         self._named: dict[str, dict[str, Any]] = {}  # For each table, the settings that callers have given.

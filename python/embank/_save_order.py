@@ -106,14 +106,20 @@ class Listing:
         for entry in reversed(eligible):
             if not entry.about and entry.number > latest.number:  # Nothing says where it ranks.
                 _undamaged(entry)
-            if may_have_succeeded(entry, latest):
-                raise Conflict(
-                    f"two programs have trained on from the saves in {self._url}. The one that made {latest} "
-                    f"is further, but may have been given up for dead, since the one that made {entry} "
-                    "resumed later. Choose one of them from embank.saves(), and pass it in place of the "
-                    "folder. Then save with overwrite=True."
-                )
+        if rivals := self.rivals(latest):
+            raise Conflict(
+                f"two programs have trained on from the saves in {self._url}. The one that made {latest} may "
+                f"have been given up for dead, since the one that made {rivals[-1]} resumed later. Choose a "
+                "save from embank.saves(), and pass it in place of the folder. Then save with overwrite=True."
+            )
         return latest
+
+    def rivals(self, save: Entry) -> list[Entry]:
+        """Return the saves of programs that may have taken this one's place.
+
+        Those without rows count too, since their programs have trained the rows that this save holds.
+        """
+        return [it for it in self.complete if may_have_succeeded(it, save)]
 
     def _read(self) -> list[Entry]:
         self._moved: dict[int, int] = {}
@@ -154,22 +160,24 @@ class Listing:
         return Rank(epoch, about.get("step", -math.inf), number)
 
 
-def may_have_succeeded(lower: Entry, higher: Entry) -> bool:
-    """Whether the program of the `lower` save may have taken the place of the one that outranks it.
+def may_have_succeeded(rival: Entry, save: Entry) -> bool:
+    """Whether the program of ``rival`` may have taken the place of the one that made ``save``.
 
-    That takes a program which resumed later than the other, has had the latest save, and has trained. A job
-    that wakes from a pause and overtakes it looks just like a live job that overtakes a stray second launch.
-    So this changes no rank, and only makes the user choose.
+    That takes a program which has resumed since the other did, or else since the other began, and has trained
+    on without seeing that save. A job that wakes from a pause looks just like a live job beside a stray
+    launch. So this changes no rank, and only makes the user choose.
     """
-    its, others = lower.about, higher.about
+    its, others = rival.about, save.about
+    if not (its.get("has_trained_since_resume") and "came_after" in others):
+        return False
+    # The numbers of the saves that they found order two resumes even if their machines' clocks differ.
+    (seen, time), (others_seen, others_time) = its["came_after"], others["came_after"]
     return (
-        bool(its.get("has_trained_since_resume") and its["has_led"])
-        and lower.rank.epoch == higher.rank.epoch
-        and lower.rank < higher.rank
-        and its["program"] != others.get("program")
-        and its["came_after"] > others.get("came_after", [math.inf])
-        and higher.number > its["came_after"][0]
-        and not is_colleagues(lower, others["seats"])
+        rival.rank.epoch == save.rank.epoch
+        and its["program"] != others["program"]
+        and (seen, time) > (seen if others_seen is None else others_seen, others_time)
+        and save.number > seen
+        and not is_colleagues(rival, others.get("seats", []))
     )
 
 

@@ -124,10 +124,17 @@ def test_a_woken_jobs_lower_step_stays_behind_a_successor_that(play, start, tmp_
 
 @pytest.mark.parametrize("story", SLOW_STARTERS)
 def test_so_does_that_of_one_that(play, start, tmp_path, story):
-    play(f"{SLOW_STARTERS[story]}, old dense:2")
-    assert steps(tmp_path) == [2, 100] and start().resume()["step"] == 100
-    play("new dense:101")
-    assert start().resume()["step"] == 101
+    """A slow starter makes the same calls as a successor that a woken job overtakes, so a restart asks."""
+    new = play(f"{SLOW_STARTERS[story]}, old dense:2")["new"]
+    assert steps(tmp_path) == [2, 100]
+    new.dense(101)
+    are_colleagues = story == "reuses the job's name"
+    with (
+        nullcontext() if are_colleagues else pytest.raises(embank.Conflict, match=r"step 101.*step 2.*Choose")
+    ):
+        assert start().resume()["step"] == 101
+    new.save(102, overwrite=True)
+    assert start().resume()["step"] == 102
 
 
 @pytest.mark.parametrize("story", SUCCESSORS)
@@ -143,10 +150,40 @@ def test_a_woken_jobs_higher_step_deletes_nothing_and_makes_a_restart_choose(pla
     assert programs["restart"].resume()["step"] == 202
 
 
-def test_also_if_that_comes_before_the_successors_first_trained_save(play, start):
-    play("old resume train dense:1, new resume dense:1, old dense:200, new train dense:100")
+OVERTAKERS = {
+    "comes before the first trained save": (
+        "old resume train dense:1, new resume dense:1, old dense:200, new train dense:100"
+    ),
+    "comes before any save": "old resume train dense:1, new resume, old dense:200, new train dense:100",
+    "has never resumed or saved": "old train, new resume train dense:100, old dense:200",
+}
+
+
+@pytest.mark.parametrize("story", OVERTAKERS)
+def test_also_if_the_woken_job(play, start, tmp_path, story):
+    play(OVERTAKERS[story])
     with pytest.raises(embank.Conflict, match="Choose"):
         start().resume()
+    assert steps(tmp_path) == [100, 200]
+
+
+@pytest.mark.parametrize("step", [2, 200])
+def test_a_woken_jobs_save_of_its_successors_rows_is_not_rolled_back_to_unasked(play, start, tmp_path, step):
+    play(f"old resume train save:1, new resume train train dense:3, old save:{step} save:{step}")
+    assert steps(tmp_path) == sorted([1, 3, step])
+    with pytest.raises(embank.Conflict, match="Choose"):
+        start().back()
+    (restart := start()).resume("roll back", embank.saves(tmp_path)[0])
+    assert counts(restart.table.client, "a") == [1]
+
+
+def test_a_save_that_was_unfinished_at_the_resume_neither_stops_the_successor_nor_is_deleted(
+    play, tmp_path, monkeypatch
+):
+    play("old resume train dense:1")
+    before(monkeypatch, SaveFolder, "finish", partial(play, "new resume train"))
+    play("old dense:200, new dense:100 dense:201")
+    assert steps(tmp_path) == [200, 201]
 
 
 @pytest.mark.parametrize("tables", ["keep going", "roll back"])
@@ -177,6 +214,7 @@ SOUND = {
     "a restart": "a resume join train dense:1 leave, b resume dense:1 join:k train dense:9",
     "a restart counts its terms anew": "a resume term:3 train dense:1 train, b resume term:1 train dense:9",
     "a longer run in a used folder": "a resume join train dense:1 leave, b join:k train dense:9",
+    "the same after a restart": "a train dense:1, b resume train dense:5, c train dense:9",
     "workers that never resume": "a join train dense:1, b join:k train dense:2, a dense:9",
     "a host regroups to any term": "a resume term:5 train dense:1 term:6 dense:2 term:2 train dense:9",
     "an evaluator resumes": "a join train dense:1, b resume, a train dense:9",

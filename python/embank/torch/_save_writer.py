@@ -19,7 +19,7 @@ import torch
 import embank
 from embank import Checkpoint, Client, Save
 from embank._save_files import listed_values, own_tables
-from embank._save_order import Entry, Listing, is_colleagues, may_have_succeeded
+from embank._save_order import Entry, Listing, is_colleagues
 from embank._saves import describe
 from embank.torch import _gaps, _progress, _save_lock
 from embank.torch._cut import Cut
@@ -193,9 +193,10 @@ class SaveWriter:
         if not (self._saver.has_made(latest) or is_colleagues(latest, self._history["seats"])):
             if latest.rank[:2] > own.rank[:2]:
                 warn("%s in %s is not the latest, since another program has made %s", own, self._url, latest)
-        elif rivals := [it for it in listing.complete if may_have_succeeded(it, own)]:
+        elif rivals := listing.rivals(own):
             warn(
-                "another program has resumed from %s and made %s. A restart must choose between that and %s",
+                "another program has resumed from %s and made %s. A restart must choose between that and %s, "
+                "unless the job that should go on saves once with overwrite=True",
                 self._url,
                 rivals[-1],
                 own,

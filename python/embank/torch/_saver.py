@@ -62,10 +62,11 @@ class Saver:
         """The save that it has rolled back to, if its first save has yet to move that to the new epoch."""
         self.manifests: dict[int, dict[str, Any]] = {}
         """Those that it has read, so that frequent saves without rows need not read them again."""
-        self._found: frozenset[str] = frozenset()
-        self._came_after: list[float] = []
-        """The highest number that the folder had when this program came, and the time to break ties."""
-        self._has_resumed = self._has_led = False
+        self._found: dict[str, bool] = {}
+        """The ids of the saves that it found when it resumed, and whether each was complete then."""
+        self._came_after: list[float | None] = [None, client._connected_at]
+        """The highest number that the folder had when this program resumed, if it has, and the time."""
+        self._has_resumed = False
         self._steps_at_resume, self._first_steps = 0, {0}
 
     @staticmethod
@@ -78,8 +79,7 @@ class Saver:
         """The program chose the ``save`` in this ``listing``, and the rows are so many steps ``ahead``."""
         program = _program(client)
         saver = program.savers[_place(url)] = Saver(client, url)
-        saver._arrive(listing, listing.epoch)
-        saver._take_over(listing)
+        saver._take_over(listing, listing.epoch)
         saver._steps_at_resume = program.steps
         if save:
             step = save.about.get("step", step_named(None, save.about.get("values", {})) or 0)
@@ -105,8 +105,7 @@ class Saver:
     ) -> dict[str, Any]:
         """Returns a new save's place in the order, or raises if the caller has probably made a mistake."""
         if overwrite:
-            self._arrive(listing, next_epoch(listing))
-            self._take_over(listing)
+            self._take_over(listing, next_epoch(listing))
             self.unmoved = None
         epoch = listing.epoch if self.epoch is None else self.epoch
         refuse_earlier_epoch(epoch, listing, self.url)
@@ -126,24 +125,21 @@ class Saver:
                 f"{self.url} holds another program's {higher[-1]}, so a restart would not take this one of "
                 f"step {step}. Resume from that folder, or save to another. {_OVERWRITE}"
             )
-        if self.epoch is None:
-            self._arrive(listing, epoch)
-        self._has_led |= not higher
-        arrival = {"program": self.id, "came_after": self._came_after, "has_led": self._has_led}
-        return {"epoch": epoch, "step": step, **arrival}
+        self.epoch = epoch
+        return {"epoch": epoch, "step": step, "program": self.id, "came_after": self._came_after}
 
     def has_made(self, save: Entry) -> bool:
         return save.about.get("program") == self.id
 
     def may_delete(self, save: Entry) -> bool:
-        return self.has_made(save) or save.token in self._found
+        """A save that has been finished since the resume is the work of a program that is still alive."""
+        is_as_found = save.token in self._found and (self._found[save.token] or not save.is_complete)
+        return is_as_found or self.has_made(save)
 
-    def _arrive(self, listing: Listing, epoch: int) -> None:
-        self.epoch = epoch
+    def _take_over(self, listing: Listing, epoch: int) -> None:
+        self.epoch, self._has_resumed = epoch, True
+        self._found = {it.token: it.is_complete for it in listing.entries}
         self._came_after = [max((it.number for it in listing.complete), default=0), time.time()]
-
-    def _take_over(self, listing: Listing) -> None:
-        self._found, self._has_resumed = frozenset(it.token for it in listing.entries), True
 
 
 def next_epoch(listing: Listing) -> int:
