@@ -12,6 +12,7 @@ use embank_wire::Time;
 use crate::map::{ClusterMap, Member};
 use crate::monitor::Monitor;
 use crate::report::RowsHeld;
+use crate::third_holder;
 
 /// The copies that the map does not need, each with the time and the map's revision at which that was noticed.
 #[derive(Debug, Default)]
@@ -25,9 +26,11 @@ impl SpareCopies {
             let (member, server) = (report.member, report.member.server);
             for shard in report.replicas.iter().map(|replica| replica.shard) {
                 let placement = next.placement(shard);
-                // While a shard lacks its third holder, this copy may be the quickest way to one.
-                let is_whole = placement.has_had_two_copies() && !next.lacks_third(placement);
-                let is_unneeded = is_whole && !next.names(shard, server);
+                // While a shard lacks its third holder, a copy on a third machine may be the quickest way to one.
+                let may_become_third = third_holder::pair_awaiting(next, placement)
+                    .is_some_and(|pair| next.is_apart_from(member, pair.members()));
+                let is_unneeded =
+                    placement.has_had_two_copies() && !may_become_third && !next.names(shard, server);
                 let Some(pair) = placement.active.filter(|_| is_unneeded) else {
                     continue;
                 };

@@ -357,6 +357,23 @@ fn three_holders_need_three_machines() {
 }
 
 #[test]
+fn an_old_copy_waits_for_a_missing_third_holder_only_if_it_could_become_that() {
+    let mut cluster = with_three_copies(1, 6, 2);
+    let [primary, _, third] =
+        Vec::from_iter(cluster.map().shards[0].members().map(|it| it.server.0))[..].try_into().unwrap();
+    let old_copy = cluster.report(third).replicas;
+    // The other server on the third machine has a full disk, so its copy cannot be recalled yet.
+    cluster.servers.remove(&third);
+    cluster.disk_bytes.insert(third ^ 1, 0);
+    cluster.closing.extend([(primary ^ 1, old_copy.clone()), (third ^ 1, old_copy)]);
+    cluster.run(10);
+    assert!(!cluster.map().shards[0].has_third());
+    let spare = |server| &cluster.map().servers[&ServerId(server)].spare;
+    assert!(spare(third ^ 1).is_empty());
+    assert_eq!(spare(primary ^ 1), &[ShardId(0)], "it shares the primary's machine");
+}
+
+#[test]
 fn a_slow_disk_keeps_its_third_copies_only_if_no_other_server_can_take_them() {
     for (servers, copies) in [(3, 12), (6, 0)] {
         let mut cluster = with_three_copies(12, servers, 1);
