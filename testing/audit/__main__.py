@@ -7,7 +7,7 @@ import sys
 from dataclasses import replace
 from pathlib import Path
 
-from testing.audit import background, chaos, clocks, deltas, fleeting, large, remote, workers
+from testing.audit import background, chaos, clocks, deltas, fleeting, large, remote, two_losses, workers
 from testing.audit.cluster import ROLES
 from testing.audit.episodes import SCENARIOS
 from testing.audit.jobs import episodes, members, trainers
@@ -90,6 +90,7 @@ def _judge(options: argparse.Namespace) -> bool:
                     scenarios=_scenarios(options, seed),
                     background_workers=options.background_workers,
                     memory_mib=options.memory_mib,
+                    tolerate=options.tolerate,
                 )
                 for seed in range(options.seed, options.seed + options.runs)
             ]
@@ -116,8 +117,11 @@ def _plan(options: argparse.Namespace) -> Plan:
 
 def _scenarios(options: argparse.Namespace, seed: int) -> list[str]:
     if options.deal:
-        return chaos.scenarios_for(options.seed, options.declare)[seed - options.seed :: options.runs]
-    return options.scenario or chaos.scenarios_for(seed, options.declare)
+        scenarios = chaos.scenarios_for(options.seed, options.declare, options.tolerate)
+        return scenarios[seed - options.seed :: options.runs]
+    if options.tolerate < 2 and set(options.scenario or []) & set(two_losses.SCENARIOS):
+        sys.exit("a scenario with two losses needs --tolerate 2")
+    return options.scenario or chaos.scenarios_for(seed, options.declare, options.tolerate)
 
 
 def _parser() -> argparse.ArgumentParser:
@@ -135,8 +139,10 @@ def _parser() -> argparse.ArgumentParser:
     runs = command("chaos", "inject faults under load, and judge every promise")
     runs.add_argument("--runs", type=int, default=1, help="with one seed after another")
     runs.add_argument("--jobs", type=int, default=1, help="runs side by side")
+    scenarios = SCENARIOS + episodes.SCENARIOS + two_losses.SCENARIOS
+    runs.add_argument("--scenario", action="append", choices=scenarios, help="play only these")
     runs.add_argument(
-        "--scenario", action="append", choices=SCENARIOS + episodes.SCENARIOS, help="play only these"
+        "--tolerate", type=int, choices=[1, 2], default=1, help="2 has three copies on 6 servers"
     )
     runs.add_argument("--deal", action="store_true", help="deal the scenarios out among the runs")
     runs.add_argument("--background-workers", type=int, default=0, help="more workers, which record nothing")

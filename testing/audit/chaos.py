@@ -11,7 +11,7 @@ import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 
-from testing.audit import clocks, deltas, fleeting, large, oracle, workers
+from testing.audit import clocks, deltas, fleeting, large, oracle, two_losses, workers
 from testing.audit.cluster import BEACON, SHARDS, Cluster
 from testing.audit.episodes import SCENARIOS, Episode
 from testing.audit.faults import Faults
@@ -24,8 +24,9 @@ from testing.audit.plan import Plan
 from testing.audit.record import Recorder
 
 
-def scenarios_for(seed: int, jobs: Sequence[str]) -> list[str]:
+def scenarios_for(seed: int, jobs: Sequence[str], tolerate: int = 1) -> list[str]:
     scenarios = SCENARIOS + [each for each in job_episodes.SCENARIOS if each.partition(":")[2] in jobs]
+    scenarios += two_losses.SCENARIOS if tolerate == 2 else []
     return random.Random(seed).sample(scenarios, len(scenarios))
 
 
@@ -44,7 +45,8 @@ def run(plan: Plan) -> None:
         time.sleep(1.0)
         for index, scenario in enumerate(plan.scenarios):
             draw, (name, _, job) = random.Random(f"{seed} {index}"), scenario.partition(":")
-            (job_episodes.JobEpisode(cluster, draw, job) if job else Episode(cluster, draw)).play(name)
+            kind = two_losses.DoubleEpisode if name in two_losses.SCENARIOS else Episode
+            (job_episodes.JobEpisode(cluster, draw, job) if job else kind(cluster, draw)).play(name)
             time.sleep(0.5)
             cluster.replace_leavers()
             if plan.retention:
@@ -126,7 +128,7 @@ def _change_history(cluster: Cluster, bounds: oracle.Bounds, draw: random.Random
 
 
 def _lose_a_shard(cluster: Cluster, bounds: oracle.Bounds, draw: random.Random, disks_lost: int) -> None:
-    """Both its holders restart, at least one of them empty, so nobody can prove what it held.
+    """All its holders restart, at most one of them with its disk, so nobody can prove what it held.
 
     Workers keep asking, and must not be served older rows. Then the operator accepts the loss,
     which must lose nothing if one disk was sound.
@@ -134,8 +136,8 @@ def _lose_a_shard(cluster: Cluster, bounds: oracle.Bounds, draw: random.Random, 
     operator, faults = cluster.operator, Faults(cluster)
     holders = draw.choice(list(cluster.holders().values()))
     draw.shuffle(holders)
-    holders[1].send(signal.SIGSTOP)  # Or it would find a new backup while a large disk is being wiped.
-    with faults.wipe(holders[0]), (faults.wipe if disks_lost == 2 else faults.kill)(holders[1]):
+    holders[-1].send(signal.SIGSTOP)  # Or it would find a new backup while a large disk is being wiped.
+    with faults.wipe(*holders[:-1]), (faults.wipe if disks_lost == 2 else faults.kill)(holders[-1]):
         pass
     await_ready(holders)  # A shard is not lost while its holder reads its disk.
     time.sleep(4.0)

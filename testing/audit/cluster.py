@@ -16,7 +16,6 @@ from testing.audit.operations import EMBANK, Operator
 from testing.audit.plan import Plan
 from testing.audit.record import Recorder
 
-SERVERS = 4
 SHARDS = 8
 BEACON = (OPERATOR, 7100)
 
@@ -71,8 +70,8 @@ class Cluster:
         # Servers with a root write checkpoints themselves; others relay them through the caller.
         roots = [checkpoints, self.models] if seed % 3 else []
         self._checkpoint_flags = [f"--checkpoint-root={root}" for root in roots]
-        self.operator = Operator(recorder, address, SERVERS, checkpoints)
-        self.servers = [self._server(host) for host in self._hosts("server", SERVERS)]
+        self.operator = Operator(recorder, address, plan.servers, checkpoints)
+        self.servers = [self._server(host) for host in self._hosts("server", plan.servers)]
         self.workers: dict[str, Process] = {}
         """The living worker in each role."""
         self._roles = roles_in(plan)
@@ -107,7 +106,7 @@ class Cluster:
             self._make_credentials()
         for node in self.nodes:
             node.start()
-        self.operator.init()
+        self.operator.init(self.plan.tolerate)
         self.operator.await_redundancy()
         if self.plan.retention:
             fleeting.create(self.operator.address, self.plan.bounds)
@@ -217,7 +216,7 @@ class Cluster:
 
     def _coordinator(self, host: Host) -> Process:
         urls = ",".join(f"http://{member.host.address}:2379" for member in self.etcd)
-        shape = ["--shards", str(SHARDS), "--servers", str(SERVERS)]
+        shape = ["--shards", str(SHARDS), "--servers", str(self.plan.servers)]
         return self._node(host, "coordinator", "--etcd", urls, *shape)
 
     def _server(self, host: Host) -> Process:

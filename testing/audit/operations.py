@@ -46,8 +46,9 @@ class Operator:
         """The checkpoints that were taken."""
         self._batches_born = self._markers = 0
 
-    def init(self) -> None:
+    def init(self, tolerate: int) -> None:
         command = [*EMBANK, "init", self.address]
+        command += ["--tolerate", "2", "--full-copies", "3"] if tolerate == 2 else []
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL, timeout=_COMMAND_S)
 
     def status(self) -> dict[str, Any]:
@@ -55,7 +56,7 @@ class Operator:
             return client.status()
 
     def await_redundancy(self, meanwhile: Callable[[], None] = lambda: None) -> None:
-        """Returns once every shard has taken a new write and, after that, shows two copies.
+        """Returns once every shard has taken a new write and, after that, shows all its copies.
 
         The write comes first because a status may be older than the fault.
         """
@@ -282,9 +283,10 @@ class Operator:
         short = [
             shard
             for shard in status["shards"]
-            if shard["state"] != "healthy" or len(up & {shard["primary"], *shard["in_sync"]}) < 2
+            if shard["state"] != "healthy"
+            or len(up & {shard["primary"], *shard["in_sync"]}) <= status["tolerate"]
         ]
-        return f"shards without two copies: {short}" if short else ""
+        return f"shards without all their copies: {short}" if short else ""
 
 
 def _open_narrow(client: embank.Client, name: str) -> embank.Table:

@@ -30,6 +30,13 @@ class Plan:
     """The size of the table of `large.py`, if there is to be one."""
     memory_mib: int = 0
     """Each server's `--memory`, if it is to be too little for all rows."""
+    tolerate: int = 1
+    """How many machines the cluster is set to lose at once."""
+
+    @property
+    def servers(self) -> int:
+        """Enough to rebuild every copy after as many losses as the cluster tolerates."""
+        return 2 + 2 * self.tolerate
 
     @property
     def bounds(self) -> oracle.Bounds:
