@@ -97,7 +97,9 @@ impl ShardTable {
 
     /// Takes those rows of a saved `block` that are newer than its own and not void. No row may be cold.
     pub fn keep_newest(&mut self, block: &RowBlock, tombstones: &LoadedTombstones) -> Result<(), Malformed> {
-        let recency = |header: &RowHeader| (changed_at(header), header.version);
+        // A replica that takes a copy may save a row that its replay made before the true one arrived. That row has had
+        // fewer updates, but its version is the higher one if any row was removed in between.
+        let recency = |header: &RowHeader| (changed_at(header), header.version.age());
         for row in rows_of(block, self.spec.stored_words())?.filter(|row| !tombstones.void(row.header)) {
             let slot = match self.rows.search(row.header.id) {
                 Some(slot) if recency(self.rows.row(slot).header) >= recency(row.header) => continue,

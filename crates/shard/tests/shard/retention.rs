@@ -4,8 +4,10 @@ use std::cmp::Ordering::{Greater, Less};
 
 use embank_rows::{Format, RowId, TableId, Version};
 use embank_shard::{
-    Admission, Deletion, LogEntry, Preview, Round, RowBlockBuilder, RowHeader, Shard, SweepState,
+    Admission, Deletion, Loader, LogEntry, Preview, Round, RowBlockBuilder, RowHeader, Salvager, SaveConfig,
+    Shard, SweepState,
 };
+use embank_store::Manifest;
 use embank_wire::control::DeletionId;
 use embank_wire::transfer::{ResumedTable, TableStats};
 use embank_wire::{Found, LogIndex, Push, ReadKind, Retention, Staleness, Step, TableSet, WriterId};
@@ -592,5 +594,33 @@ fn a_large_eviction_takes_the_oldest_rows_though_it_comes_to_them_last() {
         }
         assert_eq!(logged.stored(rows - 1000..rows).len(), 0, "of {rows} rows");
         assert!((15_000..15_500).contains(&logged.stats().rows));
+    }
+}
+
+#[test]
+fn a_salvage_prefers_a_copied_row_to_the_one_that_the_replay_made_before_it_arrived() {
+    let blocks_of = |shard: &Shard| {
+        let mut scan = shard.scan();
+        Vec::from_iter(std::iter::from_fn(|| shard.next_block(&mut scan, 1 << 20)))
+    };
+    let mut primary = Logged::new(config(), SGD, Staleness::default());
+    let writer = primary.open();
+    primary.apply(push(TABLE, writer, 1, &[(1, 1.0), (2, 1.0)]));
+    // From here on a new row starts at a higher version than row 1 has.
+    primary.apply(primary.deletion(&[2]));
+    let (position, header) = (primary.shard.applied(), blocks_of(&primary.shard).remove(0));
+    let mut copy = Loader::new(config(), SaveConfig::default(), header.clone()).unwrap();
+    let update = push(TABLE, writer, 2, &[(1, 1.0)]);
+    copy.apply(position.next(), &update);
+    primary.apply(update.clone());
+
+    // A copy that is short of memory saves the first of these too.
+    let [made_up, arrived] = [copy.shard(), &primary.shard].map(|shard| blocks_of(shard).remove(1));
+    let manifest = Manifest { position, consistent_at: position.next(), header, extents: Vec::new() };
+    for blocks in [[&made_up, &arrived], [&arrived, &made_up]] {
+        let mut salvager = Salvager::new(config(), &[Some(manifest.clone())], position.next()).unwrap();
+        blocks.into_iter().for_each(|block| salvager.add(block).unwrap());
+        salvager.apply(&update).unwrap();
+        assert_eq!(salvager.finish().unwrap().replayed.digest(), primary.shard.digest());
     }
 }
