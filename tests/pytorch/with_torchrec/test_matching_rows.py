@@ -31,11 +31,12 @@ def test_a_loaded_model_is_not_written_with_other_rows(client, tmp_path, write):
 
 def test_a_restore_does_not_vouch_for_tables_that_the_save_lacks(client, tmp_path):
     saved(client, tmp_path / "run")
-    with pytest.warns(RuntimeWarning, match="none of the saved rows"):
-        (job := Job(new_rows(client))).rows.restore(tmp_path / "run", strict=False)
+    job = Job(new_rows(client))
+    with pytest.raises(RowsMismatch, match="new_tables"):
+        job.rows.restore(tmp_path / "run", strict=False)
+    job.rows.restore(tmp_path / "run", strict=False, new_tables=[it.name for it in job.rows.tables])
     dcp.load(job.state, checkpoint_id=tmp_path / "run")
-    # It tries that save once more.
-    with pytest.warns(RuntimeWarning, match="none of the"), pytest.raises(RowsMismatch, match="belongs with"):
+    with pytest.raises(RowsMismatch, match="belongs with"):
         job.train(2)
 
 
