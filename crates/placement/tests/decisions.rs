@@ -186,7 +186,6 @@ impl Cluster {
                 memory_bytes: if self.out_of_memory.contains(&server) { 0 } else { u64::MAX },
                 disk_bytes,
                 max_replicas: self.max_replicas.get(&server).copied(),
-                ..Space::AMPLE
             },
             hung: false,
             clean_start: false,
