@@ -42,3 +42,21 @@ A loop that clips or accumulates in every step raises with no row changed. One t
 A shard never answered "unchanged" for a row that had not been written since a reset, if the host held its state. It sent the row again, rounded for the new lease. A restored table does not know of the reset, so it
 answered "unchanged", and the run's bits differed. Under a lease the shard now decides by whether the state is the first one, which a restore keeps.
 An imported row is therefore sent again, and not confirmed, until its first step. Reads without a lease are as before. The cost was not measured.
+
+## The attack
+
+A model that had not written it compared the rules with plain PyTorch. It ran about 3,000 random loops that keep, clear, scale and reassign gradients under one or two optimizers, and it interrupted `step()` at every place where a signal handler can run.
+
+| What broke | Cause | Now |
+|---|---|---|
+| A gradient that was kept, cleared after a separate dense step and assigned again moved only the dense weights, with no error | It was out of `.grad` during the rows' step, so it stayed set aside for ever | It is set aside only while the copy that was made of it waits for the rows |
+| A second optimizer with `in_backward` raised in its first step that `zero_grad()` had come too soon | Only a push forgot an earlier clearing, and the first push was now held back | Holding it back does so too |
+| After Ctrl-C in the first step under `in_backward`, the repeated step raised | The push counted as made before it was | It stays held back until the tables have accepted it |
+| A scaled backward pass that raised made a later `in_backward` step raise, of any model. Tests failed by their order | A flag was cleared only at the end of the pass | The mark lives as long as the pass |
+
+These gave PyTorch's weights: the held-back push on two hosts under `Join`, with a rank that has no batch or one, and with a NaN in the first steps; `rows_state="reset"` with a table that is unfrozen later, under DDP and on model-parallel ranks; and that across a `"keep going"` resume.
+
+**A loop that starts to clip later under `in_backward` stays a limit.** Until its first clipping it is the same program as one that never clips, and by then its backward pass has pushed. Only holding every push back would end that, which is the same as turning the option off.
+A push that the shards apply only after a commit from `step()` would end it too, but changes the protocol, and leaves only the transfer to overlap. The loop gets an error, where PyTorch's own optimizer in backward skips the clipping with none.
+
+The changed tests follow from the two rules, and none was weakened otherwise.

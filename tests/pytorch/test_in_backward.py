@@ -113,3 +113,23 @@ def test_so_do_two_passes_of_one_model_in_a_batch(make_table):
                 its_optimizer.step()
     for ours, its in zip(model, plain, strict=True):
         assert_close(weight_of(ours.table), its.weight)
+
+
+def test_a_second_stage_may_clear_the_gradient_that_the_first_has_pushed(make_table):
+    embedding = Embedding(make_table())
+    for _ in range(2):
+        optimizer = Optimizer(embedding, in_backward=True, rows_state="keep")
+        optimizer.zero_grad()
+        embedding(torch.tensor([3])).sum().backward()
+        optimizer.step()
+    assert sum(versions_of(embedding.table)) == 2
+
+
+def test_a_scaled_pass_that_has_raised_does_not_make_a_later_one_count_as_scaled(trainer):
+    embedding, sparse = trainer
+    (other := torch.ones(1, requires_grad=True)).register_hook(lambda _: 1 / 0)
+    with pytest.raises(ZeroDivisionError):
+        torch.amp.GradScaler("cpu").scale(other.sum()).backward()
+    embedding(torch.tensor([3])).sum().backward()
+    sparse.step()
+    assert sum(versions_of(embedding.table)) == 1

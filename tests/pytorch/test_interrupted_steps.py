@@ -30,3 +30,18 @@ def test_a_step_that_is_repeated_pushes_its_gradients_once_wherever_a_handler_ra
     assert place > 50
     for table in tables:
         assert table.read(range(place + 1))[0][:, 0].tolist() == [1] * (place + 1)
+
+
+def test_so_does_the_first_step_under_in_backward(make_table):
+    table = make_table(optimizer=embank.Sgd(1), init=embank.Zeros())
+    for place in itertools.count():
+        optimizer = Optimizer(model := Embedding(table), in_backward=True)
+        (-model(torch.tensor([place])).sum()).backward()
+        with torch.enable_grad(), suppress(Alarm), handler_at(place, raise_alarm) as calls:
+            optimizer.step()
+        if not calls:
+            break
+        optimizer.step()
+    optimizer.drain()
+    assert place > 50
+    assert table.read(range(place + 1))[0][:, 0].tolist() == [1] * (place + 1)

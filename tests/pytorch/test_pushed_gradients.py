@@ -96,6 +96,27 @@ def test_a_second_step_on_one_gradient_is_pytorchs_or_moves_no_row(shared_client
     torch.testing.assert_close(weights(model)[0], weights(plain)[0])
 
 
+@pytest.mark.parametrize("is_rows_first", [False, True])
+def test_so_is_one_on_a_gradient_that_was_kept_while_the_rows_stepped(shared_client, name, is_rows_first):
+    model, plain = make(shared_client, name), make()
+    dense, rows = optimizers_of(model, "two, dense holds it")
+    theirs = torch.optim.SGD(plain.parameters(), 0.5)
+    backward(model)
+    backward(plain)
+    kept = [it.grad for it in model.parameters()]
+    step([dense, theirs])
+    dense.zero_grad()
+    rows.step()
+    for it, gradient in zip(model.parameters(), kept, strict=True):
+        it.grad = gradient
+    if is_rows_first:
+        with pytest.raises(WeightError, match="already taken a step"):
+            rows.step()
+    else:
+        step([dense, rows, theirs])
+    torch.testing.assert_close(weights(model), weights(plain))
+
+
 @pytest.mark.parametrize("has_dense", [False, True])
 def test_an_overflow_that_is_never_cleared_does_not_stop_training_in_silence(shared_client, name, has_dense):
     dense = torch.optim.SGD((model := make(shared_client, name))[1].parameters(), 0.5)

@@ -229,7 +229,8 @@ def _take_for_the_rows(
     unscale_as_asked(rule, taken)
     for source in taken:
         bank, kept = source.bank, source.twin()
-        bank.due, source.stage = total([bank.due, kept] if bank.due else [kept]), Stage.SET_ASIDE
+        due = total([bank.due, kept] if bank.due else [kept])
+        bank.due, source.set_aside_as, source.stage = due, ref(due), Stage.SET_ASIDE
 
 
 @torch.compiler.disable  # type: ignore[untyped-decorator]

@@ -10,6 +10,7 @@ from collections.abc import Callable, Sequence
 from enum import Enum, auto
 from functools import reduce
 from typing import TYPE_CHECKING, Any, NamedTuple
+from weakref import ref
 
 import numpy as np
 import torch
@@ -75,6 +76,8 @@ class Sparse:
     found_inf: Tensor | None = None
     """The verdict of a ``GradScaler`` that has checked it."""
     is_unscaled = False
+    set_aside_as: ref[Sparse] | None = None
+    """A weak reference to the bank's ``due`` that has its values, while it is ``SET_ASIDE``."""
     origin: tuple[Callable[[], Tensor | None], int] | None = None
     """A weak reference to the tensor that was assigned to ``.grad`` and copied here, and its version."""
 
@@ -185,6 +188,10 @@ class Sparse:
 
     def _is_in_grad(self) -> bool:
         return getattr(getattr(self.bank.weight(), "grad", None), "source", None) is self
+
+    def is_due(self) -> bool:
+        """Whether the rows' next step will take the copy of it that was set aside."""
+        return bool(self.bank.due and self.set_aside_as and self.set_aside_as() is self.bank.due)
 
     def awaits_early_push(self) -> bool:
         """Whether it counts as pushed, though ``in_backward`` holds its first step back."""
@@ -337,6 +344,8 @@ def gradient_of(weight: Hollow) -> Sparse | None:
     if type(rows := gradient) is not Rows or rows.source.bank is not weight.source.bank:
         weight.grad = rows = as_rows(weight, gradient)
     source = rows.source
+    if source.stage is Stage.SET_ASIDE and not source.is_due():
+        source.stage = Stage.SPENT  # It was out of `.grad` when the rows' step came.
     if source.origin:
         source.check_origin(will_change=False)
     if source.bank.unscaled_with is not None:

@@ -5,8 +5,8 @@ from __future__ import annotations
 import math
 from collections.abc import Callable, Sequence
 from functools import wraps
-from typing import Any
-from weakref import WeakMethod
+from typing import Any, ClassVar
+from weakref import WeakMethod, WeakSet
 
 import torch
 from torch import nn
@@ -32,7 +32,8 @@ _SCALED = "in_backward=True would push gradients before a GradScaler can unscale
 class _Scalers:
     """Has every kind of ``GradScaler`` tell when a backward pass begins at a loss that it has scaled."""
 
-    is_in_pass = False
+    passes: ClassVar[WeakSet[Callable[[], None]]] = WeakSet()
+    """The final callbacks of those that are running. A pass that raises drops its own without calling it."""
 
     @classmethod
     def follow(cls, kind: Any) -> None:
@@ -54,8 +55,11 @@ class _Scalers:
 
     @classmethod
     def _begin_pass(cls, _gradient: object) -> None:
-        cls.is_in_pass = True
-        after_backward(lambda: setattr(cls, "is_in_pass", False))
+        def end() -> None:
+            cls.passes.clear()
+
+        cls.passes.add(end)
+        after_backward(end)
 
 
 class EarlyPush:
@@ -101,9 +105,14 @@ class EarlyPush:
 
     def catch_up(self) -> None:
         """Makes the push that was held back, if any. An optimizer is about to step."""
-        if self._trainer.is_push_held_back:
+        if not self._trainer.is_push_held_back:
+            return
+        try:
             self._trainer.is_push_held_back, self._has_taken_a_step = False, True
             self._push_or_keep_error()
+        except BaseException:  # A signal handler has raised, and the step may be called again.
+            self._trainer.is_push_held_back = any(it and it.is_fresh for it in map(gradient_of, self._tables))
+            raise
 
     def after_step(self) -> None:
         """PyTorch's and TorchRec's optimizers in backward leave no gradient behind."""
@@ -121,7 +130,7 @@ class EarlyPush:
             self.catch_up()
         has_pushed, error = self._has_pushed, self._error
         self.forget()
-        _Scalers.is_in_pass = False  # An exception may have ended that.
+        _Scalers.passes.clear()
         if is_scaled:
             raise RuntimeError(_SCALED)
         if error:
@@ -173,15 +182,17 @@ class EarlyPush:
             )
         self._has_pushed, self._has_refused = True, False
         self._trainer.is_between_pass_and_step = True
-        if self._has_taken_a_step or self.is_fused or _Scalers.is_in_pass:
+        if self._has_taken_a_step or self.is_fused or _Scalers.passes:
             self._push_or_keep_error()
         else:
             self._trainer.is_push_held_back = True
+            for weight in self._tables:  # As after a push, only a clearing from now on is too soon.
+                weight.source.bank.is_cleared_too_soon = False
 
     def _push_or_keep_error(self) -> None:
         """Raising in a backward pass would leave DDP's all-reduce unfinished."""
         try:
-            if _Scalers.is_in_pass:
+            if _Scalers.passes:
                 raise RuntimeError(_SCALED)
             if push := self._push():
                 push()

@@ -29,7 +29,7 @@ class FailedStep:
 def _copy(gradient: Any) -> Any:
     copy = gradient.detach().clone()
     if type(gradient) is Rows:  # A copy of a pushed gradient would otherwise pass for a new one.
-        copy.source.stage = gradient.source.stage
+        copy.source.stage, copy.source.set_aside_as = gradient.source.stage, gradient.source.set_aside_as
     return copy
 
 
