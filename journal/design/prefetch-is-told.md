@@ -59,3 +59,26 @@ These are microseconds of one thread's CPU time for one batch, the best of nine 
 | A state with a list of a million numbers | 35,704 |
 
 A click model's batch and position cost about 0.3% of a step of 50 ms. Large batches want `copy=False`, and a large state should become a seed and a count.
+
+## The attack
+
+A model that had not written it compared `prefetch` with the plain loader in the four cases that its builder suspected. All four gave wrong batches or positions with no error, and so did two more.
+
+| Case | What happened | Now |
+|---|---|---|
+| A stateful loader behind `iter`, `islice`, `tqdm` or a generator, or a stateful sampler of a plain `DataLoader` | `save` stored a position that was ahead | `save` raises for a stateful iterable that `prefetch` was not given, if it has been ahead in something that may draw on it |
+| A subclass of `DataLoader` that keeps one pass for all epochs | An early stop lost two batches | A subclass with an `__iter__` has no default, unless it is PyTorch's, torchdata's or Accelerate's |
+| A state with the global random generator, saved after a `break` | It counted as moved, so the position was ahead | Right, or an error if taking a batch draws on that generator too |
+| A load into the loader itself inside the loop | Two old batches came first | The next batch raises. A `DataLoader`'s pass ignores a load, and goes on as it does without `prefetch` |
+| A state with an entry that the loop changes, such as a count of steps | That entry was saved two steps old | Right |
+| Two loops at once over one iterator | They got the batches in another order | They share what was read ahead |
+
+**The position is now kept entry by entry.** The state is copied before and after a batch is taken, which shows the entries that taking changes. Only those are ahead, and the others are saved as they are.
+The loader has moved if something else has changed all the entries that were ahead. If it has changed only some, `state_dict()` raises after the loop, and inside the loop it still gives the last batch's values.
+This costs time: over a `StatefulDataLoader` that shuffles 2,000 numbers, `prefetch` adds about 365 microseconds to a batch, where it added 130 (one thread's CPU time, the best of five runs on a busy machine). A first version compared tensors as lists, and added 785.
+
+Two options were not built. Dropping the old batches after a load, in place of raising, would lose batches in every step for a state that is only a random generator. Such a loader now raises, and its remedy is a generator around it.
+Following every loader that `resume` has seen would give right positions behind `tqdm`, but `state_dict()` starts the workers of an idle `StatefulDataLoader`.
+
+A `state_dict()` that the program takes from a hidden loader by itself is still ahead, since `prefetch` never sees that call. The release of dropped iterators was only read: it can keep batches too long, but cannot drop those of an iterator that the program still has.
+The changed tests are as strict as before, or their subject was deleted.

@@ -1,15 +1,19 @@
 """A loader's saved position is that of the last batch that the loop has had, however far `prefetch` is."""
 
+import gc
 from copy import deepcopy
 from itertools import islice
 
 import pytest
 import torch
+from torch.utils.data import DataLoader
 from torchdata import nodes
 from torchdata.stateful_dataloader import StatefulDataLoader
+from tqdm import tqdm
 
 import embank.torch
 from embank.torch import prefetch
+from embank.torch._read_ahead import _BY_LOADER, ReadAhead
 
 
 class Counting:
@@ -156,3 +160,141 @@ def test_a_state_dict_that_fails_troubles_only_a_program_that_asks_for_it(model)
 def test_a_loader_without_a_position_is_given_none(model):
     for loader in [1], torch.utils.data.DataLoader([1]):
         assert not hasattr(prefetch(loader, model), "state_dict")
+
+
+class Scheduled(Counting):
+    """Its state also has entries that the program changes, and that taking a batch does not."""
+
+    steps = 0
+
+    def state_dict(self):
+        return {"place": dict(self.place), "steps": self.steps, "random": torch.get_rng_state()}
+
+
+@pytest.mark.parametrize("after_stop", [None, "restart"])
+def test_what_the_program_changes_in_a_state_is_saved_as_it_is_now(model, after_stop):
+    def states(wrap):
+        found, batches = [], wrap(loader := Scheduled())
+        torch.manual_seed(0)
+        for _ in islice(batches, 5):
+            loader.steps += 1
+            torch.rand(1)
+            found.append(batches.state_dict())
+        torch.rand(1)
+        return [it | {"random": it["random"].tolist()} for it in (*found, batches.state_dict())]
+
+    assert states(lambda it: prefetch(it, model, after_stop=after_stop)) == states(lambda it: it)
+
+
+def test_a_state_that_has_changed_in_part_since_the_loop_is_refused(model):
+    class Random(Scheduled):
+        def __iter__(self):
+            return (it + torch.rand(1) for it in super().__iter__())
+
+    batches = prefetch(Random(), model)
+    for _ in islice(batches, 3):
+        torch.rand(1)
+        state = batches.state_dict()
+    assert state["place"] == {"next": 3}
+    with pytest.raises(RuntimeError, match="Save inside the loop"):
+        batches.state_dict()
+
+
+@pytest.mark.parametrize("steps", [2, 9])
+def test_a_load_into_the_loader_itself_inside_the_loop_gives_no_old_batch(model, steps):
+    loop = iter(batches := prefetch(loader := Counting(), model))
+    assert numbers(islice(loop, steps)) == [*range(steps)]
+    loader.load_state_dict({"next": 7})
+    assert batches.state_dict() == {"next": 7}
+    with pytest.raises(RuntimeError, match="load_state_dict"):
+        next(loop)
+    batches.load_state_dict({"next": 7})
+    assert numbers(loop if steps == 2 else batches) == [7, 8, 9]
+
+
+@pytest.mark.parametrize("steps", [3, 9])
+@pytest.mark.parametrize("action", ["load", "another pass"])
+def test_a_pass_that_ignores_what_is_done_to_its_loader_goes_on(model, action, steps):
+    def epoch(wrap):
+        found, loader, state = [], shuffled(), shuffled().state_dict()
+        for batch in wrap(loader):
+            found.append(int(batch))
+            if len(found) == steps:
+                loader.load_state_dict(state) if action == "load" else found.extend(numbers(loader))
+        return found
+
+    assert epoch(lambda it: prefetch(it, model)) == epoch(lambda it: it)
+
+
+@pytest.fixture
+def no_earlier_loops():
+    """Other tests leave loops that are ahead."""
+    gc.collect()
+    for it in list(_BY_LOADER.values()):
+        it.is_beyond_loop = False
+    ReadAhead.has_lost_track = False
+
+
+HIDING = {
+    "iter": iter,
+    "islice": lambda it: islice(it, 9),
+    "tqdm": lambda it: tqdm(it, disable=True),
+    "generator": lambda it: (batch for batch in it),
+    "sampler": lambda it: DataLoader(torch.arange(10), batch_sampler=it),
+}
+
+
+@pytest.mark.usefixtures("no_earlier_loops")
+@pytest.mark.parametrize("kind", ["counting", "torchdata"])
+@pytest.mark.parametrize("hide", HIDING)
+def test_a_loader_that_prefetch_reads_through_something_else_is_not_saved_ahead(model, tmp_path, kind, hide):
+    state = {"model": model, "loader": (loader := LOADERS[kind]())}
+    loop = iter(prefetch(HIDING[hide](loader), model))
+    next(loop)
+    with pytest.raises(RuntimeError, match=r"'loader'.*may be ahead"):
+        embank.torch.save(tmp_path, state)
+    assert not embank.saves(tmp_path)
+    embank.torch.save(tmp_path, state | {"loader": prefetch(LOADERS[kind](), model)})
+    numbers(loop)
+    embank.torch.save(tmp_path, state)
+
+
+@pytest.mark.usefixtures("no_earlier_loops")
+@pytest.mark.parametrize("hide", ["islice", "tqdm", "generator"])
+def test_nor_is_it_after_a_break(model, tmp_path, hide):
+    loader = Counting()
+    next(iter(prefetch(HIDING[hide](loader), model)))
+    gc.collect()
+    with pytest.raises(RuntimeError, match="may be ahead"):
+        embank.torch.save(tmp_path, {"model": model, "loader": loader})
+
+
+@pytest.mark.usefixtures("no_earlier_loops")
+def test_a_loader_that_prefetch_cannot_be_reading_is_saved(model, tmp_path):
+    for batches in [*range(9)], DataLoader(range(9)), Counting():
+        next(loop := iter(prefetch(batches, model)))
+        embank.torch.save(tmp_path, {"model": model, "loader": shuffled()})
+        assert numbers(loop)[0] == 1
+
+
+def test_a_data_loader_with_its_own_loop_is_not_taken_to_restart(model):
+    class Repeating(DataLoader):
+        """It keeps one pass for all epochs, to spare the start of its workers."""
+
+        batches = None
+
+        def __iter__(self):
+            self.batches = self.batches or super().__iter__()
+            return (next(self.batches) for _ in range(5))
+
+    loader = Repeating(range(20))
+    assert numbers(islice(prefetch(loader, model), 2)) == [0, 1]
+    with pytest.raises(RuntimeError, match="after_stop"):
+        iter(prefetch(loader, model))
+    assert numbers(islice(prefetch(loader, model, after_stop="continue"), 3)) == [2, 3, 4]
+
+
+@pytest.mark.parametrize("after_stop", [None, "continue"])
+def test_two_loops_over_one_iterator_take_turns(model, after_stop):
+    batches = prefetch(iter(range(6)), model, after_stop=after_stop)
+    assert [*zip(batches, batches, strict=False)] == [(0, 1), (2, 3), (4, 5)]

@@ -23,7 +23,7 @@ from embank.torch._errors import without_held_gradients
 from embank.torch._job import families_on_one_host, is_in_step_with_others, refuse_first_rank_alone
 from embank.torch._moments import moments_of
 from embank.torch._ownership import Notes
-from embank.torch._prefetch import is_loader
+from embank.torch._prefetch import is_loader, refuse_unseen_position
 from embank.torch._ranks import Ranks
 from embank.torch._read_ahead import state_dict_of
 from embank.torch._renamed import features_of
@@ -203,6 +203,8 @@ def _gather_dense_state(
 
     def collect() -> None:
         own = {key: it for key, it in state.items() if ranks.is_first or key not in on_first}
+        for key in own.keys() & stateful.keys():
+            refuse_unseen_position(key, own[key])
         with visiting(Visit(moment_of)):
             given = {key: state_dict_of(it) if key in stateful else it for key, it in own.items()}
             for key in given.keys() & stateful.keys():

@@ -19,13 +19,14 @@ from embank.torch._batch_copy import copy_of
 from embank.torch._calls import MAX_BATCHES_AHEAD, Group, Watch, announce, new_calls
 from embank.torch._guess import Guesser
 from embank.torch._lookup import Call
+from embank.torch._position import Position
 from embank.torch._read_ahead import (
     AfterStop,
     Held,
-    Position,
     ReadAhead,
     default_after_stop,
     drop_read_ahead,
+    may_be_ahead_unseen,
     state_dict_of,
 )
 from embank.torch._table_module import TableModule, job_of, table_modules
@@ -34,6 +35,11 @@ T = TypeVar("T")
 M = TypeVar("M", bound=TableModule)
 
 _MAX_DEPTH = 8
+_MOVED = (
+    "the loader's position has changed inside a loop over prefetch, so the batches that were read ahead do "
+    "not come next. Call load_state_dict() on the result of prefetch(). If its position changes by itself, "
+    "give prefetch a generator over the loader."
+)
 
 
 # Prefetching is off unless the loader is wrapped in this. Gain: a converted DLRM's step took 1.01 times the
@@ -76,8 +82,8 @@ def prefetch(
         after_stop: What a new loop over the loader does after one has stopped early. With ``"restart"`` it
             begins a new pass, so the batches that were read ahead are dropped. With ``"continue"`` it goes
             on, as a file does, so they are yielded first. The default is ``"restart"`` for a sequence, a
-            map-style ``DataLoader`` and one with workers. For any other loader, that new loop raises
-            ``RuntimeError`` unless this is given.
+            map-style ``DataLoader`` and one with workers. For any other loader, or your own subclass with an
+            ``__iter__``, that new loop raises ``RuntimeError`` unless this is given.
         copy: Whether each batch is copied when it is read ahead, so that the loader may reuse its buffers.
             ``False`` promises that the loader never changes a batch that it has yielded. The batches of a
             list or tuple are never copied.
@@ -228,6 +234,20 @@ def is_loader(value: object) -> bool:
     return isinstance(value, (DataLoader, Prefetching, nodes.Loader if nodes else ()))
 
 
+def refuse_unseen_position(key: str, stateful: object) -> None:
+    """Raises if this is a loader whose ``state_dict()`` may count batches that no loop has had yet."""
+    if not isinstance(stateful, Iterable) or isinstance(stateful, nn.Module | Mapping):
+        return
+    is_wrapper = getattr(type(stateful).__iter__, "__module__", None) == __name__
+    if not is_wrapper and may_be_ahead_unseen(stateful):
+        raise RuntimeError(
+            f"the position of state[{key!r}] may be ahead of your loop, since prefetch reads ahead in "
+            "something that may draw on it. Give prefetch the stateful loader itself, as in "
+            "tqdm(prefetch(loader, model)). For a stateful sampler or data set, use torchdata's "
+            f"StatefulDataLoader. If prefetch does not advance it, save prefetch(state[{key!r}], model)."
+        )
+
+
 def _is_wrappers(attribute: str) -> bool:
     return attribute in ("loader", "_prefetcher", "_read_ahead") or attribute.startswith("__")
 
@@ -249,7 +269,7 @@ class _Prefetcher(Generic[T]):
     def iterate(
         self, loader: object, begin: Callable[[], Iterator[T]], state_dict: Callable[[], Any] | None
     ) -> Iterator[T]:
-        held = ReadAhead.of(loader).begin(self._after_stop or default_after_stop(loader), state_dict)
+        held = ReadAhead.of(loader).begin(loader, self._after_stop or default_after_stop(loader), state_dict)
         # A loader may be its own iterator, and `iter` of that could rewind it, or lead back here.
         batches = map(next, repeat(begin()))
         if self._batches_ahead or held.batches or held.raised:
@@ -323,6 +343,7 @@ class _Epoch(Generic[T]):
         self._prefetcher, self._batches, self.held, self._state_dict = prefetcher, batches, held, state_dict
         # A list runs no code that could refill a batch, and a loop may change its batches for the next epoch.
         self._copies = prefetcher._copies and type(loader) not in (list, tuple)
+        self._may_follow_loader = default_after_stop(loader) != "restart"
         self._read_ahead = ReadAhead.of(loader)
         self._read_ahead.loops.add(self)
         for ahead in held.batches:  # An earlier loop may have had other modules.
@@ -342,10 +363,15 @@ class _Epoch(Generic[T]):
         prefetcher, place, read_ahead = self._prefetcher, self._place, self._read_ahead
         ahead, raised = self.held.batches, self.held.raised
         next(self._in_use, None)
+        position = self._position()
+        # Past its end or an error, a pass cannot be asked whether it follows its loader's position.
+        if ahead and raised and position and self._may_follow_loader and read_ahead.has_moved(position):
+            raise RuntimeError(_MOVED)
         if not (ahead or raised):
-            read_ahead.yielded, self._ending = self._position(), None
+            read_ahead.yielded, self._ending = position, None
         while len(ahead) <= prefetcher._batches_ahead and not raised and self._ending is None:
-            self._take()
+            position = self._take_after(position)
+        read_ahead.is_beyond_loop = len(ahead) + len(raised) > 1
         if not ahead:
             read_ahead.yielded = None
             if isinstance(raised[0], StopIteration):
@@ -368,6 +394,17 @@ class _Epoch(Generic[T]):
 
     def _position(self) -> Position | None:
         return Position(self._state_dict) if self._state_dict else None
+
+    def _take_after(self, before: Position | None) -> Position | None:
+        """Takes a batch, and returns the loader's new position."""
+        read_ahead = self._read_ahead
+        was_moved = bool(before and self.held.batches and read_ahead.has_moved(before))
+        self._take()
+        if before and read_ahead.taken and (changed := before.differences(read_ahead.taken)):
+            read_ahead.moving |= changed
+            if was_moved:  # A pass that ignores its loader's position would have changed nothing.
+                raise RuntimeError(_MOVED)
+        return read_ahead.taken
 
     def _take(self) -> None:
         outer = self._loader_at_its_end()
