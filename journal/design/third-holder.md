@@ -22,7 +22,7 @@ So the rule is that **a third holder always has the rows**. `Pair` gained `third
 
 - **A slow or full follower stays unless another server can take its copy.** The first sketch dropped it, since the shard can go on with two. But that trades a promise for speed without anyone's asking.
 - **A third is not dropped while the pair is failing too.** Otherwise SIGTERM to a whole cluster would leave two current copies on disk, and one stale.
-- **No copy is spare while a shard lacks its third.** Otherwise a server that restarts would be told to delete the copy that it is about to be recalled for.
+- **No copy on a third machine is spare while a shard lacks its third.** Otherwise a server that restarts would be told to delete the copy that it is about to be recalled for.
 - **After a power cut a shard waits for all three,** or for `embank forget`. Two that are back may both have old disks, and nobody can tell an absent third from a destroyed one.
 - **The backup's rows come first.** After two losses the third is copied only once the second is whole, so that the last copy's link serves one rebuild.
 - **A learner that relieves nobody names its own server** in `replaces`. A stored field may not change its type.
@@ -43,3 +43,27 @@ The code did keep the later of two ends, but B's release erased both. A follower
 ## Not built
 
 The archive, a third holder that keeps only files. Until it exists `--tolerate 2` needs `--full-copies 3`, and the default stays at one loss.
+
+## The attack
+
+A model that had not written it attacked three full copies on real processes, with a development build on four cores of a busy machine. It found no loss and no wrong answer.
+
+**The mark.** Each of the 15 pairs of 6 servers was destroyed under a synchronous job, at once and 2 s apart, in a new cluster of 12 shards each time.
+All 30 jobs ended with a calm run's bits and no command, and each cluster came back to three copies in the same history. In 8 of the 30 the two servers shared no shard. The table had only 3,000 rows, so rebuilds were short.
+
+| Tried | Outcome |
+|---|---|
+| The audit with `--tolerate 2`: two holders wiped at once or in a row, damaged, rolled back or cut off together, a wipe while the setting changes, and 25 of its older scenarios | Every promise that was tested held, in two runs with 92 faults. With two copies, `wipe_two_disks` fails as it should |
+| Believing the status. Soon after a kill, SIGTERM, wipe, drain or change of the setting, as many servers were destroyed as `tolerates_now` allowed | Nothing was lost in 114 rounds, of which 78 destroyed two |
+| SIGTERM to all servers, in five orders and paces | All stopped within a second, and came back whole |
+| A power cut, and then two old disks, two empty ones, or a lost or old map | Nothing was lost. An empty or absent disk needs `embank forget`, as documented |
+| Each pair of three copies damaged, and the sound one destroyed after the healing | Every row was right |
+| Rounds of 120 MB, with two holders destroyed among them | Each update was applied once |
+| A cluster of the last release, upgraded and told to tolerate two, then two holders destroyed | Every row was right |
+| A full or slow disk under the third holder | With four servers its copies move. With three it stays, so writes are refused or slow until it is mended or the setting is lowered |
+
+**What broke** was a leak. While a shard lacked its third, no old copy of it was deleted, even one on a holder's own machine, which can never be recalled. With a rack down, a move within another rack so freed no memory.
+
+**By reading, and not run:** a third copy never gives its room to another shard's second. So after two losses in a cluster that is fuller than the sizing guide allows, one shard may stay on one copy while others keep three. The status says 0 then.
+
+**The changed tests** are as strict as before. The model keeps each earlier case and bound, and the harness now waits for more. One new test took a shard's holders from a status that a move could have shortened, and now waits for a whole one.

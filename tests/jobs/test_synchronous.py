@@ -172,7 +172,8 @@ def test_a_job_gives_a_calm_runs_bits_though_two_holders_of_a_shard_are_destroye
         with team_of(*job, optimizer=embank.RowwiseAdagrad(0.03), staleness=LEASED) as team:
             calm = finish(team, [team.run(source) for _ in range(4)])
         with team_of(*job, optimizer=embank.RowwiseAdagrad(0.03), staleness=LEASED) as team:
-            served, holders = [team.run(source) for _ in range(3)], cluster.holders()
+            served = [team.run(source) for _ in range(3)]
+            holders = cluster.holders(status=cluster.wait_until_redundant())
             victims = [holders[place] for place in places]
             # Both stand still before either is destroyed, so no repair comes between the two losses.
             fault = lambda: ([it.pause() for it in victims], [it.destroy() for it in victims])  # noqa: E731
