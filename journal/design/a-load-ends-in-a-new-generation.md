@@ -28,9 +28,14 @@ A load that finds a later one enforced stops, so that a loader that wakes from a
 
 It costs one more fence, and three counts of the table, in a load that changes rows. The rows are read again only after such a race.
 
-`reset_state()` has no second fence. A first step that races it counts in the rows on all shards, but the optimizer's state forgets it on those that the reset reaches later.
-
 ## The tests
 
 `tests/pytorch/test_loads_amid_first_steps.py` stops a load at each of eight stages, and takes the step at one and the drain at the same or a later one, for separate hosts, one shared cache and no job.
 The test that found the bug is unchanged.
+
+## The attack
+
+A model that had not written it ran the gap that was left open: `reset_state()` had no second fence. A first step between its announcement and its last shard kept its rows and lost its optimizer state, and nobody was told.
+A reset now counts the table's updates before and after, and repeats itself under a new generation if any landed, which shuts that trainer out. The count begins before the announcement,
+since a step may land on one shard right after that, and on the others only when the reset is over. Unlike a load it needs no fence when nothing has landed, since a later step finds every shard reset.
+The tests are in `tests/pytorch/test_resets_amid_first_steps.py`.

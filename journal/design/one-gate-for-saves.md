@@ -45,3 +45,21 @@ The gate also found a copy that nothing had guarded: the rows that a live state 
 - Another process knows nothing of the job, and its checkpoint has what was acknowledged, as promise 8 says.
 
 The tests are in `tests/pytorch/test_held_gradients.py`.
+
+## The attack
+
+A model that had not written it ran these on real servers. Each has a test that failed first.
+
+| What broke | The fix |
+|---|---|
+| Declaring a job of the same name again, as a loop over epochs does, made the process forget the last one's hosts. A save or copy then lacked their gradients | Declaring forgets nothing |
+| A host that regrouped and closed, or declared the next term, copied the rows without a sound peer that had yet to come to that term | Earlier terms count until the later one has taken a step, or has one host. Only then is a host that stays behind known to be left out |
+| A peer was killed after the job's last step. The save waited 35 s, and returned without its gradients and without a word | The shards go on naming such a host, as dead, and the gate warns. Raising would help nobody, since those gradients are gone |
+| An undrained optimizer state dict loaded after another worker had trained the table, however long after the close | Each shard already knows the last write that was not a given job's. The label keeps the sum of those positions, and a load compares it |
+| So did one from an earlier job of the same name that had taken as many steps, as each epoch does | The label counts the steps of all such jobs in the process |
+
+These stay as limits, since the program has been told. A host that `HostMissing` named, or that the caller's own numbers left out, is not waited for. After an exception, a peer's part of the open step may come after the save.
+A new primary cannot name a host that died before it took over. It reports an unknown dead host until that writer expires, and then nothing.
+An undrained label from another process passes if it is loaded after exactly as many steps of a job of the same name, and nobody else has written the table.
+
+The deleted tests pinned the old wait, and two asserted the loss itself. Their replacements are stricter, but none reused a job's name, which hid the first bug. The other two changed tests assert what they did.

@@ -753,7 +753,7 @@ class Client:
             if connection.is_closed:
                 jobs, self._connection, self._jobs = set(self._jobs.values()), None, {}
                 for job in () if connection.native.is_forked() else jobs:
-                    _holders.note_closed(job)
+                    _holders.note_left(job)
         if not connection.native.is_forked():
             self._harms.check_after_close(may_raise=cause is None)
 

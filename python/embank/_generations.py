@@ -95,12 +95,22 @@ def _enforce_load(table: "Table") -> bool:
 
 
 def reset_state(table: "Table") -> None:
-    native, opened = table.client._connect(), table._open()
+    """A first step in the middle would lose its state on some shards. A repeat shuts its trainer out."""
+    native, opened, deadline = table.client._connect(), table._open(), _deadline(table)
     _deliver_updates(table)
     try:
-        generation = native.announce_generation(opened)
-        native.enforce_generation(opened, generation)
-        native.reset_state(opened, generation)
+        while True:
+            updates, generation = _trained_updates(table), native.announce_generation(opened)
+            native.enforce_generation(opened, generation)
+            native.reset_state(opened, generation)
+            # A later load or reset has shut those trainers out already, and its own must train on.
+            if _trained_updates(table) == updates or native.enforced_generation(opened) > generation:
+                return
+            if time.monotonic() > deadline:
+                raise Conflict(
+                    f"other workers kept training the table {table.name!r} during this reset, so they may "
+                    "have lost some of their optimizer's state. Stop them, and reset it again."
+                )
     finally:
         table._rejoin()
 

@@ -21,6 +21,8 @@ class Holder(NamedTuple):
     """The id of its term, and its number in that."""
     only_step: int | None
     """The step of its open round, if it has no gradients from any earlier one."""
+    is_dead: bool
+    """Whether it has been away or silent for so long that nobody should wait for it."""
 
 
 class Peers(NamedTuple):
@@ -49,21 +51,34 @@ class Peers(NamedTuple):
         return holder.only_step is None or holder.only_step < self.next_step
 
 
-# By cluster, table and job. A model may outlive its client, so these belong to the process.
-_LEFT: dict[tuple[str, str], dict[str, Peers]] = {}
+# By cluster and table, and then by term. A model may outlive its client, so these belong to the process.
+_LEFT: dict[tuple[str, str], dict[int, Peers]] = {}
 
 
 def note_declared(job: "Job") -> None:
-    """A later term of a job replaces the earlier ones, whose hosts flush to join it or are left out."""
-    for table in job.tables:
-        _LEFT.get(_key(table), {}).pop(job.name, None)
+    """A job's name can be used again. The steps from here on are then the new job's."""
+    _, term_id = job._native.ids()
+    for left in (_LEFT.get(_key(it), {}) for it in job.tables):
+        if peers := left.get(term_id):
+            left[term_id] = peers._replace(next_step=min(peers.next_step, job.next_step))
 
 
-def note_closed(job: "Job") -> None:
+def note_left(job: "Job") -> None:
+    """For a job that has closed, or is about to regroup."""
+    forget_earlier_terms(job)
     if is_undrained(job):
         peers = Peers.of(job)
         for table in job.tables:
-            _LEFT.setdefault(_key(table), {})[job.name] = peers
+            _LEFT.setdefault(_key(table), {})[peers.term_id] = peers
+
+
+def forget_earlier_terms(job: "Job") -> None:
+    """Hosts flush to join a term. So once that is under way, the earlier terms have only those left out."""
+    if job.term is not None and (job.hosts == 1 or job.next_step > job._first_step):
+        job_id, term_id = job._native.ids()
+        for left in (_LEFT.get(_key(it), {}) for it in job.tables):
+            for peers in (it for it in list(left.values()) if it.job_id == job_id and it.term_id != term_id):
+                left.pop(peers.term_id, None)
 
 
 def is_undrained(job: "Job") -> bool:
@@ -72,7 +87,7 @@ def is_undrained(job: "Job") -> bool:
 
 
 def left_behind(tables: Sequence["Table"]) -> list[Peers]:
-    """The hosts of the jobs that this process has closed undrained, unless they have delivered since."""
+    """The hosts of the jobs that this process has left undrained, unless they have delivered since."""
     return list({peers: None for it in tables for peers in list(_LEFT.get(_key(it), {}).values())})
 
 
@@ -83,7 +98,7 @@ def find(tables: Sequence["Table"], among: Sequence[Peers]) -> dict[Peers, list[
     found = {peers: its for peers in among if (its := list(filter(peers.include, holders)))}
     for left in (_LEFT.get(_key(it), {}) for it in tables):
         for peers in set(among).intersection(list(left.values())) - found.keys():
-            left.pop(peers.job, None)
+            left.pop(peers.term_id, None)
     return found
 
 

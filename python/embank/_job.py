@@ -1,6 +1,7 @@
 """One trainer's part in a job: the workers that train one model together."""
 
 import operator
+from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from types import TracebackType
 from typing import TYPE_CHECKING, NamedTuple, NoReturn
@@ -21,6 +22,10 @@ Updates = Iterable[tuple[Table, Ids, ArrayLike]]
 # Beyond this, so many hosts' steps come between a lookup and its update that quality suffers.
 _MOST_FREE_RUNNING_HOSTS = 64
 _LONGEST_HOST_TIMEOUT = 10**9
+
+
+# The steps of this process's closed jobs, by cluster, name, host and trainer. A name can be used again.
+_EARLIER_STEPS = Counter[tuple[str, str, int, int]]()
 
 
 class Seat(NamedTuple):
@@ -89,6 +94,8 @@ class Job:
                     f"{_MOST_FREE_RUNNING_HOSTS}. Make it synchronous, or let more trainers share a host",
                 )
         self._client, self._connection, self._is_closed = client, client._connected(), False
+        self._place = client.address, self.name, self.host, self.trainer
+        self._first_step = first_step  # Of its present term.
         self._drained_at: int | None = first_step
         self._flushed_at: int | None = None
         """The step at which it last flushed, if the job's hosts cannot meet, and each flushes for a drain."""
@@ -189,9 +196,11 @@ class Job:
         _check_number("hosts", hosts, bits=32)
         if self._step.entries() and self._native.is_new_term(term, host, hosts, first_step):
             self._step_alone((), None)
+        if term != self.term:
+            _holders.note_left(self)
         self._native.regroup(term, host, hosts, first_step)
         if term != self.term:
-            self._drained_at = None
+            self._first_step, self._drained_at = first_step, None
         self.term, self.host, self.hosts = term, host, hosts
         self._note_seat()
 
@@ -276,7 +285,7 @@ class Job:
     def _last_step(self) -> str | None:
         """Names the latest `step()`, if there has been one. Trainers agree on it, and a drain keeps it."""
         steps = self._native.handovers()
-        return f"{self._native.ids()[1]:x}.{steps}" if steps else None
+        return f"{self._native.ids()[1]:x}.{_EARLIER_STEPS[self._place] + steps}" if steps else None
 
     def _check_open(self) -> None:
         if self.closed:
@@ -289,9 +298,10 @@ class Job:
         finally:
             self._client._forget(self)
             if was_open and not self._connection.native.is_forked():
-                _holders.note_closed(self)
+                _holders.note_left(self)
                 if last_step := self._last_step():
                     self._client._last_steps |= {table.name: last_step for table in self.tables}
+                    _EARLIER_STEPS[self._place] += self._native.handovers()
 
 
 def _check_number(name: str, value: int, *, bits: int) -> None:

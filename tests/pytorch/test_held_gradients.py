@@ -1,6 +1,9 @@
 """A save or copy of a model has the gradients that other hosts held, or raises."""
 
 import copy
+import multiprocessing
+import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from functools import partial
@@ -145,6 +148,77 @@ def test_whatever_its_host_has_done_since(connect, tmp_path, sequel):
         model = model_on(connect())
     with while_it_waits(peer.close):
         assert (saved(model, tmp_path) == 3).all()
+
+
+@pytest.mark.parametrize("keep", [saved, copied])
+@pytest.mark.parametrize("hosts", [1, 2])
+def test_even_if_it_has_declared_another_job_of_that_name(connect, tmp_path, keep, hosts):
+    model, job, peer = beside_a_holder(connect)
+    job.close()
+    model[0].table.client.job("run", model[0].tables, hosts=hosts)
+    with while_it_waits(peer.close):
+        assert (keep(model, tmp_path) == 3).all()
+
+
+def test_but_not_for_a_peer_that_has_run_ahead_in_that_job(connect, tmp_path):
+    model, job, peer = beside_a_holder(connect)
+    job.close()
+    peer.close()
+    job = model[0].table.client.job("run", model[0].tables, hosts=2)
+    step(join(connect(), "run", 1), -1.0)
+    own = job.tables[0].client._connect()
+    wait_until(lambda: own.gradient_holders([job.tables[0]._open().identity()[0]]), "the step has come")
+    with without_a_wait():
+        assert (saved(model, tmp_path) == 3).all()
+    step(job)
+
+
+@pytest.mark.parametrize("way", ["declares", "declares and closes", "regroups and closes"])
+def test_a_peer_that_has_yet_to_come_to_the_next_term_is_waited_for(connect, way):
+    model, job, peer = beside_a_holder(connect, term=1)
+    if way == "regroups and closes":
+        job.regroup(term=2, host=0, hosts=2, first_step=0)
+    else:
+        job.close()
+        job = model[0].table.client.job("run", model[0].tables, hosts=2, term=2)
+    if way != "declares":
+        job.close()
+    with while_it_waits(partial(peer.regroup, term=2, host=1, hosts=2, first_step=0)):
+        assert (copied(model, None) == 3).all()
+
+
+@pytest.mark.parametrize("hosts", [1, 2])
+def test_one_that_the_next_term_has_gone_on_without_is_not(connect, tmp_path, hosts):
+    model, job, _ = beside_a_holder(connect, term=1)
+    job.regroup(term=2, host=0, hosts=hosts, first_step=0)
+    if hosts == 2:
+        train(job, newcomer := join(connect(), "run", 1, term=2))
+        newcomer.close()
+    job.close()
+    with without_a_wait():
+        assert saved(model, tmp_path).min() < 3 * hosts
+
+
+def hold_gradients(address):
+    peer = join(embank.connect(address, cache=F32), "run", 1)
+    for _ in range(3):
+        step(peer, -1.0)
+    signal.pause()
+
+
+def test_a_save_without_a_dead_hosts_gradients_says_so(connect, tmp_path):
+    model = model_on(own := connect())
+    peer = multiprocessing.get_context("spawn").Process(target=hold_gradients, args=(own.address,))
+    peer.start()
+    try:
+        with own.job("run", model[0].tables, hosts=2) as job:
+            train(job)
+    finally:
+        peer.kill()
+        peer.join()
+    clock = Mock(monotonic=lambda: 0.0, sleep=time.sleep)
+    with patch.object(_gate, "time", clock), pytest.warns(RuntimeWarning, match="host 1 of the job 'run'"):
+        assert saved(model, tmp_path).min() < 3
 
 
 @pytest.mark.parametrize("keep", [saved, copied])

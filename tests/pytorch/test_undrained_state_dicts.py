@@ -106,3 +106,31 @@ def test_nor_does_it_load_after_a_step_without_a_job(client):
         optimizer.load_state_dict(state)
         with pytest.raises(RowsMismatch, match="does not hold"):
             step(model, optimizer, 2)
+
+
+def step_in_a_job(own, other, model, optimizer):
+    """Returns the job, after one step that is not drained, and the other host's."""
+    job = own.job("run", model[0].tables, host=0, hosts=2)
+    peer = other.job("run", [other.table("0")], host=1, hosts=2)
+    step(model, optimizer, 0)
+    peer.step()
+    return job, peer
+
+
+@pytest.mark.parametrize("since", ["another worker", "another worker after the close", "a job of its name"])
+def test_nor_after_any_other_training(client, since):
+    with embank.connect(client.address) as own, embank.connect(client.address) as other:
+        optimizer = Optimizer(model := make(own, optimizer=embank.Adam(0.1)))
+        job, peer = step_in_a_job(own, other, model, optimizer)
+        state = through_a_file(optimizer.state_dict())
+        if since != "another worker":
+            job.close()
+            peer.close()
+        if since == "a job of its name":
+            job, peer = step_in_a_job(own, other, model, optimizer)
+        else:
+            client.table("0").update([0], [[1.0]])
+            client.flush()
+        optimizer.load_state_dict(state)
+        with pytest.raises(RowsMismatch, match="does not hold"):
+            step(model, optimizer, 1)

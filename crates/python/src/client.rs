@@ -20,7 +20,7 @@ use crate::table::Table;
 const MAX_CACHE_THREADS: usize = 1024;
 
 type MomentAndPast = (String, Vec<String>, Option<(u64, u64, u64)>);
-type Holder = (Option<u64>, Option<(u64, u32)>, Option<u64>);
+type Holder = (Option<u64>, Option<(u64, u32)>, Option<u64>, bool);
 
 /// A model still fits rows that so many restores have rounded, with no training between them.
 const ROUNDINGS: usize = 8;
@@ -166,8 +166,15 @@ impl Client {
         let holders = self.operate(py, |operator| operator.gradient_holders(&tables))?.into_iter();
         let seat = |(term, host): (embank_wire::JobId, u32)| (term.0, host);
         Ok(holders
-            .map(|it| (it.job.map(|job| job.0), it.seat.map(seat), it.only_step.map(|step| step.0)))
+            .map(|it| {
+                (it.job.map(|job| job.0), it.seat.map(seat), it.only_step.map(|step| step.0), it.is_dead)
+            })
             .collect())
+    }
+
+    fn outside_writes(&self, py: Python<'_>, tables: Vec<u32>, job: u64) -> PyResult<Vec<u64>> {
+        let tables = Vec::from_iter(tables.into_iter().map(embank_rows::TableId));
+        self.operate(py, |operator| operator.outside_writes(&tables, embank_wire::JobId(job)))
     }
 
     fn is_trained(&self, py: Python<'_>, name: &str) -> PyResult<bool> {

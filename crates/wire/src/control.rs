@@ -218,6 +218,8 @@ pub enum ServerCall {
     Tables { cluster: ClusterId },
     /// For the hosts that hold gradients of any of these `tables` for one shard: [`ServerAnswer::Holders`].
     Holders { cluster: ClusterId, shard: ShardId, tables: Vec<TableId> },
+    /// For when anyone but this `job` last wrote each of these `tables` on one shard: [`ServerAnswer::OutsideWrites`].
+    OutsideWrites { cluster: ClusterId, shard: ShardId, tables: Vec<TableId>, job: JobId },
 }
 
 impl ServerCall {
@@ -276,6 +278,8 @@ pub enum ServerAnswer {
     Tables(CatalogOutline),
     /// One for each such host.
     Holders(Vec<GradientHolder>),
+    /// A position in the shard's log for each table, which is 0 if nobody else has written it.
+    OutsideWrites(Vec<LogIndex>),
 }
 
 /// A host of a synchronous job that has accepted gradients which a shard has yet to apply.
@@ -289,6 +293,8 @@ pub struct GradientHolder {
     pub seat: Option<(JobId, u32)>,
     /// The step of its open round, if it has no gradients from any earlier one.
     pub only_step: Option<Step>,
+    /// Whether it has been away or silent for so long that nobody should wait for it.
+    pub is_dead: bool,
 }
 
 /// As much of a [`Catalog`] as tells whether a table's rows still stand.

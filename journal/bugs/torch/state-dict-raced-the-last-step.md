@@ -20,5 +20,5 @@ Another found that this also refuses an undrained state dict after a drain that 
 
 **The later fix.** The label itself now names the job's last step: the id of its term, and how often `step()` has been called. All trainers agree on that, a drain does not change it, and the client keeps it when the job closes.
 So it needs no identity, and works through a file, on another rank, in another optimizer and after a save. The gate for copies could not be used, since Lightning takes the optimizer's state dict before its hook drains.
-Until the job's next step, such a state dict still passes if another worker has trained the table. Bounding the table's count of steps was considered, but a flush counts as steps too, so the bound would be a guess.
+At first such a state dict still passed if another worker had trained the table. Bounding the table's count of steps was considered, but a flush counts as steps too, so the bound would be a guess. [The shards now say](../../design/one-gate-for-saves.md#the-attack) whether anyone else has written.
 The tests are in `tests/pytorch/test_undrained_state_dicts.py`.

@@ -35,7 +35,7 @@ from embank.torch._moments import (
     is_untrained,
     moments_of,
     record_of,
-    step_on_its_way,
+    steps_on_their_way,
 )
 from embank.torch._state_dict import current_visit, moments_to_save
 from embank.torch._together import change_in_declared_job, change_on_ranks, has_others, pool_stale_states
@@ -44,7 +44,7 @@ if TYPE_CHECKING:
     from embank.torch._optimizer import Optimizer
 
 # A table's label in a state dict is its name, one of these words and its moment. If a job's
-# gradients were still on their way to that moment, "@" and the job's last step follow the word.
+# gradients were still on their way to that moment, "@" and a mark of the job's last step follow the word.
 _TRAINED, _UNTRAINED, _TO_BE_RESET = "trained", "untrained", "reset"
 _UNDECIDED = "undecided"  # A step would have asked whether to keep the state or to reset it.
 
@@ -194,6 +194,9 @@ class RowsState:
         """With a key of their own, ``torch.distributed.checkpoint`` would refuse earlier files."""
         is_emptied = self._dense is not None and self._is_emptied(self._dense)
         labels, undecided = [], {it.name for it in self._undecided(self._banks)}
+        # With `members`, other replica groups take steps without this one.
+        stateful = (it for it in tables if not isinstance(it.optimizer, Sgd))
+        marks = steps_on_their_way([it for it in stateful if not (members_of(it.job) or current_visit())])
         for table, moment in zip(tables, moments_to_save(tables), strict=True):
             if self._choices[table.name] == "reset":
                 kind = _TO_BE_RESET
@@ -204,9 +207,8 @@ class RowsState:
             else:
                 is_blank = isinstance(table.optimizer, Sgd) or is_untrained(table.client, table.name, moment)
                 kind = _UNTRAINED if is_blank else _TRAINED
-                # With `members`, other replica groups take steps without this one.
-                if not (members_of(table.job) or current_visit()) and (step := step_on_its_way(table)):
-                    kind += f"@{step}"
+                if table in marks:
+                    kind += f"@{marks[table]}"
             labels.append(f"{table.name} {kind} {moment}")
         return labels
 

@@ -8,7 +8,7 @@
 //! that of the writers that it inherits, so it takes each for a holder of the tables that it has stepped, until it is
 //! heard or has had the time to be.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use embank_rows::TableId;
@@ -25,16 +25,22 @@ use crate::rounds::Rounds;
 /// An inherited writer is waited for during [`TIME_TO_REDIAL`], and this long if the log says that it holds updates.
 const TIME_TO_RETURN: Duration = WRITER_HEARTBEAT.saturating_add(TIME_TO_REDIAL);
 
+/// A host whose connection has closed is remembered for this long, which is well beyond its writer's expiry.
+const TIME_REMEMBERED: Duration = Duration::from_secs(600);
+const MOST_EXPIRED: usize = 1024;
+
 #[derive(Default)]
 pub(crate) struct Holders {
     heard: BTreeMap<ConnectionId, Holder>,
     /// Those whose connections have closed, and when. An idle host that dials again says nothing until its heartbeat.
     away: BTreeMap<WriterId, (Holder, Time)>,
+    /// The latest whose writers have expired while they held gradients. A save that lacks those has to say so.
+    expired: VecDeque<Holder>,
     unheard: BTreeSet<WriterId>,
     inherited_at: Time,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Holder {
     job: JobId,
     writer: WriterId,
@@ -49,7 +55,19 @@ struct Holder {
     last_with_gradients: Option<(Sequence, Step)>,
 }
 
+impl Holder {
+    fn has_trained(&self, table: TableId) -> bool {
+        self.tables.contains(table)
+            || self.steps.as_ref().is_some_and(|it| it.drained_at.get(table).is_some())
+    }
+
+    fn describe(&self, only_step: Option<Step>, is_dead: bool) -> GradientHolder {
+        GradientHolder { job: Some(self.job), seat: self.seat, only_step, is_dead }
+    }
+}
+
 /// What a host's parts have shown.
+#[derive(Clone)]
 struct Steps {
     /// For each table, the step by which it will have pushed all the gradients that it has had.
     drained_at: TableMap<Step>,
@@ -92,7 +110,11 @@ impl Holders {
         }
         let holder = self.heard.entry(connection).or_default();
         (holder.job, holder.writer) = (job_of(part.author), part.writer);
-        holder.seat = Some((tag.job, tag.host));
+        if holder.seat.replace((tag.job, tag.host)).is_none() {
+            // A job's name can be used again, and its new hosts do not answer for the earlier ones.
+            self.away.retain(|_, (it, _)| it.seat != holder.seat);
+            self.expired.retain(|it| it.seat != holder.seat);
+        }
         if part.held > 0 || !part.rows.is_empty() {
             holder.last_with_gradients = Some((part.sequence, step));
         }
@@ -116,8 +138,20 @@ impl Holders {
 
     pub fn disconnect(&mut self, connection: ConnectionId, now: Time) {
         if let Some(holder) = self.heard.remove(&connection) {
-            self.away.retain(|_, (_, left_at)| now < *left_at + TIME_TO_RETURN);
+            self.away.retain(|_, (_, left_at)| now < *left_at + TIME_REMEMBERED);
             self.away.insert(holder.writer, (holder, now));
+        }
+    }
+
+    /// Call it before a silent writer is closed, since the shard then forgets what it held.
+    pub fn expire(&mut self, writer: WriterId, shard: &Shard) {
+        let away = self.away.remove(&writer).map(|it| it.0);
+        if shard.held_by(writer) > 0
+            && let Some(holder) = away.or_else(|| self.heard.values().find(|it| it.writer == writer).cloned())
+            && !self.heard.values().any(|it| it.writer != writer && it.seat == holder.seat)
+        {
+            self.expired.push_front(holder);
+            self.expired.truncate(MOST_EXPIRED);
         }
     }
 
@@ -148,25 +182,22 @@ impl Holders {
         let leased = Vec::from_iter(shard.catalog().tables.iter().filter(is_leased).map(|table| table.id));
         let holds_some =
             |writer| shard.held_by(writer) > 0 && leased.iter().any(|&it| shard.may_have_stepped(writer, it));
-        let away = self.away.values().filter(|(_, left_at)| now < *left_at + TIME_TO_RETURN).map(|it| &it.0);
-        let heard = self.heard.values().chain(away).filter_map(|it| {
+        let away = self.away.values().map(|(it, left_at)| (it, *left_at + TIME_TO_RETURN <= now));
+        let heard = self.heard.values().map(|it| (it, false)).chain(away).filter_map(|(it, is_dead)| {
             let WriterState::Open { applied } = shard.writer(it.writer) else { return None };
             let in_flight = it.last_with_gradients.filter(|&(sequence, _)| applied < sequence);
-            let only_step = if holds_some(it.writer) { None } else { Some(in_flight?.1) };
-            Some(GradientHolder { job: Some(it.job), seat: it.seat, only_step })
+            Some(it.describe(if holds_some(it.writer) { None } else { Some(in_flight?.1) }, is_dead))
         });
-        let may_return = now < self.inherited_at + TIME_TO_RETURN;
-        let is_awaited = may_return && self.unheard.iter().any(|&writer| holds_some(writer));
-        heard.chain(is_awaited.then_some(GradientHolder { job: None, seat: None, only_step: None })).collect()
+        let expired = self.expired.iter().filter(|it| leased.iter().any(|&table| it.has_trained(table)));
+        let is_dead = self.inherited_at + TIME_TO_RETURN <= now;
+        let unknown = GradientHolder { job: None, seat: None, only_step: None, is_dead };
+        let unheard = self.unheard.iter().any(|&writer| holds_some(writer)).then_some(unknown);
+        heard.chain(expired.map(|it| it.describe(None, true))).chain(unheard).collect()
     }
 
     /// When the oldest round opened in which a host waits that has trained `table`.
     pub fn waiting_since(&self, table: TableId, rounds: &Rounds) -> Option<Time> {
-        let has_stepped = |steps: &Steps| steps.drained_at.get(table).is_some();
-        let trainers = self
-            .heard
-            .values()
-            .filter(|it| it.tables.contains(table) || it.steps.as_ref().is_some_and(has_stepped));
+        let trainers = self.heard.values().filter(|it| it.has_trained(table));
         trainers.filter_map(|it| rounds.opened_at(it.writer)).min()
     }
 

@@ -12,10 +12,16 @@ impl Cluster {
         }
     }
 
-    /// Each one's number, if that is known, and its only step.
+    /// For each that may be alive, its number, if that is known, and its only step.
     fn holders(&mut self) -> Vec<(Option<u32>, Option<u64>)> {
         let describe = |it: GradientHolder| (it.seat.map(|seat| seat.1), it.only_step.map(|step| step.0));
-        self.replica().gradient_holders(&[TABLE]).unwrap().into_iter().map(describe).collect()
+        let all = self.replica().gradient_holders(&[TABLE]).unwrap();
+        all.into_iter().filter(|it| !it.is_dead).map(describe).collect()
+    }
+
+    fn dead_hosts(&mut self) -> Vec<u32> {
+        let all = self.replica().gradient_holders(&[TABLE]).unwrap();
+        all.iter().filter(|it| it.is_dead).map(|it| it.seat.unwrap().1).collect()
     }
 }
 
@@ -53,5 +59,20 @@ fn one_that_is_not_connected_is_named_for_longer_than_a_redial_takes_but_not_for
         assert_eq!(cluster.holders(), [(host, None)]);
         cluster.wait(2 * EXPIRY);
         assert_eq!(cluster.holders(), []);
+    }
+}
+
+#[test]
+fn one_that_has_expired_is_named_as_dead_until_another_takes_its_place() {
+    for is_connected in [false, true] {
+        let (mut cluster, [_, holder]) = with_a_holder();
+        if !is_connected {
+            cluster.disconnect(holder.connection);
+        }
+        cluster.wait(2 * EXPIRY);
+        assert_eq!((cluster.holders(), cluster.dead_hosts()), (vec![], vec![1]));
+        let successors: [Host; 2] = cluster.job(1);
+        successors.into_iter().for_each(|host| cluster.step_holding(host, 0, 0));
+        assert!(cluster.dead_hosts().is_empty());
     }
 }
