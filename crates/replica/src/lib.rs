@@ -103,6 +103,8 @@ struct Core {
     former: Option<Position>,
     /// See [`ReplicaReport::is_former_in_the_way`].
     is_former_in_the_way: bool,
+    /// See [`Replica::foresee_need_of_former_room`].
+    may_need_former_room: bool,
     /// The files could not be read, so the log only seems to be empty. It had reached at least this epoch.
     damaged_in: Option<Epoch>,
     /// As a primary, it had its lease at the start of this turn: no later one can have committed anything.
@@ -145,6 +147,7 @@ impl Replica {
             copy_aside: None,
             former: None,
             is_former_in_the_way: false,
+            may_need_former_room: false,
             damaged_in: found.damage.is_some().then_some(found.damaged_epoch),
             is_current: false,
             reads: 0,
@@ -232,14 +235,23 @@ impl Replica {
 
     /// Notes where the log ends of the rows that are kept after an [`Output::Supersede`], or that none are.
     pub fn note_former(&mut self, tip: Option<Position>) {
-        (self.core.former, self.core.is_former_in_the_way) = (tip, false);
+        self.core.former = tip;
+        (self.core.is_former_in_the_way, self.core.may_need_former_room) = (false, false);
+    }
+
+    /// Has the primary read all of its rows now, since the disk may come to need the room of those older ones. On a large
+    /// shard that takes longer than a nearly full disk can take the log. It goes on even if the disk has room again.
+    pub fn foresee_need_of_former_room(&mut self) {
+        self.core.may_need_former_room = true;
     }
 
     /// Says whether the disk needs the room of those rows. Returns whether they may go for that, which is once the primary
-    /// has read all of its own. Meanwhile the new copy is paused, so keep asking.
+    /// has read all of its own, and while it still says that it has them. Meanwhile the new copy is paused, so keep asking.
     pub fn ask_for_room_of_former(&mut self, is_needed: bool) -> bool {
         self.core.is_former_in_the_way = is_needed;
-        is_needed && matches!(&self.role, Role::Follower(it) if it.mender.is_partner_whole())
+        self.core.may_need_former_room |= is_needed;
+        let Role::Follower(follower) = &self.role else { return false };
+        is_needed && follower.mender.is_partner_whole() && follower.has_other_copy(&self.core)
     }
 
     /// Answers the [`Output::CopyAside`] of that `revision`. One that has failed is repeated for as long as it is needed.

@@ -309,8 +309,8 @@ fn a_backup_whose_arithmetic_drifts_notices_and_takes_a_new_copy() {
     assert_eq!(backup.shard().unwrap().digest(), primary.shard().unwrap().digest());
 }
 
-#[test]
-fn a_copy_that_needs_the_room_of_older_rows_waits_until_the_primary_has_read_its_own() {
+/// A pair whose primary takes [`FETCH_TIME`] to proofread its saved rows.
+fn with_saved_rows() -> Pair {
     let config = ReplicaConfig {
         min_log_bytes: 4096,
         batch_bytes: 256,
@@ -321,6 +321,45 @@ fn a_copy_that_needs_the_room_of_older_rows_waits_until_the_primary_has_read_its
     let writer = pair.open();
     (1..200).for_each(|sequence| drop(pair.push(writer, sequence, 1.0)));
     pair.wait(Duration::from_secs(1));
+    pair
+}
+
+#[test]
+fn older_rows_give_way_at_once_if_the_need_was_foreseen_but_not_for_a_primary_that_has_gone_since() {
+    let mut pair = with_saved_rows();
+    pair.replicas[1].0.foresee_need_of_former_room();
+    pair.wait(FETCH_TIME * 3 / 2);
+    assert!(pair.fetches.is_empty(), "the primary reads its rows only once");
+    assert!(!pair.replicas[1].0.ask_for_room_of_former(false));
+    assert!(pair.replicas[1].0.ask_for_room_of_former(true));
+
+    pair.is_cut = true;
+    pair.wait(Duration::from_secs(5));
+    assert!(!pair.replicas[1].0.ask_for_room_of_former(true));
+}
+
+#[test]
+fn a_proofreading_for_the_room_of_older_rows_outlasts_a_need_that_comes_and_goes() {
+    let mut pair = with_saved_rows();
+    // Under load a full disk gives up its unfinished copy, has room for a while, and fills again.
+    let may_go = [true, false].into_iter().cycle().take(8).any(|is_needed| {
+        let may_go = pair.replicas[1].0.ask_for_room_of_former(is_needed);
+        assert_eq!(pair.replicas[1].0.report().is_former_in_the_way, is_needed);
+        pair.wait(FETCH_TIME / 3);
+        may_go
+    });
+    assert!(may_go);
+
+    // The answer does not count for the next older rows, and nobody asks while their room is not needed.
+    pair.replicas[1].0.note_former(None);
+    pair.wait(FETCH_TIME * 2);
+    assert!(!pair.replicas[1].0.ask_for_room_of_former(false));
+    assert!(!pair.replicas[1].0.ask_for_room_of_former(true));
+}
+
+#[test]
+fn a_copy_that_needs_the_room_of_older_rows_waits_until_the_primary_has_read_its_own() {
+    let mut pair = with_saved_rows();
     assert!(!pair.replicas[1].0.ask_for_room_of_former(true));
     pair.make_backup_drift();
     pair.wait(FETCH_TIME / 2);

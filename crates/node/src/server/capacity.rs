@@ -118,11 +118,10 @@ impl Capacity {
         }
     }
 
-    /// Whether the room of what can be reclaimed is needed: the disk is nearly full, and could not take as much again
-    /// with so many `log_bytes`.
-    pub fn needs_reclaimable_room(&self, log_bytes: u64) -> bool {
+    /// Whether the disk could not take what can be reclaimed once more, with so many `log_bytes`.
+    pub fn may_need_reclaimable_room(&self, log_bytes: u64) -> bool {
         let spare_bytes = self.disk_free_bytes.load(Relaxed).saturating_sub(self.disk_reserve_bytes);
-        self.is_disk_nearly_full() && spare_bytes <= self.reclaimable_bytes.load(Relaxed) + log_bytes
+        spare_bytes <= self.reclaimable_bytes.load(Relaxed) + log_bytes
     }
 
     /// Whether less than the reserve is free beyond the reserve.

@@ -165,6 +165,7 @@ impl Follower {
         if append.session > self.session || append.after > core.log.tip() {
             return core.out.send(self.primary, self.epoch, Message::Lost(append.session));
         }
+        self.primary_had_rows = (append.has_rows && !append.has_unreadable_rows).then_some(core.now);
         if !self.is_awaited && !core.headroom.disk {
             // Nobody slows down for a learner, so it must protect its disk by falling silent.
             return;
@@ -183,7 +184,6 @@ impl Follower {
         }
         core.log.commit(append.committed);
         core.primary_memory_bytes = append.memory_bytes;
-        self.primary_had_rows = (append.has_rows && !append.has_unreadable_rows).then_some(core.now);
         if append.has_rows {
             core.log.anchor = core.log.anchor.max(append.committed.min(core.log.tip()));
             if core.has_rows() {

@@ -15,6 +15,8 @@ use crate::replication::message::Message;
 /// Both sides of that, with one partner in one epoch.
 #[derive(Default)]
 pub(crate) struct Mender {
+    /// Why we ask. An answer counts only for the reason that it was asked for.
+    reason: Option<Reason>,
     /// Our request that awaits an answer, by its number.
     asked: Option<(u64, WantedRows)>,
     /// When a request is next sent. Either it or its answer may get lost.
@@ -24,6 +26,12 @@ pub(crate) struct Mender {
     /// The number of the partner's latest request, and the work on it.
     answering: (u64, Option<Proofreading>),
     owes_answer: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Reason {
+    UnreadableRows,
+    RoomOfFormer,
 }
 
 impl Mender {
@@ -53,8 +61,14 @@ impl Mender {
 
     fn ask(&mut self, core: &mut Core) -> Option<Message> {
         let is_damaged = core.state.has_unreadable_rows() && core.state.shard().is_some();
-        if !is_damaged && !core.is_former_in_the_way {
+        let reason = match is_damaged {
+            true => Some(Reason::UnreadableRows),
+            false => core.may_need_former_room.then_some(Reason::RoomOfFormer),
+        };
+        if std::mem::replace(&mut self.reason, reason) != reason {
             (self.asked, self.findings) = (None, None);
+        }
+        if reason? == Reason::RoomOfFormer && self.is_partner_whole() {
             return None;
         }
         if let Some(shard) = core.state.shard_mut().filter(|shard| is_damaged && shard.is_consistent())

@@ -106,11 +106,15 @@ impl FormerCopy {
 
     /// Whether it is time to [`Self::end`] it.
     fn is_due(&self, server: &Server, hosted: &HostedReplica) -> bool {
-        let is_room_needed = server.capacity.needs_reclaimable_room(server.config.min_log_bytes);
+        let may_need_room = server.capacity.may_need_reclaimable_room(server.config.min_log_bytes);
+        let is_room_needed = may_need_room && server.capacity.is_disk_nearly_full();
         // A replica that has ended leaves the decision to its disk thread.
-        let Some((may_make_room, report)) =
-            hosted.drive(|replica, _| (replica.ask_for_room_of_former(is_room_needed), replica.report()))
-        else {
+        let Some((may_make_room, report)) = hosted.drive(|replica, _| {
+            if may_need_room {
+                replica.foresee_need_of_former_room();
+            }
+            (replica.ask_for_room_of_former(is_room_needed), replica.report())
+        }) else {
             return false;
         };
         // An operator may have moved it away, which makes room too.
