@@ -68,3 +68,29 @@ A copy from before the loss still becomes one, rightly: nobody can show where it
 
 A footer with each block's ids would let two damaged copies mend each other after a restart, for about 5% more disk. It was not built, since its mistakes would be wrong rows and a third holder covers the case.
 The guarantees state the limit, and `tests/cluster/test_two_damaged_copies.py` checks each part of it.
+
+## The attack
+
+A model that had not written it attacked this on real processes. It found no loss and no wrong answer, and two faults of the pause.
+
+**What held.**
+
+- Updates, deletions and re-creations of 60,000 rows, compared with a model after each of 14 kills of the whole cluster. One run had a memory budget below its rows. Both began on a folder that 0.4 had left by a kill, and had a backup rebuilt midway.
+  Each time the folder was also salvaged, once as it was and twice with a random bit of its log or a log's header flipped. No row ever had a value that it had never had.
+- Tables with `min_count`, `max_rows`, a `ttl` and `int16` rows, and an empty one, through three kills with spills. The restart, the salvage of the undamaged folder and the import of that salvage agreed bit for bit.
+- The drill and the tests of power cuts.
+- Superseding a damaged copy on a disk with no byte free, with and without the room that a server holds, and after a kill between the new folder and its log.
+
+**What broke.** The primary's reads were slowed, so that a shard of 93 MB took as long to proofread as a large one. A trainer went on writing, and the disk with the old copy had 130 MB free.
+
+| Fault | Before | Now |
+|---|---|---|
+| The proofreading began only when the disk was nearly full. The pause stops the copy but not the log, so a backup's disk filled, and the trainer got `UpdatesLost` | It began about 8 s into the rebuild, and the disk was full a second later | It begins as soon as the disk could not take the old copy once more. One of 6 s ended in time, and no write was refused |
+| A full learner gives up its unfinished copy and its log. That ended the need for room, and with it the proofreading, which then began anew. So a third holder was never rebuilt while training went on | The need came and went every 10 to 20 s, and a proofreading of 100 s had not ended when the run did, after 150 s | A request lasts until the old copy goes. One of 35 s freed the room after 41 s |
+
+An answer may now be minutes old when the room is needed, so the primary must also have said lately that it has its rows. A learner with a full disk now hears that too.
+
+**What remains.** If the log fills a backup's disk before the primary has read its rows, writes are refused until it has. The only other choice is to delete the old copy unchecked. The runbook says so.
+
+**The changed tests** are sound. The one of two copies never promised exact rows after lost tombstones, which the documentation rules out, and it still loses blocks of rows at random.
+The one of short logs now takes two absent rows for equal. That hides nothing, since a salvage writes no absent row, and it has become stricter: with room on the disk, no table may be unverified.

@@ -27,7 +27,7 @@ pub struct FormerRows {
 impl FormerRows {
     /// Whether it is time for the server `me` to give them up, now that its new `copy` is as reported.
     ///
-    /// `may_make_room` says that the disk needs their room, and that another server has since read its own copy whole.
+    /// `may_make_room` says that the disk needs their room, and that the primary has read its own copy whole.
     pub fn are_due(
         &self,
         me: ServerId,
