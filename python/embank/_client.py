@@ -638,7 +638,11 @@ class Client:
         """
         receipts = getattr(updates, "receipts", [])
         updates, lr = list(updates), None if lr is None else list(lr)
-        if job := next((table.job for table, _, _ in updates if table.job), None):
+        job = next((table.job for table, _, _ in updates if table.job), None)
+        for table, _, _ in updates:
+            if table._takes_any_id is not table._open():
+                table._take_any_id()
+        if job:
             return job._add(updates, lr)
         tables = [table for table, _, _ in updates]
         owner = tables[0].client if tables else self

@@ -38,6 +38,7 @@ class Table:
         self._named = client._named.setdefault(info.name, {})  # A roll-back must not undo these settings.
         self._named.update(named or {})
         self._opened: _native.Table | None = None
+        self._takes_any_id: _native.Table | None = None  # The handle for which that has been seen to.
         self._opened_after = client._restores.latest(info.name)
         self._replacements = client._replacements[info.name]
 
@@ -202,6 +203,8 @@ class Table:
         batch = as_batch(ids)
         if not isinstance(ids, Batch) and len(batch) < math.prod(batch.shape):
             raise ValueError("the ids to overwrite must be distinct")
+        if (end := self._open().special_ids()[1]) is not None and (batch.distinct >= end).any():
+            self._take_any_id()
         try:
             self._open().overwrite(batch._native, as_gradients(values, (*_shape(ids, batch), self.dim)))
         finally:
@@ -307,6 +310,13 @@ class Table:
 
     _load = _generations.load
     _enforce_load = _generations.enforce_load
+
+    def _take_any_id(self) -> None:
+        """A table that others than TorchRec train has no `num_embeddings`, or readers would hide its rows."""
+        padding, end = (opened := self._open()).special_ids()
+        if end is not None and self.name not in self._client._num_embeddings:
+            self._client._connect().set_special_ids([(opened.identity()[0], padding, None)])
+        self._takes_any_id = opened
 
     def _open(self) -> _native.Table:
         if self._opened is None:

@@ -204,6 +204,7 @@ impl Restore<'_> {
             is_imported: true,
             salt: saved.salt,
             padding: saved.padding.map(|it| it.id),
+            num_embeddings: saved.num_embeddings,
             ..TableInfo::new(saved.id, saved.name.clone(), saved.spec)
         }));
         let names = self.names();

@@ -94,7 +94,7 @@ impl Transfers {
     }
 
     pub(crate) fn num_embeddings_of(&self, table: &embank_wire::TableInfo) -> Option<u64> {
-        self.num_embeddings.get(&table.name).copied()
+        self.num_embeddings.get(&table.name).copied().or(table.num_embeddings)
     }
 
     pub(crate) fn padding_of(&self, table: &embank_wire::TableInfo) -> Option<Padding> {

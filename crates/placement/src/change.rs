@@ -49,8 +49,8 @@ pub enum Change {
     },
     /// Gives a table a spec that has the same [fixed part](TableSpec::fixed_part).
     SetSpec { name: String, spec: TableSpec },
-    /// Sets the paddings of those tables that exist.
-    SetPaddings(Vec<(TableId, Option<u64>)>),
+    /// Sets the padding and the `num_embeddings` of those tables that exist.
+    SetSpecialIds(Vec<(TableId, Option<u64>, Option<u64>)>),
     /// Drops the table if it exists.
     DropTable { name: String },
     /// Stores the next revision of the catalog, unless another change came first.
@@ -97,10 +97,11 @@ pub(crate) fn apply(
             Ok(())
         }
         Change::SetSpec { name, spec } => change_spec(&mut map.catalog, name, spec),
-        Change::SetPaddings(paddings) => {
-            for &(id, padding) in paddings {
+        Change::SetSpecialIds(tables) => {
+            for &(id, padding, num_embeddings) in tables {
                 if let Ok(place) = map.catalog.tables.binary_search_by_key(&id, |table| table.id) {
-                    map.catalog.tables[place].padding = padding;
+                    let table = &mut map.catalog.tables[place];
+                    (table.padding, table.num_embeddings) = (padding, num_embeddings);
                 }
             }
             map.catalog.revision += u64::from(map.catalog != before.catalog);
@@ -129,7 +130,7 @@ pub(crate) fn apply(
         change,
         Change::OpenTable { .. }
             | Change::SetSpec { .. }
-            | Change::SetPaddings(_)
+            | Change::SetSpecialIds(_)
             | Change::ReplaceCatalog(_)
     ) && map.catalog != before.catalog
     {
@@ -508,6 +509,7 @@ mod tests {
             imported_over: None,
             is_operators: None,
             padding: Some(u64::MAX),
+            num_embeddings: Some(u64::MAX),
         };
         assert!(stored(&(vec![table],)).len() <= MAX_SETTINGS_BYTES * 3 / 4);
     }

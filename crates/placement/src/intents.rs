@@ -39,7 +39,7 @@ impl Intent {
             Change::Drain { server, .. } | Change::Forget { server } => Some(Self::Server(*server)),
             Change::SetThirdHolder(_) => Some(Self::ThirdHolder),
             Change::Init { .. }
-            | Change::SetPaddings(_)
+            | Change::SetSpecialIds(_)
             | Change::ReplaceCatalog(_)
             | Change::AcceptLoss { .. } => None,
         }

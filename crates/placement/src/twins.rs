@@ -27,6 +27,8 @@ pub struct Twin {
     padding: Option<u64>,
     #[serde(default)]
     is_operators: Option<bool>,
+    #[serde(default)]
+    num_embeddings: Option<u64>,
 }
 
 impl Twin {
@@ -58,6 +60,7 @@ impl Twin {
                 imported_over: None,
                 is_operators,
                 padding,
+                num_embeddings,
             } = *table
             else {
                 return None;
@@ -78,6 +81,7 @@ impl Twin {
                 salt,
                 heartbeats,
                 padding,
+                num_embeddings,
                 is_operators,
             })
         };
@@ -113,6 +117,7 @@ impl Twin {
                 imported_over: None,
                 is_operators: twin.is_operators,
                 padding: twin.padding,
+                num_embeddings: twin.num_embeddings,
             })
         };
         let tables = twins.into_iter().map(table).collect::<Option<Vec<_>>>()?;

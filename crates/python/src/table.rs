@@ -41,9 +41,9 @@ impl Table {
         self.0.get().map(|table| (table.description().id.0, table.history().0))
     }
 
-    /// As it was when the table was opened.
-    fn padding(&self) -> PyResult<Option<u64>> {
-        self.0.get().map(|table| table.description().padding)
+    /// Its padding and its `num_embeddings`, as they were when the table was opened.
+    fn special_ids(&self) -> PyResult<(Option<u64>, Option<u64>)> {
+        self.0.get().map(|table| (table.description().padding, table.description().num_embeddings))
     }
 
     fn overwrite(&self, py: Python<'_>, batch: &Batch, values: PyReadonlyArray1<'_, f32>) -> PyResult<()> {

@@ -50,7 +50,7 @@ impl Call {
             | Self::Workers => Access::Reader,
             // The coordinator lets a reader open only a table that exists as it is asked for.
             Self::OpenTable { .. } => Access::Reader,
-            Self::Catalog | Self::SetSpec { .. } | Self::SetPaddings { .. } | Self::CannotReach { .. } => {
+            Self::Catalog | Self::SetSpec { .. } | Self::SetSpecialIds { .. } | Self::CannotReach { .. } => {
                 Access::Worker
             }
             _ => Access::Operator,

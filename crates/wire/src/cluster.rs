@@ -121,6 +121,9 @@ pub struct TableInfo {
     /// Whether the operator's token has opened it first, or has named limits for it. Release 0.3 did not record it.
     #[serde(default)]
     pub is_operators: Option<bool>,
+    /// The first id for which the TorchRec model that trains it takes row 0. Readers of its files do the same.
+    #[serde(default)]
+    pub num_embeddings: Option<u64>,
 }
 
 impl TableInfo {
@@ -145,6 +148,7 @@ impl TableInfo {
             heartbeats: 0,
             imported_over: None,
             is_operators: None,
+            num_embeddings: None,
             padding: None,
         }
     }

@@ -78,8 +78,8 @@ pub enum Call {
     },
     /// A worker has long failed to connect to the server at `address`. [`Answer::Done`] if one runs there.
     CannotReach { cluster: ClusterId, address: String },
-    /// Sets [`TableInfo::padding`] for those of these tables that still exist.
-    SetPaddings { paddings: Vec<(TableId, Option<u64>)> },
+    /// Sets [`TableInfo::padding`] and [`TableInfo::num_embeddings`] for those of these tables that still exist.
+    SetSpecialIds { tables: Vec<(TableId, Option<u64>, Option<u64>)> },
     /// All tables, hidden ones too, of a map that was just read from the store and that servers have confirmed:
     /// [`Answer::Listing`].
     AllTables,

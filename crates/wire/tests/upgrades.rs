@@ -212,6 +212,7 @@ fn the_fingerprints_of_tables_keep_their_values_and_their_bytes() {
         heartbeats: 0,
         imported_over: None,
         is_operators: None,
+        num_embeddings: None,
         padding: None,
     };
     assert_eq!(info.fingerprint(), Fingerprint(3_973_549_179));

@@ -10,7 +10,9 @@ Only the trainer knew the bound.
 
 ## The fix
 
-The versions, saves and exports that the trainer's client writes record it, and readers take row 0. `embank serve` sends such an id to the part that has row 0, and a `Reader` that lacks that row raises. The cluster's catalog does not have the bound, so files that another program writes still lack it.
+The versions, saves and exports that the trainer's client writes record it, and readers take row 0. `embank serve` sends such an id to the part that has row 0, and a `Reader` that lacks that row raises. Trainers also put the bound in the catalog, beside the padding, for the files that other programs write.
+
+A bound that stayed there would hide the rows of a later trainer with larger ids. So any other trainer, native or PyTorch, takes it out, as does an `overwrite` beyond it.
 
 ## The test
 

@@ -1,4 +1,4 @@
-"""Passes the modules' ``padding_idx`` on to the readers of their tables' files."""
+"""Passes the modules' ``padding_idx``, and TorchRec's ``num_embeddings``, on to the readers of files."""
 
 from __future__ import annotations
 
@@ -15,8 +15,8 @@ from embank import Client, Denied
 if TYPE_CHECKING:
     from embank.torch._table_module import TableModule
 
-_DECLARED = WeakKeyDictionary[Client, dict[int, int | None]]()
-"""By the table's id. A handle knows only the padding that its table had when it was opened."""
+_DECLARED = WeakKeyDictionary[Client, dict[int, tuple[int | None, int | None]]]()
+"""By the table's id. A handle knows only what its table had when it was opened."""
 
 
 class Padding(NamedTuple):
@@ -41,16 +41,16 @@ def paddings_by_table(modules: Iterable[TableModule]) -> dict[str, Padding | Non
 
 
 def declare_paddings(modules: Sequence[TableModule]) -> None:
-    """Tells the cluster how the trained tables are padded, for exports and checkpoints by other programs."""
+    """Tells the cluster the trained tables' special ids, for exports and checkpoints by other programs."""
     trained = [bank for it in modules for bank in it._banks if bank.weight().requires_grad]
     ids = {name: it.id if it else None for name, it in paddings_by_table(modules).items()}
     for client in {it.client for it in trained}:
         tables = [table for it in trained if it.client is client for table in it.tables]
-        opened = [(it._open(), ids[it.name]) for it in tables]
-        known = {it.identity()[0]: it.padding() for it, _ in opened} | _DECLARED.setdefault(client, {})
+        opened = [(it._open(), (ids[it.name], client._num_embeddings.get(it.name))) for it in tables]
+        known = {it.identity()[0]: it.special_ids() for it, _ in opened} | _DECLARED.setdefault(client, {})
         changes = [(key, wanted) for it, wanted in opened if known[key := it.identity()[0]] != wanted]
         if not changes:
             continue
         with suppress(Denied):  # The readers' token trains nothing.
-            client._connect().set_paddings(changes)
+            client._connect().set_special_ids([(key, *wanted) for key, wanted in changes])
             _DECLARED[client].update(changes)

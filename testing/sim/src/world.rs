@@ -259,6 +259,7 @@ fn first_map(plan: &Plan) -> ClusterMap {
         heartbeats: 0,
         imported_over: None,
         is_operators: None,
+        num_embeddings: None,
         padding: None,
     });
     let tables = Vec::from_iter(tables);

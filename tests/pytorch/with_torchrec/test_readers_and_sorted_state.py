@@ -32,6 +32,33 @@ def test_a_reader_gives_an_id_out_of_range_what_the_model_does(client, tmp_path,
     np.testing.assert_array_equal(Reader(place).lookup(IDS), expected)
 
 
+@pytest.mark.parametrize("then", ["nothing", "a restore", "update", "overwrite", "a plain module"])
+def test_so_does_one_of_another_programs_files_until_something_else_trains_the_table(client, tmp_path, then):
+    with embank.connect(client.address) as trainer:
+        look_up, rows = one_table(trainer)
+        look_up(IDS).sum().backward()
+        rows.drain()
+        with torch.no_grad():
+            expected = look_up(IDS).numpy()
+    name, ones = rows.tables[0].name, np.ones_like(expected[-1:])
+    with embank.connect(client.address) as other:
+        if then == "a restore":
+            other.checkpoint(tmp_path / "saved")
+            other.drop_table(name)
+            other.restore(tmp_path / "saved", tables=[name])
+        elif then == "a plain module":
+            optimizer = embank.torch.Optimizer(module := embank.torch.Embedding(other.table(name)))
+            module(torch.tensor(IDS[-1:])).sum().backward()
+            optimizer.step()
+        elif then != "nothing":
+            getattr(other.table(name), then)(IDS[-1:], ones)
+    with embank.connect(client.address) as operator:
+        operator.export(name, tmp_path / "served", dtype="f32")
+        if then not in ("nothing", "a restore"):
+            expected = operator.table(name).read(IDS)[0]
+    np.testing.assert_array_equal(Reader(tmp_path / "served").lookup(IDS), expected)
+
+
 def test_a_reader_that_lacks_row_zero_refuses_an_id_out_of_range(client, tmp_path):
     _, rows = one_table(client)
     embank.torch.publish(tmp_path / "served", rows)

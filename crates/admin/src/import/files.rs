@@ -63,6 +63,7 @@ impl ImportOptions {
             retention,
             is_imported: true,
             padding: exported.and_then(|it| it.padding),
+            num_embeddings: exported.and_then(|it| it.num_embeddings),
             ..table
         })
     }

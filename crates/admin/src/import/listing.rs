@@ -87,6 +87,7 @@ impl Listing {
         let table = TableInfo {
             staleness: index.staleness,
             padding: index.padding.map(|it| it.id),
+            num_embeddings: index.num_embeddings,
             ..TableInfo::new(TableId(0), index.table, index.spec)
         };
         Ok(Self::of_export(table, index.parts.into_iter().map(|part| (part.name, part.checksum))))

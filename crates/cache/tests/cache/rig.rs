@@ -161,6 +161,7 @@ impl Rig {
             heartbeats: 0,
             imported_over: None,
             is_operators: None,
+            num_embeddings: None,
             padding: None,
         };
         let catalog =

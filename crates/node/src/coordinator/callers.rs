@@ -460,7 +460,7 @@ fn planner(call: Call, by_operator: bool) -> impl Fn(&ClusterMap) -> Option<Chan
             let table = map.catalog.table(table)?;
             Some(Change::DropTable { name: table.name.clone() })
         }
-        Call::SetPaddings { paddings } => Some(Change::SetPaddings(paddings)),
+        Call::SetSpecialIds { tables } => Some(Change::SetSpecialIds(tables)),
         Call::SetSpec { name, spec } => Some(Change::SetSpec { name, spec }),
         Call::Init { cluster, third_holder } => Some(Change::Init { cluster, third_holder }),
         Call::SetThirdHolder { role } => Some(Change::SetThirdHolder(role)),

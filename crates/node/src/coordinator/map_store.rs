@@ -512,6 +512,7 @@ mod tests {
             heartbeats: 0,
             imported_over: None,
             is_operators: None,
+            num_embeddings: None,
             padding: None,
             ..TableInfo::new(TableId(id), name, TableSpec::new(1, Optimizer::sgd(1.0), Init::Zeros))
         };

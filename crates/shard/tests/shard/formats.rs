@@ -46,6 +46,7 @@ fn entries() -> Vec<LogEntry> {
         heartbeats: 0,
         imported_over: None,
         is_operators: None,
+        num_embeddings: None,
         padding: None,
     }];
     let catalog =
