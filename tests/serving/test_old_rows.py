@@ -6,6 +6,7 @@ import subprocess
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from published import DIMS, IDS, Model, await_version, connect, look_up, readers, tensor
@@ -15,6 +16,7 @@ import embank
 from embank.serving import Reader
 from harness import NO_CACHE, Cluster, wait_until
 from harness.faulty_s3 import FaultyS3
+from harness.process import PATIENCE_S
 
 
 def parameter(answer, name):
@@ -171,6 +173,34 @@ def test_of_two_publishers_with_one_predecessor_only_the_first_succeeds(
             reader = Reader(rival.url)
             assert reader.versions == [rival.latest]
             rival.check(reader)
+        s3.shutdown()
+
+
+def test_nor_do_both_succeed_if_neither_sees_the_others_manifest(monkeypatch):
+    def keep_them_abreast(method, key, stage):
+        if method == "PUT" and stage == "before" and (key.endswith(".taken") or "version-" in key):
+            has_begun.set()
+            abreast.wait()
+
+    def publish(client):
+        try:
+            return embank.serving.publish(model.url, [client.table(it) for it in DIMS], dtype="f32")
+        except embank.Conflict:
+            abreast.wait()  # In place of its manifest.
+
+    with FaultyS3() as s3:
+        for name, value in s3.env.items():
+            monkeypatch.setenv(name, value)
+        with embank.local(cache=NO_CACHE) as client, embank.connect(client.address, cache=NO_CACHE) as other:
+            model, abreast = Model(client, "s3://models/ads"), threading.Barrier(2, timeout=PATIENCE_S)
+            model.publish(share=1)
+            s3.fault, has_begun = keep_them_abreast, threading.Event()
+            with ThreadPoolExecutor() as pool:
+                first = pool.submit(publish, client)
+                # Rivals that begin in one millisecond would collide on their manifest's name anyway.
+                assert has_begun.wait(PATIENCE_S)
+                [winner] = filter(None, [publish(other), first.result()])
+            assert Reader(model.url).versions == [winner]
         s3.shutdown()
 
 

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! version-1800000060000.json                     the manifest, which is written last
-//! number-1800000000001.taken                     empty: only one version may follow 1800000000000
+//! number-1800000000001.taken                     its id: only one version may follow 1800000000000
 //! files/1800000060000-9be01c44-00003-5d1f.rows   shard 3's rows that changed, and the ids that it removed
 //! files/1800000060000-9be01c44-dense.safetensors
 //! ```
@@ -135,8 +135,9 @@ impl Version {
     /// began. Returns whether it did.
     pub fn commit(&self, location: &Location, last: u64) -> Result<bool> {
         // Rivals differ in their numbers, so they compete for a file that is named after their predecessor.
+        // It holds the id, since a file with the same contents counts as one's own.
         // A prune removes that file in time, and by then the listing shows that a rival has won.
-        let is_next = location.publish(&taken_name(last + 1), Default::default())?
+        let is_next = location.publish(&taken_name(last + 1), self.id.to_string().into())?
             && Self::list(location)?.pop().map(|(number, _)| number) == self.previous;
         Ok(is_next && location.publish(&Self::name(self.number), self.text().into())?)
     }
