@@ -14,3 +14,12 @@ which had special cases for UUIDs, hexadecimal offsets and words such as `rank`.
 | Refuse parts with ids less strictly, since their order does not matter | No. A missing one still loses rows |
 
 **What is left.** A file that holds the first columns of a table has the offsets 0 and 0, so nothing in it shows that it is a shard. Listed with its siblings, it is refused.
+
+## The attack
+
+A model that had not written it imported what PyTorch's own `HuggingFaceStorageWriter` wrote on two and three ranks. Uneven shards, an empty shard and files with further tensors gave the right rows, listed in either order.
+So did consolidated folders, by their index. Shards of columns were refused, as were listed files without the tensor. Daily parts over a month's end, and parts beside the user's own `index.json`, import with a list.
+
+Without `save_distributed=True`, the ranks overwrite one file, and PyTorch's index names it. The import then gives that one shard's rows, under their right ids. The others were lost before it began.
+
+The deleted tests all judged names. A missing part, a stray file and S3 are tested with lists.

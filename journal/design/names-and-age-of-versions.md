@@ -54,3 +54,23 @@ A number is the time in milliseconds, or the last plus one. The reader's `Number
 - **What it relies on.** If a URL is emptied and the next publisher's clock is behind, numbers fall, which readers follow. One is used twice only if two versions fall in the same millisecond.
 - **A wrong answer that the change uncovered.** The publisher had begun a new series when it noticed a gap in the numbers, so that readers would not build on rows of a log that a backup had undone.
   That never covered a restarted publisher. A reader now asks the log's marks instead: it goes on from a position only if a later file has the same mark. After a failover that coincides with a merge of files, it reads one shard's chain again.
+
+## The attack
+
+By a model that had not written it, on real processes. Every version's dense weights held its expected rows, so that each answer could be checked.
+
+**What held.** A set of two readers and two `Reader`s, one of them slow, ran through all of this: nine versions from 0.4, an upgrade of the cluster with a stray mark of 0.4 in the folder, 30 kills of the publisher at random moments
+(a claim was in the folder after 11), two rival publishers with a `keep` of 10 and of 1, an older copy put back, and an emptied URL. None of about 3,600 answers from 147 versions was wrong, and one more version removed the row files of the killed attempts.
+A running `Reader` of 0.4 took a new version rightly. The example and the benchmark run. The check of marks was read against backups of a running cluster, and no way around it was found.
+
+**What broke.**
+
+- **The claim decided nothing.** A file with the same contents counts as one's own, since S3 and NFS repeat requests, and every claim was empty. So two rivals both succeeded unless one saw the other's manifest, where 0.4 refused one.
+  The first test let the rival finish, so the listing alone passed it. The claim now holds the version's id, and a test keeps two publishers abreast.
+- **Open: a number can still return.** While the numbers are ahead of the clock they count by one, so an older copy that is put back repeats them, and a scorer that names one gets another version's rows. That takes a wrong clock as well as the copy.
+  A random step would only make it rarer. The case is `number_returns_while_the_clock_is_behind.py`.
+
+**Smaller things, left as they are.** A rival that begins between another's claim and its manifest succeeds too, as in 0.4, since a claim may be a dead publisher's. Of 285 refused rivals, 6 got a `FileError` and not a `Conflict`, because the claim was pruned as they looked at it.
+A kill while the manifest is written leaves its small draft. By reading, a reader that holds only versions of 0.4 answers `NOT_FOUND` for the next such number, and does not wait for it.
+
+**The changed tests** are as strict as before. The deleted ones were about reservations and second names.
