@@ -48,7 +48,7 @@ The tests are in `tests/pytorch/test_held_gradients.py`.
 
 ## The attack
 
-A model that had not written it ran these on real servers. Each has a test that failed first.
+A model that had not written it ran these on real servers. Each has a test that failed first. Large rounds, failovers around the question, agents and racing loads of different rows held.
 
 | What broke | The fix |
 |---|---|
@@ -57,6 +57,7 @@ A model that had not written it ran these on real servers. Each has a test that 
 | A peer was killed after the job's last step. The save waited 35 s, and returned without its gradients and without a word | The shards go on naming such a host, as dead, and the gate warns. Raising would help nobody, since those gradients are gone |
 | An undrained optimizer state dict loaded after another worker had trained the table, however long after the close | Each shard already knows the last write that was not a given job's. The label keeps the sum of those positions, and a load compares it |
 | So did one from an earlier job of the same name that had taken as many steps, as each epoch does | The label counts the steps of all such jobs in the process |
+| A torchft survivor that copied a weight after `HostMissing` was refused in 37 of 50 runs, since the shards named its own open step | It waits for that step to land after it has left the round |
 
 These stay as limits, since the program has been told. A host that `HostMissing` named, or that the caller's own numbers left out, is not waited for. After an exception, a peer's part of the open step may come after the save.
 A new primary cannot name a host that died before it took over. It reports an unknown dead host until that writer expires, and then nothing.

@@ -295,6 +295,15 @@ def test_a_missing_host_that_has_come_back_counts_again(connect, tmp_path):
         assert (saved(model, tmp_path) == 3).all()
 
 
+def test_a_survivor_that_leaves_its_round_delivers_its_own_step_before_it_asks(connect):
+    model = model_on(own := connect())
+    job = own.job("run", model[0].tables, hosts=2, term=1, host_timeout=0.05)
+    job._on_host_missing = job._native.leave_rounds  # As with `members`.
+    step(job, -1.0)
+    with without_a_wait():
+        copied(model, None)
+
+
 def test_a_new_primary_knows_that_a_host_holds_some(tmp_path):
     with Cluster(tmp_path, 1, 2) as cluster, ExitStack() as stack:
         model, job, peer = beside_a_holder(

@@ -64,6 +64,7 @@ def _settle(job: Job) -> None:
         if job._on_host_missing is None:
             raise
         job._on_host_missing()
+        job._native.settle()  # Its own part of that round is only now sent without the others'.
 
 
 def _describe(tables: Sequence[Table], found: Mapping[Peers, list[Holder]]) -> str:
