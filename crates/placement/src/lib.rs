@@ -17,6 +17,7 @@ mod coordinator;
 pub mod eligibility;
 mod former_rows;
 mod free_space;
+mod hang_limit;
 mod init;
 mod intents;
 mod lateness;

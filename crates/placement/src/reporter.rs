@@ -1,10 +1,10 @@
 //! A server's side of its exchange with the coordinators.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use embank_wire::{ServerId, Time};
 
+use crate::hang_limit::HangLimit;
 use crate::lineage::MapVersion;
 use crate::map::{ClusterMap, ClusterSettings, Contact, CoordinatorId, Member, Pair};
 use crate::map_relay::MapRelay;
@@ -12,10 +12,6 @@ use crate::marks::{Mark, MarkSender, Marks};
 use crate::reachability::Reachability;
 use crate::report::{HeartbeatAck, ReplicaReport, Report, Space, summary};
 use crate::server_maps::ServerMaps;
-
-/// A replica that has not run for this many failure timeouts is hung. A busy machine is seldom that late.
-const HANG_TIMEOUTS: u32 = 4;
-const SHORTEST_HANG: Duration = Duration::from_secs(4);
 
 /// How a server's saves of the map have lately gone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,6 +44,7 @@ pub struct Reporter {
     has_succeeded: bool,
     /// Since when this process has run without a pause, and when it last did.
     awake: (Time, Time),
+    hang_limit: HangLimit,
     /// `None` if a report is due at once.
     sent: Option<Time>,
 }
@@ -84,6 +81,7 @@ impl Reporter {
             leader_heard: Time::default(),
             has_succeeded: false,
             awake: Default::default(),
+            hang_limit: HangLimit::default(),
             sent: None,
         }
     }
@@ -227,7 +225,7 @@ impl Reporter {
         let (since, last) = self.awake;
         let since = if now > last + self.settings.failure_timeout / 2 { now } else { since };
         self.awake = (since, now);
-        let limit = (self.settings.failure_timeout * HANG_TIMEOUTS).max(SHORTEST_HANG);
-        replicas.iter().any(|replica| now >= replica.ran_at.max(since) + limit)
+        let stall = replicas.iter().map(|replica| now - replica.ran_at.max(since).min(now)).max();
+        self.hang_limit.is_passed_by(stall.unwrap_or_default(), now, self.settings.failure_timeout)
     }
 }
