@@ -47,10 +47,6 @@ every step that fitted the old shares still fits.
 - **A host's last part may be made after its first was refused.** It would have gone as a plain push when the host left the job. It is now refused along with the first.
 - **Memory.** If all hosts push the same rows, a round needs little room for rows, but its entry is still large. What that has beyond one frame now counts against the spare memory of both holders.
 
-## Limits
-
-A refusal is not replicated. If the primary fails while it answers, a host that has not heard finds its peers gone, and delivers its gradients outside the round, as after any lost host. The job has ended with an error by then.
-
 ## Tests
 
 The simulator's mode `large-rounds` has pushes of a few rows, fragments of 256 bytes and a bound of a few kilobytes. It compares scripted jobs with a calm run, bit for bit.

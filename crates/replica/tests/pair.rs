@@ -258,7 +258,7 @@ fn a_retry_is_never_taken_for_new_however_late_it_comes() {
     assert_eq!(pair.push(writer, 1, 1.0), Some(ReplyBody::Acknowledged { writer, applied }));
     assert_eq!(refusal(pair.push(writer, 3, 1.0)), Some(Refusal::Gap));
     pair.wait(EXPIRY * 2);
-    assert_eq!(pair.push(writer, 2, 1.0), Some(ReplyBody::Closed { writer, applied }));
+    assert_eq!(pair.push(writer, 2, 1.0), Some(ReplyBody::Closed { writer, applied, oversized: None }));
     let other = pair.open();
     pair.ask(RequestBody::Close(other));
     assert_eq!(refusal(pair.push(writer, 1, 1.0)), Some(Refusal::UnknownWriter));

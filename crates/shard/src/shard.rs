@@ -6,8 +6,8 @@ use embank_planted::planted;
 use embank_rows::{RowId, TableId, mix};
 use embank_wire::transfer::{ResumedTable, RoundHistory, TableStats};
 use embank_wire::{
-    Catalog, History, Lineage, LogIndex, Push, Refusal, RemovalCause, ReplyBody, Subject, TableSet, WriterId,
-    frame,
+    Catalog, History, Lineage, LogIndex, Push, Refusal, RemovalCause, ReplyBody, Sequence, Subject, TableSet,
+    WriterId, frame,
 };
 
 use crate::apply::entry::LogEntry;
@@ -228,7 +228,10 @@ impl Shard {
                 self.last_trained = index
             }
             LogEntry::Epoch | LogEntry::Mark(_) | LogEntry::Tick { .. } => {}
-            LogEntry::Open | LogEntry::Close { .. } | LogEntry::Silence { .. } => {}
+            LogEntry::Open
+            | LogEntry::Close { .. }
+            | LogEntry::RefuseRound { .. }
+            | LogEntry::Silence { .. } => {}
             _ => self.news.note(index),
         }
         let at = ApplyContext { index, is_replay: index <= self.consistent_at };
@@ -244,6 +247,11 @@ impl Shard {
             LogEntry::Push(push) => self.push(at, push),
             LogEntry::Round(round) => self.take_round(at, round),
             LogEntry::Close { writer } => self.writers.close(*writer, index, self.config.tombstones),
+            LogEntry::RefuseRound { writers, oversized } => {
+                for &writer in writers {
+                    self.writers.refuse(writer, *oversized, index, self.config.tombstones);
+                }
+            }
             LogEntry::Silence { writer, lasted } => {
                 self.writers.note_silence(*writer, self.timeline.now_ms(), *lasted)
             }
@@ -293,12 +301,17 @@ impl Shard {
             (Subject::Open(_), WriterState::Unknown) => Err(Refusal::Busy),
             (Subject::Open(id), _) => Ok(ReplyBody::Opened { id, writer }),
             (_, WriterState::Open { applied }) => Ok(ReplyBody::Acknowledged { writer, applied }),
-            (_, WriterState::Closed { applied }) => Ok(ReplyBody::Closed { writer, applied }),
+            (_, WriterState::Closed { applied }) => Ok(self.closed_reply(writer, applied)),
             // A later primary opened it: this replica has been deposed and does not know it yet.
             (_, WriterState::Unknown) if writer.0 > self.applied.0 => Err(Refusal::NotPrimary),
             (_, WriterState::Unknown) if self.disowns(writer) => Err(Refusal::GoneBack),
             (_, WriterState::Unknown) => Err(Refusal::UnknownWriter),
         }
+    }
+
+    /// What the host is told of a `writer` that was closed with so many pushes `applied`.
+    pub fn closed_reply(&self, writer: WriterId, applied: Sequence) -> ReplyBody {
+        ReplyBody::Closed { writer, applied, oversized: self.writers.oversized.get(&writer).copied() }
     }
 
     /// A checksum of all replicated state. It reads every row, so it is for tests and simulations.

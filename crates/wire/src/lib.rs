@@ -75,6 +75,6 @@ pub use table_map::{TableMap, TableSet};
 pub use time::Time;
 pub use watermark::Progress;
 pub use worker::{
-    News, Read, ReadKind, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId, Rows, Sequence, Step,
-    Subject, WriterId,
+    News, OversizedStep, Read, ReadKind, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId, Rows,
+    Sequence, Step, Subject, WriterId,
 };

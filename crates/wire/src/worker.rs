@@ -166,8 +166,9 @@ pub enum ReplyBody {
     Opened { id: RequestId, writer: WriterId },
     /// All the writer's pushes up to `applied` are saved and applied.
     Acknowledged { writer: WriterId, applied: Sequence },
-    /// The writer's pushes up to `applied` are saved and applied, and no later one ever will be.
-    Closed { writer: WriterId, applied: Sequence },
+    /// The writer's pushes up to `applied` are saved and applied, and no later one ever will be. If it was closed for
+    /// an `oversized` step, its host must give up on the later ones, and not send them under another writer.
+    Closed { writer: WriterId, applied: Sequence, oversized: Option<OversizedStep> },
     /// The answer to a read.
     Rows(Rows),
     /// This request had no effect. An earlier copy of it may have.
@@ -350,15 +351,21 @@ pub enum Refusal {
         "a table is closed, since an earlier release left its restore unfinished: restore it again, or drop it"
     )]
     Closed,
-    /// Give up on all of that step's parts. Together with the other hosts', they are more than one log entry may hold.
-    #[error(
-        "in step {step} the job's hosts together had {} MiB of gradients for one shard, counting at least 60 \
-         bytes a row. It takes at most {} MiB in a step, and so applied none of them. Use more shards or smaller batches",
-        bytes.div_ceil(1 << 20),
-        limit >> 20
-    )]
-    #[allow(missing_docs, reason = "the variant's message covers its fields")]
-    RoundTooLarge { step: Step, bytes: u64, limit: u64 },
+}
+
+/// A synchronous step whose parts were more than one log entry may hold. Logs on disk have these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error(
+    "in step {step} the job's hosts together had {} MiB of gradients for one shard, counting at least 60 \
+     bytes a row. It takes at most {} MiB in a step, and so applied none of them. Use more shards or smaller batches",
+    bytes.div_ceil(1 << 20),
+    limit >> 20
+)]
+#[allow(missing_docs, reason = "the message covers its fields")]
+pub struct OversizedStep {
+    pub step: Step,
+    pub bytes: u64,
+    pub limit: u64,
 }
 
 impl From<Malformed> for Refusal {
@@ -383,7 +390,7 @@ impl Refusal {
             Self::Full(full) => Cause::Full(full).into(),
             Self::Dropped(_) => Cause::TableDropped { table }.into(),
             Self::HistoryChanged => Error::HistoryChanged,
-            Self::GoneBack | Self::RoundTooLarge { .. } => Cause::Other(self.to_string()).into(),
+            Self::GoneBack => Cause::Other(self.to_string()).into(),
             Self::Invalid(why) => Cause::Other(why).into(),
             Self::ShutOut { .. } => Cause::Conflict(self.to_string()).into(),
         }

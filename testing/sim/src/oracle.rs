@@ -12,9 +12,9 @@ use embank_replica::ConnectionId;
 use embank_rows::{Format, RowId, ShardId, TableId, TableSpec, Version, mix};
 use embank_shard::{Listener, Shard};
 use embank_wire::{
-    Catalog, Contents, Epoch, Found, History, JobId, LogIndex, OpenTables, Part, Push, PushedRows, Read,
-    ReadKind, Refusal, Reply, ReplyBody, RequestId, Rows, Sequence, Shape, Step, Subject, TableInfo, Time,
-    ValuesReader, WantedRowsBuilder, WriterId,
+    Catalog, Contents, Epoch, Found, History, JobId, LogIndex, OpenTables, OversizedStep, Part, Push,
+    PushedRows, Read, ReadKind, Refusal, Reply, ReplyBody, RequestId, Rows, Sequence, Shape, Step, TableInfo,
+    Time, ValuesReader, WantedRowsBuilder, WriterId,
 };
 
 use crate::hosts::worker_number;
@@ -333,11 +333,9 @@ impl Oracle {
             ReplyBody::Refused { refusal: Refusal::ShutOut { table, .. }, .. } => {
                 _ = self.shut_out.insert((worker, table))
             }
-            ReplyBody::Refused {
-                subject: Subject::Push(writer, sequence),
-                refusal: Refusal::RoundTooLarge { step, .. },
-            } => {
-                let sent = self.writers.get(&(reply.shard, writer)).and_then(|it| it.sent.get(&sequence));
+            ReplyBody::Closed { writer, applied, oversized: Some(OversizedStep { step, .. }) } => {
+                let sent =
+                    self.writers.get(&(reply.shard, writer)).and_then(|it| it.sent.get(&applied.next()));
                 if let Some(tag) = sent.and_then(|it| it.push.tag.as_ref()) {
                     self.rounds.entry((reply.shard, tag.job, step)).or_default().is_refused = true;
                 }
@@ -349,7 +347,7 @@ impl Oracle {
         }
         self.doubts.extend(reply.news.unvouched.map(|_| (worker, reply.shard)));
         let (writer, applied) = match reply.body {
-            ReplyBody::Acknowledged { writer, applied } | ReplyBody::Closed { writer, applied } => {
+            ReplyBody::Acknowledged { writer, applied } | ReplyBody::Closed { writer, applied, .. } => {
                 (writer, applied)
             }
             ReplyBody::Rows(Rows { id, applied, .. }) => match self.readers.get(&(via, reply.shard, id)) {
@@ -372,7 +370,7 @@ impl Oracle {
             if let Some(tag) = sent.push.tag.as_ref().filter(|tag| tag.part != Part::Free) {
                 let round = self.rounds.entry((reply.shard, tag.job, tag.step)).or_default();
                 assert!(
-                    sent.was_plain || tag.is_skipped || !round.is_refused,
+                    tag.is_skipped || !round.is_refused,
                     "half-applied: step {}'s round was refused as too large",
                     tag.step
                 );

@@ -567,10 +567,7 @@ impl Hosted {
                     if let Some(state) = self.replica.shard() {
                         rules::check_reply(via, &reply, state, env);
                     }
-                    let is_too_large = matches!(
-                        reply.body,
-                        ReplyBody::Refused { refusal: Refusal::RoundTooLarge { .. }, .. }
-                    );
+                    let is_too_large = matches!(reply.body, ReplyBody::Closed { oversized: Some(_), .. });
                     env.count("parts refused as too large", is_too_large.into());
                     env.oracle.reply(env.now, via, &reply, self.replica.shard());
                     replies.push((via, reply));

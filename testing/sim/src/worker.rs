@@ -351,12 +351,9 @@ impl Worker {
                 matches!(
                     body,
                     ReplyBody::Refused {
-                        refusal: Refusal::Full(_)
-                            | Refusal::UnknownWriter
-                            | Refusal::ShutOut { .. }
-                            | Refusal::RoundTooLarge { .. },
+                        refusal: Refusal::Full(_) | Refusal::UnknownWriter | Refusal::ShutOut { .. },
                         ..
-                    }
+                    } | ReplyBody::Closed { oversized: Some(_), .. }
                 )
             }
         };
@@ -365,7 +362,7 @@ impl Worker {
         self.attempt.may_have_ended |= is_fatal && env.plan.has_rounds();
         let (cache, promises) = (self.attempt.id(), &mut self.attempt.promises);
         let (applied, read) = match reply.body {
-            ReplyBody::Acknowledged { writer, applied } | ReplyBody::Closed { writer, applied } => {
+            ReplyBody::Acknowledged { writer, applied } | ReplyBody::Closed { writer, applied, .. } => {
                 (Some((writer, applied)), None)
             }
             ReplyBody::Rows(ref rows) => {

@@ -108,7 +108,9 @@ impl<D> Stream<D> {
                 self.heartbeat.spoke_at = None;
             }
             ReplyBody::Acknowledged { writer, applied } => self.pushes.handle_applied(now, writer, applied),
-            ReplyBody::Closed { writer, applied } => self.pushes.handle_closed(now, writer, applied),
+            ReplyBody::Closed { writer, applied, oversized } => {
+                self.pushes.handle_closed(now, writer, applied, oversized)
+            }
             ReplyBody::Rows(rows) => return self.handle_rows(now, rows),
             ReplyBody::Waiting { writer, staged, hosts, gone, waited_ms }
                 if self.pushes.handle_staged(now, writer, staged) =>
@@ -177,7 +179,6 @@ impl<D> Stream<D> {
             _ if !is_news => {}
             Refusal::HistoryChanged => self.tell(StreamEvent::HistoryOver),
             Refusal::Invalid(why) => self.tell(StreamEvent::Invalid(why)),
-            Refusal::RoundTooLarge { .. } => self.tell(StreamEvent::Invalid(refusal.to_string())),
             _ if matches!(subject, Subject::Read(_)) => {}
             Refusal::Full(full) => self.tell(StreamEvent::Full(full)),
             Refusal::Dropped(table) => self.tell(StreamEvent::Dropped(table)),

@@ -10,7 +10,8 @@ use std::time::Duration;
 use embank_rows::TableId;
 use embank_wire::timings::{WRITER_EXPIRY, WRITER_HEARTBEAT};
 use embank_wire::{
-    Attempt, Error, JobId, Push, Refusal, RequestBody, RequestId, Sequence, Step, Subject, Time, WriterId,
+    Attempt, Error, JobId, OversizedStep, Push, Refusal, RequestBody, RequestId, Sequence, Step, Subject,
+    Time, WriterId,
 };
 
 use super::backoff::Backoff;
@@ -212,7 +213,13 @@ impl Pushes {
         is_current
     }
 
-    pub(super) fn handle_closed(&mut self, now: Time, id: WriterId, applied: Sequence) {
+    pub(super) fn handle_closed(
+        &mut self,
+        now: Time,
+        id: WriterId,
+        applied: Sequence,
+        oversized: Option<OversizedStep>,
+    ) {
         let is_current = self.writer.id() == Some(id);
         let acknowledged = self.writer.take_retired(id).or(is_current.then_some(self.writer.acknowledged));
         if acknowledged.is_some_and(|acknowledged| applied < acknowledged) {
@@ -220,8 +227,9 @@ impl Pushes {
         }
         if is_current {
             self.handle_applied(now, id, applied);
+            let refusal = oversized.map(|oversized| self.note_oversized(oversized));
             // A writer that merely expired loses nothing: its pushes go again under the next.
-            if let Some(reason) = self.writer.end() {
+            if let Some(reason) = self.writer.end().or(refusal) {
                 self.settle(self.queue.pushes.len(), &Fate::Refused(reason));
             }
             self.begin_anew();
@@ -284,10 +292,6 @@ impl Pushes {
                 is_final = is_overdue && !self.has_only_empty_parts();
             }
             Refusal::Invalid(_) => is_final = true,
-            Refusal::RoundTooLarge { step, .. } => {
-                let job = self.pending().find_map(|push| Some(push.tag.as_ref()?.job));
-                (self.refused_round, is_final) = (job.map(|job| (job, step, reason.clone())), true);
-            }
             Refusal::Gap => {
                 let oldest = self.writer.acknowledged.next();
                 self.gaps += u32::from(matches!(subject, Subject::Push(_, sequence) if sequence == oldest));

@@ -1,7 +1,10 @@
 //! What only applies to the pushes that are parts of a round.
 
-use embank_wire::{Claim, Error, Forecast, MAX_ROUND_BYTES, Part, PerTable, Push, Rates};
+use embank_wire::{
+    Cause, Claim, Error, Forecast, MAX_ROUND_BYTES, OversizedStep, Part, PerTable, Push, Rates,
+};
 
+use super::event::StreamEvent;
 use super::pushes::Pushes;
 use super::queue::Outgoing;
 
@@ -52,6 +55,15 @@ impl Pushes {
             pushes.range_mut(step_start..=place).for_each(|push| push.awaits = awaits);
             step_start = place + 1;
         }
+    }
+
+    /// Ends the job, since the shard has refused a step as `oversized`. Returns the error for that step's updates.
+    pub(super) fn note_oversized(&mut self, oversized: OversizedStep) -> Error {
+        let reason = Error::from(Cause::Other(oversized.to_string()));
+        let job = self.pending().find_map(|push| Some(push.tag.as_ref()?.job));
+        self.refused_round = job.map(|job| (job, oversized.step, reason.clone()));
+        self.events.push_back(StreamEvent::Invalid(oversized.to_string()));
+        reason
     }
 
     /// Whether a `push` has more gradients of a step whose round was too large. They must not follow as a step of their own.

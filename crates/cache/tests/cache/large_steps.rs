@@ -4,11 +4,14 @@ use std::time::Duration;
 
 use embank_cache::{CacheConfig, Call, Control, Gradients, Outcome};
 use embank_rows::{Format, RowId, TableId};
-use embank_wire::{Error, History, Part, Push, Refusal, ReplyBody, RequestBody, Step, Subject, TableInfo};
+use embank_wire::{
+    Error, History, OversizedStep, Part, Push, Refusal, ReplyBody, RequestBody, Step, Subject, TableInfo,
+};
 
 use crate::rig::{Message, Rig, TABLE, batch, fixed, tally};
 
 const ROWS: u64 = 1000;
+const OVERSIZED: OversizedStep = OversizedStep { step: Step(0), bytes: 2, limit: 1 };
 
 fn host_of(hosts: u32) -> Rig {
     Rig::in_job_of(
@@ -80,18 +83,32 @@ fn the_pushes_of_a_step_do_not_multiply_on_a_slow_link_while_their_shard_refuses
 #[test]
 fn the_rest_of_a_step_whose_first_part_was_too_large_is_not_sent_by_itself() {
     let (mut rig, ids) = (Rig::with_pushes_of(2048, true), batch(0..ROWS));
-    rig.refusal = Some(Refusal::RoundTooLarge { step: Step(0), bytes: 2, limit: 1 });
+    rig.refusal = Some(Refusal::Busy);
     rig.holds_chores = true;
     rig.call(0, Call::Step(vec![Gradients::new(TABLE, ids.clone(), tally(0, &ids), 1.0).unwrap()]))
         .unwrap()
         .unwrap();
-    // After a pause the host closes its writer, and only then makes the last part.
+    // The host hears that its first part was refused, and only then makes the last.
+    rig.refuse_rounds(OVERSIZED);
     rig.refusal = None;
     rig.now = rig.now + Duration::from_millis(10);
     rig.settle();
     rig.holds_chores = false;
     rig.wait(Duration::from_secs(2));
     assert!(!rig.sent.iter().any(|it| matches!(it, RequestBody::Push(push, _) if push.tag.is_none())));
+    assert_eq!(rig.workers[0].stats().updates_refused, ROWS);
+    assert!((0..ROWS).all(|id| rig.truth(RowId(id)).0[0] == 0.0));
+}
+
+#[test]
+fn a_host_that_has_left_its_rounds_does_not_deliver_a_step_that_was_refused_meanwhile() {
+    let mut rig = after_a_large_step();
+    rig.network.clear();
+    rig.refuse_rounds(OVERSIZED);
+    rig.call(0, Call::Control(Control::LeaveRounds)).unwrap().unwrap();
+    rig.holds_pushes = false;
+    rig.wait(Duration::from_secs(2));
+    assert!(rig.sent.iter().any(|it| matches!(it, RequestBody::Push(push, _) if push.tag.is_none())));
     assert_eq!(rig.workers[0].stats().updates_refused, ROWS);
     assert!((0..ROWS).all(|id| rig.truth(RowId(id)).0[0] == 0.0));
 }

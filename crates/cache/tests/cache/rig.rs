@@ -14,8 +14,8 @@ use embank_cache::{
 use embank_rows::{Batch, Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version};
 use embank_shard::{Listener, LogEntry, Shard, ShardConfig, WriterState, is_repeated_push};
 use embank_wire::{
-    Author, Catalog, ClusterId, Contents, Error, Found, History, Landmark, LogIndex, News, PerTable, Read,
-    Refusal, Reply, ReplyBody, Request, RequestBody, Shape, Staleness, Step, TableInfo, Time,
+    Author, Catalog, ClusterId, Contents, Error, Found, History, Landmark, LogIndex, News, OversizedStep,
+    PerTable, Read, Refusal, Reply, ReplyBody, Request, RequestBody, Shape, Staleness, Step, TableInfo, Time,
     WantedRowsBuilder,
 };
 
@@ -432,6 +432,14 @@ impl Rig {
                     listener,
                 });
             }
+        }
+    }
+
+    /// Closes every writer of every shard, as a primary does with the hosts of an `oversized` step.
+    pub fn refuse_rounds(&mut self, oversized: OversizedStep) {
+        for shard in 0..self.shards.len() {
+            let writers = self.shards[shard].writers().collect();
+            self.commit(ShardId(shard as u32), LogEntry::RefuseRound { writers, oversized }).unwrap();
         }
     }
 

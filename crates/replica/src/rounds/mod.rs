@@ -19,7 +19,8 @@
 //! - If hosts disagree about the step, the learning rate, how many they are or which is which, the later part is
 //!   refused with a message that names both.
 //! - While memory is short no new round is opened, but an open one takes all its parts. If its rows might not fit on
-//!   either holder, all of its hosts are refused together. So they are, for good, if it is too large for one log entry.
+//!   either holder, all of its hosts are refused together. If it is too large for one log entry, another entry closes
+//!   all their writers, so that the refusal holds through a failover.
 
 mod absences;
 mod claims;
@@ -33,8 +34,8 @@ use std::time::Duration;
 use embank_planted::planted;
 use embank_shard::Shard;
 use embank_wire::{
-    Claim, JobId, LogIndex, Part, PerTable, Push, Refusal, ReplyBody, RoundTag, Sequence, Step, Time,
-    WriterId,
+    Claim, JobId, LogIndex, OversizedStep, Part, PerTable, Push, Refusal, ReplyBody, RoundTag, Sequence,
+    Step, Time, WriterId,
 };
 
 use self::absences::Absences;
@@ -207,6 +208,13 @@ impl Rounds {
         self.open.range(previous.unwrap_or_default()..).map(|(&job, _)| job).find(|&job| Some(job) > previous)
     }
 
+    /// Takes away a round that is too large for one log entry, once all of its hosts have come.
+    pub fn take_oversized(&mut self, now: Time) -> Option<(OpenRound, OversizedStep)> {
+        let mut rounds = self.open.iter().filter(|(_, round)| round.could_go_on());
+        let (job, oversized) = rounds.find_map(|(&job, round)| Some((job, round.too_large()?)))?;
+        Some((self.take(job, now), oversized))
+    }
+
     /// Sees to it that the open rounds fit in the spare memory together, with at most about `max_bytes` of parts.
     /// Takes away those that do not, and those that were set aside and could now go on, each with the refusal for its
     /// hosts. That is `full` if it would not fit even alone.
@@ -219,12 +227,10 @@ impl Rounds {
         stats: &mut ReplicaStats,
     ) -> Vec<(OpenRound, Refusal)> {
         let mut refused = Vec::new();
-        let can_go_on = |round: &OpenRound| round.is_set_aside() && (round.is_complete() || round.is_wanted);
-        for job in Vec::from_iter(self.open.iter().filter(|(_, it)| can_go_on(it)).map(|(&job, _)| job)) {
+        for job in Vec::from_iter(self.open.iter().filter(|(_, it)| it.could_go_on()).map(|(&job, _)| job)) {
             let round = self.take(job, now);
             round.members().values().for_each(|it| *self.times_recalled.entry(it.writer).or_default() += 1);
-            let refusal = round.too_large().unwrap_or(Refusal::Busy);
-            refused.push((round, refusal));
+            refused.push((round, Refusal::Busy));
         }
         let is_tight = self.most_bytes() > budget.spare_bytes;
         if !is_tight && self.bytes() <= max_bytes {

@@ -13,8 +13,8 @@ use std::time::Duration;
 use embank_planted::planted;
 use embank_shard::{Admission, FetchWait, Growth, LogEntry, Preview, RoundRates, Shard};
 use embank_wire::{
-    Author, Claim, History, Landmark, LogIndex, Part, PerTable, Push, Refusal, RoundTag, Sequence, Step,
-    Subject, Time, WriterId, frame,
+    Author, Claim, History, Landmark, LogIndex, OversizedStep, Part, PerTable, Push, Refusal, RoundTag,
+    Sequence, Step, Subject, Time, WriterId, frame,
 };
 
 use crate::interface::{ConnectionId, ReplicaStats};
@@ -241,16 +241,16 @@ impl OpenRound {
         self.step.is_none() && self.step_bytes[&Step(0)] >= self.max_bytes / FREE_ROUND_PART
     }
 
-    /// The refusal for all of its hosts, if it is synchronous and one of its steps has passed the bound.
-    pub fn too_large(&self) -> Option<Refusal> {
+    /// The first of its steps that has passed the bound, if it is synchronous.
+    pub fn too_large(&self) -> Option<OversizedStep> {
         self.step_bytes.keys().find_map(|&step| self.step_too_large(step))
     }
 
     /// The same for one `step`.
-    pub fn step_too_large(&self, step: Step) -> Option<Refusal> {
+    pub fn step_too_large(&self, step: Step) -> Option<OversizedStep> {
         let bytes =
             *self.step_bytes.get(&step).filter(|&&bytes| self.step.is_some() && bytes > self.max_bytes)?;
-        Some(Refusal::RoundTooLarge { step, bytes: bytes as u64, limit: self.max_bytes as u64 })
+        Some(OversizedStep { step, bytes: bytes as u64, limit: self.max_bytes as u64 })
     }
 
     pub fn add(&mut self, mut part: StagedPart) {
@@ -323,6 +323,11 @@ impl OpenRound {
 
     pub fn is_set_aside(&self) -> bool {
         self.is_set_aside
+    }
+
+    /// Whether it was set aside, and no longer waits for any host.
+    pub fn could_go_on(&self) -> bool {
+        self.is_set_aside && (self.is_complete() || self.is_wanted)
     }
 
     /// Frees its memory. Its hosts go on waiting, and have to send their parts again once it can go on.

@@ -67,7 +67,7 @@ impl Caller {
         match refusal {
             Refusal::Busy => out.stats.refused_busy += 1,
             Refusal::Full(_) => out.stats.refused_full += 1,
-            Refusal::Invalid(_) | Refusal::RoundTooLarge { .. } => out.stats.invalid += 1,
+            Refusal::Invalid(_) => out.stats.invalid += 1,
             _ => {}
         }
         match self {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use embank_planted::planted;
 use embank_shard::{FetchWait, Listener, Preview, Shard, WriterState};
-use embank_wire::{LogIndex, Read, ReadKind, Refusal, ReplyBody, Sequence, Time};
+use embank_wire::{LogIndex, Read, ReadKind, Refusal, Sequence, Time};
 
 use crate::Core;
 use crate::interface::{ConnectionId, Output, ReserveReply};
@@ -259,7 +259,7 @@ impl Reads {
                         if let Some(writer) = read.writer.filter(|_| read.progress.serial > 0)
                             && let WriterState::Closed { applied } = shard.writer(writer)
                         {
-                            caller.answer(ReplyBody::Closed { writer, applied }, &mut core.out);
+                            caller.answer(shard.closed_reply(writer, applied), &mut core.out);
                         }
                     }
                 }

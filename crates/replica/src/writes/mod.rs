@@ -16,7 +16,8 @@ use std::collections::VecDeque;
 use embank_planted::planted;
 use embank_shard::{Admission, FetchWait, Growth, LogEntry, Shard, WriterState, is_repeated_push};
 use embank_wire::{
-    Claim, Full, JobId, LogIndex, PerTable, Progress, Push, Refusal, Sequence, Subject, Time, WriterId,
+    Claim, Full, JobId, LogIndex, OversizedStep, PerTable, Progress, Push, Refusal, Sequence, Subject, Time,
+    WriterId,
 };
 
 use crate::interface::{ConnectionId, Outbox, ReplicaConfig};
@@ -26,7 +27,7 @@ use crate::retention::sweeper::Sweeper;
 use crate::retention::watermarks::Watermarks;
 use crate::rounds::Rounds;
 use crate::rounds::holders::Holders;
-use crate::rounds::open_round::{Budget, tag_of};
+use crate::rounds::open_round::{Budget, OpenRound, tag_of};
 use crate::rounds::timing::CommitTimer;
 use crate::service::caller::{Caller, HOLD_TIMEOUTS};
 use crate::writes::queue::{Write, WriteQueue};
@@ -247,6 +248,9 @@ impl Writes {
     }
 
     fn log_rounds(&mut self, primary: &mut Primary, core: &mut Core) {
+        while let Some((round, oversized)) = self.rounds.take_oversized(core.now) {
+            self.refuse_round(&round, oversized, primary, core);
+        }
         let Some(shard) = core.state.shard() else { return };
         let (spare_bytes, fullest) = primary.least_spare_memory(core);
         let budget = Budget { shard, admission: &self.admission, tip: core.log.tip(), spare_bytes };
@@ -303,6 +307,22 @@ impl Writes {
         self.scheduler.overflow.end_turn(Some(job));
         self.scheduler.growth.add(index, growth_bytes);
         rest.into_iter().for_each(|rest| self.rounds.put_back(job, rest));
+    }
+
+    /// Its hosts hear of this only once it is committed, so none can deliver what another was refused.
+    fn refuse_round(
+        &mut self,
+        round: &OpenRound,
+        oversized: OversizedStep,
+        primary: &mut Primary,
+        core: &mut Core,
+    ) {
+        let writers = round.members().values().map(|it| it.writer).collect();
+        self.log(LogEntry::RefuseRound { writers, oversized }, primary, core);
+        core.out.stats.invalid += 1;
+        for member in round.members().values() {
+            self.waiters.add(round.caller(member, member.staged), 0, core.log.tip());
+        }
     }
 
     fn may_log(&self, offer: Offer<'_>, primary: &Primary, core: &Core) -> bool {
@@ -447,7 +467,7 @@ impl Writes {
         for (_, ids, cause) in entry.removals().filter(|(table, ..)| !table.is_candidates()) {
             core.out.stats.retention.add_removed(cause, ids.len());
         }
-        if let LogEntry::Close { writer } = entry {
+        for &writer in entry.closed_writers() {
             if let Some(writer) = self.writers.get_mut(writer) {
                 writer.is_closing = true;
             }

@@ -4,10 +4,13 @@ use std::time::Duration;
 
 use embank_placement::FollowerStatus;
 use embank_replica::{MemoryShare, ReplicaConfig};
-use embank_wire::{Full, MAX_ROUND_BYTES, Part, Push, ReadKind, Refusal, ServerId, Staleness, Step};
+use embank_wire::{
+    Full, MAX_ROUND_BYTES, OversizedStep, Part, Push, ReadKind, Refusal, ReplyBody, RequestBody, Sequence,
+    ServerId, Staleness, Step,
+};
 
 use crate::synchronous::{WIDE, large};
-use crate::{Cluster, SPEC, member, refusals};
+use crate::{Cluster, Host, SPEC, member, refusals};
 
 const MIB: usize = 1 << 20;
 const SECOND: Duration = Duration::from_secs(1);
@@ -27,8 +30,18 @@ fn with_small_rounds() -> Cluster {
     )
 }
 
-fn is_too_large(told: &[Refusal], parts: usize) -> bool {
-    told.len() == parts && told.iter().all(|it| matches!(it, Refusal::RoundTooLarge { step: Step(0), .. }))
+/// Whether a host has been `told` that none of its pushes counts, because of their size.
+fn is_too_large(told: &[ReplyBody]) -> bool {
+    told.iter().any(|it| {
+        matches!(
+            it,
+            ReplyBody::Closed {
+                applied: Sequence(0),
+                oversized: Some(OversizedStep { step: Step(0), .. }),
+                ..
+            }
+        )
+    })
 }
 
 fn assert_backup_agrees(cluster: &mut Cluster) {
@@ -80,8 +93,8 @@ fn a_round_that_is_too_large_keeps_no_rows_and_is_refused_to_a_late_host_too() {
     }
     assert_eq!(cluster.replica().stats().rows_set_aside, 4);
     assert_eq!(cluster.push(late, late.part(1, 0, Part::First, 1.0)), []);
-    assert!(is_too_large(&refusals(cluster.push(late, late.part(2, 0, Part::Last, 1.0))), 2));
-    assert!([a, b].iter().all(|&host| is_too_large(&refusals(cluster.told(host)), 2)));
+    assert!(is_too_large(&cluster.push(late, late.part(2, 0, Part::Last, 1.0))));
+    assert!([a, b].iter().all(|&host| is_too_large(&cluster.told(host))));
     assert_eq!((cluster.updates(), cluster.replica().stats().held_bytes), (0, 0));
 }
 
@@ -93,8 +106,8 @@ fn a_host_that_waits_for_its_peek_at_such_a_round_is_refused_too() {
     let mut told = cluster.read(hosts[0], ReadKind::Peek { step: Step(1) }, 1);
     cluster.wait(SECOND / 2);
     told.extend(cluster.told(hosts[0]));
-    assert!(is_too_large(&refusals(told), 1));
-    assert!(hosts[1..].iter().all(|&host| is_too_large(&refusals(cluster.told(host)), 1)));
+    assert!(is_too_large(&told));
+    assert!(hosts[1..].iter().all(|&host| is_too_large(&cluster.told(host))));
 }
 
 #[test]
@@ -110,8 +123,76 @@ fn the_bound_is_on_each_step_of_a_drain_and_not_on_all() {
     assert_eq!(cluster.row(), (5, -10.0));
 }
 
-/// A lone host's step of so many pushes, which have so many `bytes` of rows each. Returns the refusals.
-fn step_in_pushes(cluster: &mut Cluster, pushes: u64, bytes: usize) -> Vec<Refusal> {
+/// Both hosts send all of a step that is too large.
+fn overstep(cluster: &mut Cluster, hosts: [Host; 2]) {
+    for (sequence, part) in [(1, Part::First), (2, Part::Last)] {
+        for host in hosts {
+            cluster.deliver(
+                host.connection,
+                RequestBody::Push(host.part(sequence, 0, part, 1.0), Default::default()),
+            );
+        }
+    }
+}
+
+#[test]
+fn a_host_that_has_missed_the_refusal_hears_it_from_the_next_primary() {
+    let mut cluster = with_small_rounds();
+    let [a, b] = cluster.job(1);
+    overstep(&mut cluster, [a, b]);
+    assert!(is_too_large(&cluster.told(a)));
+    drop(cluster.told(b));
+    cluster.fail_over();
+    let part = b.part(1, 0, Part::First, 1.0);
+    assert!(is_too_large(&cluster.push(b, part.clone())));
+    // It may also have given up on the other host meanwhile.
+    assert!(is_too_large(&cluster.push(b, Push { tag: None, ..part })));
+    assert_eq!(cluster.updates(), 0);
+    assert_backup_agrees(&mut cluster);
+}
+
+#[test]
+fn no_host_hears_of_a_refusal_that_the_backup_lacks() {
+    let mut cluster = with_small_rounds();
+    let hosts = cluster.job(1);
+    cluster.is_cut = true;
+    overstep(&mut cluster, hosts);
+    assert_eq!(hosts.map(|host| cluster.told(host)), [[], []]);
+    cluster.is_cut = false;
+    cluster.wait(SECOND);
+    assert!(hosts.iter().all(|&host| is_too_large(&cluster.told(host))));
+}
+
+#[test]
+fn a_drain_keeps_the_steps_that_were_logged_before_one_that_is_too_large() {
+    let mut cluster = with_small_rounds();
+    let hosts: [_; 2] = cluster.job(1);
+    let (early, late) = (Part::Drain { steps_left: 1 }, Part::Drain { steps_left: 0 });
+    for host in hosts {
+        cluster.push(host, host.part(1, 0, early, 1.0));
+        cluster.push(host, continued(host.part(2, 1, late, 1.0)));
+    }
+    for host in hosts {
+        cluster.deliver(host.connection, RequestBody::Push(host.part(3, 1, late, 1.0), Default::default()));
+    }
+    for host in hosts {
+        assert!(matches!(
+            cluster.told(host)[..],
+            [
+                ..,
+                ReplyBody::Closed {
+                    applied: Sequence(1),
+                    oversized: Some(OversizedStep { step: Step(1), .. }),
+                    ..
+                }
+            ]
+        ));
+    }
+    assert_eq!(cluster.row(), (1, -2.0));
+}
+
+/// A lone host's step of so many pushes, which have so many `bytes` of rows each. Returns what it is told.
+fn step_in_pushes(cluster: &mut Cluster, pushes: u64, bytes: usize) -> Vec<ReplyBody> {
     let [host] = cluster.job(1);
     let rows = large(Push::default(), bytes).rows;
     let push = |sequence| match sequence {
@@ -120,19 +201,19 @@ fn step_in_pushes(cluster: &mut Cluster, pushes: u64, bytes: usize) -> Vec<Refus
         _ => host.part(sequence, 0, Part::Last, 0.0),
     };
     let told = (1..=pushes).flat_map(|it| cluster.push(host, Push { rows: rows.clone(), ..push(it) }));
-    refusals(told.collect())
+    told.collect()
 }
 
 #[test]
 fn the_largest_round_reaches_the_backup_and_survives_a_failover_and_a_larger_one_is_refused() {
     let mut cluster = Cluster::with(WIDE, Staleness::default(), ReplicaConfig::default());
-    assert_eq!(step_in_pushes(&mut cluster, 16, MAX_ROUND_BYTES / 16 * 98 / 100), []);
+    assert_eq!(refusals(step_in_pushes(&mut cluster, 16, MAX_ROUND_BYTES / 16 * 98 / 100)), []);
     assert_backup_agrees(&mut cluster);
     cluster.fail_over();
     let updates = cluster.updates();
     assert!(updates > (MAX_ROUND_BYTES / 4096 * 9 / 10) as u64);
 
-    assert!(is_too_large(&step_in_pushes(&mut cluster, 16, MAX_ROUND_BYTES / 16), 16));
+    assert!(is_too_large(&step_in_pushes(&mut cluster, 16, MAX_ROUND_BYTES / 16)));
     assert_eq!(cluster.updates(), updates);
 }
 
@@ -142,7 +223,7 @@ fn a_large_round_needs_memory_for_its_entry_even_if_its_rows_need_little() {
     let mut cluster = Cluster::with(WIDE, Staleness::default(), config);
     cluster.replica().set_memory_share(MemoryShare { rows_bytes: 32 * MIB as u64, queue_bytes: usize::MAX });
     assert_eq!(
-        step_in_pushes(&mut cluster, 100, MIB).first(),
+        refusals(step_in_pushes(&mut cluster, 100, MIB)).first(),
         Some(&Refusal::Full(Full::Memory(ServerId(0))))
     );
     assert_eq!(cluster.updates(), 0);

@@ -206,7 +206,7 @@ fn a_closed_writers_parts_are_gone_and_its_host_goes_on_with_a_new_one() {
     cluster.read(a, NEXT, 2);
     cluster.deliver(a.connection, RequestBody::Close(a.writer));
     let told = cluster.told(a);
-    assert_eq!(told[0], ReplyBody::Closed { writer: a.writer, applied: Sequence(0) });
+    assert_eq!(told[0], ReplyBody::Closed { writer: a.writer, applied: Sequence(0), oversized: None });
     assert_eq!(refusals(told), [Refusal::Busy], "the read would have lacked its round");
     assert_eq!(refusals(cluster.read(a, PEEK, 1)), [Refusal::Busy]);
     assert_eq!((send_both(&mut cluster, b), refusals(send_both(&mut cluster, a))), (vec![], vec![]));

@@ -61,6 +61,7 @@ impl Shard {
             | LogEntry::Catalog(_)
             | LogEntry::CatalogChange(_)
             | LogEntry::Close { .. }
+            | LogEntry::RefuseRound { .. }
             | LogEntry::Silence { .. }
             | LogEntry::Tick { .. } => Ok(()),
             LogEntry::Open => self.writers.check_capacity(),

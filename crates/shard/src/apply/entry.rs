@@ -6,8 +6,8 @@ use bytes::Bytes;
 use embank_rows::{RowId, TableId};
 use embank_wire::transfer::ResumedTable;
 use embank_wire::{
-    Catalog, CatalogChange, EarlierPush, Fence, LogIndex, Malformed, Mark, Push, RemovalCause, Retired,
-    TableSet, WriterId, frame,
+    Catalog, CatalogChange, EarlierPush, Fence, LogIndex, Malformed, Mark, OversizedStep, Push, RemovalCause,
+    Retired, TableSet, WriterId, frame,
 };
 use serde::{Deserialize, Serialize};
 
@@ -71,6 +71,8 @@ pub enum LogEntry {
     CatalogChange(CatalogChange),
     /// The tables' job has taken so many steps without a gradient, and could not note that beside its save.
     CountSteps { tables: Vec<TableId>, steps: u32 },
+    /// Closes the writers of all hosts of a round that was too large. Each hears why, from whichever primary it asks.
+    RefuseRound { writers: Vec<WriterId>, oversized: OversizedStep },
 }
 
 impl LogEntry {
@@ -79,6 +81,15 @@ impl LogEntry {
         match self {
             Self::Push(push) => std::slice::from_ref(push),
             Self::Round(round) => &round.pushes,
+            _ => &[],
+        }
+    }
+
+    /// The writers that it closes.
+    pub fn closed_writers(&self) -> &[WriterId] {
+        match self {
+            Self::Close { writer } => std::slice::from_ref(writer),
+            Self::RefuseRound { writers, .. } => writers,
             _ => &[],
         }
     }
@@ -119,6 +130,7 @@ impl LogEntry {
                 ENVELOPE_BYTES + 8 * (it.ids.len() + it.candidates.len() + it.abandoned.len())
             }
             Self::Fence(Fence { tables, .. }) | Self::CountSteps { tables, .. } => size_of_val(&tables[..]),
+            Self::RefuseRound { writers, .. } => size_of_val(&writers[..]),
             Self::Round(round) => round.overlaps.bytes() + round.rates.max_bytes(),
             _ => 0,
         };

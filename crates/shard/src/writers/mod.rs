@@ -17,7 +17,9 @@ use std::time::Duration;
 
 use embank_planted::planted;
 use embank_rows::TableId;
-use embank_wire::{Full, LogIndex, Push, Rates, Refusal, Retired, Sequence, TableSet, WriterId};
+use embank_wire::{
+    Full, LogIndex, OversizedStep, Push, Rates, Refusal, Retired, Sequence, TableSet, WriterId,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::retention::deletion::SettledDeletions;
@@ -75,6 +77,8 @@ pub(crate) struct Writers {
     stepped_known_from: Option<WriterId>,
     /// The entry of each open writer's latest synchronous round, unless it has since pushed more than that round's excess.
     pub latest_rounds: BTreeMap<WriterId, LogIndex>,
+    /// The step for which each writer was closed, if that was the reason. It goes with the tombstone.
+    pub oversized: BTreeMap<WriterId, OversizedStep>,
 }
 
 impl Writers {
@@ -185,7 +189,16 @@ impl Writers {
         let excess = self.closing_order.len().saturating_sub(max_tombstones.max(1));
         for oldest in self.closing_order.drain(..excess) {
             self.tombstones.remove(&oldest);
+            self.oversized.remove(&oldest);
             self.forgotten_through = Some(self.forgotten_through.unwrap_or(WriterId(index.0)).max(oldest));
+        }
+    }
+
+    /// The same, because its round was `oversized`.
+    pub fn refuse(&mut self, id: WriterId, oversized: OversizedStep, index: LogIndex, max_tombstones: usize) {
+        if self.open.contains_key(&id) {
+            self.oversized.insert(id, oversized);
+            self.close(id, index, max_tombstones);
         }
     }
 

@@ -33,7 +33,7 @@ fn a_closed_writer_learns_its_final_count_and_a_forgotten_one_is_never_new() {
     let mut logged = Logged::new(ShardConfig { tombstones: 1, ..config() }, SGD, Staleness::default());
     let (writer, other) = (logged.open(), logged.open());
     logged.apply(push(TABLE, writer, 1, &[(7, 1.0)]));
-    let closed = Ok(ReplyBody::Closed { writer, applied: Sequence(1) });
+    let closed = Ok(ReplyBody::Closed { writer, applied: Sequence(1), oversized: None });
     assert_eq!(logged.request(LogEntry::Close { writer }), closed);
     assert_eq!(logged.request(push(TABLE, writer, 2, &[(7, 1.0)])), closed);
 

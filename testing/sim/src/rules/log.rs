@@ -88,11 +88,10 @@ impl CommittedLogs {
         let record = log.records.remove(&index).and_then(|mut all| all.remove(epoch));
         let record = record.expect("forked: an entry is applied that nobody has written");
         let entry = LogEntry::decode(&record.payload).expect("a primary has encoded it");
-        match &entry {
-            LogEntry::Open => _ = log.writers.insert(WriterId(index.0), Sequence(0)),
-            LogEntry::Close { writer } => _ = log.writers.remove(writer),
-            _ => {}
+        if entry == LogEntry::Open {
+            log.writers.insert(WriterId(index.0), Sequence(0));
         }
+        entry.closed_writers().iter().for_each(|writer| _ = log.writers.remove(writer));
         if let Some(history) = history_of(&entry).filter(|&history| history > log.history) {
             log.history = history;
             log.writers.clear();
