@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 import embank
-from harness import Cluster
+from harness import Cluster, wait_until
 
 EXACT = embank.Staleness(slack=0)
 ONE_STEP = """
@@ -87,6 +87,30 @@ def test_a_round_of_many_frames_is_on_both_copies_and_in_their_logs(tmp_path):
             cluster.wait_until_redundant()
             values, versions = table.read(np.arange(rows))
             assert (values[0] == 2).all() and (values[1:] == 1).all() and (versions == 1).all()
+
+
+def test_a_third_copy_that_was_away_gets_a_round_of_many_frames(tmp_path):
+    rows, flags = 20_000, ["--tolerate", 2, "--full-copies", 3]  # 80 MB.
+    with (
+        Cluster(tmp_path, servers=3, shards=1, init_flags=flags) as cluster,
+        embank.connect(cluster.address, timeout=120) as client,
+    ):
+
+        def wait_for_three_copies():
+            wait_until(lambda: cluster.status()["shards"][0]["tolerates_now"] == 2, "three copies")
+
+        table = new_table(client, "wide")
+        wait_for_three_copies()
+        *others, third = cluster.holders()
+        third.kill()
+        assert step_on_hosts(cluster.address, ["wide"], [rows, 1]) == [None, None]
+        third.start()
+        wait_for_three_copies()
+        for server in others:
+            server.kill()
+        cluster.new_server().start()  # A shard serves only on two machines.
+        values, versions = table.read(np.arange(rows))
+        assert (values[0] == 2).all() and (values[1:] == 1).all() and (versions == 1).all()
 
 
 @pytest.mark.parametrize("staleness", [embank.Staleness(slack=0.05), EXACT], ids=["leased", "exact"])

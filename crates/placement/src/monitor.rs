@@ -16,7 +16,8 @@
 //! - A replica has not run for 4 s, a sync takes 8 s, a disk is full for 2 s, maps do not reach a server, or it gets
 //!   SIGTERM: its shards go to servers that are well, if there are any. A full disk keeps them unless another server
 //!   has room for their rows, and the holder that stays can still write its log. After SIGTERM a primary serves on
-//!   while its backup replays.
+//!   while its backup replays. A sync gets its 8 s for each 64 MiB, and a server that was only slow gets longer than 4 s
+//!   the next time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

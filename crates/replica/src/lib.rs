@@ -46,6 +46,8 @@ use crate::storage::state::{AppliedState, OtherCopy};
 
 /// How many failure timeouts a sync or a read may take before the disk counts as stalled.
 const DISK_TIMEOUTS: u32 = 8;
+/// A sync gets that time for each so many bytes. Otherwise a slow disk could fail a large round on one primary after another.
+const SYNC_BYTES: u64 = 64 << 20;
 
 /// Rows may pass their share by this much, so that ordinary pushes go on until the budget is really spent.
 const GROWTH_MARGIN_BYTES: u64 = 1 << 20;
@@ -115,6 +117,10 @@ struct Core {
     serial: u64,
     now: Time,
     wake: Time,
+    /// When the latest turn began.
+    advanced_at: Time,
+    /// The end of the latest long turn or pause, in which nothing could be given to the disk or heard from it.
+    awake_since: Time,
 }
 
 impl Replica {
@@ -154,6 +160,8 @@ impl Replica {
             serial: 0,
             now,
             wake: now,
+            advanced_at: now,
+            awake_since: now,
         };
         Self { core, role: Role::Idle, epoch: Epoch::default() }
     }
@@ -392,6 +400,9 @@ impl Replica {
     pub fn advance(&mut self, now: Time, reserve_reply: ReserveReply<'_>) {
         let core = &mut self.core;
         (core.now, core.wake) = (now, now + core.settings.heartbeat());
+        if now > std::mem::replace(&mut core.advanced_at, now) + core.settings.failure_timeout {
+            core.awake_since = now;
+        }
         core.state.take_fetched(&mut core.out);
         let other_copy = match &self.role {
             Role::Follower(it) => {
@@ -480,7 +491,7 @@ impl Replica {
 
     /// What to tell the coordinators.
     pub fn report(&self) -> ReplicaReport {
-        let Core { log, state, now, settings, .. } = &self.core;
+        let Core { log, state, now, .. } = &self.core;
         let FollowerStatuses { backup, third, learner } = match &self.role {
             Role::Primary(primary, _) => primary.follower_statuses(&self.core),
             _ => Default::default(),
@@ -501,10 +512,7 @@ impl Replica {
             committed: log.position(log.committed),
             rows: state.held(),
             memory_bytes: self.core.least_memory_bytes(),
-            disk_stalled: [log.syncing_since(), state.fetching_since()]
-                .into_iter()
-                .flatten()
-                .any(|at| *now >= at + settings.failure_timeout * DISK_TIMEOUTS),
+            disk_stalled: self.core.is_disk_stalled(),
             backup,
             rebuild: if let Role::Primary(primary, _) = &self.role { primary.rebuild() } else { None },
             ran_at: *now,
@@ -625,6 +633,14 @@ impl Replica {
 }
 
 impl Core {
+    fn is_disk_stalled(&self) -> bool {
+        let limit = self.settings.failure_timeout * DISK_TIMEOUTS;
+        let is_late = |since: Time, limit| self.now >= since.max(self.awake_since) + limit;
+        let sync_limit = limit * self.log.syncing_bytes().div_ceil(SYNC_BYTES).max(1) as u32;
+        self.log.syncing_since().is_some_and(|since| is_late(since, sync_limit))
+            || self.state.fetching_since().is_some_and(|since| is_late(since, limit))
+    }
+
     fn apply(&mut self) {
         if self.state.apply(&self.log, &self.config, self.share, &mut self.out) {
             self.wake_by(self.now);

@@ -150,6 +150,11 @@ impl Log {
         self.syncs.front().map(|sync| sync.asked)
     }
 
+    /// How much that sync has to write.
+    pub fn syncing_bytes(&self) -> u64 {
+        self.syncs.front().map_or(0, |sync| sync.bytes.saturating_sub(self.synced_bytes))
+    }
+
     /// Removes the uncommitted entries after `tip`.
     pub fn truncate(&mut self, tip: Position, out: &mut Outbox) {
         assert!(tip.index >= self.committed, "committed entries cannot be undone");

@@ -194,6 +194,10 @@ fn a_drain_keeps_the_steps_that_were_logged_before_one_that_is_too_large() {
 /// A lone host's step of so many pushes, which have so many `bytes` of rows each. Returns what it is told.
 fn step_in_pushes(cluster: &mut Cluster, pushes: u64, bytes: usize) -> Vec<ReplyBody> {
     let [host] = cluster.job(1);
+    push_step(cluster, host, pushes, bytes)
+}
+
+fn push_step(cluster: &mut Cluster, host: Host, pushes: u64, bytes: usize) -> Vec<ReplyBody> {
     let rows = large(Push::default(), bytes).rows;
     let push = |sequence| match sequence {
         1 => host.part(1, 0, Part::First, 0.0),
@@ -227,6 +231,38 @@ fn a_large_round_needs_memory_for_its_entry_even_if_its_rows_need_little() {
         Some(&Refusal::Full(Full::Memory(ServerId(0))))
     );
     assert_eq!(cluster.updates(), 0);
+}
+
+/// For how many whole seconds the primary waits for a disk that does nothing, before it says that the disk has stalled.
+fn patience_with_disk(cluster: &mut Cluster) -> Option<u32> {
+    (0..60).find(|_| {
+        let is_stalled = cluster.replica().report().disk_stalled;
+        cluster.wait(SECOND);
+        is_stalled
+    })
+}
+
+#[test]
+fn the_primarys_own_work_on_a_round_does_not_count_against_its_disk() {
+    let mut cluster = Cluster::with(WIDE, Staleness::default(), ReplicaConfig::default());
+    let [host] = cluster.job(1);
+    cluster.stalled_disk = Some(Vec::new());
+    for (sequence, part) in [(1, Part::First), (2, Part::Last)] {
+        cluster.push(host, large(host.part(sequence, 0, part, 0.0), MIB));
+    }
+    // The turn that logged the round took so long.
+    cluster.now = cluster.now + 7 * SECOND;
+    cluster.settle();
+    assert_eq!(patience_with_disk(&mut cluster), Some(8));
+}
+
+#[test]
+fn a_disk_gets_longer_to_sync_a_large_round() {
+    let mut cluster = Cluster::with(WIDE, Staleness::default(), ReplicaConfig::default());
+    let [host] = cluster.job(1);
+    cluster.stalled_disk = Some(Vec::new());
+    push_step(&mut cluster, host, 7, 10 * MIB);
+    assert_eq!(patience_with_disk(&mut cluster), Some(16));
 }
 
 /// A round of 2 MiB, whose 32 fragments wait on the link.
