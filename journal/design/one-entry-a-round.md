@@ -51,3 +51,32 @@ every step that fitted the old shares still fits.
 
 The simulator's mode `large-rounds` has pushes of a few rows, fragments of 256 bytes and a bound of a few kilobytes. It compares scripted jobs with a calm run, bit for bit.
 `crates/replica/tests/rounds/large.rs`, `crates/cache/tests/cache/large_steps.rs` and `tests/jobs/test_large_rounds.py` have the single cases, at the real sizes too.
+
+## The attack
+
+A model that had not written it attacked the two limits that its builder had left open. Both were worse than a limit.
+
+**A refusal was not replicated.** A host that missed it in a failover found its peers gone, and delivered its gradients as a step of their own. The simulator's oracle excused exactly that, and no longer does.
+One log entry now closes the writers of all the round's hosts, and the reply that says that a writer is closed also says why. So every way of hearing of it is the same way: a repeated part, a plain push, a heartbeat.
+Keeping the writers open but barred was rejected, since a barred writer that expires would have its pushes sent again under the next.
+
+**A round within the bound could stop its shard for good.** Two hosts sent 4 million new rows of one float under a `min_count`, to two servers that shared one core with three busy loops. These are single runs of a build with checks.
+
+| Server | The three steps, s | Failovers |
+|---|---|--:|
+| As built | The first timed out after 100 | 15, and going on |
+| The limit for a hang doubles after each false alarm | 32, 96, 26 | 10 |
+| And a replica's own work does not count against its disk | 37, 17, 15 | 2 |
+
+The primary was replaced before the round could commit, and the hosts sent it to the next. No lower bound would cure that on every machine, so the limit for a hang now adapts (`placement/src/hang_limit.rs`).
+The wrong guess was that this was the only timer. Failovers then came exactly 8 s apart, because a sync was timed from the start of the turn that had logged the round.
+A sync now also gets its 8 s for each 64 MiB, which asks of a disk no more than the old largest entry did. That part comes from reading, and was not run on a slow disk.
+The price is that a server which has hung once and recovered is found later if it hangs again within ten minutes.
+
+**What held.** The primary was killed at five moments of an oversized step: all hosts raised with exact counts, and no row moved. A third copy that had been away took a round of 80 MB in fragments, and then served it after both others were killed.
+Servers of 256 MiB to 1 GiB either applied rounds of 60 to 220 MiB once, or refused them to all hosts as full. They passed their budgets by up to 200 MiB meanwhile, which is within what small servers are allowed.
+
+**What stays.** A drain's other unapplied steps on that shard are given up with an oversized one. They are counted in the error, and the job has lost updates anyway.
+A learner that is silent for 8 s while it applies a large round is still given up, and tried again later. Large rounds were not run with rows on disk.
+
+**The changed tests** are as strict as before, or their subject is gone. Nine of the ten new cases in `test_large_rounds.py` fail on 0.4, and the tenth is an older test of memory.
