@@ -75,10 +75,10 @@ A model that had not written it attacked this on real processes. It found no los
 
 **What held.**
 
-- Updates, deletions and re-creations of 60,000 rows, compared with a model after each of 14 kills of the whole cluster. One run had a memory budget below its rows. Both began on a folder that 0.4 had left by a kill, and had a backup rebuilt midway.
+- Updates, deletions and re-creations of 60,000 rows, compared with a model after each of 14 kills of the whole cluster. One run had a memory budget of 24 MiB. Both began on a folder that 0.4 had left by a kill, and had a backup rebuilt midway.
   Each time the folder was also salvaged, once as it was and twice with a random bit of its log or a log's header flipped. No row ever had a value that it had never had.
 - Tables with `min_count`, `max_rows`, a `ttl` and `int16` rows, and an empty one, through three kills with spills. The restart, the salvage of the undamaged folder and the import of that salvage agreed bit for bit.
-- The drill and the tests of power cuts.
+- The drill and the tests of power cuts, and 20 further cuts of the whole cluster under load, with exact counts.
 - Superseding a damaged copy on a disk with no byte free, with and without the room that a server holds, and after a kill between the new folder and its log.
 
 **What broke.** The primary's reads were slowed, so that a shard of 93 MB took as long to proofread as a large one. A trainer went on writing, and the disk with the old copy had 130 MB free.
