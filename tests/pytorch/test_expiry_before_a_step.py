@@ -199,6 +199,25 @@ def test_a_gradient_is_reported_if_expiry_has_passed_its_forward_pass(tmp_path, 
         assert table.stats().updates_overtaken > before
 
 
+@pytest.mark.parametrize("is_compiled", [False, True])
+def test_a_forward_pass_keeps_its_date_past_a_step(tmp_path, recwarn, is_compiled):
+    with Cluster(tmp_path, 2, 1) as cluster, embank.connect(cluster.address, timeout=60) as client:
+        table = client.table("ads", **COUNTING, retention=embank.Retention(ttl=1))
+        optimizer = Optimizer(module := Embedding(table))
+        model = torch.compile(module, backend="aot_eager") if is_compiled else module
+        first, second = (model(torch.tensor([row])).sum() for row in (8, 7))
+        first.backward()
+        optimizer.step()
+        optimizer.zero_grad()
+        table.flush()
+        await_expiry(table)
+        before = table.stats().updates_overtaken
+        second.backward()
+        optimizer.step()
+        table.flush()
+        assert table.stats().updates_overtaken > before
+
+
 @pytest.mark.parametrize("has_job", [False, True])
 @pytest.mark.parametrize(
     "way",

@@ -80,9 +80,19 @@ impl Packed {
         Self::new(tables, pack)
     }
 
-    /// Has its gradients count as computed from a lookup that returned now, for rows that were only read.
-    fn date_now(&self) -> PyResult<()> {
-        self.pack.get().map(|pack| pack.set_looked_up(Some(embank_client::stamp_now())))
+    /// When its rows were looked up, unless they were only read.
+    #[getter]
+    fn date(&self) -> PyResult<Option<i64>> {
+        Ok(self.pack.get()?.looked_up().map(|it| it.0))
+    }
+
+    /// Has its gradients count as no younger than a lookup of this `date`, by default one that returns now.
+    #[pyo3(signature = (date = None))]
+    fn backdate(&self, date: Option<i64>) -> PyResult<()> {
+        let (pack, date) =
+            (self.pack.get()?, date.map_or_else(embank_client::stamp_now, embank_client::Stamp));
+        pack.set_looked_up(Some(pack.looked_up().map_or(date, |known| known.min(date))));
+        Ok(())
     }
 
     /// Whether it was made from these.

@@ -33,6 +33,7 @@ _OPTIONS: dict[str, Any] = (
     {"tags": [torch.Tag.cudagraph_unsafe]} if hasattr(torch.Tag, "cudagraph_unsafe") else {}
 )
 
+_NO_DATE = -1
 _BACKWARD_CALLS = count()
 
 
@@ -76,7 +77,7 @@ def traceable_lookup(
     """Returns float32 of shape ``(ids.numel(), dim)``, and which ids are padding. It checks a bag's input."""
     refuse_export()
     training, dim, with_grad = module._is_training_call(), module.embedding_dim, torch.is_grad_enabled()
-    rows, is_padding, _ = _lookup(
+    rows, is_padding, _, _ = _lookup(
         module._port, ids, offsets, is_bag, module._key_tensor, dim, training, with_grad
     )
     return rows, is_padding
@@ -92,7 +93,7 @@ def _lookup(
     dim: int,
     training: bool,
     with_grad: bool,
-) -> tuple[Tensor, Tensor, Tensor]:
+) -> tuple[Tensor, Tensor, Tensor, Tensor]:
     flat = host_ids(ids)
     module: Any = MODULES[int(key)]
     if is_bag:
@@ -108,7 +109,8 @@ def _lookup(
     is_padding = (
         port.new_zeros(len(flat), dtype=torch.bool) if module._padding() is None else module._is_padding(kept)
     )
-    return rows, is_padding, kept
+    date = call.packs[0].date
+    return rows, is_padding, kept, torch.tensor(_NO_DATE if date is None else date, device="cpu")
 
 
 @_lookup.register_fake
@@ -118,11 +120,12 @@ def _(port: Tensor, ids: Tensor, _offsets: Any, _is_bag: bool, _key: Tensor, dim
         port.new_empty(size, dim, dtype=torch.float32),
         port.new_empty(size, dtype=torch.bool),
     )
-    return rows, is_padding, torch.empty(size, dtype=torch.int64, device="cpu")
+    kept, date = (torch.empty(shape, dtype=torch.int64, device="cpu") for shape in ((size,), ()))
+    return rows, is_padding, kept, date
 
 
 @torch.library.custom_op("embank::lookup_gradient", mutates_args=(), **_OPTIONS)
-def _lookup_backward(gradient: Tensor, ids: Tensor, key: Tensor, number: int) -> Tensor:
+def _lookup_backward(gradient: Tensor, ids: Tensor, date: Tensor, key: Tensor, number: int) -> Tensor:
     """Returns a gradient for the port, which only keeps the compiler from dropping the call.
 
     The compiler takes the operator for a pure function, and would merge two calls with equal arguments,
@@ -134,6 +137,8 @@ def _lookup_backward(gradient: Tensor, ids: Tensor, key: Tensor, number: int) ->
         (module._calls.find_earlier(asked) or new_calls([(module, asked, None)])[0]).packs,
         module._banks,
     )
+    if int(date) != _NO_DATE:  # The forward pass's own pack may be forgotten, as it is after a step.
+        packed.backdate(int(date))
     wanted = Wanted(bank, packed, np.empty(0, np.float32), regular_form(ids.shape, bank.shape[1]))
     with profiled("embank::lookup_backward"):
         [sums], largest = kernels_for([wanted], gradient.device).backward({0: gradient})
@@ -144,12 +149,12 @@ def _lookup_backward(gradient: Tensor, ids: Tensor, key: Tensor, number: int) ->
 
 
 @_lookup_backward.register_fake
-def _(gradient: Tensor, _ids: Tensor, _key: Tensor, _number: int) -> Tensor:
+def _(gradient: Tensor, _ids: Tensor, _date: Tensor, _key: Tensor, _number: int) -> Tensor:
     return gradient.new_empty(1)
 
 
 def _save_for_backward(ctx: Any, inputs: tuple[Any, ...], output: tuple[Tensor, ...]) -> None:
-    ctx.save_for_backward(output[2], inputs[4])
+    ctx.save_for_backward(output[2], output[3], inputs[4])
 
 
 def _backward(ctx: Any, gradient: Tensor, *_unused: Any) -> tuple[Tensor | None, ...]:

@@ -244,7 +244,7 @@ class TableModule(nn.Module):
         if with_grad and not training and trainer:  # A module may be trained in eval mode, which only reads.
             for bank, packed in zip(self._banks, call.packs, strict=True):
                 bank.hold_expiry(has_read_rows=True)
-                packed.date_now()
+                packed.backdate()
         calls.remember(call, self.training, has_graph)
         for watch in [*WATCHERS.by_id.values()]:
             watch.note((self, asked, offsets), training, with_grad)
