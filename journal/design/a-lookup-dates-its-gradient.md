@@ -54,10 +54,40 @@ a host may hold, and the pause had counted as idle time. An earlier guard helped
   This cut is apart from expiry's, whose `ttl` decides between a warning and an error. Logging one for every eviction would warn every job with long leases.
 
 An eviction that stays before a paused host's watermark can still take an old row for which that host holds an update, and nobody is told.
-That is the usual race between an update and an eviction, with a longer window.
+That is the usual race between an update and an eviction, with a longer window. [The attack](#the-attack) ended this, and changed what is logged.
 
 ## Tests
 
 `crates/cache/tests/cache/expiry.rs` has the rule in simulated time, and `tests/pytorch/test_expiry_before_a_step.py` the way of a date through
 PyTorch. The simulator's oracle now takes an update as made at its lookup, and catches the planted bug `watermark-skips-lookups`.
 Eviction is in `crates/shard/tests/shard/retention.rs` and `crates/replica/tests/rounds/watermarks.rs`.
+
+## The attack
+
+A model that had not written it ran the two limits above, and aimed at the ways in which a date could get lost.
+
+**Eviction under a paused host was silent, and is now reported.** A host looked up an old row, or held an update for it, and paused for five seconds while
+another trained on. The row came back with one update of two, and nobody was told. The cut was the latest change among the victims, but a host can hold an update for a row of any age.
+An eviction now logs its own position whenever some host is paused.
+
+- That alone would warn every job with long leases, as soon as an idle client had once trained the table. So each host heeds only the cuts that it first
+  hears of in a pause of its own, or just after one.
+- A pause was judged by the watermark too, which an idle host's heartbeat moves. Only calls count now. A new primary takes every host for paused until it has seen
+  its count of calls rise. The first version took a host's first report for a call, and a failover then hid the eviction.
+- Logging every eviction would need no notion of a pause on the shard. But a trainer whose steps take two seconds would then be warned of each eviction that its own last step had caused.
+- What stays untold is an eviction in a pause's first two seconds, or under a host that the primary does not know: one that has never trained the table, or whose writer an
+  earlier primary has closed after two minutes of silence.
+
+**A compiled forward pass lost its date at a step.** Its backward pass looked for the pack of ids among the module's recent calls, which a step clears. So of two forward passes, the
+one that was stepped second counted as fresh, and its row's expiry went unreported. The date now travels through the graph, beside the ids.
+
+**A stall of under two seconds does count as idle time,** and is listed as a known issue. In a table that turned over in 0.3 s, a stall of 0.3 to 1.8 s cost rows that had occurred twice their place, and one
+of 4 s did not. Rows with ten occurrences or more stayed. Ticks of 100 ms would shrink the limit, but were not built: every step of most real jobs would then be a break, and with only 64 breaks
+remembered, their rows' idle times would be off by about a fifth.
+
+**What held,** on real processes: a native update after several lookups, whether or not its ids were the last lookup's; a `ttl` that was set in mid-step, with a job and without; two trainers
+behind one agent; twelve compiled lookups in one step; and eviction after a restore. A client's first step lost its row and was told, as the guide says. Under torchft a
+committed step was reported. By reading, a host falls back to reads only in a step that will not count.
+
+**The changed tests** are as strict as the old ones, except where a gradient is carried past a step, which the rule gives up. The simulator's oracle excuses more reports, which the rule
+needs, and demands protection from an earlier moment. No promise among the guarantees has changed.

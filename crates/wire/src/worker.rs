@@ -154,7 +154,7 @@ pub struct News {
     /// The position of [`Request::seen`], if the shard no longer has that entry's checksum. The host's copies may then
     /// be from another log, in which an equal version was another row. So it must drop them.
     pub unvouched: Option<LogIndex>,
-    /// With `cuts`: how far each table's evictions have gone past a paused host, if that is beyond the writer's watermark.
+    /// With `cuts`: each table's latest eviction while some host was paused, if that is beyond the writer's watermark.
     pub evictions: TableMap<LogIndex>,
 }
 

@@ -39,7 +39,11 @@ impl Lane {
             Order::Date { call, at, ref except } => {
                 for shard in &mut self.shards {
                     let date = Date { position: shard.stream.seen.position, time: at.into() };
-                    shard.watermark.note_call(call, except.binary_search(&shard.id).is_err().then_some(date));
+                    shard.watermark.note_call(
+                        call,
+                        except.binary_search(&shard.id).is_err().then_some(date),
+                        now,
+                    );
                 }
                 return;
             }

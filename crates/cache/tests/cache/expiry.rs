@@ -611,6 +611,24 @@ fn an_eviction_past_an_update_brings_a_warning() {
 }
 
 #[test]
+fn an_eviction_in_another_hosts_pause_brings_no_warning_even_after_a_later_pause() {
+    for pause in [0, 10] {
+        let mut rig = lone_worker(200.0);
+        let looked_up = rig.date_of(ROW.0);
+        for second in 0..10 {
+            rig.pass(1);
+            rig.update(0, &batch([neighbour()]));
+            rig.flush(0);
+            if second == 6 {
+                rig.remove(RemovalCause::Evicted, LogIndex(rig.position().0 + 1));
+            }
+        }
+        rig.pass(pause);
+        assert_eq!(rig.step_dated(looked_up), Told::Nothing, "{pause}");
+    }
+}
+
+#[test]
 fn an_idle_trainer_keeps_its_watermark_up_to_date_on_every_shard_with_32_reads_in_a_ttl() {
     let mut rig = lone_worker(320.0);
     rig.sent.clear();

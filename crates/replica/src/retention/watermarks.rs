@@ -33,6 +33,8 @@ pub(crate) struct Watermarks {
     hearing_time: Duration,
     /// A silent writer is waited for at least this long, unless the `ttl` is shorter.
     least_patience: Duration,
+    /// Whether a silent writer has been closed. Its host may yet come back with updates.
+    has_forgotten_a_host: bool,
 }
 
 #[derive(Default)]
@@ -43,6 +45,8 @@ struct Report {
     inherited_silence: Duration,
     /// When its count of calls or its lowest watermark last changed.
     moved_at: Duration,
+    /// When its count of calls last changed, if this primary has seen that.
+    called_at: Option<Duration>,
 }
 
 impl Watermarks {
@@ -63,6 +67,7 @@ impl Watermarks {
                 heard_at: self.now,
                 inherited_silence: shard.logged_silence(writer).unwrap_or_default(),
                 moved_at: self.now,
+                called_at: None,
             });
         }
     }
@@ -75,6 +80,10 @@ impl Watermarks {
                 != (report.progress.calls, report.progress.lowest_watermark())
             {
                 report.moved_at = self.hearing_time;
+            }
+            // A first report may count calls from long ago.
+            if report.progress.serial > 0 && progress.calls != report.progress.calls {
+                report.called_at = Some(self.hearing_time);
             }
             if progress.trained.max_bytes() > MAX_TRAINED_BYTES {
                 progress.trained = TableSet::all(());
@@ -104,7 +113,8 @@ impl Watermarks {
     }
 
     pub fn forget(&mut self, writer: WriterId) {
-        self.reports.remove(&writer);
+        let report = self.reports.remove(&writer);
+        self.has_forgotten_a_host |= report.is_some_and(|it| self.silence(&it) > self.least_patience / 2);
     }
 
     pub fn end_history(&mut self) {
@@ -123,10 +133,12 @@ impl Watermarks {
         self.slowest(shard, table).map_or(latest, |(watermark, _)| watermark.min(latest))
     }
 
-    /// The lowest watermark among the hosts that train `table`, and have not been seen at work for a while.
-    pub fn lowest_of_paused(&self, table: TableId) -> Option<LogIndex> {
-        let is_paused = |it: &&Report| self.now.saturating_sub(it.moved_at) >= Retention::HITCH;
-        self.reports.values().filter(is_paused).filter_map(|it| it.progress.watermark_of(table)).min()
+    /// Whether some host that may train `table` has not been seen at work lately. The hosts know which of them that is.
+    pub fn has_paused_host(&self, table: TableId) -> bool {
+        let is_at_work =
+            |it: &Report| it.called_at.is_some_and(|at| self.now.saturating_sub(at) < Retention::HITCH);
+        self.has_forgotten_a_host
+            || self.reports.values().any(|it| it.progress.watermark_of(table).is_some() && !is_at_work(it))
     }
 
     /// How far back the updates may go that hosts have yet to deliver. A checkpoint lacks those, so it puts the table's

@@ -121,7 +121,7 @@ fn a_row_whose_update_waits_in_a_round_for_another_host_does_not_expire() {
 }
 
 #[test]
-fn an_eviction_waits_for_no_host_and_tells_one_that_is_paused_if_it_takes_later_rows() {
+fn an_eviction_waits_for_no_host_and_tells_one_that_is_paused_whichever_rows_it_takes() {
     for (is_paused, later_rows) in [(true, 400), (true, 20), (false, 400)] {
         let mut cluster = Cluster::new().in_training();
         cluster.set_retention(None, Some(100));
@@ -137,7 +137,30 @@ fn an_eviction_waits_for_no_host_and_tells_one_that_is_paused_if_it_takes_later_
         cluster.wait(15 * SECOND);
         holder.report(&mut cluster, holder.date, 3);
         let is_told = cluster.news[&holder.host.connection].evictions.get(TABLE) > Some(holder.date);
-        assert_eq!(is_told, is_paused && later_rows > 100, "{is_paused}, {later_rows}");
+        assert_eq!(is_told, is_paused, "{is_paused}, {later_rows}");
+    }
+}
+
+#[test]
+fn an_eviction_is_announced_though_the_paused_host_is_unheard_of_or_forgotten() {
+    for way in ["heartbeat", "failover", "failover and heartbeat", "closed"] {
+        let mut cluster = Cluster::new().in_training();
+        cluster.set_retention(None, Some(100));
+        cluster.update(1000..1090, 1);
+        let holder = Holder { host: cluster.open(JobId(0), 0, 1), date: cluster.shard().applied() };
+        holder.report(&mut cluster, holder.date, 1);
+        cluster.wait(if way == "closed" { 200 } else { 5 } * SECOND);
+        let before = cluster.shard().applied();
+        if way.starts_with("failover") {
+            cluster.fail_over();
+        }
+        if way.ends_with("heartbeat") {
+            holder.report(&mut cluster, before, 1);
+        }
+        cluster.update(2000..2020, 1);
+        cluster.wait(SECOND);
+        assert!(cluster.rows() <= 100);
+        assert!(cluster.shard().eviction_cuts().get(TABLE) > Some(before), "{way}");
     }
 }
 

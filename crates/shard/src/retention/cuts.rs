@@ -4,8 +4,8 @@
 //! An update was in time if it was made within `ttl` of its row's last change. If that row expires all the same, the
 //! update was made before the cut was logged, so its date is below the cut. That is how its host can tell.
 //!
-//! An eviction waits for nobody, since writes would stall. If it has to take rows that changed after a paused host's oldest
-//! update, it logs a cut too, so that the host is told.
+//! An eviction waits for nobody, since writes would stall. A paused host may hold an update for any row, however
+//! old. So while there is one, an eviction logs its own position as a cut, and that host is told.
 
 use std::time::Duration;
 
@@ -46,7 +46,7 @@ impl Shard {
         self.overview.highest_cut
     }
 
-    /// For each table, the highest position that an eviction has passed while some host was paused before it.
+    /// For each table, the position of its latest eviction during which some host was paused.
     pub fn eviction_cuts(&self) -> &TableMap<LogIndex> {
         &self.overview.eviction_cuts
     }

@@ -60,8 +60,8 @@ pub struct Sweep {
     to_evict: u64,
     /// A row expires if it was older than its `ttl` at this position.
     cut: LogIndex,
-    /// The lowest watermark among the hosts that train the table and are paused. An eviction beyond it logs a cut.
-    pub paused_at: Option<LogIndex>,
+    /// Whether some host that trains the table is paused. An eviction then logs its own position as its cut.
+    pub has_paused_host: bool,
     expired: Vec<RowId>,
     evicted: Vec<RowId>,
     victims_wait: FetchWait,
@@ -169,7 +169,7 @@ impl Shard {
             entry_ms: f64::MAX,
             to_evict,
             cut,
-            paused_at: None,
+            has_paused_host: false,
             expired: Vec::new(),
             evicted: Vec::new(),
             victims_wait: FetchWait::default(),
@@ -295,12 +295,8 @@ impl Shard {
         // Deletions may have made room since the sweep began.
         let excess = self.excess(table, u64::from(rows.row_count()) - expired.len() as u64);
         evicted.truncate(excess as usize);
-        let newest = |paused_at| {
-            let victims = fetch_headers(evicted.iter().map(|&id| (rows, id))).flatten();
-            victims.map(changed_at).max().filter(|&newest| newest > paused_at)
-        };
-        let eviction_cut =
-            sweep.paused_at.filter(|_| !table.is_candidates()).and_then(newest).unwrap_or_default();
+        let must_tell = sweep.has_paused_host && !table.is_candidates();
+        let eviction_cut = LogIndex(if must_tell { self.applied.0 + 1 } else { 0 });
         let batches = [(RemovalCause::Expired, expired, cut), (RemovalCause::Evicted, evicted, eviction_cut)];
         let batches = batches.into_iter().filter(|(_, ids, _)| !ids.is_empty());
         batches.map(|(cause, ids, cut)| LogEntry::Remove { table, ids, cause, cut }).collect()

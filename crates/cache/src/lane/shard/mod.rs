@@ -5,6 +5,7 @@
 
 pub(crate) mod claims;
 mod drain;
+mod evictions;
 mod flush;
 mod flush_timer;
 mod news;

@@ -11,8 +11,9 @@ use std::time::Duration;
 
 use embank_planted::planted;
 use embank_rows::TableId;
-use embank_wire::{LogIndex, Progress, Retention, TableMap, TableSet, Time};
+use embank_wire::{LogIndex, Progress, TableMap, TableSet, Time};
 
+use super::evictions::Evictions;
 use super::table_dates::TableDates;
 use crate::command::{JointStep, Ticket};
 use crate::date::{Date, Holds, Made, Stamp};
@@ -28,8 +29,7 @@ pub(crate) struct Watermark {
     /// The dates of the trainers' calls whose steps are not finished, in order of ticket.
     calls: Vec<(Ticket, Date)>,
     table_dates: TableDates,
-    /// How far evictions have gone past a paused host, and when this one first heard of that.
-    evictions: TableMap<(LogIndex, Time)>,
+    evictions: Evictions,
     /// By number: a date, and how many rows hold updates of which the first has it. So a row's loop searches nothing.
     dates: Vec<(Date, u32)>,
     numbers: BTreeMap<Date, DateNumber>,
@@ -78,7 +78,8 @@ impl Watermark {
     }
 
     /// A call has a `date` if it may have updates for this shard.
-    pub fn note_call(&mut self, call: Ticket, date: Option<Date>) {
+    pub fn note_call(&mut self, call: Ticket, date: Option<Date>, now: Time) {
+        self.evictions.note_call(now);
         if let Some(date) = date {
             self.calls.insert(self.calls.partition_point(|it| it.0 < call), (call, date));
         }
@@ -138,26 +139,14 @@ impl Watermark {
     }
 
     pub fn hear_of_evictions(&mut self, cuts: &TableMap<LogIndex>, now: Time) {
-        if !self.evictions.covers(cuts, |(known, _), cut| known >= cut) {
-            self.evictions = self.evictions.zip(cuts, |known, cut| match cut > known.map(|it| it.0) {
-                true => cut.map(|cut| (cut, now)),
-                false => known,
-            });
-        }
+        self.evictions.hear(cuts, now);
     }
 
     /// Judges the updates of a `table` that were pushed under this `date`, given what `expiry` has done to each date.
     pub fn judge(&self, table: TableId, date: Date, expiry: impl Fn(Date) -> Verdict) -> Verdict {
-        let eviction = self.evictions.get(table);
-        let judge = |date: Date| {
-            // Any eviction may cross an update on its way, and an idle host's dates are early. So only a pause counts.
-            let has_passed =
-                |(cut, heard_at)| cut > date.position && date.time.age(heard_at) >= Retention::HITCH;
-            expiry(date).max(if eviction.is_some_and(has_passed) {
-                Verdict::Overtaken
-            } else {
-                Verdict::InTime
-            })
+        let judge = |date: Date| match self.evictions.has_overtaken(table, date) {
+            true => expiry(date).max(Verdict::Overtaken),
+            false => expiry(date),
         };
         let earlier = self.table_dates.late_dates(table, date, |it| judge(it) != Verdict::InTime);
         // Nobody has promised to wait for a gradient before it was held, so that is never worth an error.
