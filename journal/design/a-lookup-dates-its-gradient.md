@@ -75,11 +75,13 @@ An eviction now logs its own position whenever some host is paused.
 - A pause was judged by the watermark too, which an idle host's heartbeat moves. Only calls count now. A new primary takes every host for paused until it has seen
   its count of calls rise. The first version took a host's first report for a call, and a failover then hid the eviction.
 - Logging every eviction would need no notion of a pause on the shard. But a trainer whose steps take two seconds would then be warned of each eviction that its own last step had caused.
+- A host whose writes the limit stalls for two seconds counts as paused, and is warned.
 - What stays untold is an eviction in a pause's first two seconds, or under a host that the primary does not know: one that has never trained the table, or whose writer an
   earlier primary has closed after two minutes of silence.
 
 **A compiled forward pass lost its date at a step.** Its backward pass looked for the pack of ids among the module's recent calls, which a step clears. So of two forward passes, the
 one that was stepped second counted as fresh, and its row's expiry went unreported. The date now travels through the graph, beside the ids.
+The operator has a new name, since the compiler's cache on disk went on calling it with the old signature.
 
 **A stall of under two seconds does count as idle time,** and is listed as a known issue. In a table that turned over in 0.3 s, a stall of 0.3 to 1.8 s cost rows that had occurred twice their place, and one
 of 4 s did not. Rows with ten occurrences or more stayed. Ticks of 100 ms would shrink the limit, but were not built: every step of most real jobs would then be a break, and with only 64 breaks

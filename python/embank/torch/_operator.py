@@ -83,7 +83,8 @@ def traceable_lookup(
     return rows, is_padding
 
 
-@torch.library.custom_op("embank::lookup", mutates_args=(), **_OPTIONS)
+# The compiler caches graphs on disk by this name. Change it whenever either operator's signature changes.
+@torch.library.custom_op("embank::dated_lookup", mutates_args=(), **_OPTIONS)
 def _lookup(
     port: Tensor,
     ids: Tensor,
