@@ -28,3 +28,8 @@ Their holders' reports must show it, because a map from a backup could say so wr
 ## Not measured
 
 The time of a rebuild beside a newcomer at 400 Mbit/s was not measured again. The tests count who takes the copies.
+
+## The attack
+
+A model that had not written it read the change, and found nothing. On real processes, eight lost copies were rebuilt on eight servers, an added server relieved a full one, and a failover was stored after 35 dead servers.
+A server's leaving after an hour was only read.
