@@ -103,3 +103,8 @@ def test_the_known_issues_are_the_tests_that_are_expected_to_fail() -> None:
         return {title.lower().replace("`", "") for title in titles}
 
     assert plain(listed) == plain(expected_failures())
+
+
+def test_the_known_issues_link_every_case() -> None:
+    linked = {target for target, _ in links(ROOT / "docs/reference/known-issues.md")}
+    assert not {it.resolve() for it in ROOT.glob("tests/known_issues/cases/*/[a-z]*.py")} - linked

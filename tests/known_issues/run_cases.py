@@ -1,4 +1,4 @@
-"""Runs the program of each open bug in the README. It exits with 1 while its bug is there."""
+"""Runs the program of each case in docs/reference/known-issues.md. It exits with 1 while its bug is there."""
 
 import contextlib
 import os
