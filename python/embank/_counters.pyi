@@ -53,8 +53,8 @@ class Counters:
     read."""
     unrepeatable_events: int
     """Events after which a synchronous job no longer gives the same bits on every run: someone else's write,
-    a flush, rows that were removed, leaving or regrouping without a drain, and a
-    few rare ones that the page on rounds lists."""
+    a flush, rows that were removed, leaving or regrouping without a drain, and a few rare ones that the page
+    on rounds lists."""
     lookup_wait_us: Histogram
     """Microseconds that each lookup waited for its rows."""
     requests: int
