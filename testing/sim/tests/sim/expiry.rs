@@ -10,7 +10,7 @@ use crate::staging::{SEEDS, is_led_by, seconds, trains, wait};
 
 #[test]
 fn a_host_that_is_waited_for_loses_no_row_and_gets_no_alarm_and_any_other_is_told() {
-    let counters = all_seeds(Mode::Watermarks, 200);
+    let counters = all_seeds(Mode::Watermarks, 300);
     assert!(counters["rows expired"] > 20_000 && counters["slow updates that were waited for"] > 2000);
     assert!(
         counters["updates that lost their rows"] >= 30 && counters["updates reported as overtaken"] > 100
