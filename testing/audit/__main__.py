@@ -91,6 +91,7 @@ def _judge(options: argparse.Namespace) -> bool:
                     background_workers=options.background_workers,
                     memory_mib=options.memory_mib,
                     tolerate=options.tolerate,
+                    full_copies=options.full_copies,
                 )
                 for seed in range(options.seed, options.seed + options.runs)
             ]
@@ -142,7 +143,10 @@ def _parser() -> argparse.ArgumentParser:
     scenarios = SCENARIOS + episodes.SCENARIOS + two_losses.SCENARIOS
     runs.add_argument("--scenario", action="append", choices=scenarios, help="play only these")
     runs.add_argument(
-        "--tolerate", type=int, choices=[1, 2], default=1, help="2 has three copies on 6 servers"
+        "--tolerate", type=int, choices=[1, 2], default=1, help="2 has three holders on 6 servers"
+    )
+    runs.add_argument(
+        "--full-copies", type=int, choices=[2, 3], default=2, help="with 2, a third holder is an archive"
     )
     runs.add_argument("--deal", action="store_true", help="deal the scenarios out among the runs")
     runs.add_argument("--background-workers", type=int, default=0, help="more workers, which record nothing")

@@ -106,7 +106,7 @@ class Cluster:
             self._make_credentials()
         for node in self.nodes:
             node.start()
-        self.operator.init(self.plan.tolerate)
+        self.operator.init(self.plan.tolerate, self.plan.full_copies)
         self.operator.await_redundancy()
         if self.plan.retention:
             fleeting.create(self.operator.address, self.plan.bounds)

@@ -46,9 +46,16 @@ class Operator:
         """The checkpoints that were taken."""
         self._batches_born = self._markers = 0
 
-    def init(self, tolerate: int) -> None:
-        command = [*EMBANK, "init", self.address]
-        command += ["--tolerate", "2", "--full-copies", "3"] if tolerate == 2 else []
+    def init(self, tolerate: int, full_copies: int) -> None:
+        command = [
+            *EMBANK,
+            "init",
+            self.address,
+            "--tolerate",
+            str(tolerate),
+            "--full-copies",
+            str(full_copies),
+        ]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL, timeout=_COMMAND_S)
 
     def status(self) -> dict[str, Any]:

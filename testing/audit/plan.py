@@ -32,6 +32,8 @@ class Plan:
     """Each server's `--memory`, if it is to be too little for all rows."""
     tolerate: int = 1
     """How many machines the cluster is set to lose at once."""
+    full_copies: int = 2
+    """How many holders of a shard keep its rows in memory. A further one is an archive."""
 
     @property
     def servers(self) -> int:

@@ -16,7 +16,9 @@ class DoubleEpisode(Episode):
 
     def __init__(self, cluster: Cluster, draw: random.Random) -> None:
         super().__init__(cluster, draw)
-        self._server, self._second = draw.sample(draw.choice(list(cluster.holders().values())), 2)
+        # A shard lists fewer holders while it changes them, as it may for balance.
+        settled = [holders for holders in cluster.holders().values() if len(holders) == 3]
+        self._server, self._second = draw.sample(draw.choice(settled), 2)
 
     def wipe_two_disks(self) -> None:
         self._hold_long(self._faults.wipe(self._server, self._second))
@@ -62,7 +64,7 @@ class DoubleEpisode(Episode):
         self._hold(self._faults.wipe(self._server), 1.0)
         operator.await_redundancy(self._cluster.supervise)
         with self._slow_copies():
-            operator.command("tolerate", 2, "--full-copies", 3, "--no-wait")
+            operator.command("tolerate", 2, "--full-copies", self._cluster.plan.full_copies, "--no-wait")
             self._wait(1.0)
             self._hold(self._faults.wipe(self._second))
 
