@@ -92,6 +92,27 @@ The model needed no change, since it has no rows.
   A holder that turns archive also counts all that it has logged as its log, so it usually takes a new base at once. Waiting for a server that is only restarting would cure both.
 - **A change of epoch abandons a base that is arriving,** and nothing slows writes for an archive whose log grows meanwhile. `--max-replay` therefore bounds when a base begins, and not the log.
 - **An archive on a full disk cannot make room,** since a new base must be whole before the old one goes. It leaves if another server has room. Otherwise writes are refused until someone frees disk or tolerates one loss.
-- **Room for the second base is checked only when an archive is placed,** and a restore's check of room leaves archives' disks out.
+- **Room for the second base is checked only when an archive is placed.** The time of a base goes by the primary's spare disk, until the archive's own is nearly gone.
 - **An archive that is the last holder loads whether or not its server has the memory.** With the default `--min-in-memory` it leaves rows on disk.
-- The audit has not run with an archive, and nobody has attacked one.
+
+## The attack on the archive
+
+A model that had not written it attacked the archive on real processes, with a development build on a busy machine. It found no loss and no wrong answer. Shards had at most 400 MB, so nothing here speaks of scale.
+
+| Tried | Outcome |
+|---|---|
+| Both full copies destroyed under updates and deletions, timed by the archive's files: as a base arrived, once its manifest was there, as the old base and log went, and around a drop or a restore. 35 rounds, 15 of them with rows on disk | Every row was right |
+| Believing the status. After a change of the setting, a kill, SIGTERM, wipe, power cut or rolling restart, as many servers were destroyed as `tolerates_now` allowed | Nothing was lost in 47 rounds, of which 40 destroyed two |
+| The audit with archives: the scenarios with two losses, and those with full disks, little memory, moves and power cuts | No loss and no wrong row. One run ended early on a fault of the audit's own, which drew two holders from a shard that was changing them |
+| Two of four servers destroyed, with too little memory on the others | By default rows go to disk and training goes on. With `--min-in-memory 1` the last holders passed their budget by a sixth and refused writes. Every row was right |
+| A damaged base that no scrub has met, and then one or both full copies destroyed | With one, the shard heals. With both it is `lost`, and gives no row |
+
+**What broke** was all about a full disk under an archive that no other server could take.
+
+- **Dropping a table freed nothing** unless the log and the dropped rows came to 128 MiB, so writes stayed refused. A base is now due sooner when the archive's disk is low, as a flush is.
+- **`embank tolerate ADDRESS 1` never ended,** though it was the way out. Only a shard with three healthy holders gave up its third, and a full one was kept because no other server could take it. That rule now holds only while third holders are wanted. It applies to three full copies too.
+- **An import filled the archive's disk,** and so stopped other writes. An archive now pauses loads as other holders do, and a restore's check of room counts its disk.
+
+We did not slow writes for an archive whose base is late. A rule that truly bounds the log would stall training for as long as a base takes, while the disk's reserve already stops the growth and one quiet spell ends it. The deployment guide lists that among the limits.
+
+**The changed tests** are as strict as before. The one case that was deleted refused `--tolerate 2` alone, which now has a meaning.

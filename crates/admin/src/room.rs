@@ -174,6 +174,11 @@ fn shortage(
         };
         let coming = |bytes: &dyn Fn(&Load) -> f64| part * loads.iter().map(bytes).sum::<f64>();
         let (usage, growth) = (usage?, |bytes: &dyn Fn(&Load) -> f64| coming(bytes) - held(leaving, bytes));
+        // An archive logs the new rows, and frees those that are leaving only with its next base.
+        let archives = status.shards.iter().filter(|it| it.archive == Some(id)).count();
+        let file_bytes = |it: &Load| it.rows * it.row_bytes();
+        let archived =
+            archives as f64 / status.shards.len() as f64 * loads.iter().map(file_bytes).sum::<f64>();
         let share = f64::from(usage.min_in_memory_ppm) / 1e6;
         // The estimate is on the high side. Where the tables to be replaced are seen to take less, so will as much of their twins.
         let estimated = held(replaced, &|it| it.memory_bytes(share));
@@ -195,7 +200,7 @@ fn shortage(
             },
             Shortage {
                 full: Full::Disk(id),
-                needed: growth(&|it| it.rows * it.row_bytes()) as u64,
+                needed: (growth(&file_bytes) + archived) as u64,
                 free: disk_bytes,
             },
         ];

@@ -38,6 +38,11 @@ pub(crate) fn beside(
             copy.zip(log).is_some_and(|(copy, log)| copy.tip.index.0 > 0 && copy.has_rows_for(log, map))
         }
     };
+    // A slow or full server keeps what no other can take, for as long as the cluster is to have third holders.
+    let is_irreplaceable = || {
+        map.settings.third_holder.is_some()
+            && places(map, monitor, space, shard, next).all(|it| !is_well(monitor, it))
+    };
     let is_fit = |&member: &Member| {
         let pair_is_failing = next.members().any(|it| monitor.is_failing(it));
         let is_burden = monitor.is_unhealthy(member) || monitor.is_too_slow_to_wait_for(map, shard, member);
@@ -49,8 +54,7 @@ pub(crate) fn beside(
             && (pair_is_failing || !monitor.is_failing(member))
             // A log that waits for room does not take a new epoch's first entry.
             && (is_same_pair || !monitor.waits_for_room(member))
-            // A slow or full server keeps what no other can take.
-            && (pair_is_failing || !is_burden || places(map, monitor, space, shard, next).all(|it| !is_well(monitor, it)))
+            && (pair_is_failing || !is_burden || is_irreplaceable())
     };
     let mut runs =
         current.members().map(|it| Member { incarnation: map.servers[&it.server].incarnation, ..it });

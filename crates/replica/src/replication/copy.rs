@@ -55,9 +55,9 @@ impl Copier {
     pub fn is_needed(&self, ack: &Ack, core: &Core) -> bool {
         let is_under_way =
             self.attempt.as_ref().is_some_and(|it| it.copy == ack.copy && ack.chunks.is_some());
-        ack.rows == RowsHeld::Missing
-            || (ack.is_archive
-                && (is_under_way || core.state.is_base_due(ack.base_bytes, ack.log_bytes, &core.config)))
+        let is_disk_low = !ack.headroom.disk || ack.pauses_loads;
+        let is_due = || core.state.is_base_due(ack.base_bytes, ack.log_bytes, is_disk_low, &core.config);
+        ack.rows == RowsHeld::Missing || (ack.is_archive && (is_under_way || is_due()))
     }
 
     pub fn handle_ack(&mut self, ack: &Ack, core: &Core) {

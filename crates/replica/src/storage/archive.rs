@@ -20,6 +20,8 @@ pub(crate) struct Archive {
     pub arriving: Option<ArrivingBase>,
     /// Nothing else reads a base until it is needed.
     pub scrub: ScrubTimer,
+    /// See [`crate::Replica::pause_loads`].
+    pub pauses_loads: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -45,7 +47,7 @@ pub(crate) struct ArrivingBase {
 
 impl Archive {
     pub fn new(base: Base) -> Self {
-        Self { base, arriving: None, scrub: ScrubTimer::Unset }
+        Self { base, arriving: None, scrub: ScrubTimer::Unset, pauses_loads: false }
     }
 
     pub fn base_bytes(&self) -> u64 {

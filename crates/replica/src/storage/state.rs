@@ -199,11 +199,19 @@ impl AppliedState {
     }
 
     /// Whether another server's archive of these sizes needs a new base: its log is as long as ours may get if all rows
-    /// are in memory, or its base is mostly of rows that have gone.
-    pub fn is_base_due(&self, base_bytes: u64, log_bytes: u64, config: &ReplicaConfig) -> bool {
+    /// are in memory, or its base is mostly of rows that have gone. Only a new base frees any of its disk, so one is due
+    /// sooner if that is low.
+    pub fn is_base_due(
+        &self,
+        base_bytes: u64,
+        log_bytes: u64,
+        is_disk_low: bool,
+        config: &ReplicaConfig,
+    ) -> bool {
         let Rows::Present { shard, pacer, .. } = &self.rows else { return false };
         let gone_bytes = base_bytes.saturating_sub(2 * shard.rows_bytes());
-        log_bytes.saturating_add(gone_bytes) >= pacer.schedule.interval(shard.rows_bytes(), false, config)
+        log_bytes.saturating_add(gone_bytes)
+            >= pacer.schedule.interval(shard.rows_bytes(), is_disk_low, config)
     }
 
     /// Whether it would begin on a copy whose scan begins at `position`.
@@ -509,13 +517,19 @@ impl AppliedState {
     }
 
     pub fn pause_loads(&mut self, pauses: bool) {
-        if let Rows::Present { pacer, .. } = &mut self.rows {
-            pacer.pauses_loads = pauses;
+        match &mut self.rows {
+            Rows::Present { pacer, .. } => pacer.pauses_loads = pauses,
+            Rows::Archived(archive) => archive.pauses_loads = pauses,
+            _ => {}
         }
     }
 
     pub fn pauses_loads(&self) -> bool {
-        matches!(&self.rows, Rows::Present { pacer, .. } if pacer.pauses_loads)
+        match &self.rows {
+            Rows::Present { pacer, .. } => pacer.pauses_loads,
+            Rows::Archived(archive) => archive.pauses_loads,
+            _ => false,
+        }
     }
 
     pub fn set_spare_disk(&mut self, bytes: u64) {

@@ -1,0 +1,80 @@
+"""An archive's disk fills, and no other server can take the archive."""
+
+import contextlib
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import embank
+from harness import NO_CACHE, Cluster, wait_until
+from harness.process import PATIENCE_S
+
+DIM = 256
+SGD = embank.Sgd(lr=1.0)
+# So that a busy machine causes no failover.
+STEADY = ("--failure-timeout", 10)
+
+
+@pytest.fixture
+def cluster(tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[Cluster]:
+    """By default the archive has 48 MiB beyond its reserve, so its disk fills before a base falls due."""
+    disk_mib, reserve_mib = getattr(request, "param", (176, 128))
+    with Cluster(tmp_path, servers=2, shards=1, coordinator_flags=STEADY) as cluster:
+        archive = cluster.new_server()
+        archive.args += ["--disk-reserve", f"{reserve_mib}MiB"]
+        archive.data.mkdir()
+        mount = f'mount -t tmpfs -o size={disk_mib}m small "$0" && exec "$@"'
+        archive.launcher = ["unshare", "--map-root-user", "--mount", "sh", "-c", mount, str(archive.data)]
+        archive_id = cluster.id_of(archive.start())
+        cluster.run("tolerate", 2)
+        assert cluster.status()["shards"][0]["archive"] == archive_id
+        yield cluster
+
+
+def takes_writes(cluster: Cluster) -> bool:
+    with contextlib.suppress(embank.Full, embank.UpdatesLost), connect(cluster) as client:
+        client.table("kept").update([1], np.ones((1, 1), np.float32))
+        client.flush()
+        return True
+    return False
+
+
+def connect(cluster: Cluster) -> embank.Client:
+    return embank.connect(cluster.address, cache=NO_CACHE, timeout=PATIENCE_S)
+
+
+@pytest.mark.parametrize("remedy", [("tables drop", "large"), ("tolerate", 1)], ids=str)
+def test_the_runbooks_remedies_let_writes_go_on(cluster: Cluster, remedy: tuple[str, object]) -> None:
+    with pytest.raises(embank.UpdatesLost, match="disk"), connect(cluster) as client:
+        client.table("kept", dim=1, optimizer=SGD)
+        large = client.table("large", dim=DIM, optimizer=SGD)
+        for ids in np.arange(170_000).reshape(-1, 2000):
+            large.update(ids, np.ones((len(ids), DIM), np.float32))
+            large.flush()
+    cluster.run(*remedy)
+    wait_until(lambda: takes_writes(cluster), "writes go on")
+
+
+def test_a_restore_that_the_archive_has_no_room_for_is_refused_before_it_loads(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    with Cluster(tmp_path / "other", servers=1, shards=1) as other, connect(other) as client:
+        client.import_table("large", np.ones((60_000, DIM), np.float32), optimizer=SGD)
+        client.checkpoint(tmp_path / "saved")
+    with connect(cluster) as client:
+        client.table("kept", dim=1, optimizer=SGD)
+        with pytest.raises(embank.Full, match="beside the live tables"):
+            client.restore(tmp_path / "saved")
+    assert takes_writes(cluster)
+
+
+@pytest.mark.parametrize("cluster", [(656, 512)], indirect=True, ids=str)
+def test_an_import_stops_before_it_fills_the_archive(cluster: Cluster) -> None:
+    """Loads leave a quarter of the reserve free beyond the reserve."""
+    with connect(cluster) as client:
+        client.table("kept", dim=1, optimizer=SGD)
+        with pytest.raises(embank.Full, match="disk"):
+            client.import_table("large", np.ones((170_000, DIM), np.float32), optimizer=SGD)
+    assert "the disk is full" not in cluster.servers[-1].log.read_text()
