@@ -27,7 +27,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [storage](storage.md): the index and rows in memory, the log and segments on disk.
 - [extents](extents.md): saving only the rows that changed, what that costs in writes, and why no library does it for us.
 - [tier](tier.md): rows that stay in their extents when memory is full, and one walk that survives their moves.
-- [third-holder](third-holder.md): surviving any two machines, with a third holder that joins only once it has the rows.
+- [third-holder](third-holder.md): surviving any two machines, with a third holder that joins only once it has the rows, and may keep only files.
 - [longer-log](longer-log.md): fewer writes for a longer log, and the four things that shorten it again.
 - [int16-rows](int16-rows.md): rows of 16-bit integers, and a gate on old rows.
 - [retention](retention.md): admission, expiry and eviction with no byte added to a row, and why the primary decides them all.

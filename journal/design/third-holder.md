@@ -40,10 +40,6 @@ The code did keep the later of two ends, but B's release erased both. A follower
   A staged scenario catches `third-grants-no-lease`.
 - On real processes, two holders of a shard are destroyed under a synchronous job, which ends with a calm run's bits.
 
-## Not built
-
-The archive, a third holder that keeps only files. Until it exists `--tolerate 2` needs `--full-copies 3`, and the default stays at one loss.
-
 ## The attack
 
 A model that had not written it attacked three full copies on real processes, with a development build on four cores of a busy machine. It found no loss and no wrong answer.
@@ -67,3 +63,35 @@ All 30 jobs ended with a calm run's bits and no command, and each cluster came b
 **By reading, and not run:** a third copy never gives its room to another shard's second. So after two losses in a cluster that is fuller than the sizing guide allows, one shard may stay on one copy while others keep three. The status says 0 then.
 
 **The changed tests** are as strict as before. The model keeps each earlier case and bound, and the harness now waits for more. One new test took a shard's holders from a status that a move could have shortened, and now waits for a whole one.
+
+## The archive
+
+A third full copy takes half as much memory again, which is what a large cluster is short of. The archive keeps only files: a base, and the log since the base's scan began.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| Who sends the base? | The backup, which has the time. The primary, which has the code | The primary. `Copier` and its pace are reused as they are. The backup would need sessions of its own with the archive |
+| When? | After each of the primary's flushes. By the archive's own log | By its log, against the interval that the primary would have with all rows in memory. A primary with 2% of its rows in memory flushes 50 times as often |
+| How does it report its rows? | A new state. `Loading`, with a flag | `Loading`. Every rule that does not know of archives then errs on the safe side: the rows are there, but cannot serve yet |
+| What replaces a lost full copy? | A new backup, by a copy. The archive, by loading | The archive, if its server has the memory. The search for the cheapest pair chose that by itself, the shard has two whole copies throughout, and bases are really loaded now and then |
+| How does it load? | Drop the replica and open it again. In place | In place, by one new command to the disk (`Rewind`). A replica must outlive its role, since it remembers the leases that it granted |
+
+After a power cut the archive may have the only longest log, and so be the only eligible primary. Loading it would take memory that nobody has reserved, on every such shard at once.
+So an archive that leads loads only if its backup has no rows, or has not relieved it within eight failure timeouts.
+
+The simulator's mode `archives` ends each run by loading every archive and comparing its rows, and every start of a simulated server also salvages its folders. It catches the planted `trims-archive-early`.
+One of its first 500 seeds failed, and we suspected the archive. The fault was in the salvage of an ordinary copy: of two saved rows from one entry it took the higher version, which can be a row that the replay made before the true one arrived.
+The model needed no change, since it has no rows.
+
+## What is not built, and what the next builder must know
+
+- **Training's speed was not measured,** and the costs in the sizing guide are arithmetic. We have one run of a development build on a busy machine, with one shard of 222 MiB and 1 GB of log.
+  The archive's process took 76 MiB, all of it buffers, against 291 for the backup. Its log stayed as short as theirs. After both copies were killed, the shard served again in 1.3 s.
+- **A base is scrubbed, but not loaded on a schedule.** Checksums show that its bytes are those that were written, and not that a new release replays its log to the same bits. `embank tolerate ADDRESS 2 --full-copies 3` loads them all.
+- **A restart shuffles roles.** The archives of a stopped server's shards load, and it returns as their archive. Balancing then swaps some back. No row is sent unless a base falls due, but each swap is a load.
+  A holder that turns archive also counts all that it has logged as its log, so it usually takes a new base at once. Waiting for a server that is only restarting would cure both.
+- **A change of epoch abandons a base that is arriving,** and nothing slows writes for an archive whose log grows meanwhile. `--max-replay` therefore bounds when a base begins, and not the log.
+- **An archive on a full disk cannot make room,** since a new base must be whole before the old one goes. It leaves if another server has room. Otherwise writes are refused until someone frees disk or tolerates one loss.
+- **Room for the second base is checked only when an archive is placed,** and a restore's check of room leaves archives' disks out.
+- **An archive that is the last holder loads whether or not its server has the memory.** With the default `--min-in-memory` it leaves rows on disk.
+- The audit has not run with an archive, and nobody has attacked one.

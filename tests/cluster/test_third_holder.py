@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 import embank
@@ -14,6 +15,10 @@ def copies_on_disk(cluster: Cluster) -> int:
     return sum(len(list(server.data.glob("shard-*"))) for server in cluster.servers)
 
 
+def memory_bytes(cluster: Cluster, server: Node) -> int:
+    return int((cluster.describe(server) or {})["usage"]["memory_bytes"])
+
+
 def test_a_running_cluster_comes_to_tolerate_two_losses_and_goes_back(tmp_path: Path) -> None:
     with Cluster(tmp_path, servers=4, shards=4) as cluster, Load(cluster.address) as load:
         assert "losses tolerated: 1;" in cluster.run("status")
@@ -22,9 +27,43 @@ def test_a_running_cluster_comes_to_tolerate_two_losses_and_goes_back(tmp_path: 
         assert (status["tolerate"], status["tolerates_now"], status["third_holder"]) == (2, 2, "copy")
         load.advance()
 
+        cluster.run("tolerate", 2)
+        assert "(archive)" in cluster.run("status")
+        load.advance()
+
         assert "any one machine" in cluster.run("tolerate", 1)
         wait_until(lambda: copies_on_disk(cluster) == 8, "the third copies are deleted")
         load.advance()
+
+
+def test_an_archive_needs_no_memory_for_rows_and_gives_them_back_after_two_losses(tmp_path: Path) -> None:
+    ids, rows = np.arange(50_000), np.random.default_rng(0).standard_normal((50_000, 64), np.float32)
+    with Cluster(tmp_path, servers=4, shards=1) as cluster, embank.connect(cluster.address) as client:
+        table = client.table("t", dim=64, optimizer=embank.Sgd(1.0), init=embank.Zeros())
+        table.update(ids, -rows)
+        table.flush()
+        cluster.run("tolerate", 2)
+        # So the first update is in the archive's base, and this one in its log.
+        table.update(ids, -rows)
+        table.flush()
+
+        archive = cluster.holders()[2]
+        archive.kill()
+        archive.start()
+        wait_until(lambda: (cluster.describe(archive) or {}).get("usage"), "the server is back")
+        status = cluster.wait_until_redundant()
+        primary, backup, archive = cluster.holders(0, status)
+        entry = cluster.describe(archive, status) or {}
+        assert entry["id"] == status["shards"][0]["archive"]
+        wait_until(
+            lambda: memory_bytes(cluster, archive) == 0 < memory_bytes(cluster, backup), "it has no rows"
+        )
+        assert "(archive)" in cluster.run("status")
+
+        primary.pause()
+        backup.destroy()
+        primary.destroy()
+        assert table.read(ids)[0].tobytes() == (rows + rows).tobytes()
 
 
 def test_three_machines_go_on_with_two_and_say_so(tmp_path: Path) -> None:
@@ -59,7 +98,6 @@ def test_up_keeps_three_copies_from_one_run_to_the_next(tmp_path: Path) -> None:
 @pytest.mark.parametrize(
     ("flags", "remedy"),
     [
-        (["--servers", 3, "--tolerate", 2], "add --full-copies 3"),
         (["--servers", 3, "--tolerate", 1, "--full-copies", 3], "leave --full-copies out"),
         (["--servers", 2, *THREE_COPIES], "--servers 3 or more"),
     ],

@@ -165,9 +165,12 @@ def test_a_run_with_faults_and_other_timing_gives_the_bits_of_a_calm_one(tmp_pat
 
 
 @pytest.mark.parametrize("places", [(0, 1), (0, 2), (1, 2)], ids=str)
-def test_a_job_gives_a_calm_runs_bits_though_two_holders_of_a_shard_are_destroyed(tmp_path, places):
-    source, three_copies = "model.train(table, 100, 2)", ["--tolerate", 2, "--full-copies", 3]
-    with Cluster(tmp_path, servers=5, shards=4, init_flags=three_copies) as cluster:
+@pytest.mark.parametrize("full_copies", [2, 3])
+def test_a_job_gives_a_calm_runs_bits_though_two_holders_of_a_shard_are_destroyed(
+    tmp_path, full_copies, places
+):
+    source, tolerance = "model.train(table, 100, 2)", ["--tolerate", 2, "--full-copies", full_copies]
+    with Cluster(tmp_path, servers=5, shards=4, init_flags=tolerance) as cluster:
         job = [2, 1], cluster.address, "t"
         with team_of(*job, optimizer=embank.RowwiseAdagrad(0.03), staleness=LEASED) as team:
             calm = finish(team, [team.run(source) for _ in range(4)])

@@ -163,8 +163,10 @@ fn shortage(
     leaving: &[Vec<Load>],
 ) -> Option<Shortage> {
     status.servers.iter().find_map(|&ServerStatus { id, usage, .. }| {
-        // A backup that takes only the log is not in sync.
-        let has_rows = |it: &&ShardStatus| it.primary == Some(id) || it.in_sync.contains(&id);
+        // A backup that takes only the log is not in sync, and an archive takes no memory.
+        let has_rows = |it: &&ShardStatus| {
+            it.primary == Some(id) || (it.in_sync.contains(&id) && it.archive != Some(id))
+        };
         let part = status.shards.iter().filter(has_rows).count() as f64 / status.shards.len() as f64;
         let held = |shards: &[Vec<Load>], bytes: &dyn Fn(&Load) -> f64| {
             let own = status.shards.iter().zip(shards).filter(|(it, _)| has_rows(it));

@@ -91,14 +91,15 @@ impl From<&NewClusterArgs> for NewClusterConfig {
 #[derive(clap::Args)]
 #[command(next_help_heading = "A new cluster")]
 pub(crate) struct ToleranceArgs {
-    // 2 is off by default. Gain: no shard is lost when two machines are. Why off: a third copy takes half as much
-    // memory again. Turn on: from about twelve machines, or wherever a restore costs more than that memory.
+    // 2 is off by default. Gain: no shard is lost when two machines are. Why off: a third holder takes half as much
+    // disk again. Turn on: from about twelve machines, or wherever a restore costs more than that.
     // Journal: journal/design/third-holder.md.
     /// How many machines may be lost at once without losing data: 1 or 2. `embank tolerate` changes it later
     /// [default: 1]
     #[arg(long, env = "EMBANK_TOLERATE", value_name = "N", value_parser = clap::value_parser!(u32).range(1..=2))]
     tolerate: Option<u32>,
-    /// How many servers keep each shard's rows in memory: 2, or 3 to tolerate two losses [default: 2]
+    /// How many servers keep each shard's rows in memory: 2, or 3 to fail over at once after two losses. With 2, a
+    /// third holder keeps only files [default: 2]
     #[arg(long, env = "EMBANK_FULL_COPIES", value_name = "N", value_parser = clap::value_parser!(u32).range(2..=3))]
     full_copies: Option<u32>,
 }
@@ -120,10 +121,7 @@ pub(crate) fn third_holder(tolerate: Option<u32>, full_copies: Option<u32>) -> R
             bail!("three full copies tolerate two losses: ask for 2, or leave --full-copies out")
         }
         (_, Some(3)) => Ok(Some(ThirdRole::Copy)),
-        (Some(2), _) => bail!(
-            "tolerating two losses takes a third copy of every shard, and so half as much memory and disk again: \
-             add --full-copies 3"
-        ),
+        (Some(2), _) => Ok(Some(ThirdRole::Archive)),
         _ => Ok(None),
     }
 }

@@ -24,7 +24,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 #[command(after_help = "\
 Examples:
   embank init 127.0.0.1:7400
-  embank init 127.0.0.1:7400 --tolerate 2 --full-copies 3             any two machines may be lost
+  embank init 127.0.0.1:7400 --tolerate 2                            any two machines may be lost
   embank init coordinator-0:7400,coordinator-1:7400 --timeout 600    while machines are still starting")]
 pub(crate) struct Args {
     #[command(flatten)]

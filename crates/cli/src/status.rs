@@ -104,7 +104,8 @@ fn server_row(server: &ServerStatus) -> [String; 8] {
 
 fn shard_row(shard: &ShardStatus) -> [String; 7] {
     let primary = shard.primary.map_or("-".into(), |server| server.to_string());
-    let in_sync = shard.in_sync.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ");
+    let holder = |&id| if Some(id) == shard.archive { format!("{id} (archive)") } else { id.to_string() };
+    let in_sync = Vec::from_iter(shard.in_sync.iter().map(holder)).join(", ");
     [
         shard.id.to_string(),
         name(shard.state),

@@ -15,15 +15,17 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Change how many machines may be lost at once, while training goes on
 ///
-/// With 2, every shard gets a third copy on a third machine, and writes wait for all three. With 1, every shard gives its
-/// third copy up. The command returns once that is done, and the change goes on if it is interrupted.
+/// With 2, every shard gets a third holder on a third machine, and writes wait for all three. With 1, every shard gives its
+/// third holder up. The command returns once that is done, and the change goes on if it is interrupted.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
+  embank tolerate 127.0.0.1:7400 2
   embank tolerate 127.0.0.1:7400 2 --full-copies 3
   embank tolerate 127.0.0.1:7400 1")]
 pub(crate) struct Args {
-    /// How many servers keep each shard's rows in memory: 2, or 3 to tolerate two losses [default: 2]
+    /// How many servers keep each shard's rows in memory: 2, or 3 to fail over at once after two losses. With 2, a
+    /// third holder keeps only files [default: 2]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(2..=3))]
     full_copies: Option<u32>,
     // Off by default, so that the new promise holds once the command returns. Turn it on to go on at once, and
@@ -67,7 +69,10 @@ fn wait_until_changed(operator: &Operator, role: Option<ThirdRole>) -> Result<()
                 status.servers.iter().any(|it| it.machine != status.servers[0].machine),
                 "a cluster on one machine tolerates no loss: start a server on another"
             );
-            let is_done = |shard: &&ShardStatus| shard.in_sync.len() as u32 == status.tolerate + 1;
+            let is_done = |shard: &&ShardStatus| {
+                shard.in_sync.len() as u32 == status.tolerate + 1
+                    && shard.archive.is_some() == (role == Some(ThirdRole::Archive))
+            };
             let done = status.shards.iter().filter(is_done).count();
             if done == status.shards.len() && status.redundant {
                 progress.finish_and_clear();

@@ -9,6 +9,7 @@ use embank_admin::{Operator, Options};
 use embank_link::SecurityArgs;
 use embank_node::coordinator::NewClusterConfig;
 use embank_node::{LockedDir, RunState, RunStateReceiver, run_state_reaches};
+use embank_wire::ThirdRole;
 use embank_wire::status::{ServerCondition, ServerStatus, ShardCondition, ShardStatus, Status};
 
 use crate::Respawn;
@@ -34,7 +35,7 @@ const NOTICE_INTERVAL: Duration = Duration::from_secs(5);
 #[command(after_help = "\
 Examples:
   embank up --servers 4 --shards 8 --data ./cluster
-  embank up --servers 6 --data ./cluster --tolerate 2 --full-copies 3
+  embank up --servers 6 --data ./cluster --tolerate 2
   embank up --servers 4 --data ./cluster --etcd http://127.0.0.1:2379 --coordinators 2")]
 pub(crate) struct Args {
     /// The folder for all the cluster's data
@@ -112,7 +113,7 @@ impl Args {
         let servers = (0..2048).rfind(has_run).map_or(0, |last| last + 1).max(asked_for);
         ensure!(
             servers >= 3 || self.tolerance.third_holder()?.is_none(),
-            "three copies of each shard need --servers 3 or more"
+            "three holders of each shard need --servers 3 or more"
         );
         for name in (0..servers).map(|number| format!("server-{number}")) {
             let flags = Flags::default()
@@ -186,9 +187,10 @@ impl Args {
             ensure!(
                 !(have_reported && status.initialized && self.tolerance.is_given())
                     || status.third_holder == third_holder,
-                "this cluster is set to tolerate {}: leave --tolerate and --full-copies out, and change that with \
+                "this cluster is set to tolerate {} with {} full copies: leave --tolerate and --full-copies out, and change that with \
                  `embank tolerate` once it runs",
-                status.tolerate
+                status.tolerate,
+                2 + u32::from(status.third_holder == Some(ThirdRole::Copy))
             );
             // A server that has a cluster's map never reports under a blank one.
             is_new = have_reported && !status.initialized;

@@ -10,14 +10,14 @@
 //! is copied.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use embank_planted::planted;
 use embank_rows::ShardId;
-use embank_wire::ServerId;
+use embank_wire::{ServerId, ThirdRole};
 
 use crate::free_space::FreeSpace;
-use crate::map::{ClusterMap, Learner, Member, Pair, Placement, Third};
+use crate::map::{ClusterMap, Learner, Member, Pair, Placement};
 use crate::monitor::{Dial, Monitor};
 use crate::report::{FollowerStatus, RowsHeld};
 use crate::third_holder;
@@ -34,7 +34,9 @@ pub(crate) struct Load {
 
 #[derive(Clone, Copy, Default)]
 struct Counts {
+    /// Those with rows in memory.
     copies: usize,
+    archives: usize,
     primaries: usize,
     /// The copies that it sends or takes.
     copying: usize,
@@ -85,16 +87,13 @@ impl Load {
             let (leads, stays) =
                 (usize::from(member == pair.primary), usize::from(Some(member.server) != replaced));
             add(&mut counts.primaries, leads);
-            add(&mut counts.copies, stays);
+            let is_archive = placement.is_archive(member);
+            add(if is_archive { &mut counts.archives } else { &mut counts.copies }, stays);
             add(&mut counts.copying, targets().filter(|&target| leads > 0 || target == member).count());
             add(&mut counts.taking, targets().filter(|&target| target == member).count());
             add(&mut counts.rebuilding, usize::from(backup.is_some_and(|it| leads > 0 || it == member)));
-            add(&mut self.machines[counts.machine], leads + stays);
+            add(&mut self.machines[counts.machine], if is_archive { 0 } else { leads + stays });
         }
-    }
-
-    pub fn copies(&self, server: ServerId) -> usize {
-        self.get(server).copies
     }
 
     /// The copies that it is taking now, through its one link and onto its one disk.
@@ -104,12 +103,19 @@ impl Load {
 
     /// How full `member` would be with one more copy, for its memory.
     pub fn with_another(&self, monitor: &Monitor, member: Member) -> Fullness {
-        Fullness::of(4 * self.copies(member.server) + 3, monitor, member)
+        self.fullness(monitor, member, false, 1)
     }
 
     /// The same with one copy less. A copy should move only to a server whose [`Self::with_another`] is lower.
     fn with_one_less(&self, monitor: &Monitor, member: Member) -> Fullness {
-        Fullness::of((4 * self.copies(member.server)).saturating_sub(3), monitor, member)
+        self.fullness(monitor, member, false, -1)
+    }
+
+    /// Archives are spread apart from the other copies, and in the same proportions: memory stands for a server's size.
+    fn fullness(&self, monitor: &Monitor, member: Member, of_archives: bool, change: isize) -> Fullness {
+        let Counts { copies, archives, .. } = self.get(member.server);
+        let held = if of_archives { archives } else { copies };
+        Fullness::of((4 * held).saturating_add_signed(3 * change), monitor, member)
     }
 
     /// The copies and primaries on all the servers of its machine.
@@ -133,6 +139,7 @@ pub(crate) fn balance(map: &mut ClusterMap, monitor: &Monitor) {
     }
     FreeSpace::of(map, monitor).review(map);
     give_up_thirds(map, monitor);
+    change_roles(map, monitor);
     hand_over_unwanted(map, monitor);
     while let Some((shard, learner)) = next_move(map, monitor) {
         map.shards[shard.0 as usize].learner = Some(learner);
@@ -160,11 +167,55 @@ fn give_up_thirds(map: &mut ClusterMap, monitor: &Monitor) {
         let burden = |&it: &Member| {
             (map.servers[&it.server].drained, monitor.is_slow(it), load.with_one_less(monitor, it))
         };
-        let leaves = pair.followers().max_by_key(burden).expect("it has two followers");
+        let leaves = pair.archive().or(pair.followers().max_by_key(burden)).expect("it has two followers");
         let placement = &mut map.shards[shard.0 as usize];
         load.count(placement, -1);
         placement.switch(pair.without(leaves));
         load.count(placement, 1);
+    }
+}
+
+/// Has third holders load or free their rows, as the cluster's setting asks.
+///
+/// An archive also loads its rows if its server is much emptier than the backup's. Once it has, the fuller of the
+/// two becomes the archive. So a copy moves with no row sent.
+fn change_roles(map: &mut ClusterMap, monitor: &Monitor) {
+    let Some(wanted) = map.settings.third_holder else { return };
+    let (mut load, mut space) = (Load::of(map), FreeSpace::of(map, monitor));
+    // One at a time on each server, since loading takes its disk and its cores.
+    let is_changing = |placement: &&Placement| {
+        let is_copy = placement.newest().and_then(|it| it.third).is_some_and(|it| it.role == ThirdRole::Copy);
+        is_copy && (wanted == ThirdRole::Archive || !placement.fully_replicated)
+    };
+    let mut busy =
+        BTreeSet::from_iter(map.shards.iter().filter(is_changing).flat_map(|it| it.members().skip(1)));
+    for (shard, pair) in Vec::from_iter(stable_shards(map, monitor)) {
+        let (Some(backup), Some(third)) = (pair.backup, pair.third) else { continue };
+        let fullness = |&it: &Member| load.with_one_less(monitor, it);
+        let is_damaged = |it| monitor.replica(it, shard).is_some_and(|it| it.has_unreadable_rows);
+        let evens_out = fullness(&backup) > load.with_another(monitor, third.member)
+            && may_lead(map, monitor, third.member);
+        let next = match (third.role, wanted) {
+            (ThirdRole::Copy, ThirdRole::Archive) if !pair.members().any(is_damaged) => {
+                pair.with_third(pair.followers().max_by_key(fullness).unwrap_or(backup), wanted)
+            }
+            (ThirdRole::Archive, _)
+                if (wanted == ThirdRole::Copy || evens_out)
+                    && pair.followers().all(|it| !busy.contains(&it))
+                    && space.has_room(map, shard, third.member) =>
+            {
+                busy.extend(pair.followers());
+                pair.with_third(third.member, ThirdRole::Copy)
+            }
+            _ => continue,
+        };
+        let placement = &mut map.shards[shard.0 as usize];
+        let before = placement.clone();
+        placement.switch(next);
+        for (placement, sign) in [(&before, -1), (&*placement, 1)] {
+            load.count(placement, sign);
+            space.count(shard, placement, sign as i128);
+        }
     }
 }
 
@@ -174,12 +225,17 @@ fn hand_over_unwanted(map: &mut ClusterMap, monitor: &Monitor) {
     planted!(Bug::CopiesFromDrainedServer, return);
     let handover = |(shard, pair): (ShardId, Pair)| {
         let is_due = map.servers[&pair.primary.server].drained || monitor.is_out_of_reach(pair.primary);
-        let successor = pair.followers().find(|&it| is_due && may_lead(map, monitor, it))?;
+        let successor = successors(pair).find(|&it| is_due && may_lead(map, monitor, it))?;
         Some((shard, pair.led_by(successor)))
     };
     for (shard, next) in Vec::from_iter(stable_shards(map, monitor).filter_map(handover)) {
         map.shards[shard.0 as usize].switch(next);
     }
+}
+
+/// The followers that have their rows in memory.
+fn successors(pair: Pair) -> impl Iterator<Item = Member> {
+    pair.followers().filter(move |&it| Some(it) != pair.archive())
 }
 
 /// Whether a follower is one that a shard may be handed to by choice.
@@ -228,10 +284,12 @@ fn end_move(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) {
         placement.switch(pair.led_by(leads));
         placement.learner = Some(learner);
     } else if is_awaited {
-        placement.switch(match leaves {
-            Some(leaves) => pair.replacing(leaves, member),
-            None => Pair { third: third_role.map(|role| Third { member, role }), ..pair },
-        });
+        placement.switch(
+            match leaves.filter(|&it| pair.third.is_none_or(|third| third.member.server != it)) {
+                Some(leaves) => pair.replacing(leaves, member),
+                None => Pair { third: Some(learner.as_third()), ..pair },
+            },
+        );
     } else {
         placement.learner = Some(Learner { is_awaited: true, ..learner });
     }
@@ -251,7 +309,7 @@ fn is_last_resort(map: &ClusterMap, monitor: &Monitor, shard: ShardId, learner: 
             && !map.names(shard, other.server)
             && is_target(map, monitor, other)
             && map.is_apart_from(other, holders().filter(|it| Some(it.server) != learner.relieves()))
-            && space.has_room(map, shard, other)
+            && space.has_room_in_role(map, shard, other, learner.is_archive)
     };
     !monitor.reports().map(|report| report.member).any(is_better)
 }
@@ -285,21 +343,26 @@ fn next_move(map: &ClusterMap, monitor: &Monitor) -> Option<(ShardId, Learner)> 
     let is_drained = |member: Member| map.servers[&member.server].drained;
     let mut targets: Vec<Member> = monitor.reports().map(|report| report.member).collect();
     targets.retain(|&member| is_target(map, monitor, member) && is_free(member));
-    targets.sort_by_key(|&member| {
-        (monitor.dial(member), monitor.is_slow(member), load.with_another(monitor, member))
+    let ranked = [false, true].map(|is_archive| {
+        let mut ranked = targets.clone();
+        ranked.sort_by_key(|&it| {
+            (monitor.dial(it), monitor.is_slow(it), load.fullness(monitor, it, is_archive, 1))
+        });
+        ranked
     });
+    let wants_archives = map.settings.third_holder == Some(ThirdRole::Archive);
 
     let learner_for = |shard, pair: Pair, leaves: Option<Member>| {
         let fits = |learner: &Learner| {
             let target = learner.member;
             Some(target) != leaves
                 && map.is_apart_from(target, pair.members().filter(|&it| Some(it) != leaves))
-                && space.has_room(map, shard, target)
+                && space.has_room_in_role(map, shard, target, learner.is_archive)
                 && (!monitor.is_slow(target) || is_last_resort(map, monitor, shard, *learner))
         };
-        let on =
-            |&target| leaves.map_or(Learner::third(target), |leaves| Learner::new(target, leaves.server));
-        targets.iter().map(on).find(fits)
+        let is_archive = wants_archives && leaves.is_none_or(|it| Some(it) == pair.archive());
+        let on = |&target| Learner { is_archive, ..Learner::new(target, leaves.unwrap_or(target).server) };
+        ranked[usize::from(is_archive)].iter().map(on).find(fits)
     };
     let rescue = map.placements().find_map(|(shard, placement)| {
         let pair = placement.active.filter(|_| placement.forming.is_none() && placement.learner.is_none())?;
@@ -322,10 +385,17 @@ fn next_move(map: &ClusterMap, monitor: &Monitor) -> Option<(ShardId, Learner)> 
         for leaves in pair.followers().chain([pair.primary]) {
             let Some(learner) = learner_for(shard, pair, Some(leaves)) else { continue };
             let member = learner.member;
-            let (giver, taker) = (load.with_one_less(monitor, leaves), load.with_another(monitor, member));
+            let fullness = |it, change| load.fullness(monitor, it, learner.is_archive, change);
+            let (giver, taker) = (fullness(leaves, -1), fullness(member, 1));
+            // An archive that is to be a full copy has to go where there is memory for that.
+            let is_misplaced =
+                Some(leaves) == pair.archive() && !wants_archives && !space.has_room(map, shard, leaves);
             // A rebuild has the link and the disk first.
             let must_wait = [pair.primary, member].iter().any(|it| load.get(it.server).rebuilding > 0);
-            if is_drained(leaves) || (giver > taker && monitor.dial(member) == Dial::Reached && !must_wait) {
+            if is_drained(leaves)
+                || is_misplaced
+                || (giver > taker && monitor.dial(member) == Dial::Reached && !must_wait)
+            {
                 // If its primary has too many, one handover afterwards evens that out as well.
                 let primaries = load.get(pair.primary.server).primaries;
                 let urgency = (is_drained(leaves), space.is_full(leaves), giver, Reverse(taker));
@@ -345,7 +415,7 @@ fn next_handovers(map: &ClusterMap, monitor: &Monitor) -> Option<Vec<(ShardId, P
     let load = Load::of(map);
     let mut edges = BTreeMap::<ServerId, Vec<(ShardId, Pair, ServerId)>>::new();
     for (shard, pair) in stable_shards(map, monitor) {
-        for follower in pair.followers().filter(|&it| may_lead(map, monitor, it)) {
+        for follower in successors(pair).filter(|&it| may_lead(map, monitor, it)) {
             edges.entry(pair.primary.server).or_default().push((
                 shard,
                 pair.led_by(follower),
@@ -388,5 +458,6 @@ fn stable_shards<'a>(
 
 fn is_ready(monitor: &Monitor, holder: Member, shard: ShardId, pair: Pair) -> bool {
     let report = monitor.replica(holder, shard).filter(|report| report.tip.epoch == pair.epoch);
-    report.is_some_and(|report| report.rows == RowsHeld::Ready) && !monitor.is_unhealthy(holder)
+    report.is_some_and(|report| report.rows_in_role(pair, holder) == RowsHeld::Ready)
+        && !monitor.is_unhealthy(holder)
 }

@@ -447,7 +447,7 @@ fn accept_loss(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) -> Resul
     })?;
 
     // Its backup may have to give up sound rows for these, which could yet prove damaged.
-    if copy(&primary).is_some_and(|copy| copy.rows == RowsHeld::Loading) {
+    if copy(&primary).is_some_and(|copy| copy.rows == RowsHeld::Loading && !copy.is_archive) {
         let server = primary.server;
         return Err(Error::unavailable(format!(
             "server {server} has the best copy of shard {shard}, and is still reading it: wait for it, or stop it"

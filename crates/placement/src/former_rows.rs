@@ -11,7 +11,7 @@ use embank_rows::ShardId;
 use embank_wire::{Epoch, ServerId};
 
 use crate::map::{ClusterMap, Position};
-use crate::report::{ReplicaReport, RowsHeld};
+use crate::report::ReplicaReport;
 
 /// Decides what becomes of such rows.
 #[derive(Clone, Copy, Debug)]
@@ -35,7 +35,7 @@ impl FormerRows {
         map: Option<&ClusterMap>,
         may_make_room: bool,
     ) -> bool {
-        let is_ready = copy.is_some_and(|copy| copy.rows == RowsHeld::Ready && copy.tip.index.0 > 0);
+        let is_ready = copy.is_some_and(|copy| copy.rows.is_whole(copy.is_archive) && copy.tip.index.0 > 0);
         // Damaged files may give way to a log from its first entry on, and such a copy is ready long before it is whole.
         let placement = map.and_then(|map| map.shards.get(self.shard.0 as usize));
         if is_ready && (self.tip.is_some() || placement.is_some_and(|it| it.fully_replicated)) {

@@ -19,6 +19,8 @@ use crate::report::{ReplicaReport, RowsHeld, Space};
 const SLACK_DIVISOR: u64 = 20;
 /// A copy takes its size on disk for the rows, and up to as much again for the log.
 const DISK_PER_BYTE: i128 = 2;
+/// An archive takes as much once more, since it keeps its base until the next is whole.
+const ARCHIVE_DISK_PER_BYTE: i128 = 3;
 
 /// What each server will have left once the copies under way have ended.
 pub(crate) struct FreeSpace<'a> {
@@ -65,7 +67,7 @@ impl<'a> FreeSpace<'a> {
     /// Reserves the room for all of a shard's copies or, if `sign` is -1, gives it back.
     pub fn count(&mut self, shard: ShardId, placement: &Placement, sign: i128) {
         for member in placement.members().filter(|&member| Some(member) != placement.log_only_backup()) {
-            self.reserve(shard, member, sign);
+            self.reserve_in_role(shard, member, placement.is_archive(member), sign);
         }
         for member in placement.members().filter(|&member| self.monitor.replica(member, shard).is_none()) {
             self.left.entry(member.server).and_modify(|left| left.replicas -= sign);
@@ -86,12 +88,33 @@ impl<'a> FreeSpace<'a> {
     pub fn has_room(&self, map: &ClusterMap, shard: ShardId, member: Member) -> bool {
         planted!(Bug::IgnoresFreeSpace, return true);
         let (placement, needed) = (map.placement(shard), self.needed(shard, member));
-        let is_reserved =
-            placement.members().any(|it| it == member) && placement.log_only_backup() != Some(member);
+        let is_reserved = placement.members().any(|it| it == member)
+            && placement.log_only_backup() != Some(member)
+            && !placement.is_archive(member);
+        if !is_reserved && self.monitor.is_archived(member, shard) && !self.needs_copy(shard, member) {
+            return self.left.get(&member.server).is_some_and(|left| left.memory - needed >= left.slack);
+        }
         let fits = |left: &Left| {
             left.memory - needed >= left.slack && left.disk >= self.disk_needed(shard, member) * DISK_PER_BYTE
         };
         is_reserved
+            || !self.needs_copy(shard, member)
+            || (self.left.get(&member.server).is_some_and(fits) && self.has_files(map, shard, member))
+    }
+
+    /// The same, for a server that is to keep only files if it `is_archive`.
+    pub fn has_room_in_role(
+        &self,
+        map: &ClusterMap,
+        shard: ShardId,
+        member: Member,
+        is_archive: bool,
+    ) -> bool {
+        if !is_archive {
+            return self.has_room(map, shard, member);
+        }
+        let fits = |left: &Left| left.disk >= self.base_size(shard) * ARCHIVE_DISK_PER_BYTE;
+        map.placement(shard).is_archive(member)
             || !self.needs_copy(shard, member)
             || (self.left.get(&member.server).is_some_and(fits) && self.has_files(map, shard, member))
     }
@@ -107,7 +130,10 @@ impl<'a> FreeSpace<'a> {
     pub fn review(&mut self, map: &mut ClusterMap) {
         for shard in (0..map.settings.shards).map(ShardId) {
             let i = shard.0 as usize;
-            if let Some(learner) = map.shards[i].learner.filter(|it| self.is_short(shard, it.member)) {
+            // An archive needs no memory, and a learner whose disk fills is dropped in any case.
+            if let Some(learner) =
+                map.shards[i].learner.filter(|it| !it.is_archive && self.is_short(shard, it.member))
+            {
                 map.shards[i].drop_learner();
                 self.reserve(shard, learner.member, -1);
             }
@@ -165,6 +191,19 @@ impl<'a> FreeSpace<'a> {
     fn disk_needed(&self, shard: ShardId, member: Member) -> i128 {
         let arrived = self.monitor.replica(member, shard).map_or(0, |replica| replica.rows_bytes);
         self.needed(shard, member).max((self.rows_sizes[shard.0 as usize] - arrived).into())
+    }
+
+    fn base_size(&self, shard: ShardId) -> i128 {
+        self.rows_sizes[shard.0 as usize].into()
+    }
+
+    fn reserve_in_role(&mut self, shard: ShardId, member: Member, is_archive: bool, sign: i128) {
+        if !is_archive {
+            self.reserve(shard, member, sign);
+        } else if self.needs_copy(shard, member) {
+            let bytes = self.base_size(shard) * sign;
+            self.left.entry(member.server).and_modify(|left| left.disk -= bytes);
+        }
     }
 
     /// Reserves the room for a copy or, if `sign` is -1, gives it back.

@@ -224,7 +224,7 @@ impl Monitor {
         self.handle_marks(&report.marks);
         let is_copying = report.replicas.iter().any(|replica| {
             let learner_is_behind = replica.learner.is_some_and(|(_, it)| it == FollowerStatus::Behind);
-            let is_rebuilt = replica.rows != RowsHeld::Ready || replica.rebuild.is_some();
+            let is_rebuilt = !replica.rows.is_whole(replica.is_archive) || replica.rebuild.is_some();
             (is_rebuilt && !map.placement(replica.shard).lacks_room) || learner_is_behind
         });
         self.note_waits(map, &report, is_copying);
@@ -521,6 +521,11 @@ impl Monitor {
 
     pub fn replica(&self, member: Member, shard: ShardId) -> Option<&ReplicaReport> {
         self.report(member)?.replica(shard)
+    }
+
+    /// Whether `member` keeps only files of `shard` at the moment, whatever the map has in store for it.
+    pub fn is_archived(&self, member: Member, shard: ShardId) -> bool {
+        self.replica(member, shard).is_some_and(|replica| replica.is_archive)
     }
 
     /// The latest position of `shard` that is known to be committed.

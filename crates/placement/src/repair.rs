@@ -55,7 +55,10 @@ pub(crate) fn repair(map: &mut ClusterMap, monitor: &Monitor) {
 /// The worst of the members' rows, if all have reported on them.
 fn least_rows(monitor: &Monitor, shard: ShardId, pair: Pair) -> Option<RowsHeld> {
     // An older report may be of the empty replica that it was before it began to take a copy.
-    let rows = |member| monitor.replica(member, shard).filter(|r| r.tip.epoch >= pair.epoch).map(|r| r.rows);
+    let rows = |member| {
+        let report = monitor.replica(member, shard).filter(|report| report.tip.epoch >= pair.epoch);
+        report.map(|report| report.rows_in_role(pair, member))
+    };
     pair.members().map(rows).min().flatten()
 }
 
@@ -123,7 +126,7 @@ fn needs_repair(map: &ClusterMap, monitor: &Monitor, shard: ShardId, holders: Pa
         || pair.backup.is_some_and(|backup| is_unreachable_newcomer(map, monitor, shard, backup))
         || monitor
             .replica(pair.primary, shard)
-            .is_some_and(|it| it.rows == RowsHeld::Missing || it.has_unreadable_rows)
+            .is_some_and(|it| it.rows == RowsHeld::Missing || it.has_unreadable_rows || it.is_archive)
 }
 
 /// Whether `backup` cannot be dialled, and is no holder. A holder has shown that its partner can reach it.
@@ -151,6 +154,8 @@ struct Cost {
     /// frees nothing, and reads would wait for the full disk to take the new epoch's first entry.
     full_disks: usize,
     no_backup: bool,
+    /// It would have to load all of its rows first, into memory that nobody has reserved.
+    primary_archived: bool,
     primary_loading: bool,
     /// Rows would be copied from the slow side.
     primary_slow: bool,
@@ -163,6 +168,8 @@ struct Cost {
     /// A server that was emptied because it was slow would otherwise win by its load, or by its old rows.
     backup_on_trial: bool,
     backup_needs: Needs,
+    /// An archive becomes a backup by loading its own files, so it comes after a whole copy and before an empty server.
+    backup_archived: bool,
     /// Workers need not wait while the other holder reads all of its rows, which comes before a new copy.
     primary_damaged: bool,
     moves_primary: bool,
@@ -232,7 +239,8 @@ fn cheapest_pair(
             backup_lacks_room: backup.is_some_and(|backup| !space.has_room(map, shard, backup)),
             full_disks: [primary].into_iter().chain(backup).filter(|&it| is_full(it)).count(),
             no_backup: backup.is_none(),
-            primary_loading: rows == RowsHeld::Loading,
+            primary_archived: monitor.is_archived(primary, shard),
+            primary_loading: rows == RowsHeld::Loading && !monitor.is_archived(primary, shard),
             primary_slow: monitor.is_slow(primary),
             broken_links: monitor.broken_links_of(primary)
                 + backup.map_or(0, |backup| monitor.broken_links_of(backup)),
@@ -240,6 +248,7 @@ fn cheapest_pair(
             backup_on_trial: backup
                 .is_some_and(|it| monitor.is_on_trial(it) && !current.members().any(|held| held == it)),
             backup_needs,
+            backup_archived: copy.is_some_and(|copy| copy.is_archive),
             primary_damaged: log.is_some_and(|it| it.has_unreadable_rows),
             backup_drained: backup.is_some_and(|backup| map.servers[&backup.server].drained),
             moves_primary: primary != current.primary,
@@ -256,7 +265,8 @@ fn cheapest_pair(
     pairs
         .filter_map(|(primary, backup)| Some((cost(primary, backup)?, (primary, backup))))
         .min()
-        // Rows that are still being read could yet prove damaged, so no others are given up for them.
+        // Rows that are still being read could yet prove damaged, so no others are given up for them. An archive is read
+        // only once it leads.
         .filter(|(cost, _)| !(cost.primary_loading && cost.backup_needs == Needs::Overwriting))
         .map(|best| best.1)
 }

@@ -118,6 +118,8 @@ pub struct ReplicaReport {
     pub third: Option<FollowerStatus>,
     /// From a primary: how it has waited for that one, in this epoch.
     pub third_waits: Waits,
+    /// It keeps only files. Its `rows` are then [`RowsHeld::Loading`] for as long as it has a base.
+    pub is_archive: bool,
 }
 
 /// A log's waits for one disk or follower to save entries, or to answer at all.
@@ -153,10 +155,17 @@ impl FromIterator<TableId> for SomeTables {
 pub enum RowsHeld {
     /// It has only a log that starts in the middle, and waits for a copy.
     Missing,
-    /// They are on its disk, and it is reading them or replaying the log.
+    /// They are on its disk, and it is reading them or replaying the log, or is an archive that has yet to.
     Loading,
     /// It could serve.
     Ready,
+}
+
+impl RowsHeld {
+    /// Whether a replica that has so much lacks nothing, given whether it `is_archive`.
+    pub fn is_whole(self, is_archive: bool) -> bool {
+        self >= if is_archive { Self::Loading } else { Self::Ready }
+    }
 }
 
 /// A primary's opinion of another holder or of its learner.
@@ -196,6 +205,12 @@ impl Report {
 }
 
 impl ReplicaReport {
+    /// Its `rows`, if it is from this `member` of `pair`. An archive with a base is as ready as it has to be.
+    pub fn rows_in_role(&self, pair: Pair, member: Member) -> RowsHeld {
+        let is_whole = self.rows.is_whole(self.is_archive && pair.archive() == Some(member));
+        if is_whole { RowsHeld::Ready } else { self.rows }
+    }
+
     /// From the primary of `pair`: each of its followers, the learner included, with how it is doing.
     pub fn followers(&self, pair: Pair) -> impl Iterator<Item = (Member, FollowerStatus)> + use<> {
         let third = pair.third.map(|third| third.member).zip(self.third);
@@ -224,6 +239,6 @@ impl ReplicaReport {
 pub(crate) fn summary(report: &ReplicaReport) -> impl PartialEq + use<> {
     let ReplicaReport { shard, epoch, tip, rows, disk_stalled, backup, learner, rebuild, catalog, .. } =
         *report;
-    let followers = (backup, report.third, learner);
+    let (rows, followers) = ((rows, report.is_archive), (backup, report.third, learner));
     (shard, epoch, tip.epoch, rows, disk_stalled, followers, rebuild.is_some(), catalog, report.notices)
 }

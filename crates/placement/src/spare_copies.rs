@@ -38,9 +38,9 @@ impl SpareCopies {
                 self.0.insert((member, shard), (noticed, revision));
                 let vouches = |holder| {
                     monitor.report_since(holder, noticed).is_some_and(|it| it.revision >= revision)
-                        && monitor
-                            .replica(holder, shard)
-                            .is_some_and(|it| it.rows == RowsHeld::Ready && it.tip.epoch == pair.epoch)
+                        && monitor.replica(holder, shard).is_some_and(|it| {
+                            it.rows_in_role(pair, holder) == RowsHeld::Ready && it.tip.epoch == pair.epoch
+                        })
                 };
                 if pair.members().all(vouches) {
                     next.servers.entry(server).and_modify(|entry| entry.spare.push(shard));

@@ -3,8 +3,12 @@
 //! One rule keeps this apart from the pair's own troubles: a third holder always has the rows. A repair chooses the pair
 //! as if there were no third, and keeps a further holder only if that one is sound. Otherwise the shard goes on with two,
 //! and a learner joins as the third once it is whole. The same learners give a running cluster its first third holders.
+//!
+//! A holder changes between a full copy and an archive in place, by freeing its memory or by loading its files. So an archive
+//! that takes over as the backup costs no copy, and neither does a change of the cluster's setting.
 
 use embank_rows::ShardId;
+use embank_wire::ThirdRole;
 
 use crate::free_space::FreeSpace;
 use crate::map::{ClusterMap, Learner, Member, Pair, Placement, Third};
@@ -22,7 +26,7 @@ pub(crate) fn beside(
     current: Pair,
     next: Pair,
 ) -> Option<Third> {
-    let role = current.third.filter(|_| next.backup.is_some())?.role;
+    let third = current.third.filter(|_| next.backup.is_some())?;
     let log = monitor.replica(next.primary, shard);
     let is_same_pair = (next.primary, next.backup) == (current.primary, current.backup);
     let has_rows = |member: Member| {
@@ -50,7 +54,16 @@ pub(crate) fn beside(
     };
     let mut runs =
         current.members().map(|it| Member { incarnation: map.servers[&it.server].incarnation, ..it });
-    runs.find(is_fit).map(|member| Third { member, role })
+    let member = runs.find(is_fit)?;
+    let is_archive = match member.server == third.member.server {
+        true => third.role == ThirdRole::Archive,
+        false => monitor.is_archived(member, shard),
+    };
+    // Two damaged copies can heal from an archive only once it has loaded its rows.
+    let is_needed =
+        next.members().all(|it| monitor.replica(it, shard).is_some_and(|it| it.has_unreadable_rows))
+            && space.has_room(map, shard, member);
+    Some(Third { member, role: if is_archive && !is_needed { ThirdRole::Archive } else { ThirdRole::Copy } })
 }
 
 /// The pair of a shard that is ready to be given a third holder. The backup's rows come first.
@@ -68,7 +81,7 @@ pub(crate) fn recall(map: &ClusterMap, monitor: &Monitor, shard: ShardId) -> Opt
         return None;
     }
     let log = monitor.replica(pair.primary, shard)?;
-    monitor.former_holder(map, shard, log, pair).map(Learner::third)
+    Some(Learner::third(monitor.former_holder(map, shard, log, pair)?, map.settings.third_holder?))
 }
 
 /// The shards that wait for a third holder, and that no server could take.
@@ -93,7 +106,12 @@ fn places(
         map.is_running(member)
             && !map.servers[&member.server].drained
             && map.is_apart_from(member, pair.members())
-            && space.has_room(map, shard, member)
+            && space.has_room_in_role(
+                map,
+                shard,
+                member,
+                map.settings.third_holder == Some(ThirdRole::Archive),
+            )
     })
 }
 

@@ -137,6 +137,7 @@ impl Cluster {
                 it.and_then(|it| self.link_waits.get(&it.server.0).copied()).unwrap_or(waits_for(it))
             };
             let third = placement.newest().and_then(|pair| pair.third).filter(|_| leads).map(|it| it.member);
+            let is_archive = placement.is_archive(member(server));
             let has_rows = placement.log_only_backup() != Some(member(server));
             ReplicaReport {
                 rows_bytes: 0,
@@ -144,13 +145,18 @@ impl Cluster {
                 is_former_in_the_way: false,
                 third: third.map(|_| FollowerStatus::CaughtUp),
                 third_waits: over_link(third),
+                is_archive,
                 shard,
                 epoch,
                 base: Position::default(),
                 tip,
                 committed: Position::default(),
-                rows: if has_rows { RowsHeld::Ready } else { RowsHeld::Missing },
-                memory_bytes: if has_rows { SHARD_BYTES } else { 0 },
+                rows: match (has_rows, is_archive) {
+                    (false, _) => RowsHeld::Missing,
+                    (true, true) => RowsHeld::Loading,
+                    (true, false) => RowsHeld::Ready,
+                },
+                memory_bytes: if has_rows && !is_archive { SHARD_BYTES } else { 0 },
                 former: None,
                 notices: Default::default(),
                 disk_stalled: self.stalled.contains(&server),
@@ -336,6 +342,27 @@ fn a_running_cluster_stays_even_as_it_gains_and_gives_up_third_holders() {
         cluster.assert_apart();
         assert_eq!((cluster.spread(3), cluster.spread(1)), ((copies, copies), (4, 4)));
     }
+}
+
+#[test]
+fn copies_and_archives_are_each_spread_evenly_through_a_loss_and_changes_of_role() {
+    let assert_even = |cluster: &Cluster, archives: usize| {
+        cluster.assert_apart();
+        for server in cluster.servers.keys() {
+            let its = cluster.map().shards.iter().filter(|it| it.is_archive(member(*server))).count();
+            assert!(its.abs_diff(archives / cluster.servers.len()) <= 1, "{its} archives");
+            assert_eq!(cluster.copies_on(*server) - its, (90 - archives) / cluster.servers.len());
+        }
+    };
+    let mut cluster = Cluster::new(30, 6, 1);
+    for (role, archives) in [(ThirdRole::Archive, 30), (ThirdRole::Copy, 0), (ThirdRole::Archive, 30)] {
+        assert_eq!(cluster.change(Change::SetThirdHolder(Some(role))), Ok(true));
+        cluster.run(30);
+        assert_even(&cluster, archives);
+    }
+    cluster.servers.remove(&5);
+    cluster.run(30);
+    assert_even(&cluster, 30);
 }
 
 #[test]

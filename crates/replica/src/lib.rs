@@ -222,11 +222,25 @@ impl Replica {
             Role::Idle => {}
         }
         if placement.log_only_backup() == Some(core.me) {
-            core.state.abandon_copy(&mut core.out);
+            if !core.state.is_archive() {
+                core.state.abandon_copy(&mut core.out);
+            }
+        } else if follows {
+            core.state.set_archived(placement.is_archive(core.me), &core.log, &mut core.out);
         }
         if map.is_spare(core.out.shard, core.me) {
             core.set_aside_if_given_up();
             core.out.push(Output::Retire);
+        }
+    }
+
+    /// Keeps the rows on disk if the server's `saved` map has it as this shard's archive. Call it right after
+    /// [`Self::new`], since the first map to obey may be long in coming.
+    pub fn resume_role(&mut self, saved: &ClusterMap) {
+        let core = &mut self.core;
+        let Some(placement) = saved.shards.get(core.out.shard.0 as usize) else { return };
+        if placement.members().any(|it| it.server == core.me.server && placement.is_archive(it)) {
+            core.state.set_archived(true, &core.log, &mut core.out);
         }
     }
 
@@ -405,6 +419,9 @@ impl Replica {
                 follower.advance(core);
             }
             Role::Primary(primary, service) => {
+                if core.state.is_archive() && primary.needs_own_rows(core) {
+                    core.state.set_archived(false, &core.log, &mut core.out);
+                }
                 primary.commit(core);
                 core.apply();
                 core.is_current = primary.has_lease(core);
@@ -503,7 +520,8 @@ impl Replica {
             disk_waits: log.disk_waits.waits(*now),
             backup_waits,
             learner_waits,
-            rows_bytes: state.partial_shard().map_or(0, Shard::rows_bytes),
+            rows_bytes: state.partial_shard().map_or(state.archived_bytes(log).0, Shard::rows_bytes),
+            is_archive: state.is_archive(),
             has_unreadable_rows: state.has_unreadable_rows(),
             is_former_in_the_way: self.core.is_former_in_the_way,
             learner,
@@ -708,7 +726,7 @@ impl Core {
     fn owed_bytes(&self) -> u64 {
         let is_behind =
             self.state.held() == RowsHeld::Loading || self.state.applied() < Some(self.log.committed);
-        let is_owed = self.has_rows() && is_behind;
+        let is_owed = self.has_rows() && is_behind && !self.state.is_archive();
         if is_owed { self.primary_memory_bytes.saturating_sub(self.least_memory_bytes()) } else { 0 }
     }
 

@@ -28,6 +28,9 @@ pub(crate) fn skip_fence(replica: &mut Replica, from: ServerId, epoch: Epoch, me
             joined_bytes: 0,
             has_unreadable_rows: false,
             is_awaited: true,
+            is_archive: false,
+            base_bytes: 0,
+            log_bytes: 0,
         };
         replica.core.out.send(from, epoch, Message::Ack(ack));
     }

@@ -38,6 +38,8 @@ number! {
 pub enum ThirdRole {
     /// The log and the rows, as the backup does, so it can take over at once.
     Copy,
+    /// Only files: a base with all rows, and the log since. It must load them before it can serve.
+    Archive,
 }
 
 number! {

@@ -155,6 +155,8 @@ pub struct ShardStatus {
     pub updates_abandoned: u64,
     /// How many machines it could lose at this moment: one fewer than it has whole copies on running servers.
     pub tolerates_now: u32,
+    /// The holder that keeps only files, and no rows in memory.
+    pub archive: Option<ServerId>,
 }
 
 /// How far a table's expiry is behind, because a host may still have updates to deliver.
@@ -197,7 +199,7 @@ pub enum RebuildPhase {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum ShardCondition {
-    /// It serves, and has all of its holders, any of which could take over at once.
+    /// It serves, and has all of its holders, and its backup could take over at once.
     Healthy,
     /// The same, while a further copy is made to even out the load.
     Moving,

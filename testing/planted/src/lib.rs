@@ -230,6 +230,8 @@ bugs! {
     TermEndsUnflushed = "term-ends-unflushed",
     /// A primary serves reads on its backup's word alone, though the shard has a third holder.
     ThirdGrantsNoLease = "third-grants-no-lease",
+    /// An archive trims its log to where the scan of its base ended, and not to where that began.
+    TrimsArchiveEarly = "trims-archive-early",
     /// A restarted server is trusted to hold all that it acknowledged before.
     TrustsOwnDisk = "trusts-own-disk",
     /// A slow server's back-off does not grow.

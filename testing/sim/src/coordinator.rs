@@ -216,6 +216,9 @@ fn describe(old: &ClusterMap, new: &ClusterMap, env: &mut Env) {
         env.count("planned switches", has_switched.into());
         env.count("copies without room", (placement.lacks_room && !before.lacks_room).into());
         env.count("third holders added", (placement.has_third() && !before.has_third()).into());
+        let leads = placement.newest().map(|pair| pair.primary.server);
+        let archive = before.newest().and_then(|pair| pair.archive()).map(|it| it.server);
+        env.count("archives made primary", (archive.is_some() && leads == archive).into());
         env.count("learners added", (placement.learner.is_some() && before.learner.is_none()).into());
         env.trace(format_args!("map {}: {}", new.revision, summary(shard, placement)));
     }
@@ -227,9 +230,10 @@ pub(crate) fn summary(shard: ShardId, placement: &Placement) -> String {
     };
     let learner =
         placement.learner.map(|learner| (learner.member.server.0, learner.replaces.0, learner.is_awaited));
+    let archive = placement.newest().and_then(|pair| pair.archive()).map(|it| it.server.0);
     let (active, forming, fully_replicated) =
         (pair(placement.active), pair(placement.forming), placement.fully_replicated);
     format!(
-        "shard {shard} active {active:?} forming {forming:?} learner {learner:?} fully replicated {fully_replicated}"
+        "shard {shard} active {active:?} forming {forming:?} archive {archive:?} learner {learner:?} fully replicated {fully_replicated}"
     )
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use embank_placement::Member;
 use embank_store::{Disk, Fs};
+use embank_wire::ThirdRole;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
@@ -117,6 +118,7 @@ impl World {
         self.has_harmed_disk = true;
         let (server, rng) = (&mut self.servers[number], &mut self.env.rng);
         server.former_copies.clear();
+        let mut flipped = Vec::new();
         match how {
             DiskFault::Wipe => (server.folders, server.saved_map, server.saved_marks) = Default::default(),
             DiskFault::Replace => {
@@ -130,18 +132,19 @@ impl World {
                 server.saved_marks = server.old_saved_marks.clone();
             }
             DiskFault::CorruptRows => {
-                for fs in server.folders.values_mut() {
+                for (&shard, fs) in &mut server.folders {
                     // Opening a copy of the disk drops the extents that its manifest does not name.
                     let in_use = Disk::open(fs.clone(), DISK).and_then(|(disk, _)| disk.into_fs().list());
                     let extents = in_use.into_iter().flatten().filter(|name| name.starts_with("extent"));
                     if let Some(name) = extents.max() {
                         let bits = fs.size(&name).map_or(0, |bytes| bytes as usize * 8);
                         fs.flip_bit(&name, bits.saturating_sub(1)).expect("the file was just listed");
+                        flipped.push((shard, name));
                     }
                 }
             }
             DiskFault::Corrupt => {
-                for fs in server.folders.values_mut() {
+                for (&shard, fs) in &mut server.folders {
                     // Damage to that note would be no fault at all.
                     let names = Vec::from_iter(fs.list().into_iter().flatten().filter(|it| it != "unsynced"));
                     let Some(name) = names.choose(rng).cloned() else {
@@ -150,8 +153,14 @@ impl World {
                     let bits = fs.size(&name).map_or(0, |bytes| bytes as usize * 8);
                     let bit = (0..bits).choose(rng).unwrap_or_else(|| rng.random_range(0..8));
                     fs.flip_bit(&name, bit).expect("the file was just listed");
+                    flipped.push((shard, name));
                 }
             }
+        }
+        // An archive does not read its extents when it starts, so only a scrub finds their damage.
+        if self.env.plan.settings.third_holder == Some(ThirdRole::Archive) && !flipped.is_empty() {
+            server.rotten.extend(flipped.into_iter().filter(|(_, name)| name.starts_with("extent")));
+            self.env.oracle.expects_rot = true;
         }
     }
 }

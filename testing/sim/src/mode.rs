@@ -82,6 +82,8 @@ pub enum Mode {
     LargeRounds,
     /// One of the modes that attack servers, with three copies of each shard. Two disks may lose data at once.
     ThreeCopies,
+    /// The same with an archive as the third holder. At the end each archive is loaded, and compared with the primary.
+    Archives,
 }
 
 impl Mode {
@@ -165,6 +167,7 @@ impl Mode {
             Self::ThreeCopies => {
                 Self::model_of_three_copies(seed).draw(seed).with_third_holder(ThirdRole::Copy)
             }
+            Self::Archives => Self::ThreeCopies.draw(seed).with_third_holder(ThirdRole::Archive),
             Self::Watermarks => Self::Loads.draw(seed).with_ttl(),
             Self::ManyTables => self.model(seed).draw(seed).with_many_tables(),
             Self::LargeRounds => self.model(seed).draw(seed).with_large_rounds(),
@@ -240,7 +243,7 @@ impl Mode {
     }
 
     fn attack_and_judge(self, plan: Plan) -> Counters {
-        if self == Self::ThreeCopies {
+        if matches!(self, Self::ThreeCopies | Self::Archives) {
             return Self::model_of_three_copies(plan.seed).attack_and_judge(plan);
         }
         if self == Self::Tier {

@@ -14,7 +14,7 @@ use std::time::Duration;
 use embank_placement::{Change, Durability};
 use embank_replica::Headroom;
 use embank_rows::TableId;
-use embank_wire::{Retention, Staleness, TableInfo};
+use embank_wire::{Retention, Staleness, TableInfo, ThirdRole};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
@@ -380,11 +380,13 @@ fn two_holders(world: &mut World) -> Vec<usize> {
     world.holders(shard).into_iter().take(3).choose_multiple(&mut world.env.rng, 2)
 }
 
-/// Has the cluster tolerate only one loss for a while. It may stay so, if the call that undoes this is refused.
+/// Has the cluster tolerate only one loss for a while, or load its archives. It may stay so, if the call that undoes this is refused.
 fn go_without_thirds(world: &mut World, _: usize) {
     world.may_harm_second_disk = false;
     let set = |role| Fault::Change(Change::SetThirdHolder(role));
-    for_a_while(world, set(None), set(world.env.plan.settings.third_holder));
+    let usual = world.env.plan.settings.third_holder;
+    let loads_archives = usual == Some(ThirdRole::Archive) && world.env.chance(0.5);
+    for_a_while(world, set(loads_archives.then_some(ThirdRole::Copy)), set(usual));
 }
 
 fn slow_or_fill_disk(world: &mut World, victim: usize) {

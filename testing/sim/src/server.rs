@@ -139,6 +139,9 @@ impl Server {
         };
         for (shard, fs) in std::mem::take(&mut self.folders) {
             process.open(shard, fs, self.former_copies.remove(&shard), env);
+            if let Some(saved) = &self.saved_map {
+                process.mark_ready(shard).expect("it was just opened").resume_role(saved);
+            }
         }
         self.process = Some(process);
         env.wake(host_of(self.id), Duration::ZERO);
@@ -688,6 +691,7 @@ impl Hosted {
         env.count("bytes of rows saved", stats.bytes_saved);
         env.count("rows fetched from disk", stats.rows_fetched);
         env.count("unreadable rows met", stats.unreadable_rows);
+        env.count("damaged files found by scrubs", stats.files_damaged);
         env.count("bytes scrubbed", stats.bytes_scrubbed);
         env.count("damaged files found by a scrub", stats.files_damaged);
         env.count("digests compared by backups", stats.digests_compared);

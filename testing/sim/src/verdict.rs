@@ -7,7 +7,7 @@ use embank_placement::{Change, Pair, ReplicaReport, ServerState};
 use embank_replica::Headroom;
 use embank_rows::ShardId;
 use embank_shard::Shard;
-use embank_wire::{RetentionCounts, ServerId};
+use embank_wire::{RetentionCounts, ServerId, ThirdRole};
 
 use crate::coordinator::summary;
 use crate::env::Counters;
@@ -54,6 +54,7 @@ impl World {
             self.run_until(RECOVERY_TIMEOUT, has_rolled_back),
             "stuck: a roll-back cannot finish on a healthy cluster"
         );
+        self.load_archives();
         assert!(
             self.run_until(RECOVERY_TIMEOUT, Self::are_replicas_caught_up),
             "stuck: the backups do not catch up"
@@ -65,6 +66,26 @@ impl World {
         }
         self.env.count("steps", self.workers.iter().map(|worker| worker.attempt.steps).sum());
         (self.env.counters, self.env.transcript)
+    }
+
+    /// Makes full copies of the archives, so that their rows are compared too. None may need a new copy for that.
+    fn load_archives(&mut self) {
+        if self.map.settings.third_holder != Some(ThirdRole::Archive) {
+            return;
+        }
+        let deadline = self.now() + RECOVERY_TIMEOUT;
+        let has_loaded = |world: &Self| {
+            let has_thirds = world.map.shards.iter().all(|it| it.has_third());
+            assert!(has_thirds || world.env.oracle.expects_rot, "lost: an archive cannot be loaded");
+            world.has_three_copies() && world.pairs().all(|(_, pair)| pair.archive().is_none())
+        };
+        while !has_loaded(self) || self.map.settings.third_holder != Some(ThirdRole::Copy) {
+            assert!(self.now() < deadline, "stuck: the archives do not load\n{}", self.describe());
+            self.inject(Fault::Change(Change::SetThirdHolder(Some(ThirdRole::Copy))));
+            self.run_until(CHECK_INTERVAL, |world| world.map.shards.iter().any(|it| !it.has_third()));
+            self.run_for(Duration::from_millis(10));
+        }
+        self.env.count("runs whose archives were loaded and compared", 1);
     }
 
     /// Leaving a job would hide that it is stuck. So a script has to reach its end, and other jobs must take more steps.
@@ -160,7 +181,10 @@ impl World {
             process.replicas.keys().all(|&shard| self.map.names(shard, process.member.server))
         });
         self.is_fully_replicated()
-            && self.map.shards.iter().all(|it| it.has_third() == self.map.settings.third_holder.is_some())
+            && self.map.shards.iter().all(|it| {
+                it.active.and_then(|pair| pair.third).map(|third| third.role)
+                    == self.map.settings.third_holder
+            })
             && self.are_all_up()
             && has_no_strays
             && self.map.shards.iter().all(|p| p.learner.is_none())
@@ -179,7 +203,7 @@ impl World {
         for pair in self.map.shards.iter().flat_map(|placement| placement.active) {
             for member in pair.members() {
                 let Some([copies, primaries]) = loads.get_mut(&member.server) else { return false };
-                *copies += 1;
+                *copies += usize::from(pair.archive() != Some(member));
                 *primaries += usize::from(member == pair.primary);
             }
         }

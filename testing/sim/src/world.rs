@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_placement::{ClusterMap, Member, Placement, ReplicaReport, RowsHeld, Standing};
+use embank_placement::{ClusterMap, Member, Placement, RowsHeld, Standing};
 use embank_replica::Replica;
 use embank_rows::{ShardId, TableId};
 use embank_wire::{Catalog, ClusterId, ServerId, TableInfo, Time};
@@ -180,9 +180,11 @@ impl World {
     pub fn is_fully_replicated(&self) -> bool {
         self.map.placements().all(|(shard, placement)| {
             let Some(pair) = placement.active.filter(|_| placement.fully_replicated) else { return false };
-            let is_ready =
-                |report: ReplicaReport| report.rows == RowsHeld::Ready && report.tip.epoch == pair.epoch;
-            pair.members().all(|member| self.replica_of(member, shard).is_some_and(|r| is_ready(r.report())))
+            pair.members().all(|member| {
+                self.replica_of(member, shard).map(Replica::report).is_some_and(|report| {
+                    report.rows_in_role(pair, member) == RowsHeld::Ready && report.tip.epoch == pair.epoch
+                })
+            })
         })
     }
 

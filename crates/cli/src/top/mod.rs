@@ -348,6 +348,7 @@ mod tests {
             expiry_lag: Default::default(),
             updates_abandoned: 0,
             tolerates_now: 1,
+            archive: None,
         };
         let (cluster, revision, history, durability, redundant, trouble, servers, tables) =
             Default::default();

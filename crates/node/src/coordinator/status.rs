@@ -322,6 +322,7 @@ fn shard_status(
         expiry_lag: None,
         updates_abandoned: 0,
         tolerates_now: coordinator.losses_tolerated(id),
+        archive: placement.newest().and_then(|pair| pair.archive()).map(|it| it.server),
     }
 }
 

@@ -269,7 +269,11 @@ pub(super) fn watch(server: Arc<Server>) -> Result<()> {
             // For the next look, by which time their figures have come in.
             is_starting = is_starting
                 && (!capacity.has_opened.load(Acquire)
-                    || server.all_replicas().iter().any(|it| it.summary().report.rows == RowsHeld::Loading));
+                    || server
+                        .all_replicas()
+                        .iter()
+                        .map(|it| it.summary().report)
+                        .any(|it| it.rows == RowsHeld::Loading && !it.is_archive));
             let mut left_bytes = 0;
             server.data_dir.ballast.adjust(|held_bytes, free_bytes| {
                 let next_bytes;

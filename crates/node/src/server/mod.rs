@@ -105,6 +105,8 @@ struct Server {
     data_threads: Handle,
     /// The newest map that replicas may obey: none until one names this run of the server.
     map: watch::Sender<Option<Arc<ClusterMap>>>,
+    /// The one that the last run saved.
+    saved_map: Option<Arc<ClusterMap>>,
     /// What the coordinators say, on their own links or by way of a peer.
     from_coordinators: mpsc::Sender<CoordinatorMessage>,
     /// What other servers' primaries have committed.

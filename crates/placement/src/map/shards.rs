@@ -71,17 +71,27 @@ pub struct Learner {
     pub replaces: ServerId,
     /// From now until the epoch ends, commits and leases need it as they need the backup.
     pub is_awaited: bool,
+    /// It is to be the archive, so it keeps only files from the start.
+    pub is_archive: bool,
 }
 
 impl Learner {
     /// One that has yet to catch up.
     pub fn new(member: Member, replaces: ServerId) -> Self {
-        Self { member, replaces, is_awaited: false }
+        Self { member, replaces, is_awaited: false, is_archive: false }
     }
 
-    /// One that is to become the third holder, and so relieves nobody.
-    pub fn third(member: Member) -> Self {
-        Self::new(member, member.server)
+    /// One that is to become the third holder in this `role`, and so relieves nobody.
+    pub fn third(member: Member, role: ThirdRole) -> Self {
+        Self { is_archive: role == ThirdRole::Archive, ..Self::new(member, member.server) }
+    }
+
+    /// What it will be, if it joins as the third holder.
+    pub fn as_third(&self) -> Third {
+        Third {
+            member: self.member,
+            role: if self.is_archive { ThirdRole::Archive } else { ThirdRole::Copy },
+        }
     }
 
     /// The holder that leaves when this one joins, if any does.
@@ -115,6 +125,12 @@ impl Placement {
     /// Whether the newest epoch has a third holder.
     pub fn has_third(&self) -> bool {
         self.newest().is_some_and(|pair| pair.third.is_some())
+    }
+
+    /// Whether `member` is to keep only files, as the newest epoch's third holder or as the learner.
+    pub fn is_archive(&self, member: Member) -> bool {
+        self.newest().and_then(|pair| pair.archive()) == Some(member)
+            || self.learner.is_some_and(|learner| learner.member == member && learner.is_archive)
     }
 
     /// The backup, if it has no room for the rows.
@@ -182,6 +198,16 @@ impl Pair {
     /// The backup, then the third holder.
     pub fn followers(&self) -> impl Iterator<Item = Member> + use<> {
         self.backup.into_iter().chain(self.third.map(|third| third.member))
+    }
+
+    /// The third holder, if it keeps only files.
+    pub fn archive(&self) -> Option<Member> {
+        self.third.filter(|third| third.role == ThirdRole::Archive).map(|third| third.member)
+    }
+
+    /// The same members, with this one of two followers as the third holder in that `role`.
+    pub fn with_third(self, follower: Member, role: ThirdRole) -> Self {
+        Self { third: Some(Third { member: follower, role }), ..self.without(follower) }
     }
 
     /// The same members, after `follower` and the primary have changed places.

@@ -1,4 +1,4 @@
-//! Sends the rows to a follower that has only the log, while pushes go on.
+//! Sends the rows to a follower that has only the log, while pushes go on. An archive gets each new base in the same way.
 //!
 //! The scan takes rows as it finds them and keeps no snapshot. The follower replays its log from
 //! where the scan began, and each row skips the entries that it already contains.
@@ -51,9 +51,19 @@ struct Attempt {
 }
 
 impl Copier {
+    /// Whether the follower that sent `ack` should be sent rows: it has none, or it is an archive whose base is old.
+    pub fn is_needed(&self, ack: &Ack, core: &Core) -> bool {
+        let is_under_way =
+            self.attempt.as_ref().is_some_and(|it| it.copy == ack.copy && ack.chunks.is_some());
+        ack.rows == RowsHeld::Missing
+            || (ack.is_archive
+                && (is_under_way || core.state.is_base_due(ack.base_bytes, ack.log_bytes, &core.config)))
+    }
+
     pub fn handle_ack(&mut self, ack: &Ack, core: &Core) {
+        let is_needed = self.is_needed(ack, core);
         let Some(attempt) = &mut self.attempt else { return };
-        if ack.rows != RowsHeld::Missing || (ack.copy < attempt.copy && attempt.acknowledged > 0) {
+        if !is_needed || (ack.copy < attempt.copy && attempt.acknowledged > 0) {
             *self = Self::default();
         } else if ack.copy == attempt.copy {
             let Some(taken) = ack.chunks else {

@@ -95,6 +95,9 @@ impl Follower {
         }
         // The primary sends no more of a copy while its chunks go unacknowledged.
         let chunks = if core.is_former_in_the_way { 0 } else { self.chunks };
+        let (is_archive, (base_bytes, log_bytes)) =
+            (core.state.is_archive(), core.state.archived_bytes(&core.log));
+        let has_memory = is_archive || (core.headroom.memory && core.can_catch_up());
         let ack = Ack {
             session: self.session,
             stamp: self.stamp,
@@ -103,13 +106,16 @@ impl Follower {
             reached: core.state.shard().map_or(core.log.tip(), Shard::applied),
             rows: core.state.held(),
             has_unreadable_rows: core.state.has_unreadable_rows(),
-            headroom: Headroom { memory: core.headroom.memory && core.can_catch_up(), ..core.headroom },
-            spare_bytes: core.spare_bytes(),
+            headroom: Headroom { memory: has_memory, ..core.headroom },
+            spare_bytes: if is_archive { u64::MAX } else { core.spare_bytes() },
             copy: self.copy,
             chunks: core.state.copy_backlog(&core.config).map(|backlog| chunks.saturating_sub(backlog)),
             is_flush_overdue: core.state.is_flush_overdue(),
             is_awaited: self.is_awaited,
             pauses_loads: core.state.pauses_loads(),
+            is_archive,
+            base_bytes,
+            log_bytes,
             joined_bytes: self.joiner.bytes(),
         };
         // News of entries received is of no use until they are saved, and would double the messages.
@@ -119,6 +125,7 @@ impl Follower {
                 received: ack.received,
                 stamp: ack.stamp,
                 spare_bytes: ack.spare_bytes,
+                log_bytes,
                 reached,
                 ..last.clone()
             }
@@ -205,12 +212,12 @@ impl Follower {
     }
 
     fn take_chunk(&mut self, chunk: Chunk, core: &mut Core) {
-        let is_wanted = core.state.held() == RowsHeld::Missing && chunk.position >= core.log.base();
+        let is_wanted = core.state.takes_copy(chunk.position) && chunk.position >= core.log.base();
         if chunk.copy > self.copy && chunk.number == 0 && is_wanted {
             (self.copy, self.chunks, self.copy_end) = (chunk.copy, 0, None);
             core.state.begin_copy(&core.log, &mut core.out);
         }
-        if !core.headroom.memory {
+        if !core.headroom.memory && !core.state.is_archive() {
             core.state.abandon_copy(&mut core.out);
         }
         if (chunk.copy, chunk.number) == (self.copy, self.chunks) {

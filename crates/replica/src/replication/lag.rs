@@ -4,7 +4,6 @@
 //! so could a backup that replays it, which would make the next failover arbitrarily long. A follower
 //! that stays behind therefore gets to take two entries for each new one.
 
-use embank_placement::RowsHeld;
 use embank_wire::{LogIndex, Time};
 
 use crate::Core;
@@ -20,7 +19,7 @@ pub(crate) struct Lag {
     goal: LogIndex,
     due: Time,
     behind_since: Option<Time>,
-    /// Whether it had all the rows in memory when it last reached its goal.
+    /// Whether it had all the rows when it last reached its goal.
     was_ready: bool,
     /// The log's tip, and how far the follower was, when throttling began.
     throttle: Option<(LogIndex, LogIndex)>,
@@ -48,7 +47,7 @@ impl Lag {
         }
         if ack.reached >= self.goal {
             (self.behind_since, self.throttle) = (None, None);
-            self.was_ready = ack.rows == RowsHeld::Ready;
+            self.was_ready = ack.is_whole();
         } else if core.now
             >= *self.behind_since.get_or_insert(core.now) + core.settings.failure_timeout * LAG_TIMEOUTS
         {

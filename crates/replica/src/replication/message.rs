@@ -157,6 +157,18 @@ pub(crate) struct Ack {
     pub pauses_loads: bool,
     /// How much it has of an entry that is arriving in fragments. On a slow link, nothing else shows that it gets on.
     pub joined_bytes: u64,
+    /// It keeps only files. Its `rows` are then `Loading` for as long as it has a base.
+    pub is_archive: bool,
+    /// From an archive: the size of its base, and of its log since.
+    pub base_bytes: u64,
+    pub log_bytes: u64,
+}
+
+impl Ack {
+    /// Whether it has the rows in the form that it is to keep them in.
+    pub fn is_whole(&self) -> bool {
+        self.rows.is_whole(self.is_archive)
+    }
 }
 
 /// Whether the server can take more. A shard refuses writes while either holder is short of memory or disk.

@@ -28,6 +28,9 @@ const LEASE_TRUSTED: u32 = 9;
 /// The most failure timeouts for which a copy waits for the holder that it replaces.
 const COPY_DELAY_TIMEOUTS: u32 = 10;
 
+/// The most failure timeouts for which an archive that leads waits to be relieved by its backup.
+const RELIEF_TIMEOUTS: u32 = 8;
+
 /// After so many failure timeouts without a turn, a primary goes on under a new mark.
 const PAUSE_TIMEOUTS: u32 = 2;
 /// So it does once the wall clock has gained this much on its own, from one turn to the next.
@@ -40,6 +43,7 @@ pub(crate) struct Primary {
     is_spread: bool,
     /// The epoch's first entry, once it is logged.
     start: Option<LogIndex>,
+    began: Time,
     /// When it last had a turn.
     ran_at: Time,
     /// The last reading of our clock and of the wall clock, and whether that has leapt since the last turn.
@@ -84,6 +88,7 @@ impl Primary {
             is_active: false,
             is_spread,
             start: None,
+            began: core.now,
             ran_at: core.now,
             clocks: None,
             has_clock_leapt: false,
@@ -243,12 +248,15 @@ impl Primary {
             .filter(|&end| core.now < end)
             .min()
             .inspect(|&end| core.wake_by(end));
+        // A scan that began sooner could be older than an archive's present base.
+        let is_open = self.is_open(core);
         if let Some(backup) = &mut self.backup {
-            let needs_copy = !self.is_backup_log_only && core.now >= self.copy_after;
+            let is_due = !self.is_backup_log_only && core.now >= self.copy_after;
+            let needs_copy = if backup.is_archive { is_open } else { is_due };
             backup.advance(self.is_active && needs_copy, reads_waiting, core);
         }
         if let Some(third) = &mut self.third {
-            third.advance(self.is_active, reads_waiting, core);
+            third.advance(is_open, reads_waiting, core);
         }
         if let Some(learner) = &mut self.learner {
             let needs_copy = !self.learner_succeeds_absent || core.now >= self.copy_after;
@@ -258,6 +266,16 @@ impl Primary {
                 core,
             );
         }
+    }
+
+    /// Whether a primary that is an archive should load its rows. If the backup has some, it only passes on its log and
+    /// is then relieved, which spares its server's memory.
+    pub fn needs_own_rows(&self, core: &Core) -> bool {
+        core.now >= self.began + core.settings.failure_timeout * RELIEF_TIMEOUTS
+            || self
+                .backup
+                .as_ref()
+                .is_none_or(|it| it.sent().is_some() && (it.rows == RowsHeld::Missing || it.is_archive))
     }
 
     /// Whether the rows hold all that any primary has acknowledged.

@@ -43,6 +43,8 @@ pub(crate) struct Progress {
     /// About the longest that it has lately taken to answer.
     round_trip: Duration,
     pub rows: RowsHeld,
+    pub is_archive: bool,
+    needs_copy: bool,
     pub headroom: Headroom,
     pub is_flush_overdue: bool,
     pub pauses_loads: bool,
@@ -95,6 +97,8 @@ impl Progress {
             stamp: None,
             round_trip: Duration::ZERO,
             rows: RowsHeld::Missing,
+            is_archive: false,
+            needs_copy: true,
             headroom: Headroom::AMPLE,
             is_flush_overdue: false,
             pauses_loads: false,
@@ -170,6 +174,7 @@ impl Progress {
         self.pauses_loads = ack.pauses_loads;
         self.has_unreadable_rows = ack.has_unreadable_rows;
         self.lag.handle_ack(ack, core);
+        (self.is_archive, self.needs_copy) = (ack.is_archive, self.copier.is_needed(ack, core));
         self.copier.handle_ack(ack, core);
     }
 
@@ -195,7 +200,7 @@ impl Progress {
         } else {
             self.stream(reads_waiting, core);
             while may_copy
-                && self.rows == RowsHeld::Missing
+                && self.needs_copy
                 && let Some(chunk) = self.copier.poll_chunk(core)
             {
                 core.out.send(self.member.server, self.epoch, Message::Chunk(chunk));
@@ -212,6 +217,7 @@ impl Progress {
         match (self.rows, self.copier.rows_left()) {
             (RowsHeld::Missing, None) => Some((RebuildPhase::Waiting, 0)),
             (RowsHeld::Missing, Some(rows)) => Some((RebuildPhase::Copying, rows)),
+            _ if self.is_archive => None,
             (RowsHeld::Ready, _) if self.lag.could_take_over(core) => None,
             _ => Some((RebuildPhase::Replaying, core.log.committed.0.saturating_sub(self.reached.0))),
         }
@@ -309,7 +315,7 @@ impl Progress {
 
     /// Whether it has the rows and keeps up with the log.
     pub fn keeps_up(&self) -> bool {
-        self.rows == RowsHeld::Ready && self.lag.is_small()
+        self.rows.is_whole(self.is_archive) && self.lag.is_small()
     }
 
     /// Whether it has stopped answering. That takes longer than a coordinator waits, so that a dead

@@ -1,5 +1,6 @@
 //! The applied state, and how it is kept on the disk.
 
+mod archive;
 pub(crate) mod held_room;
 pub(crate) mod saving;
 pub(crate) mod schedule;

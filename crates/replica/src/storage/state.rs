@@ -3,6 +3,8 @@
 //! The rows come from the extents and the log since. After a restart the replay follows the loading. A copy from
 //! the primary replays while it arrives, so it is up to date as soon as it is whole.
 //!
+//! An [archive](super::archive) keeps only the files, and loads them when it is given another role.
+//!
 //! If a cold row cannot be read, the replica gives up all of its rows for a new copy, once its partner has read all of its
 //! own. Until then it keeps them: whoever needs that row waits, and the disk is tried again. Damaged extents that a restart
 //! finds stay until the new copy is complete.
@@ -20,6 +22,7 @@ use embank_wire::{LogIndex, Time};
 use crate::interface::{MemoryShare, Outbox, ReplicaConfig};
 use crate::replication::log::{Log, LogCursor, RECORD_OVERHEAD};
 use crate::replication::message::Headroom;
+use crate::storage::archive::{Archive, ArrivingBase, Base};
 use crate::storage::saving::{LastFlush, Pacer, SaveQueue};
 use crate::storage::scrubbing::ScrubTimer;
 use crate::storage::spilling::Spiller;
@@ -106,11 +109,17 @@ enum Rows {
         pacer: Box<Pacer>,
         scrub: ScrubTimer,
     },
+    Archived(Archive),
+    /// It was archived, and waits for its manifest in order to load.
+    Rewinding {
+        starts_at_first_entry: bool,
+    },
 }
 
 impl Rows {
     fn shard(&self) -> Option<&Shard> {
         match self {
+            Self::Archived(_) | Self::Rewinding { .. } => None,
             Self::Missing | Self::Arriving { loader: None, .. } => None,
             Self::Arriving { loader: Some(loader), .. } | Self::Loading { loader, .. } => {
                 Some(loader.shard())
@@ -121,6 +130,7 @@ impl Rows {
 
     fn shard_and_saver(&mut self) -> Option<(&mut Shard, &mut Saver)> {
         match self {
+            Self::Archived(_) | Self::Rewinding { .. } => None,
             Self::Missing | Self::Arriving { loader: None, .. } => None,
             Self::Arriving { loader: Some(loader), .. } | Self::Loading { loader, .. } => {
                 Some(loader.shard_and_saver())
@@ -151,28 +161,76 @@ impl AppliedState {
             digest: None,
             expected: VecDeque::new(),
         };
-        if let Some(Manifest { position, consistent_at, header, .. }) = found.manifest.clone()
-            && let Ok(loader) = Loader::new(settings, state.save_config, header)
-        {
-            (state.saved, state.rows) = (position, Rows::Loading { loader, consistent_at });
-            state.load_more(config, out);
-        } else if found.base.1 == LogIndex(0) {
-            state.begin_empty();
-        }
+        state.begin_loading(found.manifest.clone(), found.base.1 == LogIndex(0), config, out);
         state
+    }
+
+    pub fn is_archive(&self) -> bool {
+        matches!(self.rows, Rows::Archived(_))
+    }
+
+    /// Frees the rows' memory and keeps only their files, or else loads them again.
+    pub fn set_archived(&mut self, is_archived: bool, log: &Log, out: &mut Outbox) {
+        if is_archived == self.is_archive() {
+            return;
+        }
+        let has_rows = self.held() != RowsHeld::Missing && !self.has_unreadable_rows();
+        let starts_at_first_entry = log.base() == LogIndex(0);
+        self.discard(out);
+        self.rows = match (is_archived, has_rows) {
+            (true, true) => Rows::Archived(Archive::new(Base::Unread { starts_at_first_entry })),
+            (true, false) => Rows::Archived(Archive::new(Base::Missing)),
+            (false, true) => Rows::Rewinding { starts_at_first_entry },
+            (false, false) => Rows::Missing,
+        };
+        if has_rows {
+            self.command(Command::Rewind, out);
+        }
+    }
+
+    /// The size of an archive's base, and of its log since. Both are 0 for any other replica.
+    pub fn archived_bytes(&self, log: &Log) -> (u64, u64) {
+        match self.rows {
+            Rows::Archived(Archive { base: Base::Whole { bytes, logged_before }, .. }) => {
+                (bytes, self.logged(log) - logged_before)
+            }
+            _ => (0, 0),
+        }
+    }
+
+    /// Whether another server's archive of these sizes needs a new base: its log is as long as ours may get if all rows
+    /// are in memory, or its base is mostly of rows that have gone.
+    pub fn is_base_due(&self, base_bytes: u64, log_bytes: u64, config: &ReplicaConfig) -> bool {
+        let Rows::Present { shard, pacer, .. } = &self.rows else { return false };
+        let gone_bytes = base_bytes.saturating_sub(2 * shard.rows_bytes());
+        log_bytes.saturating_add(gone_bytes) >= pacer.schedule.interval(shard.rows_bytes(), false, config)
+    }
+
+    /// Whether it would begin on a copy whose scan begins at `position`.
+    pub fn takes_copy(&self, position: LogIndex) -> bool {
+        match &self.rows {
+            Rows::Archived(archive) => archive.takes_base() && position >= self.saved,
+            _ => self.held() == RowsHeld::Missing,
+        }
     }
 
     pub fn held(&self) -> RowsHeld {
         match self.rows {
             Rows::Missing | Rows::Arriving { .. } => RowsHeld::Missing,
             Rows::Present { caught_up: true, .. } => RowsHeld::Ready,
-            Rows::Loading { .. } | Rows::Present { .. } => RowsHeld::Loading,
+            Rows::Archived(Archive { base: Base::Missing, .. }) => RowsHeld::Missing,
+            Rows::Loading { .. } | Rows::Present { .. } | Rows::Archived(_) | Rows::Rewinding { .. } => {
+                RowsHeld::Loading
+            }
         }
     }
 
     /// Whether it has no rows, and none are arriving.
     pub fn has_nothing(&self) -> bool {
-        matches!(self.rows, Rows::Missing)
+        matches!(
+            self.rows,
+            Rows::Missing | Rows::Archived(Archive { base: Base::Missing, arriving: None, .. })
+        )
     }
 
     pub fn shard(&self) -> Option<&Shard> {
@@ -188,7 +246,7 @@ impl AppliedState {
         match &self.rows {
             Rows::Present { shard, .. } => Some(shard.applied()),
             Rows::Arriving { loader, .. } => loader.as_ref().map(Loader::applied),
-            Rows::Missing | Rows::Loading { .. } => None,
+            Rows::Missing | Rows::Loading { .. } | Rows::Archived(_) | Rows::Rewinding { .. } => None,
         }
     }
 
@@ -221,7 +279,9 @@ impl AppliedState {
     /// Forgets the rows and whatever was being done with them.
     pub fn discard(&mut self, out: &mut Outbox) {
         out.disk(Command::AbandonExtents);
-        (self.rows, self.saved, self.stale) = (Rows::Missing, LogIndex(0), self.outstanding);
+        let rows =
+            if self.is_archive() { Rows::Archived(Archive::new(Base::Missing)) } else { Rows::Missing };
+        (self.rows, self.saved, self.stale) = (rows, LogIndex(0), self.outstanding);
         (self.queue, self.digest, self.spiller, self.upcoming, self.reread_at, self.unreadable_since) =
             Default::default();
         self.expected.clear();
@@ -409,6 +469,12 @@ impl AppliedState {
                 self.command(Command::Scrub, out);
             }
         }
+        if let Rows::Archived(Archive { base: Base::Whole { bytes, .. }, scrub, .. }) = &mut self.rows
+            && headroom.disk
+            && scrub.poll(now, *bytes, config)
+        {
+            self.command(Command::Scrub, out);
+        }
         self.send_saves(now, log, out);
         if is_shrinking || self.is_flush_overdue() != was_overdue { Some(now) } else { wake }
     }
@@ -481,6 +547,9 @@ impl AppliedState {
 
     /// Starts on a copy from the primary.
     pub fn begin_copy(&mut self, log: &Log, out: &mut Outbox) {
+        if self.is_archive() {
+            return self.replace_arriving_base(Some(ArrivingBase::new(self.logged(log))), out);
+        }
         self.discard(out);
         self.rows =
             Rows::Arriving { loader: None, position: LogIndex(0), is_whole: false, waiting: VecDeque::new() };
@@ -489,6 +558,9 @@ impl AppliedState {
 
     /// Adds a block that was `taken_at` some position to the copy, or gives the copy up if the block makes no sense.
     pub fn add_block(&mut self, block: Bytes, taken_at: LogIndex, out: &mut Outbox) {
+        if self.is_archive() {
+            return self.add_block_of_base(block, taken_at, out);
+        }
         let Rows::Arriving { loader, position, is_whole: false, waiting } = &mut self.rows else { return };
         if let Some(loader) = loader {
             let mut wait = FetchWait::default();
@@ -511,6 +583,12 @@ impl AppliedState {
 
     /// Ends the copy. The log must reach `end`, where the scan ended, and no block may be waiting.
     pub fn finish_copy(&mut self, end: LogIndex, log: &mut Log) {
+        if let Rows::Archived(Archive { arriving: Some(base), .. }) = &mut self.rows
+            && let Some(manifest) = base.finish(end)
+        {
+            log.commit(end);
+            self.queue.add_manifest(manifest);
+        }
         if let Rows::Arriving { loader: Some(loader), position, is_whole: is_whole @ false, .. } =
             &mut self.rows
             && *position <= end
@@ -523,7 +601,7 @@ impl AppliedState {
 
     /// How many blocks of the arriving copy are more than should wait for the disk, or `None` if none is arriving.
     pub fn copy_backlog(&self, config: &ReplicaConfig) -> Option<u64> {
-        matches!(self.rows, Rows::Arriving { .. })
+        matches!(self.rows, Rows::Arriving { .. } | Rows::Archived(Archive { arriving: Some(_), .. }))
             .then(|| self.queue.blocks_beyond(config.window_bytes) + self.blocks_waiting())
     }
 
@@ -535,8 +613,12 @@ impl AppliedState {
 
     /// Gives up an arriving copy, unless all of it is here.
     pub fn abandon_copy(&mut self, out: &mut Outbox) {
-        if matches!(self.rows, Rows::Arriving { is_whole: false, .. }) {
-            self.discard(out);
+        match &self.rows {
+            Rows::Arriving { is_whole: false, .. } => self.discard(out),
+            Rows::Archived(Archive { arriving: Some(base), .. }) if !base.is_whole => {
+                self.replace_arriving_base(None, out)
+            }
+            _ => {}
         }
     }
 
@@ -554,6 +636,11 @@ impl AppliedState {
             return;
         }
         match (completion, &mut self.rows) {
+            (completion, Rows::Archived(_)) => self.handle_archived_extents(now, completion, config, out),
+            (Completion::Rewound(manifest, _), &mut Rows::Rewinding { starts_at_first_entry }) => {
+                self.rows = Rows::Missing;
+                self.begin_loading(manifest, starts_at_first_entry, config, out);
+            }
             (Completion::Loaded(blocks), _) if blocks.is_empty() => self.finish_loading(out),
             (Completion::Loaded(blocks), Rows::Loading { loader, .. }) => {
                 loader.set_memory_full(self.spiller.is_full);
@@ -597,7 +684,91 @@ impl AppliedState {
         }
     }
 
+    fn begin_loading(
+        &mut self,
+        manifest: Option<Manifest>,
+        starts_at_first_entry: bool,
+        config: &ReplicaConfig,
+        out: &mut Outbox,
+    ) {
+        if let Some(Manifest { position, consistent_at, header, .. }) = manifest
+            && let Ok(loader) = Loader::new(self.settings, self.save_config, header)
+        {
+            (self.saved, self.rows) = (position, Rows::Loading { loader, consistent_at });
+            self.load_more(config, out);
+        } else if starts_at_first_entry {
+            self.begin_empty();
+        }
+    }
+
+    /// Gives up the base that is arriving at an archive, and keeps the one that it has.
+    fn replace_arriving_base(&mut self, next: Option<ArrivingBase>, out: &mut Outbox) {
+        let Rows::Archived(archive) = &mut self.rows else { return };
+        if std::mem::replace(&mut archive.arriving, next).is_some() {
+            out.disk(Command::AbandonExtents);
+            (self.queue, self.stale, archive.scrub) =
+                (SaveQueue::default(), self.outstanding, ScrubTimer::Unset);
+        }
+    }
+
+    fn add_block_of_base(&mut self, block: Bytes, taken_at: LogIndex, out: &mut Outbox) {
+        let Rows::Archived(Archive { arriving: Some(base), .. }) = &mut self.rows else { return };
+        let is_header = || {
+            Loader::new(self.settings, self.save_config, block.clone())
+                .is_ok_and(|it| it.applied() == taken_at)
+        };
+        if base.is_whole {
+            return;
+        }
+        if base.manifest.is_none() && is_header() {
+            return base.add_header(block, taken_at);
+        }
+        match base.add_block(&block, taken_at, self.save_config) {
+            Some(extent) => self.queue.add_block(extent, block),
+            None => self.replace_arriving_base(None, out),
+        }
+    }
+
+    fn handle_archived_extents(
+        &mut self,
+        now: Time,
+        completion: Completion,
+        config: &ReplicaConfig,
+        out: &mut Outbox,
+    ) {
+        let Rows::Archived(archive) = &mut self.rows else { return };
+        match completion {
+            Completion::Rewound(manifest, bytes)
+                if manifest.is_some() || archive.base == (Base::Unread { starts_at_first_entry: true }) =>
+            {
+                self.saved = manifest.map_or(LogIndex(0), |manifest| manifest.position);
+                archive.base = Base::Whole { bytes, logged_before: self.logged_at_start };
+            }
+            Completion::Saved => {
+                if let Some(position) = self.queue.handle_saved(out) {
+                    planted!(Bug::TrimsArchiveEarly, let position = archive.arriving.as_ref().and_then(|it| it.manifest.as_ref()).map_or(position, |it| it.consistent_at));
+                    archive.adopt_arrived();
+                    self.saved = position;
+                }
+            }
+            Completion::NoRoom => self.replace_arriving_base(None, out),
+            Completion::Scrubbed(Ok(bytes)) => {
+                out.stats.bytes_scrubbed += bytes as u64;
+                archive.scrub.rest(now, bytes, archive.base_bytes(), config);
+            }
+            // It has nothing to mend a file from, so it needs a new base.
+            damage => {
+                out.stats.files_damaged += u64::from(matches!(damage, Completion::Scrubbed(_)));
+                self.discard(out);
+            }
+        }
+    }
+
     fn begin_empty(&mut self) {
+        if let Rows::Archived(archive) = &mut self.rows {
+            archive.base = Base::Whole { bytes: 0, logged_before: self.logged_at_start };
+            return;
+        }
         let shard = Shard::new(self.settings);
         self.present(Saver::new(self.save_config, &shard), shard);
     }

@@ -47,6 +47,16 @@ impl ExtentSet {
         Ok((set, manifest))
     }
 
+    /// The same, in a process that has used the set.
+    pub fn reopen(&mut self, fs: &mut impl Fs) -> io::Result<Option<Manifest>> {
+        self.abandon(fs)?;
+        self.directory.retain(|_| false);
+        let (found, manifest) = Self::open(fs)?;
+        let (directory, next_serial) = (self.directory.clone(), self.next_serial);
+        *self = Self { directory, first_unlisted: next_serial, next_serial, ..found };
+        Ok(manifest)
+    }
+
     /// Adds a block to the extent that is being written, or finishes that one and starts the extent `id`.
     pub fn write(&mut self, fs: &mut impl Fs, id: ExtentId, block: &[u8]) -> io::Result<()> {
         if self.writer.as_ref().is_none_or(|(open, _)| *open != id) {

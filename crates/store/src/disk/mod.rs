@@ -118,6 +118,9 @@ pub enum Command {
     },
     /// Checks the next part of the files, going round and round. Completes with [`Completion::Scrubbed`].
     Scrub,
+    /// Goes back to the manifest as a restart would, so that its extents can be loaded. Completes with
+    /// [`Completion::Rewound`].
+    Rewind,
 }
 
 /// Blocks to write, and perhaps then a new manifest. The disk takes all of it or none.
@@ -155,6 +158,8 @@ pub enum Completion {
     ExtentDamaged(String),
     /// So many bytes were found sound, or a file was not.
     Scrubbed(Result<usize, Damaged>),
+    /// The manifest, as in [`Recovered::manifest`], and the size of its extents.
+    Rewound(Option<Manifest>, u64),
 }
 
 /// What a disk was found to hold. All of it is durable.
@@ -304,6 +309,7 @@ impl<F: Fs> Disk<F> {
             }
             Command::Load { bytes } => return self.load(bytes).map(Some),
             Command::Scrub => return self.scrub().map(Some),
+            Command::Rewind => return self.rewind().map(Some),
         }
         Ok(None)
     }
@@ -418,6 +424,16 @@ impl<F: Fs> Disk<F> {
             log.leave_damaged_file(&mut self.fs)?;
         }
         Ok(Completion::Scrubbed(checked))
+    }
+
+    fn rewind(&mut self) -> io::Result<Completion> {
+        // The files of a damaged disk must stay as they are.
+        if self.log.is_none() {
+            return Ok(Completion::Rewound(None, 0));
+        }
+        (self.turn, self.scrub) = Default::default();
+        let manifest = self.extents.reopen(&mut self.fs)?;
+        Ok(Completion::Rewound(manifest, self.extents.listed_bytes()))
     }
 
     fn load(&mut self, bytes: usize) -> io::Result<Completion> {

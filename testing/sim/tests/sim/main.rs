@@ -1,6 +1,7 @@
 //! Random seeds, staged scenarios and planted bugs. They share one executable, so the product is linked once.
 
 mod accepted_loss;
+mod archives;
 mod authors;
 mod expiry;
 mod failure_detection;

@@ -80,7 +80,10 @@ impl HostedReplica {
     ) -> Arc<HostedReplica> {
         let settings = embank_shard::ShardConfig::new(shard, server.shards, embank_link::random());
         let config = ReplicaConfig { mark_seed: embank_link::random(), ..server.config.clone() };
-        let replica = Replica::new(settings, server.member, config, found, host::now());
+        let mut replica = Replica::new(settings, server.member, config, found, host::now());
+        if let Some(newest) = server.map().or(server.saved_map.clone()) {
+            replica.resume_role(&newest);
+        }
         let summary = Mutex::new(Summary {
             memory_bytes: 0,
             unsaved_bytes: 0,

@@ -214,6 +214,7 @@ impl Opened {
             security: settings.security,
             data_threads,
             map: watch::Sender::new(None),
+            saved_map: saved_map.clone(),
             from_coordinators,
             from_primaries: marks.0,
             replicas: RwLock::default(),

@@ -1,0 +1,125 @@
+//! Clusters whose third holders keep only files. Every run ends by loading them, and comparing their rows.
+
+use embank_placement::{Change, RowsHeld};
+use embank_planted::Bug;
+use embank_sim::Host::{Coordinator, Server};
+use embank_sim::{DiskFault, Fault, Mode, Plan, Stop, TierPlan, World};
+use embank_wire::ThirdRole;
+
+use crate::seeds::{all_seeds, assert_caught_in};
+use crate::staging::{seconds, stage, trains, wait};
+
+fn archived(plan: &mut Plan) {
+    plan.settings.third_holder = Some(ThirdRole::Archive);
+}
+
+fn has_archive(world: &World) -> bool {
+    world.has_three_copies() && world.map().shards[0].active.is_some_and(|pair| pair.archive().is_some())
+}
+
+#[test]
+fn random_faults_with_two_lost_disks_break_no_promise() {
+    let counters = all_seeds(Mode::Archives, 40);
+    assert!(counters["second disks harmed"] > 10 && counters["archives made primary"] > 10);
+}
+
+#[test]
+fn a_log_that_is_trimmed_early_is_caught() {
+    assert_caught_in(
+        Mode::Archives,
+        Bug::TrimsArchiveEarly,
+        &["lost:", "the log reaches back to the manifest"],
+    );
+}
+
+#[test]
+fn an_archive_takes_no_memory_and_its_log_stays_short_even_across_a_restart() {
+    stage(3, archived, |world, _, archive| {
+        for restarts in [false, true] {
+            if restarts {
+                world.inject(Fault::Stop(archive, Stop::Kill));
+                world.inject(Fault::Start(Server(archive)));
+            }
+            let before = world.replica(archive, 0).unwrap().report().tip;
+            assert!(!world.run_until(seconds(6.0), |world| world.memory_bytes(archive) > 0));
+            assert!(has_archive(world) && world.replica(archive, 0).unwrap().report().base > before);
+        }
+    });
+}
+
+#[test]
+fn a_shard_goes_on_from_its_archive_once_both_copies_are_destroyed() {
+    for gap_s in [0.0, 1.05] {
+        let counters = stage(5, archived, |world, _, archive| {
+            for server in world.holders(0).into_iter().take(2) {
+                world.inject(Fault::Harm(server, DiskFault::Replace));
+                world.run_for(seconds(gap_s));
+            }
+            world.run_for(seconds(2.0));
+            assert!(world.holders(0)[0] == archive && trains(world, 2.0) && world.updates_lost() == (0, 0));
+            wait(world, has_archive);
+        });
+        assert!(!counters.contains_key("losses accepted"));
+    }
+}
+
+#[test]
+fn an_archive_with_the_longest_log_passes_it_on_without_loading() {
+    stage(3, archived, |world, primary, archive| {
+        for server in [primary, world.holders(0)[1]] {
+            world.inject(Fault::SlowDisk(server, seconds(1.0)));
+        }
+        world.run_for(seconds(0.3));
+        (0..3).for_each(|server| world.inject(Fault::Stop(server, Stop::PowerCut)));
+        world.inject(Fault::Kill(Coordinator(0)));
+        world.inject(Fault::Start(Coordinator(0)));
+        for server in 0..3 {
+            world.inject(Fault::SlowDisk(server, seconds(0.0)));
+            world.inject(Fault::Start(Server(server)));
+        }
+        assert!(!world.run_until(seconds(4.0), |world| world.memory_bytes(archive) > 0));
+        assert!(has_archive(world) && trains(world, 2.0));
+    })
+    .get("archives made primary")
+    .expect("no archive had the longest log");
+}
+
+#[test]
+fn a_scrub_finds_a_damaged_base_of_an_idle_shard_and_it_is_replaced() {
+    let counters = stage(3, archived, |world, _, archive| {
+        (0..3).for_each(|worker| world.inject(Fault::HangTrainers(worker, true)));
+        world.run_for(seconds(3.0));
+        world.inject(Fault::Rot(archive, "extent"));
+        wait(world, |world| world.replica(archive, 0).unwrap().report().rows == RowsHeld::Missing);
+        wait(world, has_archive);
+    });
+    assert!(counters["damaged files found by scrubs"] >= 10);
+}
+
+#[test]
+fn two_copies_that_cannot_read_their_rows_heal_from_the_archive() {
+    let tier = TierPlan { percents: &[5], latency: seconds(0.001), flakiness: 0.0, hash_bits: 64 };
+    let mut plan = Plan { rows: 600, ..Plan::calm(0, 3, 1) }.with_tier(tier);
+    archived(&mut plan);
+    plan.replica.copy_bytes_per_s = 1 << 20;
+    let mut world = World::new(plan);
+    world.run_for(seconds(8.0));
+    world.holders(0).into_iter().take(2).for_each(|server| world.inject(Fault::Rot(server, "extent")));
+    wait(&mut world, |world| !has_archive(world));
+    world.run_for(seconds(20.0));
+    assert!(has_archive(&world) && trains(&mut world, 3.0));
+    assert!(!world.finish().contains_key("losses accepted"));
+}
+
+#[test]
+fn a_third_holder_changes_its_role_without_a_stall() {
+    stage(3, archived, |world, _, _| {
+        for role in [ThirdRole::Copy, ThirdRole::Archive] {
+            world.inject(Fault::Change(Change::SetThirdHolder(Some(role))));
+            let with_rows = |world: &World| (0..3).filter(|&server| world.memory_bytes(server) > 0).count();
+            let wanted = if role == ThirdRole::Copy { 3 } else { 2 };
+            wait(world, |world| world.has_three_copies() && with_rows(world) == wanted);
+        }
+        assert!(world.take_longest_wait() < seconds(0.2));
+    });
+}
