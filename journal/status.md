@@ -2,75 +2,61 @@
 
 ## Bugs
 
-All 181 listed bugs of `0b440a62` are fixed. [Each has an entry](bugs/README.md), as have the testers' later finds.
-[The README](../README.md#known-issues) lists the 42 open ones, each of which has an expected failure. Seven are [older](../docs/reference/known-issues.md), and no fix of those was built. These are the others:
+The guesses behind the known losses and wrong answers were replaced by nine rules. A model that had not written it attacked each one, and each entry tells what that found.
 
-| Kind | Open | Tried |
-|---|---|---|
-| Loss | A woken job can replace its successor's save, in six cases | [The other cases are fixed](design/who-owns-a-folder-of-saves.md). Sound programs make the same calls as these |
-| Loss | A late starter in a stale term can replace the live job's save | [Fixed in part, twice](bugs/torch/slow-starter-took-the-folder.md) |
-| Loss | A save after an undrained close can lack a peer's gradients | [It now waits for the peer](bugs/torch/save-after-an-undrained-close.md). A stricter wait [held up sound programs](bugs/torch/wait-for-a-closed-job-held-up-others.md) |
-| Loss | A restart loses a shard whose two copies are both damaged | Running copies mend each other. `salvage --with` merges them. [At a restart, that gave wrong shards](bugs/storage/restart-with-two-damaged-copies.md) |
-| Loss | `salvage --with` stops at damage right before a failover, and says so | No. [Damage further back is fixed](bugs/storage/salvage-stopped-at-an-overruled-tail.md) |
-| Loss | A nearly full disk does not keep a copy with a damaged log | [Other disks keep it](bugs/storage/restart-wiped-a-log-damaged-copy.md). Here it would keep its replacement out |
-| Loss | After a pause, `max_rows` can evict steady rows with under 64 occurrences | [Fixed for popular rows](bugs/retention/pause-evicted-steady-rows.md). The same fix for all evicted fresh rows |
-| Loss | `Table.update`, or an older term of its sum, ends the wait of expiry for a gradient in `.grad` | No. [The same with a second optimizer is fixed](bugs/retention/two-modules-share-one-date.md) |
-| Wrong answer | An evaluation on several hosts lacks held gradients | [Three fixes failed](design/evaluation-on-several-hosts.md). A new protocol is left |
-| Wrong answer | `prefetch` loses its read-ahead if it cannot see that the loader has a stream | [Streams that it can see are fixed](design/prefetch-after-an-early-stop.md) |
-| Wrong answer | `prefetch` misses some kinds of reused batch | [Two fixes refused sound loaders, and were undone](bugs/torch/prefetch-missed-reused-numbers.md) |
-| Wrong answer | A version's number is used again if its URL is emptied, and the cluster does not know the URL or the publisher has two paths to it | [Fixed where it does](bugs/checkpoints/restarted-publisher-reuses-a-number.md). The rest would break 0.3's interface |
-| Wrong answer | `Reader(folder)` misses a roll-back on another cluster | No. [An experiment leaves the same mark](bugs/checkpoints/reader-misses-a-roll-back-elsewhere.md) |
-| Wrong answer | An oversized step takes several optimizer steps | [Its decay is fixed](bugs/jobs/oversized-step-decays-twice.md), and most such exact steps are refused first |
-| Wrong answer | Emptying an empty `optimizer.state`, or one table's entry, leaves the rows' state | A fix lost state, and was undone |
-| Wrong answer | So does emptying a separate dense optimizer's, in four cases | [The other cases raise](bugs/torch/separate-clearing-was-missed.md) |
-| Wrong answer | A gradient that is rewritten after a step misses the rows | A fix applied gradients twice, and was undone |
-| Wrong answer | An import without ids can miss a gap in its parts' ranges | [Four versions of the check closed the other cases](bugs/checkpoints/import-passed-a-gap-in-places.md) |
-| Wrong answer | `tables()` can leave tables out without etcd, or under a lost map | [Two fixes closed the other cases](bugs/cluster/listings-that-still-miss-tables.md) |
-| Outage, or wrong answer | An undrained optimizer's state dict is refused on several hosts, resets the rows' state, or passes another worker's training | [Fixed until the job's next step](bugs/torch/state-dict-raced-the-last-step.md) |
-| Outage | A sound host's save is refused, in several orders of terms and names | [Analysed](bugs/torch/colleague-in-the-next-job.md), and [fixed in part](bugs/torch/restart-was-refused-for-an-older-save.md). 0.3 refused none |
-| Outage | After any accepted loss, a damaged copy can become an orphan that keeps its replacement out | [Fixed for most damaged extents](bugs/storage/old-loss-made-an-orphan-of-a-damaged-copy.md). The rest of those are new since 0.3 |
-| Outage | A save after an undrained close can end the next term or job. In 0.3 it did not | [Narrowed once, and kept for the loss that it prevents](bugs/torch/wait-for-a-closed-job-ends-the-next.md) |
-| Outage | A used `prefetch` cannot be pickled. In 0.3 it could | [No](bugs/torch/used-prefetch-cannot-be-pickled.md) |
-| Outage | A copy of a `prefetch` refuses its loader's own code. In 0.3 it did not | [No](bugs/torch/copy-of-a-prefetch-refuses-its-loader.md) |
-| Outage | Very large free-running steps time out, which is C2's script | [In part](bugs/jobs/large-free-running-steps-time-out.md) |
-| Outage | A cut-off torchft host holds up its only peer | [Analysed](design/a-cut-off-host-under-torchft.md) |
-| Outage | A trainer's path that drops only large packets is not found | [A probe blamed sound servers](design/probing-with-full-packets.md) |
-| Outage | A new table is unusable if the only coordinator dies at once | [No](bugs/cluster/new-table-needs-its-coordinator.md) |
-| Other | A fresh gradient can be reported as late. In 0.3 it was not | [Fixed in part](bugs/retention/fresh-gradient-is-reported-as-late.md) |
-| Other | After a rank's objection, fresh updates can be reported as late. In 0.3 they were not | [No](bugs/retention/objectors-gradient-keeps-its-date.md) |
-| Other | All hosts fetch their hot rows at once after a drain | [A fix failed](design/refetching-after-a-drain.md) |
-| Other | A first large lookup waits behind a crowd of slow readers | Later ones do not |
-| Other | An import takes a total of rows in its parts' names for a count of parts | [No](bugs/checkpoints/total-of-rows-passes-for-parts.md) |
-| Other | A host that is paused amid a redial passes for gone | [No](bugs/jobs/host-paused-while-it-redials.md) |
+| Rule | Its attack found, and fixed |
+|---|---|
+| [Saves are ordered, and nobody owns a folder](design/order-of-saves.md) | A roll-back that took a woken job's save, and two smaller faults |
+| [The shards say whether gradients are held](design/one-gate-for-saves.md) | Saves and copies that lacked gradients under a reused name or a new term, and a racing `reset_state()` |
+| [A lookup dates its gradient](design/a-lookup-dates-its-gradient.md) | Two unreported losses: an eviction under a paused host, and a compiled lookup |
+| [`prefetch` is told what a loader is](design/prefetch-is-told.md) | Four ways to save a position that was ahead |
+| [A pushed gradient is read-only](design/read-only-gradients.md) | A stashed gradient that missed the rows |
+| [A version's number is its time](design/names-and-age-of-versions.md) | Two rival publishers that both succeeded |
+| [An import reads a list](design/imports-read-a-list.md) | Nothing |
+| [A round is one log entry](design/one-entry-a-round.md) | A refusal that a failover forgot, and large rounds that failed over for ever |
+| [Nothing goes before its replacement](design/nothing-goes-before-its-replacement.md) | Two paused rebuilds, and no loss |
 
-The outcomes of the leads are listed for [jobs](leads/jobs.md), [PyTorch](leads/torch.md), [saves](leads/saves.md), [serving](leads/serving.md) and [the cluster](leads/cluster.md).
+The test that failed in CI had found [a bug of the product](design/a-load-ends-in-a-new-generation.md), which is fixed.
+
+### Open losses and wrong answers
+
+These three have a case among [the known issues](../docs/reference/known-issues.md), beside the open outages.
+
+| Open | Why it is not fixed |
+|---|---|
+| Under `in_backward`, a loop that begins to clip in mid-run raises after the rows have taken that step | It needs a commit in the protocol, or every push held back |
+| A stall of under 2 s counts as idle time for `max_rows`, in a table that turns over within seconds | Finer ticks would blur the ages of ordinary jobs. That was reasoned, and not tried |
+| Version numbers repeat if a clock was ahead and an older copy of the URL is put back | Nothing that is left then knows the later numbers |
+
+These have no case. Most come from reading, and the rules' entries have the details.
+
+- `resume` asks nothing about a woken job's higher save if its successor saved no trained step, never resumed, resumed first, or claims the same job and term. No other program's save is deleted.
+- After a roll-back on another cluster, a kill just before the new epoch's file leaves the old rows as the next roll-back's target.
+- A save gives no warning of a dead peer's held gradients once all its shards have failed over and its writer has expired.
+- Another process's undrained optimizer state dict passes after exactly as many steps of a job of the same name.
+- Evictions in a pause's first 2 s, or under a host that the primary does not know, are not reported to that host.
+
+These are settled by a rule's definition, and stated in the documents. They are not fixes.
+
+- Evaluation on several hosts lacks held gradients, and two damaged copies of two need `salvage`.
+- Clearing plain SGD's empty state, or one table's entry, leaves the rows' optimizer state.
+- A gradient that is carried past a step is reported, and no longer protected from expiry. One in an ordinary tensor is neither.
+- A `state_dict()` that the program takes from a bare loader is ahead of `prefetch`.
+
+The outcomes of earlier leads are listed for [jobs](leads/jobs.md), [PyTorch](leads/torch.md), [saves](leads/saves.md), [serving](leads/serving.md) and [the cluster](leads/cluster.md).
 Four of [the contradictions](design/contradictions.md) were settled by a narrower promise.
 
-### Fixes that leave a gap
+### Other gaps with no case
 
-None of these has a case. Each bug's entry has its other remaining triggers.
-
-- Workers can limit an untrained table that they or `convert` made.
+- Workers can limit an untrained table that they or `convert` made. Trainers that `convert` or roll back still need the operator's token.
 - A step that another host objects to still ages rows.
-- If a node is silent for 3 s, the order of two savers is unknown, and a woken job can get through.
-- An import without ids does not read `rows-0` and `rows-16k` as a count, nor bare digits with a gap.
-- A copy that missed a change of a table's shape serves none of its rows. `accept-loss` keeps them for `salvage`, and names the table unless 0.3 made the change.
-- A host that leaves a job undrained waits one timeout in its save, if its regrouped peers stand idle with gradients.
-- Trainers that `convert` or roll back still need the operator's token.
+- A copy that missed a change of a table's shape serves none of its rows. `accept-loss` keeps them for `salvage`.
 - A save does not resume after a ninth rounding without training.
-- Under `in_backward`, a `zero_grad()` that was meant to skip a batch raises only after the push, [as it must](design/skipping-a-batch-under-in-backward.md).
+- A killed peer can delay a save after an undrained close by 35 s.
+- If the log fills a backup's disk while its old copy waits for the primary's reading, writes are refused until that ends.
+- Copies are balanced by their count over the memory, and not by their bytes. So a full server may fill again after one has left.
+- A third copy never gives its room to another shard's second.
 - Before Linux 6.15, a connection can stay silent for 3 s after a cut, and the audit's `counting` run can then fail.
-
-### Programs of 0.3 that now raise
-
-The changelog has them all. These are the likeliest to be met:
-
-- a new run that finds trained rows under its tables' names, without `if_exists`;
-- a restart from a plain state dict of small tables, without `replace_current_rows()`;
-- skipping a batch by the dense optimizer's `zero_grad()` alone;
-- `OneCycleLR` with its default `cycle_momentum`, on a table with SGD or Adam;
-- closing an undrained job while no server answers, unless its cluster is a local one;
-- a solo job's lookup after a refused update, if only its steps catch `UpdatesLost`.
 
 ### Testers' leads that nobody has followed
 
@@ -83,19 +69,27 @@ The changelog has them all. These are the likeliest to be met:
 
 ### Checks
 
-- Of the 366 scripts of the listed and earlier bugs, 347 were right at `573b5aa2`. Sixteen are outdated, and [their ports](design/last-reading-of-scripts-and-tests.md) passed. L29 needs a build of 0.2. P37's set-up timed out once, and it passed when run again. **C2 fails:** its shard keeps serving, but its hosts time out.
-- Records of calls: 1,146,730 calls under 2,200 faults at `437dca6f`, and 799,307 under 1,515 at `b1be3fe5`. Their finds are fixed or listed, but for the late expiry among the leads.
-- `test_a_killed_host_is_given_up_long_before_the_timeout_and_a_paused_one_is_not` once took a paused host for gone, on busy cores. Nearly 700 tries did not repeat it. The open bug of a redial may be its cause.
-- Every fix but the last line in `_emptied.py` had a new tester, and nearly every tester found regressions.
-- Some tests were not seen to fail without their fixes: those of the degraded log, of most early restore fixes, of the later fixes of paddings, parts' names and roundings, of a second coordinator as witness, and of `top`. Those of etcd's polls and of a slow job's sound host fail only now and then without theirs.
-- [The second reading](design/second-reading-of-0.4.md) leaves the simulator's excuses loose, and a sync before a rename untested. One limit of `test_no_room.py` is 7 s, where 0.3 had 2.
-- Single failures that were not traced, and did not repeat under load: `quarter-cpu`, and `test_rows_wait_beyond_their_ttl_for_an_update_that_was_made_in_time` in a run in which the disk filled up.
-- The campaigns fell short. The audit had 527 of 1,500 faults, the drills 4 seeds and the twins 18 of 300, all before the last fixes, and none failed. Nothing ran on a GPU.
-- The simulator ran about 10,000 of 20,000 seeds on nearly the final code, in 12 of its 30 modes. Two failed, and still do: in one [a drain ends too late](bugs/testing/planted-lease-bug-was-caught-by-luck.md), and in one [the only whole copy is lost](bugs/testing/simulator-missed-a-stated-limit.md).
+- Of the 27 scripts of the bugs that were open at `6778d184`, 22 are right unchanged. Five are right when ported: four to `parts=` or `after_stop=`, and one to placement by memory.
+- Of the 366 earlier scripts, 335 were right at `046ec735`, and 25 when ported. Four fail alike on `6778d184`, one needs a build of 0.2, and one showed a regression that is now fixed. The ports are not in the repository.
+- Many new tests were not seen to fail without their change, above all those of the third holder, of salvage and of dates. Some timed tests of large rounds did not run 50 times.
+- [The verdicts](../testing/audit/verdicts.md) are of the code before the rules. No campaign of seeds, faults, drills or twins has run on the present code beyond `make test`.
+- `test_a_killed_host_is_given_up_long_before_the_timeout_and_a_paused_one_is_not` once took a paused host for gone, on busy cores. Nearly 700 tries did not repeat it.
+- Two simulator seeds failed before the rules, and were not run again: in one [a drain ends too late](bugs/testing/planted-lease-bug-was-caught-by-luck.md), and in one [the only whole copy is lost](bugs/testing/simulator-missed-a-stated-limit.md).
+
+## [Placement](design/placement-by-memory.md) and [the third holder](design/third-holder.md)
+
+Three full copies and the archive are both settings that are off by default. The default of two on twelve machines is built in `cdef14df` and not applied, since the archive has not run at size.
+
+| Mark | Figure |
+|---|---|
+| Each of 15 pairs of 6 servers is destroyed, at once and 2 s apart | With three full copies, all 30 jobs ended with a calm run's bits and no command, on 3,000 rows. **With archives only single pairs ran** |
+| Budgets of 1 : 2 : 4 get copies in that ratio | 6, 12 and 24, against a coordinator with scripted servers |
+| A rebuild beside a newcomer | Eight copies go to eight servers. **Its time was not measured** |
+| A 3 GB shard after two losses; rebuilds, rolling restarts and a loss each minute; 20,000 seeds | **Not run.** Quick recovery is not built |
 
 ## Marks
 
-The latest figure for each mark. Bold figures miss it. The final product code is that of `9afc272a`, and a dagger marks a figure from well before it.
+The latest figure for each earlier mark. Bold figures miss it. They are of `9afc272a`, before the nine rules, and a dagger marks a figure from well before that.
 
 ## Speed
 
@@ -177,7 +171,7 @@ The latest figure for each mark. Bold figures miss it. The final product code is
 
 | Mark | Figure |
 |---|---|
-| No known issue gives wrong rows | **[Some do](../README.md#known-issues)** |
+| No known issue gives wrong rows | **[Some do](../docs/reference/known-issues.md)** |
 | 1,500 faults; five runs of each scene; 200 power cuts | 1,821, and every rule held; 19 of 20, and the last once it repeats a failed restore; 216 |
 | [The promises](../testing/audit/verdicts.md) | **Some are refuted** by known issues. That page has the counts |
 | Every planted bug is caught | **One of the audit's 55 was noticed only under other promises than its own** |
@@ -186,7 +180,7 @@ The latest figure for each mark. Bold figures miss it. The final product code is
 | Ten minutes for each changed decoder | 15 targets, with no failure. **A manifest gained a field afterwards** |
 | `f32` and `int8` digests of `ab2880d4`; stored data of formats 4 to 8 | In `make test`. Jobs that mix exact and leased tables [may differ](design/following-the-bottleneck.md) |
 | `crates/` under 76,933 lines; the layer about 6,000 | **103,000; 12,200** |
-| `.ci/run` in under 15 minutes; `make check` in 3 | 12.4; 1 to **4** on a crowded machine |
+| `make check` in 3 minutes | 1 to **4** on a crowded machine |
 | A changelog of 1,000 words; a manual of 25,000 | 980; **28,000** |
 | Restructurings; no circle of over three files | A to D, and most of E and F; **`shard` has one of 22, and the cache's lane one of 21** |
 
