@@ -136,10 +136,8 @@ class JobEnded(Refused):
       `UpdatesLost`, which show the difference. The others get `Unavailable`.
     - A synchronous host was cut off in the middle of a step for so long that a shard forgot it, so it cannot
       know whether the step was applied. If it had sent that shard gradients, it gets `UpdatesLost` first.
-    - A server stayed `Full`, or a table without slack had a step that was too large for one round. See
-      `StalenessWarning` for that limit. If such tables alone pass it, on the `f32` or `int8` wire, none of
-      this host's gradients for that step is applied: its last trainer's `step` raises, and `UpdatesLost`
-      counts what the others had handed over. Otherwise the step is applied, and a later call raises.
+    - A server stayed `Full`, or in one synchronous step all hosts together had over 240 MiB or 4 million rows
+      of gradients for one shard. That shard applies none of them, and every host gets `UpdatesLost`.
     """
 
     job: str

@@ -226,7 +226,6 @@ class Job:
                 on a table. No lookup, step or drain has raised that, nor was that table reopened.
                 Once the last step is drained, an import or a restore is no error.
             Unavailable: The job was not drained, and no server has answered to rule that out. It is closed.
-            JobEnded: A step of this host was too large to be exact, and no call has said so.
         """
         self._close(None)
 

@@ -165,7 +165,8 @@ class Table:
     def flush(self) -> None:
         """Return once every update accepted so far is acknowledged, and so held by every copy of its shard.
 
-        A cluster has two copies, on two machines. `embank.local`, or a cluster of one server, has only one.
+        A cluster has two copies on two machines, or three if it tolerates two losses. `embank.local`, or a
+        cluster of one server, has only one.
 
         In a job that covers the steps of all the host's trainers, but not the current one. In a synchronous
         job of several hosts prefer `Job.drain`, since a flush makes the result depend on timing.

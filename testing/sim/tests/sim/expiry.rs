@@ -11,12 +11,12 @@ use crate::staging::{SEEDS, is_led_by, seconds, trains, wait};
 #[test]
 fn a_host_that_is_waited_for_loses_no_row_and_gets_no_alarm_and_any_other_is_told() {
     let counters = all_seeds(Mode::Watermarks, 300);
-    assert!(counters["rows expired"] > 20_000 && counters["slow updates that were waited for"] > 2000);
+    assert!(counters["rows expired"] > 30_000 && counters["slow updates that were waited for"] > 3000);
     assert!(
-        counters["updates that lost their rows"] >= 30 && counters["updates reported as overtaken"] > 100
+        counters["updates that lost their rows"] >= 45 && counters["updates reported as overtaken"] > 150
     );
     // Rows age only while somebody trains, and random faults rarely silence one host for long enough while others do.
-    let mut runs = map_seeds(3 * SEEDS, |seed| {
+    let runs = map_seeds(3 * SEEDS, |seed| {
         let mut world = expiring(seed, Training::FreeRunning, 3.0, 3.0, false);
         hold_updates(&mut world);
         world.inject(Fault::Pause(Worker(0)));
@@ -24,9 +24,8 @@ fn a_host_that_is_waited_for_loses_no_row_and_gets_no_alarm_and_any_other_is_tol
         world.inject(Fault::Resume(Worker(0)));
         world.finish()
     });
-    runs.push(counters);
     let counters = total(runs);
-    assert!(counters["updates that lost their rows"] > 50 && counters["updates reported as overtaken"] > 50);
+    assert!(counters["updates that lost their rows"] > 21 && counters["updates reported as overtaken"] > 21);
 }
 
 #[test]
