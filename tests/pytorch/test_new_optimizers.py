@@ -327,6 +327,100 @@ def test_an_emptied_dense_state_raises_until_the_rows_are_reset(client, how, lay
     torch.testing.assert_close(train(model, optimizer), expected, atol=1e-4, rtol=0)
 
 
+class Wrapper(torch.optim.Optimizer):
+    """Passes everything on, as Accelerate's does."""
+
+    def __init__(self, optimizer):
+        self.optimizer, self.step = optimizer, optimizer.step
+        self.state_dict, self.load_state_dict = optimizer.state_dict, optimizer.load_state_dict
+
+    state = property(lambda self: self.optimizer.state)
+    param_groups = property(lambda self: self.optimizer.param_groups)
+
+
+@pytest.mark.parametrize(
+    "actions",
+    [
+        "drop_head",
+        "blank_head",
+        "drop_head head",
+        "drop_head restart",
+        "restart drop_head",
+        "reload blank_head",
+        "clear undo",
+        "clear undo head",
+        "restart clear undo",
+        "clear restart undo",
+        "save forget wrap resume",
+        "save forget wrap resume drop_head",
+    ],
+)
+def test_a_partly_emptied_or_refilled_dense_state_lets_the_rows_go_on(client, tmp_path, actions):
+    def start(client):
+        model = make(client, if_exists="keep").append(nn.Linear(1, 1))  # It is not part of the head.
+        return {"model": model, "dense": torch.optim.Adam(model.parameters()), "rows": Optimizer(model)}
+
+    def step(has_rows=True):
+        (model := state["model"]).zero_grad()
+        (model[1:](torch.ones(4)).sum() + (model[0](IDS).sum() if has_rows else 0)).backward()
+        state["dense"].step()
+        state["rows"].step()
+
+    connect = partial(embank.connect, client.address, cache=embank.CacheConfig(wire="f32"))
+    with connect() as restarted, connect() as first:
+        state = start(first)
+        step()
+        for action in actions.split():
+            entries, head = state["dense"].state, list(state["model"][1].parameters())
+            if action == "head":
+                step(has_rows=False)
+            elif action == "clear":
+                kept = [entries[it] for it in state["model"][1:].parameters()]
+                entries.clear()
+            elif action == "undo":
+                entries.update(zip(state["model"][1:].parameters(), kept, strict=True))
+            elif action == "drop_head":
+                for it in head:
+                    del entries[it]
+            elif action == "blank_head":
+                entries.update({it: {} for it in head})
+            elif action == "wrap":
+                state["dense"] = Wrapper(state["dense"])
+            elif action == "reload":
+                for it in state["dense"], state["rows"]:
+                    it.load_state_dict(it.state_dict())
+            if action in ("save", "restart"):
+                save(tmp_path, state)
+            if action in ("forget", "restart"):
+                first.close()
+                state = start(restarted)
+            if action in ("resume", "restart"):
+                resume(tmp_path, state, tables="roll back")
+        step()
+        # Every gradient is 1, so Adagrad's second step is shorter than its first by the root of 2.
+        torch.testing.assert_close(state["model"][0](IDS), make()[0](IDS) - 0.1 * (1 + 0.5**0.5))
+
+
+def test_a_frozen_tables_dropped_entry_does_not_count_against_the_others(client):
+    torch.manual_seed(0)
+    model = nn.ModuleList([nn.Embedding(8, 4), nn.Embedding(8, 4), nn.Linear(4, 1)])
+    ads, users, head = convert(model, client, optimizer=embank.Adagrad(0.1))
+    dense, rows = torch.optim.Adam(model.parameters()), Optimizer(model)
+
+    def step():
+        model.zero_grad()
+        (head(ads(IDS)).sum() + users(IDS).sum()).backward()
+        dense.step()
+        rows.step()
+        return users(IDS).detach()
+
+    before = step()
+    ads.requires_grad_(False)
+    for weight in ads.weight, head.weight:
+        dense.state.pop(weight, None)
+    torch.testing.assert_close(step(), before - 0.1 * 0.5**0.5, atol=0.02, rtol=0)
+
+
 def test_a_save_does_not_hide_an_emptied_state(client, tmp_path):
     def start(client):
         model = make(client, if_exists="keep")

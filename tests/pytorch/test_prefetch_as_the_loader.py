@@ -355,6 +355,30 @@ def test_one_that_is_not_told_refuses_a_second_loop_and_keeps_its_batches(model,
     ]
 
 
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("after_stop", [None, "restart", "continue"])
+@pytest.mark.parametrize("kind", ["iterator", "iterable", "indexed", "wrapped", "sampler's stream"])
+def test_every_kind_of_loader_is_read_ahead(model, kind, after_stop):
+    class Indexed:
+        def __len__(self):
+            return 9
+
+        def __getitem__(self, number):
+            taken.append(number)
+            return number
+
+    taken, stream = [], map(Indexed().__getitem__, range(9))
+    loader = {
+        "iterator": stream,
+        "iterable": DataLoader(Mapped(stream)),
+        "indexed": DataLoader(Indexed()),
+        "wrapped": Delegating(DataLoader(Indexed(), shuffle=True)),
+        "sampler's stream": DataLoader(range(9), sampler=Mapped(stream)),
+    }[kind]
+    first = next(iter(embank.torch.prefetch(loader, model, after_stop=after_stop)))
+    assert len(taken) == 3 and int(first) == taken[0]
+
+
 @pytest.mark.parametrize("depth", [1, 2, 8])
 @pytest.mark.parametrize("seed", range(5))
 def test_continuing_keeps_errors_and_the_ends_of_passes_in_their_places(model, seed, depth):

@@ -9,6 +9,7 @@ from collections import defaultdict
 from contextlib import ExitStack, nullcontext
 from functools import partial
 from threading import Event
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -24,9 +25,11 @@ pytestmark = pytest.mark.filterwarnings("ignore:staleness may have hurt")
 
 
 class Program:
-    def __init__(self, client, folder):
-        self.state, self.folder = {"model": counters(client, "a")}, folder
-        self.table = self.state["model"]["a"].table
+    def __init__(self, client, folder, is_wrapped=False):
+        model = counters(client, "a")
+        holder = SimpleNamespace(state_dict=model.state_dict, load_state_dict=model.load_state_dict)
+        self.state, self.folder = {"model": holder if is_wrapped else model}, folder
+        self.table = model["a"].table
 
     def resume(self, tables="keep going", source=None):
         return resume(source or self.folder, self.state, tables=tables)
@@ -59,10 +62,14 @@ class Program:
         return self.save(step, tables=False)
 
 
-@pytest.fixture
-def start(client, tmp_path):
+@pytest.fixture(params=["bare", "inside an object"])
+def start(request, client, tmp_path):
+    def start(cluster=client):
+        own = stack.enter_context(embank.connect(cluster.address))
+        return Program(own, tmp_path, is_wrapped=request.param != "bare")
+
     with ExitStack() as stack:
-        yield lambda cluster=client: Program(stack.enter_context(embank.connect(cluster.address)), tmp_path)
+        yield start
 
 
 @pytest.fixture
@@ -127,8 +134,10 @@ def test_so_does_that_of_one_that(play, start, tmp_path, story):
     """A slow starter makes the same calls as a successor that a woken job overtakes, so a restart asks."""
     new = play(f"{SLOW_STARTERS[story]}, old dense:2")["new"]
     assert steps(tmp_path) == [2, 100]
-    new.dense(101)
     are_colleagues = story == "reuses the job's name"
+    if are_colleagues:
+        assert start().resume()["step"] == 100
+    new.dense(101)
     with (
         nullcontext() if are_colleagues else pytest.raises(embank.Conflict, match=r"step 101.*step 2.*Choose")
     ):
@@ -237,6 +246,48 @@ SOUND = {
 def test_no_sound_program_is_refused_nor_its_restart(play, start, caplog, story):
     play(SOUND[story])
     assert start().resume()["step"] == 9 and "save" not in caplog.text
+
+
+def test_a_restart_counts_its_terms_anew_on_a_cluster_that_was_put_back(tmp_path):
+    def run(term, more):
+        with embank.local(tmp_path / "data") as client:
+            job = Program(client, tmp_path / "saves")
+            step = (job.resume("roll back") or {"step": 0})["step"]
+            job.term(term)
+            for _ in range(more):
+                job.train()
+            job.save(step + more)
+            return steps(job.folder), counts(client, "a")
+
+    assert run(term=1, more=1) == ([1], [1])
+    shutil.copytree(tmp_path / "data", tmp_path / "copy")
+    assert run(term=2, more=200) == ([201], [201])
+    shutil.rmtree(tmp_path / "data")
+    shutil.move(tmp_path / "copy", tmp_path / "data")
+    assert run(term=1, more=1) == ([202], [202])
+    assert run(term=1, more=1) == ([203], [203])
+
+
+@pytest.mark.parametrize("step", [1, 2])
+def test_a_restart_counts_its_terms_anew_from_an_earlier_save(start, client, tmp_path, step):
+    old = start()
+    for number in 1, 2, 3:
+        old.term(number + 1)
+        old.train()
+        old.save(number, keep=5)
+    old.leave()
+    new = start()
+    assert new.resume("roll back", embank.saves(tmp_path)[step - 1])["step"] == step
+    new.term(1)
+    for number in step + 1, step + 2:
+        new.train()
+        latest = new.save(number, keep=5)
+        assert embank.saves(tmp_path)[-1] == latest
+    assert sorted(steps(tmp_path)) == sorted([1, 2, 3, step + 1, step + 2])
+    new.train()
+    new.leave()
+    assert start().resume("roll back")["step"] == step + 2
+    assert counts(client, "a") == [step + 2]
 
 
 def test_colleagues_each_keep_their_own_saves_until_the_next_resume(play, tmp_path):
