@@ -39,7 +39,7 @@ These have no case. Most come from reading, and the rules' entries have the deta
 These are settled by a rule's definition, and stated in the documents. They are not fixes.
 
 - Evaluation on several hosts lacks held gradients, and two damaged copies of two need `salvage`.
-- Clearing plain SGD's empty state, or one table's entry, leaves the rows' optimizer state.
+- Clearing plain SGD's empty state, or one table's entry, leaves the rows' optimizer state. So does clearing a separate optimizer's beside a load, a resume or a step without rows, which `a577d328` refused.
 - A gradient that is carried past a step is reported, and no longer protected from expiry. One in an ordinary tensor is neither.
 - A `state_dict()` that the program takes from a bare loader is ahead of `prefetch`.
 
