@@ -82,6 +82,7 @@ fn sound(files: u64) -> Vec<u8> {
             rows: 1,
             padding: None,
             padding_yields_to_row: false,
+            num_embeddings: None,
         }],
         dense: None,
         shards: vec![(1..=files).map(link).collect()],
