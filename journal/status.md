@@ -76,6 +76,18 @@ Four of [the contradictions](design/contradictions.md) were settled by a narrowe
 - `test_a_killed_host_is_given_up_long_before_the_timeout_and_a_paused_one_is_not` once took a paused host for gone, on busy cores. Nearly 700 tries did not repeat it.
 - Two simulator seeds failed before the rules, and were not run again: in one [a drain ends too late](bugs/testing/planted-lease-bug-was-caught-by-luck.md), and in one [the only whole copy is lost](bugs/testing/simulator-missed-a-stated-limit.md).
 
+### What the rules cost
+
+Thousands of samples a second, in alternating runs of `python benchmarks scoreboard --rivals none` on a fresh machine of 32 cores. The loss was the same in all. A change of a few percent would not show.
+
+| Line | `6778d184` | `1c33f822` |
+|---|--:|--:|
+| `equal-1000` | 134.8, 157.6, 150.4 | 150.2, 148.4, 150.1 |
+| `many-tables` | 38.2, 40.8, 41.0 | 40.5, 40.0, 41.5 |
+| `uncapped` | 178.8, 218.4, 201.4 | 206.1, 204.8, 213.6 |
+
+The PyTorch layer has grown from 14,718 lines to about 15,300, though the rules deleted its old mechanisms. Nothing has run on a GPU.
+
 ## [Placement](design/placement-by-memory.md) and [the third holder](design/third-holder.md)
 
 Three full copies and the archive are both settings that are off by default. The default of two on twelve machines is built in `cdef14df` and not applied, since the archive has not run at size.
@@ -83,6 +95,7 @@ Three full copies and the archive are both settings that are off by default. The
 | Mark | Figure |
 |---|---|
 | Each of 15 pairs of 6 servers is destroyed, at once and 2 s apart | With three full copies, all 30 jobs ended with a calm run's bits and no command, on 3,000 rows. **With archives only single pairs ran** |
+| The archive: 2% more RAM; 0.97 of the speed on links that are not full | **3% to 6%,** on small tables; 0.99 with no cap, and **0.93** at 1 Gbit/s. On full links either kind gives 0.81 to 0.86 |
 | Budgets of 1 : 2 : 4 get copies in that ratio | 6, 12 and 24, against a coordinator with scripted servers |
 | A rebuild beside a newcomer | Eight copies go to eight servers. **Its time was not measured** |
 | A 3 GB shard after two losses; rebuilds, rolling restarts and a loss each minute; 20,000 seeds | **Not run.** Quick recovery is not built |

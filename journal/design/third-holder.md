@@ -83,9 +83,32 @@ The simulator's mode `archives` ends each run by loading every archive and compa
 One of its first 500 seeds failed, and we suspected the archive. The fault was in the salvage of an ordinary copy: of two saved rows from one entry it took the higher version, which can be a row that the replay made before the true one arrived.
 The model needed no change, since it has no rows.
 
+## What it costs
+
+Measured at `5c61c334` on a fresh machine of 32 cores, with a release build: the scoreboard's jobs of 400 steps on a new table, and four servers on one disk. The three settings took turns in a rotating order.
+A wrapper gave `embank init` its flags, and summed the servers' memory, disk and writes, in MiB, at each job's end.
+
+| Line | Setting | k samples/s | Median over two | ms a step | Bytes a sample | RAM (RSS) | Disk (du) | Written | A server's CPU, ms a step |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| equal-1000 | two | 156.9, 167.2, 157.6 | | 26.11, 24.50, 25.99 | 861 | 1616, 1617, 1577 | 2008, 2143, 2188 | 777 | 19.6, 18.3, 19.2 |
+| | three | 148.5, 153.8, 153.9 | 0.976 | 27.58, 26.63, 26.62 | 1070 | 2294, 2313, 2278 | 2852, 2893, 2978 | 1166 | 27.5, 26.2, 26.6 |
+| | archive | 146.5, 159.6, 144.5 | 0.930 | 27.95, 25.67, 28.35 | 1071 | 1691, 1704, 1701 | 2368, 2332, 2495 | 1166 | 24.5, 22.6, 25.2 |
+| uncapped | two | 229.8, 219.3, 223.1 | | 35.64, 37.36, 36.72 | 695 | 2156, 2158, 2160 | 3172, 3301, 3125 | 1246 | 28.9, 29.5, 29.5 |
+| | three | 227.5, 216.8, 219.4 | 0.983 | 36.02, 37.79, 37.34 | 865 | 3133, 3128, 3133 | 4753, 4475, 4560 | 1869 | 38.0, 37.6, 38.4 |
+| | archive | 222.1, 219.9, 218.1 | 0.986 | 36.89, 37.26, 37.56 | 865 | 2244, 2243, 2243 | 3824, 3711, 3740 | 1869 | 33.7, 35.0, 33.6 |
+| equal-250 | two | 126.4, 123.6, 128.0 | | 32.41, 33.13, 31.99 | 862 | 1598, 1579, 1607 | 2144, 2072, 2159 | 778 | 20.3, 19.1, 19.5 |
+| | three | 103.1, 102.3, 104.1 | 0.816 | 39.73, 40.05, 39.33 | 1071 | 2303, 2302, 2303 | 2939, 2982, 2988 | 1167 | 27.5, 26.5, 26.8 |
+| | archive | 103.6, 101.6, 101.9 | 0.806 | 39.53, 40.32, 40.19 | 1072 | 1692, 1692, 1690 | 2515, 2540, 2479 | 1167 | 25.5, 23.6, 23.5 |
+| slow-servers | two | 221.2, 218.7, 236.6 | | 37.03, 37.45, 34.62 | 695 | 2146, 2145, 2145 | 3168, 3244, 3244 | 1246 | 29.7, 30.7, 28.2 |
+| | three | 189.4, 188.6, 189.2 | 0.855 | 43.24, 43.44, 43.31 | 866 | 3116, 3091, 3108 | 4593, 4597, 4622 | 1870 | 37.1, 35.1, 36.1 |
+| | archive | 190.2, 188.5, 188.5 | 0.852 | 43.07, 43.45, 43.47 | 867 | 2219, 2195, 2203 | 3744, 3823, 3829 | 1870 | 32.5, 31.4, 32.7 |
+
+All 36 jobs applied each update once, and the held-out loss was the same in every setting. The archive misses its aim of 2% more memory, and its aim of 0.97 on `equal-1000`, where three runs do not tell it from a full copy.
+The disk's column is probably mostly room that was reserved ahead. Writes rose by exactly half for both kinds, so no base was probably ever renewed.
+
 ## What is not built, and what the next builder must know
 
-- **Training's speed was not measured,** and the costs in the sizing guide are arithmetic. We have one run of a development build on a busy machine, with one shard of 222 MiB and 1 GB of log.
+- **Nothing was measured at size.** Beside the short jobs above, we have one run of a development build on a busy machine, with one shard of 222 MiB and 1 GB of log.
   The archive's process took 76 MiB, all of it buffers, against 291 for the backup. Its log stayed as short as theirs. After both copies were killed, the shard served again in 1.3 s.
 - **A base is scrubbed, but not loaded on a schedule.** Checksums show that its bytes are those that were written, and not that a new release replays its log to the same bits. `embank tolerate ADDRESS 2 --full-copies 3` loads them all.
 - **A restart shuffles roles.** The archives of a stopped server's shards load, and it returns as their archive. Balancing then swaps some back. No row is sent unless a base falls due, but each swap is a load.
