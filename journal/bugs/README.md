@@ -897,6 +897,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A test of `salvage` met a flush that was half done](testing/salvage-test-met-a-half-done-flush.md)
 - [A test's sound caller was in line when the line jammed](testing/sound-frame-was-in-a-jammed-line.md)
 - [A test of expiry met one lost row too few](testing/too-few-seeds-lost-a-row.md)
+- [Two ranks loaded at once, and one got a false `UpdatesLost`](testing/two-ranks-loaded-at-once.md)
 
 ## TorchRec's checkpoints
 

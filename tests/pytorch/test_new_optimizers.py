@@ -218,8 +218,14 @@ def refused_second_stage(before, table, rank):
     if before != "an optimizer":
         model = make(table.client, if_exists="keep")
         optimizer = Optimizer(model) if before == "a late load" else None
+        # With no optimizer the ranks take turns, since loading at once is among the known issues.
+        takes_turns = optimizer is None and torch.distributed.get_world_size() > 1
+        if takes_turns and rank == 1:
+            torch.distributed.barrier()
         with embank.torch.replace_current_rows():
             model.load_state_dict(first)
+        if takes_turns and rank == 0:
+            torch.distributed.barrier()
     optimizer = optimizer if before == "a late load" else Optimizer(model)
     # Accelerate has each optimizer load its own state dict, which must not pass for an answer.
     optimizer.load_state_dict(optimizer.state_dict())
