@@ -31,6 +31,7 @@ def in_this_order(rank):
     write, overwrite = _generations._write, embank.Table.overwrite
 
     def late_overwrite(*args):
+        embank.Table.overwrite = overwrite
         dist.barrier()
         dist.barrier()
         try:
@@ -70,8 +71,8 @@ def run_rank(rank, address, folder):
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as folder, embank.local() as operator:
-        make(operator)
         try:
+            make(operator)
             torch.multiprocessing.spawn(run_rank, (operator.address, folder), 2)
             status = 0
         except Exception:
