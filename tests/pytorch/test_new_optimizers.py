@@ -499,7 +499,7 @@ def folds(new_model, loads_first):
     for _ in range(2):
         model = new_model()
         optimizer = None if loads_first else new_optimizer(model)
-        load(model, pretrained, optimizer)
+        model.load_state_dict(pretrained)
         outputs = train(model, optimizer := optimizer or new_optimizer(model))
         getattr(optimizer, "drain", dict)()
     return outputs

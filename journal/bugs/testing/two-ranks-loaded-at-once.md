@@ -8,4 +8,4 @@ A push does not say whose updates it holds, so every trainer of the host was tol
 **Not fixed.** Catching the error inside the load would miss a refusal that arrives after the load has returned. The refusal of an overwrite should go to its caller alone, which the lanes cannot tell today.
 
 **The tests.** `ranks_load_at_once_without_an_optimizer.py` among the known issues forces that order. The test that met it is about `rows_state`, so its ranks now load in turn, and its assertions are the same.
-A second reader found the same race in `test_a_new_model_that_loads_other_rows_starts_afresh`, which now does so too. Neither test has rank 1 as the writer any more.
+Rank 1 is no longer its writer. A second reader suspected the same race in `test_a_new_model_that_loads_other_rows_starts_afresh`. Taking turns made that fail in 50 of 50 runs, because its dropped optimizer is still alive and its load is a collective. So it stays as it was.
