@@ -69,7 +69,7 @@ def parse(arguments: Sequence[str] | None = None) -> argparse.Namespace:
     add("--slack", type=float, help="how stale rows may get on several hosts; 0 is exact")
     add("--all-reduce", choices=["f16", "f32"], default="f16", help="how the dense gradients travel")
     # Turn this on to accumulate or clip gradients. For the overlap's gain, see `in_backward` in
-    # python/embank/torch/_optimizer.py.
+    # python/embank/torch/training/_optimizer.py.
     add("--no-overlap", action="store_true", help="push the rows' gradients in step(), not in backward()")
     add("--prefetch", type=int, default=2, help="steps to look ahead (default: %(default)s)")
     # Off by default, since it needs a folder. Give one for a run that must resume. Gain not measured. No

@@ -2,7 +2,7 @@
 
 Evaluation reads the servers, so it misses what the hosts' caches hold under leases. In the case that showed it,
 a drain after 300 steps moves the outputs by 0.0028. The guide also promises that one rank may evaluate alone, and that evaluation does not change training.
-Two fixes were built, each a few lines in `_fetch` of `torch/_lookup.py`. Both broke one of those promises, so it is now [a stated limit](../../docs/reference/guarantees.md#evaluation-on-several-hosts).
+Two fixes were built, each a few lines in `_fetch` of `torch/tensors/_lookup.py`. Both broke one of those promises, so it is now [a stated limit](../../docs/reference/guarantees.md#evaluation-on-several-hosts).
 
 | Option | The case | What it breaks |
 |---|---|---|

@@ -89,7 +89,7 @@ and it is not built: each row would have to store the step of its last use, and 
 ## RecBole's evaluation
 
 The guess above was half right. BPR scores two users at a time, so each epoch's evaluation made 472 reads of all items, and also 472 reads of two users, each after a flush.
-Now [a small table's rows are kept](../../python/embank/torch/_snapshot.py) for as long as a cache could serve them: until this client writes or steps, and for `max_read_delay` at most.
+Now [a small table's rows are kept](../../python/embank/torch/tensors/_snapshot.py) for as long as a cache could serve them: until this client writes or steps, and for `max_read_delay` at most.
 
 Keeping only what `.weight` had read (`23de17c`) left 9,524 reads, since the users' table is only ever called. So a table is also read whole once its lookups have cost as much as that would.
 

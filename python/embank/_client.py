@@ -116,7 +116,7 @@ class Client:
         self._seats: list[Seat] = []  # Its latest ones in jobs that have had other trainers.
         self._named: dict[str, dict[str, Any]] = {}  # For each table, the settings that callers have given.
         self._harms = Harms()
-        # Those of its tables' modules, if there are any: see `embank.torch._paddings`.
+        # Those of its tables' modules, if there are any: see `embank.torch.modules._paddings`.
         self._paddings: Callable[[Client], Sequence[tuple[str, tuple[int, bool] | None]]] = lambda _: []
         self._last_paddings: dict[str, int | None] = {}  # By table, that of its newest module.
         # By table, the first id for which its TorchRec model takes row 0. Readers of its files do the same.

@@ -11,7 +11,7 @@ from torch import nn
 
 import embank
 from embank.torch import Optimizer, RowsMismatch, accept_current_rows, convert, replace_current_rows
-from embank.torch._record import BankRecord
+from embank.torch.tensors._record import BankRecord
 
 pytestmark = pytest.mark.filterwarnings("ignore:the table .* exists", "ignore:staleness may have hurt")
 

@@ -12,7 +12,7 @@ from harness.process import PATIENCE_S
 PROGRAM = """
 import multiprocessing, os, sys, threading, torch, embank, embank.torch
 import torch.distributed as dist
-from embank.torch._save_writer import SaveWriter
+from embank.torch.saves._save_writer import SaveWriter
 
 def begin(client, before=lambda: None):
     write = SaveWriter.run_in_background
@@ -125,7 +125,7 @@ with embank.local() as client:
 def test_the_groups_store_is_let_go_with_the_result(tmp_path, name):
     with embank.local() as client:
         code = f"""
-import weakref, embank.torch._saving as module
+import weakref, embank.torch.saves._saving as module
 class Store:
     def __getattr__(self, name): return getattr(dist.distributed_c10d._get_default_store(), name)
 held = weakref.WeakSet()

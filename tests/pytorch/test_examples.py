@@ -192,7 +192,7 @@ KILLS = """
 import os, signal, sys
 sys.path.insert(0, {examples!r})
 import process_group, train
-from embank.torch._save_folder import SaveFolder
+from embank.torch.saves._save_folder import SaveFolder
 
 def kill_in(method, call):
     real, calls = getattr(SaveFolder, method), iter(range(1, 99))

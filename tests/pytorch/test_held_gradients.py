@@ -18,7 +18,8 @@ from torch import nn
 
 import embank
 from embank.serving import Reader
-from embank.torch import Optimizer, WeightError, _gate, accept_current_rows, convert, resume, save
+from embank.torch import Optimizer, WeightError, accept_current_rows, convert, resume, save
+from embank.torch.state import _gate
 from harness import Cluster, wait_until
 
 IDS = np.arange(16)

@@ -7,7 +7,7 @@ import torch.distributed as dist
 from ranks import on_ranks
 
 import embank.torch
-from embank.torch import _ranks
+from embank.torch.ranks import _ranks
 
 
 def call_on_the_first_rank(table, rank):

@@ -17,7 +17,8 @@ from torch.distributed.fsdp import fully_shard
 
 import embank
 from embank.serving import Reader
-from embank.torch import _publish, publish
+from embank.torch import publish
+from embank.torch.saves import _publish
 from harness import NO_CACHE, Cluster, wait_until
 from harness.faulty_s3 import FaultyS3
 

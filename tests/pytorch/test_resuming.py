@@ -23,7 +23,7 @@ from embank.torch import (
     resume,
     save,
 )
-from embank.torch._ranks import Ranks
+from embank.torch.ranks._ranks import Ranks
 from harness import expire_all_rows
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*too large")

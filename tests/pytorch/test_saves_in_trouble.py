@@ -30,7 +30,7 @@ def add_one(model, optimizer, ids=(7,)):
 
 def save_in_an_outage(coordinator, folder, is_midway, table, rank):
     model = Embedding(table)
-    optimizer, write_rows = Optimizer(model), embank.torch._save_writer.write_rows
+    optimizer, write_rows = Optimizer(model), embank.torch.saves._save_writer.write_rows
 
     def stop():
         if rank == 0:
@@ -46,7 +46,7 @@ def save_in_an_outage(coordinator, folder, is_midway, table, rank):
     if not is_midway:
         stop()
     with (
-        patch("embank.torch._save_writer.write_rows", stop_and_write_rows if is_midway else write_rows),
+        patch("embank.torch.saves._save_writer.write_rows", stop_and_write_rows if is_midway else write_rows),
         pytest.raises(embank.Unavailable),
     ):
         save(folder, {"model": model})

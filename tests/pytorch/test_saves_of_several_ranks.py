@@ -65,7 +65,7 @@ def calls_on_the_first_rank_alone(folder, table, rank):
     job.train("a")
     with pytest.MonkeyPatch.context() as patch:
         patch.setitem(table.client._options, "timeout", 0.2)
-        patch.setattr("embank.torch._ranks._GRACE_S", 0)
+        patch.setattr("embank.torch.ranks._ranks._GRACE_S", 0)
         load = partial(job.model.load_state_dict, {"a.weight": torch.zeros(10, 1)})
         for call in (partial(save, folder, job.state), load) if rank == 0 else ():
             with pytest.raises(RuntimeError, match="every rank must call it"):

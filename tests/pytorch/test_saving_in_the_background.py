@@ -274,7 +274,7 @@ def test_a_roll_back_calls_off_the_saves_of_the_steps_that_it_undoes(
     train(state)
     saving = save(URL, state | {"step": 2}, wait=False, tables=tables)
     assert is_stalled.wait(60)
-    embank.torch._save_writer._IN_BACKGROUND.clear()  # The successor is another process.
+    embank.torch.saves._save_writer._IN_BACKGROUND.clear()  # The successor is another process.
     is_elsewhere = successor == "is on another cluster"
     with embank.local() if is_elsewhere else embank.connect(client.address) as other:
         try:

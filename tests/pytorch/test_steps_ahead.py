@@ -13,7 +13,8 @@ from ranks import on_ranks, spawn
 from test_torchft import lighthouse, start_replica
 
 import embank
-from embank.torch import Optimizer, _gaps, _save_folder, resume, save
+from embank.torch import Optimizer, resume, save
+from embank.torch.saves import _gaps, _save_folder
 from harness import Cluster
 
 
@@ -209,8 +210,8 @@ def resume_beside_another_programs_idle_job(folder, table, _rank):
     optimizer.step()
     optimizer.drain()
     with embank.connect(table.client.address) as client, pytest.MonkeyPatch.context() as patch:
-        patch.setattr("embank.torch._resume.open_jobs_of", lambda _: [])
-        patch.setattr("embank.torch._resume._AGENT_PATIENCE_S", 15)
+        patch.setattr("embank.torch.saves._resume.open_jobs_of", lambda _: [])
+        patch.setattr("embank.torch.saves._resume._AGENT_PATIENCE_S", 15)
         saved = resume(folder, {"model": embank.torch.Embedding(client.table("a"))}, tables="skip ahead")
     assert saved.steps_ahead == 1 + _gaps.UNCOUNTED_STEPS
 

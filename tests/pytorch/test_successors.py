@@ -18,8 +18,9 @@ from counters import IDS, counters, counts, program
 
 import embank
 from embank.serving import Reader
-from embank.torch import _resume, _save_lock, _save_writer, resume, save
-from embank.torch._save_folder import SaveFolder
+from embank.torch import resume, save
+from embank.torch.saves import _resume, _save_lock, _save_writer
+from embank.torch.saves._save_folder import SaveFolder
 
 pytestmark = pytest.mark.filterwarnings("ignore:staleness may have hurt")
 

@@ -13,7 +13,8 @@ from counters import Counting, counts, program
 
 import embank
 from embank import _save_order
-from embank.torch import _save_folder, _save_lock, _save_writer, resume, save
+from embank.torch import resume, save
+from embank.torch.saves import _save_folder, _save_lock, _save_writer
 from harness import wait_until
 
 roll_back = partial(resume, tables="roll back")
@@ -163,7 +164,7 @@ def test_a_dense_save_in_the_background_does_not_wait_for_an_earlier_ones_rows(c
 def test_a_child_that_is_forked_during_a_save_does_not_keep_its_lock(tmp_path):
     code = f"""
 import os, sys
-from embank.torch._save_lock import locked
+from embank.torch.saves._save_lock import locked
 with locked({str(tmp_path)!r}, 1):
     os.fork() or (print(flush=True), sys.stdin.read())
     os._exit(0)

@@ -6,7 +6,7 @@ Found by an independent tester of the clients.
 
 **The cause.** A save ends the job and declares the next, whose agent needs a coordinator. If that failed, the closed job stayed, and no later save declared one.
 
-**The fix.** A save first asks a coordinator, so in an outage that has begun it leaves the job alone. If one begins in its midst, the next save or restore declares the job, and until then `step()` says to repeat that call (`python/embank/torch/_job.py`).
+**The fix.** A save first asks a coordinator, so in an outage that has begun it leaves the job alone. If one begins in its midst, the next save or restore declares the job, and until then `step()` says to repeat that call (`python/embank/torch/ranks/_job.py`).
 
 **What it cost.** One more call to a coordinator in each save.
 

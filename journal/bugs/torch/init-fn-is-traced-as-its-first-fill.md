@@ -10,7 +10,7 @@ PyTorch's `trunc_normal_` and `orthogonal_` return at once for a tensor on the `
 
 ## The cause
 
-`traced_init` (python/embank/torch/_first_values.py) trusts what the function does to a `meta` tensor.
+`traced_init` (python/embank/torch/modules/_first_values.py) trusts what the function does to a `meta` tensor.
 
 ## The fix
 

@@ -10,7 +10,7 @@ The model computes a weight for each id and gives it to a weighted `EmbeddingBag
 
 ## The cause
 
-`_copy` (python/embank/torchrec/_inputs.py) detaches the weights, although `EmbeddingBagCollection._pool_with_trained_weights` (python/embank/torch/_collection.py) could train them.
+`_copy` (python/embank/torchrec/_inputs.py) detaches the weights, although `EmbeddingBagCollection._pool_with_trained_weights` (python/embank/torch/modules/_collection.py) could train them.
 
 ## The fix
 

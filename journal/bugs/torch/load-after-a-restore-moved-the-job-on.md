@@ -6,7 +6,7 @@ Found by an independent tester of the clients.
 
 **The cause.** A load of rows drains the job first. That takes empty steps even if nothing is held, and the step seeds the rounding.
 
-**The fix.** It does not drain a job that a restore has just declared and that no rank has stepped (`python/embank/torch/_loading.py`).
+**The fix.** It does not drain a job that a restore has just declared and that no rank has stepped (`python/embank/torch/state/_loading.py`).
 
 **What it cost.** One more gather for each table of a load.
 

@@ -5,7 +5,7 @@ It was a known issue, which the developers who fixed [loads on ranks with differ
 
 **The cause.** The ranks met in collectives of the whole group, and the third never learnt that there was a meeting.
 
-**The fix.** Only the ranks of the job meet, which are those that share a table. If they are not the whole group, they gather through its store (`SomeRanks` in `torch/_ranks.py`).
+**The fix.** Only the ranks of the job meet, which are those that share a table. If they are not the whole group, they gather through its store (`SomeRanks` in `torch/ranks/_ranks.py`).
 A process group for them would have to be made by all ranks of the world, and again after every save.
 
 **What it cost.** Nothing where all ranks share a table. Elsewhere each rank sets a key and reads the others', a few times for each table. If a rank dies in the middle of a meeting, the others wait for the store's timeout.

@@ -19,7 +19,7 @@ Ctrl-C on rank 0 alone left the others in that collective, where they took its n
 A review found two siblings. A handler of SIGTERM that exits had the same effect. And Ctrl-C on a waiting rank, so also on all ranks, took it out between the two collectives of a gather, on which gloo aborted
 the process. So did a signal in any of the other, short collectives, and an exception that pickle cannot carry, such as torchrun's, raised a `TypeError` in its place.
 
-Now a rank holds what any signal's handler raises for the whole of a save or a resume (`torch/_interrupts.py`), and all ranks raise it together: at once if it meets rank 0's work, and otherwise at the end.
+Now a rank holds what any signal's handler raises for the whole of a save or a resume (`torch/ranks/_interrupts.py`), and all ranks raise it together: at once if it meets rank 0's work, and otherwise at the end.
 So Ctrl-C on a waiting rank alone takes effect when the save is complete. A drain is ended only after 2 s or by a second signal, since the other ranks need this one in it.
 A signal in the very last collective is raised on its own rank alone, with the ranks in step.
 

@@ -35,7 +35,7 @@ on a GPU. The tests are `skip_a_gradient_that_is_too_large_for_a_table` and `bri
 The other ranks had pushed their own, finite gradients before any could know. A vote that waits would deadlock with DDP if one rank's
 pass uses no table: that rank votes only after its all-reduce, for which it needs the ranks that wait for its vote.
 
-So the vote is an asynchronous all-reduce of one number, in a gloo group of its own (`torch/_vote.py`). A rank waits 20 ms for it in the
+So the vote is an asynchronous all-reduce of one number, in a gloo group of its own (`torch/ranks/_vote.py`). A rank waits 20 ms for it in the
 pass, a second after the pass, and for the client's timeout in `step()`, and pushes at the first of these at which all have agreed. A rank
 that has run out of data under `Join` votes from a thread. If any objects, no row moves, no dense weight steps, and all raise.
 

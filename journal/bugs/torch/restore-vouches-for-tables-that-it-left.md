@@ -10,7 +10,7 @@ A new experiment has a `prefix` of its own, as the guide advises, and starts fro
 
 ## The cause
 
-`go_on_from` (python/embank/torch/_table_checkpoint.py) gives every table of the model the moments of all tables of the save, so `has_resumed` in `Entries.check` (python/embank/torchrec/_entries.py) passes.
+`go_on_from` (python/embank/torch/saves/_table_checkpoint.py) gives every table of the model the moments of all tables of the save, so `has_resumed` in `Entries.check` (python/embank/torchrec/_entries.py) passes.
 
 ## The fix
 

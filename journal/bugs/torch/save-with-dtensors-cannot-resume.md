@@ -10,7 +10,7 @@ TorchRec keeps two tables, sharded by rows, under SGD. The save succeeds. Its re
 
 ## The cause
 
-`_shards_in` and `_shard_like` (python/embank/torch/_sharded.py) know TorchRec's `ShardedTensor` only. They take its `DTensor`, whose parts are in a `LocalShardsWrapper` with offsets of their own, for FSDP2's.
+`_shards_in` and `_shard_like` (python/embank/torch/ranks/_sharded.py) know TorchRec's `ShardedTensor` only. They take its `DTensor`, whose parts are in a `LocalShardsWrapper` with offsets of their own, for FSDP2's.
 
 ## The fix
 

@@ -10,7 +10,7 @@ Each trial makes new `Rows` and a new model, as the guide says for each experime
 
 ## The cause
 
-`Maker.make` (python/embank/torchrec/_creating.py) replaces tables without the flush that `convert` has for this reason (`_flush_existing` in python/embank/torch/_convert.py).
+`Maker.make` (python/embank/torchrec/_creating.py) replaces tables without the flush that `convert` has for this reason (`_flush_existing` in python/embank/torch/modules/_convert.py).
 
 ## The fix
 

@@ -6,7 +6,7 @@ Found by an independent tester of the clients.
 
 **The cause.** A converted model learns where its ids lie in a batch, and then fetches all calls' rows at once. The job that went on knew that in its first step after the save. The resumed one did not, and made two lookups.
 
-**The fix.** The model forgets what it has learnt when it first trains in a new job of several hosts (`python/embank/torch/_guess.py`).
+**The fix.** The model forgets what it has learnt when it first trains in a new job of several hosts (`python/embank/torch/modules/_guess.py`).
 
 **What it cost.** The first step after each save waits for the tables in turn. A run that saves may end with other bits than under earlier builds.
 

@@ -10,7 +10,7 @@ They are the members of an ensemble, or two towers, or a student and its teacher
 
 ## The cause
 
-`Maker.make` (python/embank/torchrec/_creating.py) opens a table that another live model of this client has. It has nothing like `_earlier_users` (python/embank/torch/_convert.py).
+`Maker.make` (python/embank/torchrec/_creating.py) opens a table that another live model of this client has. It has nothing like `_earlier_users` (python/embank/torch/modules/_convert.py).
 
 ## The fix
 

@@ -14,21 +14,22 @@ them on the model's device; ``backward`` leaves their gradient in the weight's `
     optimizer.drain()
 """
 
-from embank.torch._checkpoint import save
-from embank.torch._clipping import clip_grad_norm_
-from embank.torch._collection import EmbeddingBagCollection, KeyedTensor
-from embank.torch._convert import convert
-from embank.torch._converted import revert
-from embank.torch._dense import dense_parameters
+from embank.torch import serialization as serialization
 from embank.torch._errors import RowsMismatch, WeightError, accept_current_rows, replace_current_rows
-from embank.torch._modules import Embedding, EmbeddingBag
-from embank.torch._optimizer import Optimizer
-from embank.torch._prefetch import prefetch
-from embank.torch._publish import publish
-from embank.torch._resume import resume
-from embank.torch._saved import Saved
-from embank.torch._saving import Saving
-from embank.torch._table_checkpoint import restore_tables, save_tables
+from embank.torch.modules._collection import EmbeddingBagCollection, KeyedTensor
+from embank.torch.modules._convert import convert
+from embank.torch.modules._converted import revert
+from embank.torch.modules._modules import Embedding, EmbeddingBag
+from embank.torch.saves._checkpoint import save
+from embank.torch.saves._publish import publish
+from embank.torch.saves._resume import resume
+from embank.torch.saves._saved import Saved
+from embank.torch.saves._saving import Saving
+from embank.torch.saves._table_checkpoint import restore_tables, save_tables
+from embank.torch.training._clipping import clip_grad_norm_
+from embank.torch.training._dense import dense_parameters
+from embank.torch.training._optimizer import Optimizer
+from embank.torch.training._prefetch import prefetch
 
 __all__ = [
     "Embedding",

@@ -12,11 +12,11 @@ from torchrec.modules.embedding_modules import get_embedding_names_by_table
 
 from embank import Client, Staleness
 from embank._config import Init, Storage
-from embank.torch._convertible import warn_of_eviction
-from embank.torch._creating import NewTable, create_tables
-from embank.torch._first_values import traced_init
-from embank.torch._ranks import Ranks
-from embank.torch._takeover import taking_over
+from embank.torch.modules._convertible import warn_of_eviction
+from embank.torch.modules._creating import NewTable, create_tables
+from embank.torch.modules._first_values import traced_init
+from embank.torch.modules._takeover import taking_over
+from embank.torch.ranks._ranks import Ranks
 from embank.torchrec._rules import fused_settings, refusal, rule_of
 from embank.torchrec._tables import Moved, contents
 

@@ -18,10 +18,10 @@ from torchrec.distributed import DistributedModelParallel
 
 import embank
 from embank.torch._errors import RowsMismatch, WeightError
-from embank.torch._hollow import Hollow
-from embank.torch._ranks import Ranks
-from embank.torch._sharded import local_parts
-from embank.torch._state_dict import MomentTensor
+from embank.torch.ranks._ranks import Ranks
+from embank.torch.ranks._sharded import local_parts
+from embank.torch.state._state_dict import MomentTensor
+from embank.torch.tensors._hollow import Hollow
 from embank.torchrec._tables import Moved
 
 _PIECE_BYTES = 16 << 20

@@ -16,13 +16,13 @@ import embank.torch
 from embank import Client, Job, Save, Staleness, Table, TableInfo
 from embank._config import Init, Storage
 from embank._tuning import can_become, tunable
-from embank.torch._cut import between_jobs
-from embank.torch._earlier_run import refuse_on_all_ranks
 from embank.torch._errors import RowsMismatch, WeightError, is_accepting
-from embank.torch._moments import UNKNOWN, record_of
-from embank.torch._ranks import Ranks
-from embank.torch._save_writer import sparing_the_last_save
-from embank.torch._table_checkpoint import banks_of
+from embank.torch.ranks._ranks import Ranks
+from embank.torch.saves._cut import between_jobs
+from embank.torch.saves._save_writer import sparing_the_last_save
+from embank.torch.saves._table_checkpoint import banks_of
+from embank.torch.state._earlier_run import refuse_on_all_ranks
+from embank.torch.tensors._moments import UNKNOWN, record_of
 from embank.torchrec import _moving, _saves
 from embank.torchrec._creating import Maker
 from embank.torchrec._entries import Entries
@@ -82,7 +82,7 @@ class Rows(nn.Module):
         # "int16" is off by default: see `Storage` in crates/rows/src/storage.rs.
         storage: Storage | None = None,
         prefix: str = "",
-        # "keep" and "replace" are off by default: see `convert` in torch/_convert.py.
+        # "keep" and "replace" are off by default: see `convert` in torch/modules/_convert.py.
         if_exists: Literal["warn", "keep", "replace"] = "warn",
         # Off by default. Gain: ids need no hashing, so none share a row. Not measured. Why off: it is not
         # TorchRec's meaning, and TorchRec cannot take such tables back. Turn on: once you stop hashing ids.

@@ -15,9 +15,9 @@ import embank
 from embank import Save, Table
 from embank._save_files import OLD_FILE, file_name
 from embank.torch._errors import RowsMismatch
-from embank.torch._moments import record_of
-from embank.torch._ranks import Ranks
-from embank.torch._save_folder import SaveFolder
+from embank.torch.ranks._ranks import Ranks
+from embank.torch.saves._save_folder import SaveFolder
+from embank.torch.tensors._moments import record_of
 from embank.torchrec._moving import Checkpoint
 
 

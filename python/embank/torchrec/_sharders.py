@@ -16,7 +16,7 @@ from torchrec.distributed.planner.enumerators import EmbeddingEnumerator
 from torchrec.distributed.sharding_plan import get_default_sharders
 from torchrec.distributed.types import ModuleSharder
 
-from embank.torch._replaced import STAND_IN, follow_torchrec, refuse_sharding
+from embank.torch.modules._replaced import STAND_IN, follow_torchrec, refuse_sharding
 from embank.torchrec._rules import check_constraints, refusal
 from embank.torchrec._sharded import join, only
 from embank.torchrec._tables import contents

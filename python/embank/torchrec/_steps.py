@@ -13,9 +13,9 @@ from torchrec.distributed import comm_ops
 from torchrec.optim.fused import FusedOptimizer
 
 import embank.torch
-from embank.torch._ranks import Ranks
-from embank.torch._table_checkpoint import banks_of
 from embank.torch._tracing import backward_pass
+from embank.torch.ranks._ranks import Ranks
+from embank.torch.saves._table_checkpoint import banks_of
 from embank.torchrec._optimizer_state import TableState
 from embank.torchrec._tables import Moved
 

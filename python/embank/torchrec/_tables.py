@@ -15,8 +15,8 @@ from torchrec import EmbeddingBagCollection, JaggedTensor
 import embank.torch
 from embank import Table
 from embank.torch._device import to_device
-from embank.torch._features import Bags, Features
-from embank.torch._kernels import regular_form
+from embank.torch.modules._features import Bags, Features
+from embank.torch.tensors._kernels import regular_form
 from embank.torchrec._inputs import on_host
 
 

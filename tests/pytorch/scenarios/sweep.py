@@ -13,8 +13,8 @@ from torch import nn
 from torch.overrides import get_overridable_functions
 from torch.utils._pytree import tree_leaves
 
-from embank.torch._gradient import Sparse
-from embank.torch._hollow import Hollow
+from embank.torch.tensors._gradient import Sparse
+from embank.torch.tensors._hollow import Hollow
 
 SIZE = 4
 ARGUMENTS = {

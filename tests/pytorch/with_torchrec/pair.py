@@ -18,7 +18,7 @@ from torchrec.optim import CombinedOptimizer, KeyedOptimizerWrapper
 from torchrec.optim.optimizers import in_backward_optimizer_filter
 
 import embank
-from embank.torch._sharded import is_sharded, local_parts
+from embank.torch.ranks._sharded import is_sharded, local_parts
 from embank.torchrec import Rows
 from embank.torchrec._sharders import default_sharders
 

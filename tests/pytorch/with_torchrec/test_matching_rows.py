@@ -9,7 +9,7 @@ from torchrec.optim import RowWiseAdagrad
 
 import embank
 from embank.torch import RowsMismatch
-from embank.torch._gaps import UNCOUNTED_STEPS
+from embank.torch.saves._gaps import UNCOUNTED_STEPS
 
 pytestmark = [pytest.mark.filterwarnings("ignore", "error::RuntimeWarning"), pytest.mark.usefixtures("alone")]
 

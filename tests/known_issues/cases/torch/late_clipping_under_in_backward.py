@@ -1,6 +1,6 @@
 """Under `in_backward`, a loop that first clips in a later step raises after the rows have taken that step.
 
-Cause: only the first push waits for `step()` (python/embank/torch/_in_backward.py). Later ones leave during
+Cause: only the first push waits for `step()` (python/embank/torch/training/_in_backward.py). Later ones leave during
 the backward pass, and cannot be taken back.
 Right: an error with no row changed, or a clipped step.
 """

@@ -2,7 +2,7 @@
 
 With `--long` the cut lasts 80 s, with the clients' `timeout` at 120 s, and the sound host dies of torchft's quorum timeout.
 
-Cause: python/embank/torch/_members.py, `_on_start_quorum`, keeps the cut-off host from asking, but its manager goes on
+Cause: python/embank/torch/ranks/_members.py, `_on_start_quorum`, keeps the cut-off host from asking, but its manager goes on
 sending heartbeats. The lighthouse wants more than half of the hosts that send those ("only have 1 participants, need at
 least half of 2 healthy workers"). By that rule the same happens whenever half of the hosts or more are cut off.
 

@@ -1,0 +1,1 @@
+"""The embedding modules, their lookups, and the conversion of an existing model."""

@@ -1,0 +1,257 @@
+"""A module's calls: those that are expected, those that are fetched together, and those that may recur."""
+
+from __future__ import annotations
+
+import threading
+from collections import defaultdict, deque
+from collections.abc import Sequence, Set
+from functools import partial
+from typing import TYPE_CHECKING, Any
+from weakref import ref
+
+import torch
+
+from embank import _packed
+from embank.torch import _device
+from embank.torch.tensors._autograd import Wanted, attach
+from embank.torch.tensors._kernels import Form
+from embank.torch.tensors._lookup import Asked, Call, fetch
+from embank.torch.tensors._pooling import form_of_offsets
+from embank.torch.tensors._trainer import Trainer
+
+if TYPE_CHECKING:
+    from embank.torch.modules._table_module import TableModule
+
+Request = tuple["TableModule", Asked, Any]
+"""A module, its ids, and the offsets of its bags if they are known: as an array, or as its bytes."""
+
+MAX_BATCHES_AHEAD = 32
+# Reentrant activation checkpointing runs its first pass without a graph that could keep the rows.
+_CALLS_KEPT_WITHOUT_GRAPH = 8
+_DEAD_CALLS_KEPT = 64
+# Several optimizers may step on one batch. After more steps than this, a watch's loop was left unfinished.
+_STEPS_WATCHED = 16
+_new_wanted = partial(tuple.__new__, Wanted)  # Its own constructor runs in Python.
+
+
+class Watch:
+    """The calls that one thread makes to some modules, from when this is made until it is stopped."""
+
+    def __init__(
+        self,
+        owner: object,
+        modules: dict[int, TableModule],
+        groups: Sequence[Group],
+        only_training: bool = False,
+    ) -> None:
+        """It takes the place of any that `owner` has on this thread. ``groups`` has the expected calls."""
+        self._modules, self.groups, self._only_training = modules, groups, only_training
+        self._watchers, self._owner = WATCHERS.by_id, id(owner)
+        self._last_step, self._with_grad = Trainer.steps + _STEPS_WATCHED, torch.is_grad_enabled()
+        self.calls: list[Request] = []
+        self.in_train_mode: set[TableModule] = set()
+        """The modules that were so at the first of the calls."""
+        self._watchers[self._owner] = self
+
+    def note(self, request: Request, training: bool, with_grad: bool) -> None:
+        # A reentrant checkpoint's call must stay out of the others' node, or DDP would hear of it twice.
+        if Trainer.steps > self._last_step or (self._with_grad and not with_grad):
+            return
+        if request[0]._key in self._modules and (training or not self._only_training):
+            if not self.calls:
+                self.in_train_mode = {it for it in self._modules.values() if it.training}
+            self.calls.append(request)
+
+    def stop(self) -> bool:
+        """Says whether the calls were just those that were expected.
+
+        The garbage collector may call this in the middle of a lookup. So it takes no lock, and lookups allow
+        for a watch that goes, or a call that leaves its group, at any time.
+        """
+        self._watchers.pop(self._owner, None)
+        was_right = sum(it.taken for it in self.groups) == len(self.calls)
+        return all([it.end() for it in self.groups]) and was_right
+
+
+class _Watchers(threading.local):
+    """Those who are learning to guess this thread's calls."""
+
+    def __init__(self) -> None:
+        self.by_id: dict[int, Watch] = {}
+
+
+WATCHERS = _Watchers()
+
+
+def are_expected(keys: Set[int], with_grad: bool) -> bool:
+    """Whether calls of all these modules are waiting in one group."""
+    groups = (group for it in [*WATCHERS.by_id.values()] for group in it.groups)
+    return any(keys <= it.keys and not it.taken and with_grad >= it.is_for_training for it in groups)
+
+
+class Group:
+    """Calls that are expected to follow each other, of one client. The first that comes fetches for all.
+
+    It also gathers for all, in one autograd node, as each module has wanted its rows the last time.
+    """
+
+    def __init__(self, modules: list[TableModule], calls: list[Call], training: bool) -> None:
+        self._modules, self._calls, self.is_for_training = modules, calls, training
+        self.keys, self.taken = {it._key for it in modules}, 0
+        self._table, self._fetched_in = modules[0].tables[0], None
+        for module, call in zip(modules, calls, strict=True):
+            call.group = self
+            module._calls.ready.append(call)
+
+    @staticmethod
+    def all_of(modules: Sequence[TableModule], calls: Sequence[Call], training: bool) -> list[Group]:
+        """One for each client, optimizer and DDP. A pass through a node runs all its weights' hooks."""
+        found: dict[object, tuple[list[TableModule], list[Call]]] = {}
+        for module, call in zip(modules, calls, strict=True):
+            key = (bank := module._banks[0]).client, bank.trainer, bank.reducer
+            its_modules, its_calls = found.get(key) or found.setdefault(key, ([], []))
+            its_modules.append(module)
+            its_calls.append(call)
+        return [Group(*it, training) for it in found.values()]
+
+    def serve(self, call: Call) -> None:
+        """Gives it its rows, unless they were fetched before a write that they would lack."""
+        if self._fetched_in is None:
+            self._fetch()
+        elif self._fetched_in != self._state():
+            call.rows, call.prepared = (), None
+        call.group, self.taken = None, self.taken + 1
+
+    def end(self) -> bool:
+        """Says whether all its calls were made."""
+        if self.taken == len(self._calls):
+            return True
+        for module, call in zip(self._modules, self._calls, strict=True):
+            if call.group is self:  # Its output refers back to it.
+                call.group, call.prepared, call.rows = None, None, ()
+                module._calls.ready[:] = [it for it in module._calls.ready if it is not call]
+        return False
+
+    def _state(self) -> object:
+        client = self._table.client
+        job = self._table.job if client._jobs else None
+        return client._last_write, job, job and job.next_step
+
+    def _fetch(self) -> None:
+        pairs = [it for it in zip(self._modules, self._calls, strict=True) if it[1].group is self]
+        if not pairs:
+            return
+        banks = [bank for module, _ in pairs for bank in module._banks]
+        rows = tuple(fetch(banks, [it for _, call in pairs for it in call.packs], self.is_for_training))
+        self._fetched_in, end = self._state(), 0  # type: ignore[assignment]
+        by_device: dict[object, tuple[list[Call], list[Wanted]]] = defaultdict(lambda: ([], []))
+        for module, call in pairs:
+            first, end, packed = end, end + len(call.packs), call.packs[0]
+            call.rows, last = rows[first:end], module._calls.form
+            # A pass through a shared node reaches all its tables' signals. To a static graph, one that
+            # the first step left out would be a change.
+            if (reducer := banks[first].reducer) and reducer.has_static_graph():
+                continue
+            if (form := last and (call.form if last.offsets else last)) and form.ids == packed.ids:
+                calls, wanted = by_device[module._device]
+                calls.append(call)
+                wanted.append(_new_wanted((banks[first], packed, rows[first], form)))
+        for device, (calls, wanted) in by_device.items():
+            place = _device.place_of(device)
+            for call, it, output in zip(calls, wanted, attach(wanted, calls, device), strict=True):
+                call.prepared = it.form, place, output
+
+
+class Calls(threading.local):
+    """The calls of one module that have been guessed, and those that a backward pass may repeat.
+
+    Each thread has its own attributes, for the ``forward`` that it is in. All threads share the slots.
+    """
+
+    __slots__ = ("_earlier", "_expected", "_lock", "_without_graph")
+
+    def __init__(self) -> None:
+        self.ready: list[Call] = []
+        """Those that are in a group."""
+        self.form: Form | None = None
+        """That of the latest call, unless it had weights or was a collection's."""
+        if hasattr(self, "_lock"):  # `threading.local` calls this again in each thread.
+            return
+        self._lock = threading.Lock()
+        self._expected: deque[Call] = deque(maxlen=MAX_BATCHES_AHEAD + 1)
+        self._earlier: list[ref[Call]] = []
+        self._without_graph: deque[Call] = deque(maxlen=_CALLS_KEPT_WITHOUT_GRAPH)
+
+    def expect(self, call: Call) -> None:
+        with self._lock:
+            self._expected.append(call)
+
+    def is_ready_for(self, asked: Asked, training: bool) -> Call | None:
+        for call in self.ready:
+            if (group := call.group) and group.is_for_training == training and call.is_for(asked):
+                return call
+        return None
+
+    def take(self, asked: Asked, training: bool) -> Call | None:
+        """The call that was made for these ids ahead of time."""
+        if found := self.is_ready_for(asked, training):
+            try:  # noqa: SIM105 (that takes a microsecond)
+                self.ready.remove(found)
+            except ValueError:  # Its group has just ended.
+                pass
+            return found
+        if training and self._expected:
+            with self._lock:
+                for call in self._expected:
+                    if call.is_for(asked):
+                        # Anything older belongs to a batch that the training loop skipped.
+                        while self._expected.popleft() is not call:
+                            pass
+                        return call
+        return None
+
+    def remember(self, call: Call, is_training: bool, has_graph: bool) -> None:
+        """A call is remembered for as long as its autograd graph lives."""
+        self._earlier.append(ref(call))
+        if not len(self._earlier) % _DEAD_CALLS_KEPT:
+            with self._lock:
+                count = len(self._earlier)  # Another thread may be adding one.
+                self._earlier[:count] = [it for it in self._earlier[:count] if it()]
+        if is_training and not has_graph:
+            self._without_graph.append(call)
+
+    def forget(self) -> None:
+        """After a step. Rows that were fetched for an earlier pass would lack it."""
+        self._earlier.clear()
+        self._without_graph.clear()
+
+    def find_earlier(self, asked: Asked) -> Call | None:
+        return next((call for it in self._earlier[::-1] if (call := it()) and call.is_for(asked)), None)
+
+
+def new_calls(requests: Sequence[Request]) -> list[Call]:
+    """It returns at once. Another thread removes the duplicates."""
+    calls = []
+    for module, asked, offsets in requests:
+        padding, banks = module._padding(), module._banks
+        if len(banks) == 1:
+            wanted = [(banks[0].packer, *asked[0], padding)]
+        else:
+            wanted = [(bank.packer, *its, padding) for bank, its in zip(banks, asked, strict=True)]
+        # The garbage collector soon forgets a tuple of these. Lists would bring a full collection nearer.
+        calls.append(call := Call(tuple(_packed.pack(wanted)), padding))
+        if offsets is not None:
+            try:  # noqa: SIM105 (that takes a microsecond)
+                call.form = form_of_offsets(module, len(asked[0][0]), offsets)
+            except ValueError:  # The guess is wrong, or the module will raise.
+                pass
+    return calls
+
+
+def announce(modules: Sequence[TableModule], calls: Sequence[Call], steps_ahead: int) -> None:
+    by_client: dict[object, list[_packed.Packed]] = {}
+    for module, call in zip(modules, calls, strict=True):
+        call.is_announced = True
+        by_client.setdefault(module._banks[0].client, []).extend(call.packs)
+    for packs in by_client.values():
+        _packed.announce(packs, steps_ahead)

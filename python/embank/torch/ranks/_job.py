@@ -1,0 +1,278 @@
+"""How the ranks of a process group declare a job, and end it.
+
+The ranks tell each other which of them can share a cache. Nothing else is inferred: from then on the job only
+counts each rank's calls of ``step()``.
+"""
+
+from __future__ import annotations
+
+import re
+import uuid
+import warnings
+from collections import Counter
+from collections.abc import Sequence
+from contextlib import suppress
+from typing import TYPE_CHECKING, NamedTuple
+from weakref import WeakKeyDictionary, WeakSet, ref
+
+import embank
+from embank import Job, Table
+from embank._launcher import cache_identity
+from embank._local import check_that_ranks_share
+from embank.torch.ranks._ranks import Company, Ranks, RollCall, SomeRanks
+
+if TYPE_CHECKING:
+    from embank.torch.tensors._bank import Bank
+
+OPTIMIZERS_PREFIX = "torch-"
+
+# A job that the user has declared with `Client.job` is theirs to close. The others are here, each with the
+# identities of its tables.
+_OF_OPTIMIZERS: WeakKeyDictionary[Job, set[object]] = WeakKeyDictionary()
+_MEMBERSHIPS: WeakKeyDictionary[Job, ref[Membership]] = WeakKeyDictionary()
+# Those that a restore has ended. The next one of their model declares another, if that one did not.
+_SUSPENDED: WeakSet[Job] = WeakSet()
+
+
+class Membership:
+    """One rank's place in its optimizer's job. Every rank of the group must make it at the same point.
+
+    A resume or a restore ends the job and declares the next, so look ``job`` up each time that it is needed.
+    """
+
+    job: Job
+    shares_evenly: bool
+    """Whether all ranks have the same number of tables that are not theirs alone."""
+    members: Ranks
+    """The ranks that are in this one's job. One that has no such table is in a job of its own."""
+    members_by_store: Ranks
+    """The same, for a meeting inside a step, where DDP or ``Join`` may be using the process group."""
+    roll_call: RollCall
+    """Of those."""
+    assumes_all_ranks = False
+    """Whether the rows' gradients are averaged over all ranks only because no group was given."""
+
+    def __init__(
+        self,
+        tables: Sequence[Table],
+        ranks: Ranks,
+        synchronous: bool,
+        first_step: int,
+        host_timeout: float | None,
+    ) -> None:
+        self.ranks, self.tables, self._synchronous = ranks, tables, synchronous
+        self._host_timeout = host_timeout
+        # It begins the names of all its jobs, so that a resume finds their agents.
+        self._family = uuid.uuid4().hex[-16:]
+        # Ranks that run freely would wait for each other in a shared cache.
+        self._may_share = synchronous
+        ranks.on_all(lambda: check_that_ranks_share(tables[0].client))
+        self.declare(max(first_step, end_earlier_jobs(tables, ranks)))
+
+    def declare(self, first_step: int) -> None:
+        """Declares a job under a new name. If that fails on any rank, it raises on all of them."""
+        if why_not := self._try_to_declare(first_step):
+            self._may_share = False
+            self._try_to_declare(first_step)
+            warnings.warn(
+                f"the ranks of a host cannot share a cache, so each keeps its own: {why_not}",
+                RuntimeWarning,
+                stacklevel=4,
+            )
+
+    def awaits_job(self) -> bool:
+        """Whether the next job is still to be declared, and no other has taken the tables meanwhile."""
+        return self.job in _SUSPENDED and not any(table.job for table in self.tables)
+
+    def open_job(self) -> Job:
+        if self.awaits_job() and not self.tables[0].client.closed:
+            raise RuntimeError(
+                "a resume or a restore has ended this optimizer's job and declared no other, since it failed "
+                "or was of another model. Repeat that call with this model on all ranks, and then train on."
+            )
+        if self.job.closed and not self.tables[0].client.closed:
+            raise RuntimeError(
+                "this optimizer's job is over. A table is in one job at a time, so a later "
+                "embank.torch.Optimizer over the same table takes it over. Use one for all of its modules."
+            )
+        return self.job
+
+    def is_shared(self, table: Table) -> bool:
+        return self._users[table.name] > 1
+
+    def _try_to_declare(self, first_step: int) -> str | None:
+        """Returns the reason, on every rank, if some could not share a cache."""
+        client, ranks = self.tables[0].client, self.ranks
+        tables = frozenset(table.name for table in self.tables)
+        identity = cache_identity(client.cache) if self._may_share else ranks.rank
+        offers = ranks.gather(
+            _Offer(ranks.rank, f"{self._family}/{uuid.uuid4().hex[:8]}", (identity, tables), first_step)
+        )
+        users = self._users = Counter(table for offer in offers for table in offer.cache[1])
+        self.shares_evenly = len({sum(users[table] > 1 for table in it.cache[1]) for it in offers}) == 1
+        # A rank whose tables are all its own, as in a model-parallel job, trains them alone and exactly.
+        sharing = [it for it in offers if any(users[table] > 1 for table in it.cache[1])]
+        own = offers[ranks.rank]
+        members = sharing if own in sharing else [own]
+        name, numbers = members[0].job_name, [it.rank for it in members]
+        self.members_by_store = SomeRanks(ranks, numbers, name)
+        self.members = ranks if len(members) == ranks.size else self.members_by_store
+        self.roll_call = RollCall(name, len(members))
+        self.company = Company(name, self.members)
+        hosts = list(dict.fromkeys(it.cache for it in members))
+        trainers = [it.rank for it in members if it.cache == own.cache]
+        declared: list[Job] = []
+        found: set[object] = set()
+        why_not: list[str] = []
+
+        def declare() -> None:
+            found.update(table._open().identity() for table in self.tables)
+            try:
+                job = client.job(
+                    OPTIMIZERS_PREFIX + name,
+                    self.tables,
+                    host=hosts.index(own.cache),
+                    hosts=len(hosts),
+                    trainer=trainers.index(own.rank),
+                    trainers=len(trainers),
+                    synchronous=self._synchronous,
+                    first_step=max(it.first_step for it in offers),
+                    host_timeout=self._host_timeout,
+                )
+                declared.append(job)
+            except embank.CannotShare as error:
+                why_not.append(str(error))
+
+        try:
+            ranks.on_all(declare)
+            reasons = [reason for theirs in ranks.gather(why_not) for reason in theirs]
+            if reasons:
+                return reasons[0]
+            self.job = declared.pop()
+            _OF_OPTIMIZERS[self.job], _MEMBERSHIPS[self.job] = found, ref(self)
+            return None
+        finally:
+            for job in declared:
+                job.close()
+
+
+class _Offer(NamedTuple):
+    """What a rank tells the others before they declare a job."""
+
+    rank: int
+    job_name: str
+    cache: tuple[object, frozenset[str]]
+    """Equal for ranks that can share a cache: where they are, and their tables' names."""
+    first_step: int
+
+
+def is_optimizers(name: str) -> bool:
+    """By the whole form of a job's name, since a user's may have the prefix too."""
+    return bool(re.fullmatch(OPTIMIZERS_PREFIX + "[0-9a-f]{16}/[0-9a-f]{8}", name))
+
+
+def _jobs_of_optimizers(tables: Sequence[Table]) -> list[Job]:
+    return list(dict.fromkeys(job for table in tables if (job := table.job) and job in _OF_OPTIMIZERS))
+
+
+def suspend(jobs: Sequence[Job]) -> None:
+    """For jobs that a resume or a restore has just ended."""
+    _SUSPENDED.update(jobs)
+
+
+def end_jobs_of_other_models(tables: Sequence[Table], ranks: Ranks) -> None:
+    """After a restore of these tables, whose handles would stay in such a job, and in its history."""
+    jobs = _jobs_of_optimizers(tables)
+    end_jobs(jobs, ranks, drain=False, may_lose=True)
+    suspend(jobs)
+
+
+def end_earlier_jobs(tables: Sequence[Table], ranks: Ranks) -> int:
+    """Ends the jobs of earlier optimizers over these tables, and returns the step that they had reached.
+
+    That is 0 if all the tables have since been replaced. Steps seed the rounding, so a second trial would
+    otherwise not repeat the first.
+    """
+    jobs = _jobs_of_optimizers(tables)
+    # The other ranks of such a job may be gone, so one that is now alone does not wait for them.
+    reached = end_jobs(jobs, ranks, drain=ranks.size > 1)
+    earlier = set[object]().union(*(_OF_OPTIMIZERS[job] for job in jobs))
+    kept: list[bool] = []
+    ranks.on_all(lambda: kept.extend(it._open().identity() in earlier for it in tables if earlier))
+    return reached if any(ranks.gather(any(kept))) else 0
+
+
+def is_in_step_with_others(tables: Sequence[Table]) -> bool:
+    """Whether a job that the user has declared has other trainers, whose steps wait for this one's."""
+    jobs = (job for table in tables if (job := table.job) and job not in _OF_OPTIMIZERS)
+    return any(job.synchronous and job.hosts * job.trainers > 1 for job in jobs)
+
+
+def membership_of(job: Job | None) -> Membership | None:
+    """``None`` unless an optimizer has declared the job."""
+    return _MEMBERSHIPS[job]() if job and job in _MEMBERSHIPS else None
+
+
+def refuse_first_rank_alone(banks: Sequence[Bank], ranks: Ranks, call: str) -> None:
+    """Before the first collective of a ``call`` that needs all ``ranks``, if they are in one job."""
+    for membership in dict.fromkeys(it.membership for it in banks):
+        if membership and (membership.members.group, membership.members.size) == (ranks.group, ranks.size):
+            membership.company.require(call, membership.tables[0].client._options["timeout"])
+
+
+def families_on_one_host(tables: Sequence[Table]) -> list[str]:
+    """Of the optimizers' jobs whose agent takes steps without telling the shards."""
+    return [family_of(it) for it in _jobs_of_optimizers(tables) if it.hosts == 1]
+
+
+def family_of(job: Job) -> str:
+    return job.name.partition("/")[0]
+
+
+def open_jobs_of(families: Sequence[str]) -> list[Job]:
+    """Those that this process is in, through any of its clients."""
+    return [it for it in list(_OF_OPTIMIZERS) if family_of(it) in families and not it.closed]
+
+
+def refuse_declared_jobs(tables: Sequence[Table]) -> None:
+    """A restored table is a new one, which would be outside the job."""
+    for table in tables:
+        if table.job and table.job not in _OF_OPTIMIZERS:
+            raise ValueError(
+                f"the table {table.name!r} cannot be rolled back inside the job {table.job.name!r}. Roll "
+                "back first, and then declare a job with a new name."
+            )
+
+
+def flush_before_read(tables: Sequence[Table]) -> None:
+    """A read goes past the cache, so it would miss the updates that wait there.
+
+    A job of several hosts accepts that. A flush would not bring the other hosts' updates, and training would
+    then depend on whether and when a rank had evaluated.
+    """
+    if alone := [table for table in tables if table.job is None or table.job.hosts == 1]:
+        alone[0].client.flush(alone)
+
+
+def end_jobs(jobs: Sequence[Job], ranks: Ranks, *, drain: bool, may_lose: bool = False) -> int:
+    """Closes jobs once every rank is done with them, and returns the step that they had reached."""
+
+    def drain_all() -> None:
+        for job in jobs if drain else ():
+            with suppress(embank.JobEnded, embank.HistoryChanged):  # Closing delivers whatever still can be.
+                job.drain()
+
+    def close_all() -> None:
+        for job in jobs:
+            try:
+                job.close()
+            except embank.HistoryChanged:  # Its tables go on raising that until they are reopened.
+                pass
+            except embank.UpdatesLost:
+                if not may_lose:
+                    raise
+
+    ranks.on_all(drain_all, is_long=True)
+    reached = max(ranks.gather(max((job.next_step for job in jobs), default=0)))
+    ranks.on_all(close_all)
+    return reached

@@ -1,0 +1,1 @@
+"""Saving, resuming and publishing a model together with its tables."""

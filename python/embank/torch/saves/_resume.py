@@ -1,0 +1,473 @@
+"""Resuming from a save: the dense state is loaded, and the tables are rolled back or taken as they are."""
+
+from __future__ import annotations
+
+import copy
+import io
+import os
+import time
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from contextlib import suppress
+from dataclasses import replace
+from functools import cache
+from pathlib import Path
+from typing import Any, Literal
+
+import torch
+import torch.distributed as dist
+from torch import nn
+
+import embank
+from embank import Save, _native
+from embank._save_files import own_tables
+from embank._save_order import Entry, Listing
+from embank.torch._errors import RowsMismatch, is_accepting
+from embank.torch.modules._table_module import live_modules
+from embank.torch.ranks import _sharded
+from embank.torch.ranks._job import family_of, open_jobs_of, refuse_first_rank_alone
+from embank.torch.ranks._ranks import Ranks
+from embank.torch.saves import _per_rank
+from embank.torch.saves._checkpoint import banks_in, check_is_mapping, find_banks, models_in, without_guests
+from embank.torch.saves._cut import between_jobs, tables_of
+from embank.torch.saves._gaps import UNCOUNTED_STEPS, take_over_gaps
+from embank.torch.saves._renamed import IF_RENAMED, refuse_renamed
+from embank.torch.saves._save_folder import SaveFolder
+from embank.torch.saves._save_writer import await_background_save
+from embank.torch.saves._saved import Saved
+from embank.torch.saves._saver import Saver
+from embank.torch.saves._table_checkpoint import RollBack, find_checkpoint, go_on_from
+from embank.torch.state import _migration
+from embank.torch.state._ownership import Notes, Ownership, on_any_rank
+from embank.torch.state._runs import run_at
+from embank.torch.state._state_dict import Visit, visiting
+from embank.torch.tensors._bank import Bank
+from embank.torch.tensors._moments import describe, is_at, is_trained_on, moments_of
+from embank.torch.training._read_ahead import drop_read_ahead
+
+# An agent whose trainers have died delivers their steps in much less, unless the cluster is in trouble.
+_AGENT_PATIENCE_S = 3.0
+
+_ACCEPT = "resume inside `with embank.torch.accept_current_rows():`."
+
+
+def resume(
+    folder: str | os.PathLike[str] | Save,
+    state: Mapping[str, Any],
+    *,
+    tables: Literal["roll back", "skip ahead", "keep going"],
+    trains: Collection[str] | None = None,
+    strict: bool = True,
+    new_tables: Collection[str] = (),
+    group: dist.ProcessGroup | None = None,
+) -> Saved | None:
+    """Loads what :func:`save` wrote, with any number of ranks. Every rank must call it.
+
+    After a roll-back, a synchronous job on the same hosts and shards gives the same bits as the job that
+    saved and went on, provided that its dense part does.
+
+    If the number of ranks has changed, models and optimizers get rank 0's state, and so does any other object
+    that differed between the ranks only in float tensors. A restored table keeps the ``staleness``,
+    ``retention``, ``storage`` and learning rate that your script names, and gets its other settings from the
+    save.
+
+    PyTorch's optimizers need the parameters that they were saved with. So with ``strict=False``, make the
+    dense optimizer from :func:`dense_parameters`, or leave it out of ``state``.
+
+    A roll-back restores the tables that the job has trained, before the save or since, unless they are frozen
+    now. If any other has changed, it asks for ``trains``. An object in ``state`` may hold a frozen model on
+    another cluster, such as a teacher. Its rows are checked, but not saved.
+
+    Declare a job of your own only after a roll-back. So that ``steps_ahead`` includes steps without a
+    gradient for the rows, as after an overflow, rank 0 notes those in a small file beside the save.
+
+    Args:
+        folder: As given to :func:`save`, for its latest save, or one of :func:`embank.saves`. After a
+            roll-back to an earlier save, that one counts as the latest. On another cluster than that of the
+            folder's latest save, it does so only once this program has saved there. Only rank 0 reads it.
+        state: The objects to load into, under the keys that they were saved with.
+        tables: After a crash the cluster is ahead of the dense model, and you must choose.
+            ``"roll back"`` restores the tables that the job trains, so that no step counts twice. Any other
+            worker of those tables, such as a survivor of the old job, gets an error.
+            It takes the last save that has the tables, and the other two take the very last.
+            ``"skip ahead"`` leaves the tables as they are, which is instant, and has the job go on after all
+            steps that may have reached them. Skip the result's ``steps_ahead`` in the data, or those steps
+            reach the rows a second time. ``"keep going"`` also leaves them, but counts only the steps that
+            all hosts had completed, and numbers the job's steps from the save's.
+        trains: The names of the tables that this job trains, as for :func:`restore_tables`.
+        strict: Turn it off if the model has gained or lost tables since the save. Tables then go by their
+            names, those that the save lacks stay as they are, and modules load with ``strict=False``.
+        new_tables: With ``strict=False``, the names of the tables that take a saved table's place in the
+            model on purpose, and so go without the rows that the dense weights were trained on.
+        group: The ranks that train together. By default, all of ``torch.distributed``.
+
+    Returns:
+        The plain values that were saved, or ``None`` if the folder holds no save.
+
+    Raises:
+        RowsMismatch: The save lacks one of the model's tables, or without a roll-back the cluster holds
+            other rows than those that were saved or trained on from there. Or it was saved with another
+            optimizer or initialiser than the script names. Or ``trains`` or ``new_tables`` is needed. The
+            cluster is as it was.
+        Conflict: Two programs have trained on from the folder's saves, and the one with the higher step may
+            be a job that was given up for dead. Pass the save that you want.
+        ValueError: An object's state differed between the ranks, and their number has changed.
+        FileDamaged: The dense state fails its checksums.
+
+    Example::
+
+        saved = embank.torch.resume("runs/ads", {"model": model, "dense": dense}, tables="roll back")
+        step = saved["step"] if saved else 0
+    """
+    check_is_mapping(state)
+    if tables not in ("roll back", "skip ahead", "keep going"):
+        raise ValueError(f"tables must be 'roll back' or 'keep going' or 'skip ahead', not {tables!r}")
+    place, number = (folder.url, folder.id) if isinstance(folder, Save) else (os.fspath(folder), None)
+    ranks, url = Ranks(group, "resume()"), _native.absolute_url(place)
+    targets = {key: it for key, it in state.items() if hasattr(it, "load_state_dict")}
+    _sharded.refuse_unsupported(models_in(targets))
+    refuse_first_rank_alone(banks_in(models_in(targets)), ranks, "resume()")
+    with ranks.in_step():
+        ranks.on_first(lambda: await_background_save(url, to_end=True))
+        if isinstance(folder, Save):
+            ranks.on_first(lambda: SaveFolder(url).check_is_not_replaced(folder))
+        cluster = _cluster_if_it_matters(url, targets, ranks)
+        source = _Source(url)
+        found = ranks.on_first(lambda: source.read(number, tables == "roll back", cluster))
+        if found is None:
+            for client in _possible_clients(targets) if ranks.is_first else ():
+                source.note_resume(client, 0)
+            return None
+        number, contents = found
+        saved = torch.load(io.BytesIO(contents), map_location="cpu", weights_only=True)
+        for key in targets:
+            if key not in saved["stateful"]:
+                raise ValueError(f"the save in {url} holds no {key!r}, only {list(saved['stateful'])}")
+        plain = _take_own_part(saved, targets, ranks)
+        resuming = _Resuming(url, saved, targets, trains, strict, new_tables, ranks)
+        if tables == "roll back":
+            resuming.roll_back(source)
+        else:
+            plain.steps_ahead = resuming.keep_going(skips=tables == "skip ahead")
+            ranks.on_first(lambda: source.note_going_on(resuming.client, plain.steps_ahead))
+        run_at(resuming.client, url).last_save = number
+        return plain
+
+
+def _possible_clients(targets: Mapping[str, Any]) -> list[embank.Client]:
+    """Which model an object holds shows only in its state dict, which it may lack if there is no save."""
+    banks = banks_in(models_in(targets))[:1] or [bank for it in live_modules() for bank in it._banks]
+    return list(dict.fromkeys(it.client for it in banks if not it.client.closed))
+
+
+def _cluster_if_it_matters(url: str, targets: Mapping[str, Any], ranks: Ranks) -> int | None:
+    """Finding it asks the objects for their state dicts, which they may lack if there is no save."""
+    if not ranks.on_first(lambda: SaveFolder(url).depends_on_cluster()):
+        return None
+    client = without_guests(find_banks(targets, ranks)[0], targets)[0].client
+    return ranks.on_first(lambda: int(client.status()["cluster"]))
+
+
+class _Source:
+    """The first rank's view of the folder, as it was when the save was chosen."""
+
+    _listing: Listing
+    _save: Entry | None
+
+    def __init__(self, url: str) -> None:
+        self._url = url
+
+    def read(self, number: int | None, needs_rows: bool, cluster: int | None) -> tuple[int, bytes] | None:
+        self._listing, self._save, contents = SaveFolder(self._url).read(number, needs_rows, cluster)
+        if self._save is None and self._listing.complete:
+            raise RowsMismatch(
+                f"the save in {self._url} was made with tables=False, so there are no rows to roll back to. "
+                'Resume with tables="skip ahead".'
+            )
+        return (self._save.number, contents) if self._save else None
+
+    def note_resume(self, client: embank.Client, steps_ahead: int) -> Saver:
+        return Saver.after_resume(client, self._url, self._listing, self._save, steps_ahead)
+
+    def note_going_on(self, client: embank.Client, steps_ahead: int) -> None:
+        cluster, saver = client._transfers(False).cluster(), self.note_resume(client, steps_ahead)
+        SaveFolder(self._url).note_move(self._listing, cluster, saver)
+
+    def note_roll_back(self, client: embank.Client, has_tables: bool, elsewhere: int | None) -> None:
+        assert self._save is not None
+        cluster, saver = client._transfers(False).cluster(), self.note_resume(client, 0)
+        SaveFolder(self._url).note_roll_back(
+            self._save, cluster, saver, has_tables=has_tables, elsewhere=elsewhere
+        )
+
+
+class _Resuming:
+    """The tables are checked first and changed last, so that a save which does not fit leaves them alone."""
+
+    def __init__(
+        self,
+        url: str,
+        saved: dict[str, Any],
+        targets: Mapping[str, Any],
+        trains: Collection[str] | None,
+        strict: bool,
+        new_tables: Collection[str],
+        ranks: Ranks,
+    ) -> None:
+        self._url, self._saved, self._targets = url, saved, targets
+        self._trains, self._ranks = trains, ranks
+        self._new_tables = [new_tables] if isinstance(new_tables, str) else list(new_tables)
+        banks, present = find_banks(targets, ranks)
+        self._visit = Visit(is_resuming=True, is_strict=strict, banks=dict.fromkeys(banks))
+        self._reference = saved["tables"] | {"url": saved["tables"]["url"] or own_tables(url)}
+        self._notes = Notes.read(self._reference, url, self._banks(), ranks)
+        if "id" in saved:  # An earlier release's optimizers name their save by that.
+            self._notes = replace(self._notes, aliases=[*self._notes.aliases, saved["id"]])
+        self._copies = {
+            key: its
+            for key in targets
+            if (its := _migration.make_room_for_copies(saved["stateful"][key], present.get(key)))
+        }
+        _sharded.shard_states_at_next_steps(saved["stateful"], saved.get("sharded", []))
+        self._states = {
+            key: _sharded.shard_for(it, saved["stateful"][key], present.get(key))
+            for key, it in targets.items()
+        }
+        self._wanting_rows = list(self._copies)
+        self._counted_ahead = 0
+        """The most steps that one of the job's tables has taken since the save. Only rank 0 knows it."""
+
+    @property
+    def client(self) -> embank.Client:
+        return self._banks()[0].client
+
+    def roll_back(self, source: _Source) -> None:
+        def plan() -> RollBack:
+            return RollBack(
+                self._banks(),
+                self._reference,
+                self._notes,
+                self._ownership(),
+                self._ranks,
+                self._visit.is_strict,
+            )
+
+        roll_back, known = plan(), self._banks()
+        self._load_all()
+        if any(self._ranks.gather(self._banks() != known)):  # An object may make its model only in its load.
+            roll_back = plan()
+        if not self._notes.moments and self._trains is None:
+            self._ranks.on_first(lambda: self._check_old_fingerprints(roll_back.names))
+        roll_back.run(self._url)
+        self._ranks.on_first(
+            lambda: source.note_roll_back(self.client, bool(roll_back.names), self._notes.elsewhere)
+        )
+        self._ranks.on_first(self._take_over_gaps)
+        self._finish()
+
+    def keep_going(self, *, skips: bool) -> int:
+        """Returns how many steps the rows are ahead."""
+        self._visit.may_be_ahead, loaded = True, self._visit.loaded
+        models = banks_in(models_in(self._targets))
+        self._ranks.on_all(self._deliver_held_steps, is_long=True)
+        undelivered = max(self._ranks.gather(self._steps_in_an_old_agent()))
+        ahead = self._steps_ahead(models, skips)
+        self._load_all()
+        # An object may accept its model's rows, or leave out a frozen model that it makes anew each time.
+        inside = [
+            it for it in self._banks() if it not in models and loaded.get(it, it.weight().requires_grad)
+        ]
+        ahead = max(ahead, self._steps_ahead(inside, skips))
+        ahead += undelivered if skips else 0  # Nothing says that those were ever taken.
+        ahead += (gaps := self._ranks.on_first(self._take_over_gaps) or 0)
+        taken = self._ranks.from_first(self._counted_ahead) + gaps
+        reference = self._reference | {"step": self._reference.get("step", 0) + (ahead if skips else 0)}
+        with between_jobs(banks := self._banks()):
+            go_on_from(banks, reference, self._url, self._notes, self._ownership(), self._ranks)
+        for bank in banks:  # The caller has asked for the current rows, also of tables that the save lacks.
+            bank.saved.of_earlier_run.difference_update(bank.names)
+            bank.steps += taken
+        self._finish()
+        return ahead
+
+    def _deliver_held_steps(self) -> None:
+        """If this very process has trained since the save, its steps reach the rows too, and must count."""
+        tables = [table for bank in self._banks() for table in bank.tables]
+        tables += [it for job in open_jobs_of(self._saved.get("families", ())) for it in job.tables]
+        if held := [it for it in dict.fromkeys(tables) if it.stats().updates_pending]:
+            held[0].client.flush(held)
+
+    def _steps_in_an_old_agent(self) -> int:
+        """The most that may yet reach the rows. To shut that agent out might end a job that is alive."""
+        tables, deadline = tables_of(self._banks()), time.monotonic() + _AGENT_PATIENCE_S
+        saved = self._saved.get("families", ())
+        families = set(saved).difference(map(family_of, open_jobs_of(saved)))
+        while any(map(_native.agent_may_hold_steps, families)):
+            if time.monotonic() > deadline:
+                return max(it.info.staleness.write_bound for it in tables) + UNCOUNTED_STEPS
+            time.sleep(0.05)
+        return 0
+
+    def _is_of_another_log(self) -> bool:
+        """Whether the save was made on a copy of this cluster that has gone its own way."""
+        if not (saved := self._saved.get("marks")):
+            return False
+        found = self._banks()[0].client._transfers(False).marks([position for position, _ in saved])
+        return any(now not in (None, then) for (_, now), (_, then) in zip(found, saved, strict=True))
+
+    def _take_over_gaps(self) -> int:
+        token = self._saved.get("token")
+        return take_over_gaps(self.client, self._notes, self._url, token) if token else 0
+
+    def _ownership(self) -> Ownership:
+        return Ownership.find(self._notes, self._banks(), self._trains, self._ranks)
+
+    def _banks(self) -> list[Bank]:
+        return without_guests(self._visit.banks, self._targets)
+
+    def _load_all(self) -> None:
+        self._ranks.on_all(lambda: self._load(self._targets))
+        if not self._visit.is_strict:
+            loaded = {it: self._visit.loaded.get(it) or {} for it in self._banks()}
+            features = self._saved.get("features", {})
+            refuse_renamed(loaded, self._notes.moments, features, self._new_tables, self._ranks)
+
+    def _load(self, keys: Iterable[str]) -> None:
+        with visiting(self._visit) as visit:
+            for key in list(keys):
+                visit.wants_rows = False
+                is_lax = not visit.is_strict and isinstance(self._targets[key], nn.Module)
+                self._targets[key].load_state_dict(self._states[key], **({"strict": False} if is_lax else {}))
+                drop_read_ahead(self._targets[key])
+                self._wanting_rows += [key] * visit.wants_rows
+                self._check_loaded()
+
+    def _finish(self) -> None:
+        """An object that copied or set rows in its load, as to keep the best model, loads again now."""
+        for bank in self._visit.banks:
+            bank.saved.awaited = bank.saved.check = None
+        self._visit.moment_of = None
+
+        def load_again() -> None:
+            for weight, name in (it for its in self._copies.values() for it in its):
+                weight.copy_(
+                    torch.from_numpy(self._banks()[0].client.table(name).read(range(len(weight)))[0])
+                )
+            self._load(self._wanting_rows)
+
+        self._ranks.on_all(load_again)
+
+    def _check_loaded(self) -> None:
+        """Raises if a model was given the state of other tables than it is about to get."""
+        own, notes = set(self._banks()), self._notes
+        known = {*notes.moments.values(), *notes.aliases}
+        for bank, moments in self._visit.loaded.items():
+            saved = moments or {}
+            by_name = ((it, (it.name, saved[it.name])) for it in bank.tables if it.name in saved)
+            by_place = zip(bank.tables, saved.items(), strict=False)
+            for table, (name, moment) in by_place if self._visit.is_strict else by_name:
+                if bank not in own:
+                    self._check_guest(table, moment)
+                elif not self._ranks.is_first:  # It may have been given the first rank's state.
+                    continue
+                elif name != table.name:
+                    raise RowsMismatch(
+                        f"the model has the table {table.name!r} where the save has {name!r}. Open the table "
+                        f"as it was saved, or {_ACCEPT}"
+                    )
+                elif (notes.moments or "cluster" in self._saved) and known.isdisjoint(
+                    _migration.aliases(moment)
+                ):
+                    raise RowsMismatch(
+                        f"the save lacks the rows of {name!r}, which was on another cluster. Resume it "
+                        "together with the model that was saved, and keep the two on different clusters."
+                    )
+
+    def _check_old_fingerprints(self, restored: Collection[str]) -> None:
+        """Of the tables that a roll-back to an earlier release's save leaves as they are."""
+        for bank in self._banks():
+            for name, saved in (self._visit.loaded.get(bank) or {}).items():
+                if name not in restored and not _migration.has_same_rows(bank.client, name, saved):
+                    raise RowsMismatch(
+                        f"the frozen table {name!r} has other rows than were saved. Name the tables to roll "
+                        f"back, as in trains={sorted([*restored, name])}. The others stay as they are."
+                    )
+
+    def _check_guest(self, table: embank.Table, saved: str) -> None:
+        [now] = moments_of([table])
+        fits = is_trained_on(table, saved) if self._visit.may_be_ahead else is_at(table, saved, now)
+        if not fits and self._trains is None:
+            raise RowsMismatch(
+                f"the save belongs with {describe(saved)} in the table {table.name!r}, which has "
+                f"{describe(now)}. That is on another cluster than the save's, and so is not rolled back. "
+                f"Bring its rows back first. To take them as they are, {_ACCEPT}"
+            )
+
+    def _steps_ahead(self, banks: Sequence[Bank], skips: bool) -> int:
+        """Raises unless these tables are at the save, or have only been trained since."""
+        client, saved = self._banks()[0].client, self._notes.moments
+        own = {*self._ownership().own, *(self._notes.trained if self._trains is None else ())}
+        names = on_any_rank((name for it in banks for name in it.names), self._ranks)
+        names = [it for it in names if self._trains is None or it in own]
+        if saved and not self._visit.is_strict:
+            names = [it for it in names if it in saved]
+        # It had yet to take a step, or is of a release that did not note the tables which it began to train.
+        if skips and self._trains is None and not (self._notes.trained and self._notes.run):
+            trainable = (name for it in banks if it.weight().requires_grad for name in it.names)
+            own.update(on_any_rank(trainable, self._ranks))
+
+        def compare() -> int:
+            ahead, has_forked = 0, cache(self._is_of_another_log)
+            for name, now in zip(names, client.moments(names) if names else (), strict=True):
+                then = embank.Moment.parse(saved[name]) if name in saved else None
+                is_trained_on_in_place = then and now != then and now._branch == then._branch
+                if then and now.follows(then) and not (is_trained_on_in_place and has_forked()):
+                    was_trained = (now.steps, now.updates) != (then.steps, then.updates)
+                    uncounted = UNCOUNTED_STEPS if skips and was_trained else 0
+                    if name in own:
+                        self._counted_ahead = max(self._counted_ahead, now.steps - then.steps)
+                        ahead = max(ahead, now.steps - then.steps + uncounted)
+                elif is_accepting() or (not saved and self._continues_old_save(client, name, now)):
+                    continue
+                elif saved and name not in saved:
+                    raise RowsMismatch(
+                        f"the save lacks the table {name!r}. If it is new, pass strict=False. {IF_RENAMED}"
+                    )
+                else:
+                    raise RowsMismatch(
+                        f"the save belongs with {describe(saved.get(name, _migration.UNNAMED))} in the table "
+                        f"{name!r}. That has {describe(str(now))}, which are older, or another run's, or "
+                        "which load_state_dict() or overwrite() has set since. Resume with "
+                        'tables="roll back" to bring the saved rows back. If these rows do continue the '
+                        f"saved ones, {_ACCEPT}"
+                    )
+            return ahead
+
+        return self._ranks.on_first(compare) or 0
+
+    def _continues_old_save(self, client: embank.Client, name: str, now: embank.Moment) -> bool:
+        if _migration.continues_save(client, name, self._saved, Path(self._url)):
+            return True
+        with suppress(embank.CheckpointNotFound, KeyError):  # It may have been rolled back to that save.
+            return now.follows(find_checkpoint(self._reference)[1].moments[name])
+        return False
+
+
+def _take_own_part(saved: dict[str, Any], targets: Mapping[str, Any], ranks: Ranks) -> Saved:
+    """Makes the state dicts in ``saved`` this rank's, and returns its plain values."""
+    plain, stateful, of_all = saved["plain"], saved["stateful"], {}
+    for key, by_rank in saved.get("by_rank", {}).items():
+        if key in plain:
+            first = plain.pop(key)
+            of_all[key] = [_per_rank.with_differences(copy.deepcopy(first), it) for it in by_rank]
+            if len(by_rank) == ranks.size:
+                plain[key] = of_all[key][ranks.rank]
+        elif len(by_rank) == ranks.size:
+            stateful[key] = _per_rank.with_differences(stateful[key], by_rank[ranks.rank])
+        elif key in targets:
+            is_replica = isinstance(targets[key], nn.Module | torch.optim.Optimizer)
+            if not (is_replica or _per_rank.are_only_weights(by_rank)):
+                raise ValueError(
+                    f"each of {len(by_rank)} ranks saved its own {key!r}, which cannot be divided among "
+                    f"{ranks.size}. Resume with {len(by_rank)} ranks, or leave {key!r} out of `state`."
+                )
+    return Saved(plain, of_all)

@@ -1,0 +1,137 @@
+"""The autograd node that leads from weights to their modules' outputs. Its gradients are ``Rows``.
+
+All tables that are fetched together share a node. A model may have hundreds of tables, and each operation on
+each of them would cost more than their arithmetic (see `journal/design/pytorch-step.md`).
+"""
+
+from __future__ import annotations
+
+from collections import OrderedDict
+from collections.abc import Collection, Sequence
+from functools import partial
+from typing import Any
+
+import torch
+from torch import Tensor
+
+from embank.torch._tracing import after_backward, profiled, refuse_compiled_autograd, unless_unused
+from embank.torch.tensors._ddp import SIGNAL_SCALE
+from embank.torch.tensors._gradient import Rows, Sparse, largest_of, not_differentiable
+from embank.torch.tensors._kernels import Wanted as Wanted
+from embank.torch.tensors._kernels import kernels_for
+from embank.torch.tensors._trainer import note_gradient
+
+
+def attach(wanted: Sequence[Wanted], calls: Sequence[object], device: Any) -> Sequence[Tensor]:
+    """The outputs on ``device``, in the autograd graph. That keeps each one's call until backward."""
+    with profiled("embank::lookup"):
+        if not torch.is_grad_enabled():
+            return kernels_for(wanted, device).forward()
+        inputs = [it.bank.weight() for it in wanted]
+        if any(it.bank.signal is not None for it in wanted):
+            inputs += [it.bank.signal if it.bank.weight().requires_grad else None for it in wanted]
+        return _Lookup.apply(_Node(wanted, calls, device), *inputs)  # type: ignore[no-any-return]
+
+
+def new_gradient(source: Sparse) -> Rows:
+    weight = note_gradient(source.bank)
+    return Rows.of(source, source.bank.shape, weight.dtype, weight.device)
+
+
+class _Node:
+    """What the backward passes need. Each module that shares it may have one of its own."""
+
+    def __init__(self, wanted: Sequence[Wanted], calls: Sequence[object], device: Any) -> None:
+        self.wanted, self._calls, self._device = wanted, calls, device
+        self.kernels = kernels_for(self.wanted, device)
+
+    def release(self, passed: Collection[int], needs: Sequence[bool]) -> _Node | None:
+        """After a pass that frees the graph, which a kept loss outlives. Returns what is still needed."""
+        if len(passed) == len(self.wanted):
+            return None
+        self._calls = [None if at in passed or not needs[at] else it for at, it in enumerate(self._calls)]
+        if not any(self._calls):
+            return None
+        self.wanted = [it._replace(rows=it.rows[:0].copy()) for it in self.wanted]
+        self.kernels = kernels_for(self.wanted, self._device)
+        return self
+
+
+class _Lookup(torch.autograd.Function):
+    """Its inputs are the weights, and then their signals for DDP, if they have any."""
+
+    @staticmethod
+    def forward(ctx: Any, node: _Node, *_inputs: Any) -> tuple[Tensor, ...]:
+        # It saves no tensor, since each module that shares it may have a backward pass of its own.
+        ctx.node, outputs = node, node.kernels.forward()
+        ctx.set_materialize_grads(False)
+        if len(outputs) > 1 and not all(is_trained := ctx.needs_input_grad[1 : 1 + len(outputs)]):
+            ctx.mark_non_differentiable(*(it for it, has in zip(outputs, is_trained, strict=True) if not has))
+        return tuple(outputs)
+
+    @staticmethod
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def backward(ctx: Any, *gradients: Tensor | None) -> tuple[Tensor | None, ...]:
+        refuse_compiled_autograd()
+        if (node := ctx.node) is None:
+            if all(it is None for it in gradients):
+                return (None,) * len(ctx.needs_input_grad)
+            raise RuntimeError(
+                "Trying to backward through the graph a second time. Give the first retain_graph=True."
+            )
+        wanted, kernels, needs = node.wanted, node.kernels, ctx.needs_input_grad
+        by_place = enumerate(gradients * (len(wanted) // len(gradients)))  # A collection has one output.
+        given = {place: it for place, it in by_place if it is not None and needs[1 + place]}
+        results: list[Tensor | None] = [None] * len(needs)
+        if not given:
+            return tuple(results)
+        with profiled("embank::lookup_backward"):
+            sums, largest = kernels.backward(given)
+            sizes = [None] * len(sums) if largest is None else largest.tolist()
+            for place, values, size in zip(given, sums, sizes, strict=True):
+                source = Sparse(wanted[place].bank, wanted[place].packed, values, own_largest=size)
+                results[1 + place] = new_gradient(source)
+            for place in given if torch.is_grad_enabled() else ():
+                results[1 + place] = _Final.apply([results[1 + place]], given[place])
+            if len(needs) > 1 + len(wanted):
+                for place, signal in zip(given, _signals(sums, largest), strict=True):
+                    results[1 + len(wanted) + place] = signal if needs[1 + len(wanted) + place] else None
+        if not torch._C._autograd._get_current_graph_task_keep_graph():
+            # A checkpoint may yet repeat the calls in this pass.
+            after_backward(partial(id, node._calls))
+            ctx.node = node.release(given, needs[1:])
+        return tuple(results)
+
+
+class _Hooks(OrderedDict[int, Any]):
+    def __setitem__(self, key: int, hook: Any) -> None:
+        super().__setitem__(key, unless_unused(hook))
+
+
+def _register_hook_dict(node: Any, output: Tensor) -> None:
+    """PyTorch calls this for an output's first hook. A node for each output would cost every step time."""
+    output._backward_hooks = _Hooks()
+    torch._C._FunctionBase._register_hook_dict(node, output)
+
+
+_Lookup._backward_cls._register_hook_dict = _register_hook_dict  # type: ignore[attr-defined]
+
+
+def _signals(sums: Sequence[Any], largest: Any) -> Sequence[Tensor]:
+    """Not views of one tensor, which would share the version by which `_ddp.py` knows an average."""
+    if largest is not None:
+        return list(map(torch.from_numpy, largest.reshape(-1, 1) * SIGNAL_SCALE))
+    sizes = torch.stack(largest_of(sums)).mul_(SIGNAL_SCALE)
+    return torch.ops.aten.unbind_copy(sizes.view(-1, 1))  # type: ignore[no-any-return]
+
+
+class _Final(torch.autograd.Function):
+    """Under ``create_graph``, makes a gradient raise if it is differentiated again."""
+
+    @staticmethod
+    def forward(_ctx: Any, rows: list[Rows], _cause: Tensor) -> Rows:
+        return rows[0]
+
+    @staticmethod
+    def backward(_ctx: Any, *_gradients: Tensor) -> None:
+        raise not_differentiable()

@@ -1,0 +1,195 @@
+"""Keeps DDP away from the tables, whose gradients the cluster adds up.
+
+In place of each weight DDP averages a *signal*: a parameter of one number that only DDP knows. Its gradient
+is the largest number in this rank's part of the rows' gradient. So all ranks learn of a NaN or an overflow in
+one rank's rows from the all-reduce that they make anyway, and refuse or skip the step alike.
+"""
+
+from __future__ import annotations
+
+import copy
+from collections.abc import Iterable
+from functools import partial
+from typing import Any
+from weakref import WeakSet, ref
+
+import torch
+import torch.distributed as dist
+from torch import Tensor, nn
+from torch.nn.parallel import DistributedDataParallel
+from torch.nn.parallel.distributed import _find_tensors
+
+from embank.torch._errors import WeightError, is_accepting
+from embank.torch._tracing import after_backward
+from embank.torch.ranks._reducer import REDUCERS, Reducer
+from embank.torch.tensors._gradient import Reduction, Rows
+from embank.torch.tensors._weight import Weight
+
+SIGNAL_SCALE = 2.0**-30
+"""So that the largest gradient that a table accepts survives an all-reduce in half precision."""
+
+
+class _Ignored(set[str]):
+    """The names that DDP leaves out. A deep copy has plain weights, and must average them."""
+
+    tables: set[str]
+
+    def __deepcopy__(self, _memo: dict[int, Any]) -> set[str]:
+        return copy.copy(self) if is_accepting() else self - self.tables
+
+
+def _on_wrapping(parallel: Any, name: str, model: nn.Module | None) -> None:
+    """Hears of the model as DDP's constructor stores it, before anything is broadcast."""
+    if not isinstance(parallel, DistributedDataParallel) or name != "module" or model is None:
+        return
+    named = [
+        (f"{prefix}.{key}".removeprefix("."), it)
+        for prefix, module in nn.Module.named_modules(model)
+        for key, it in module._parameters.items()
+        if it is not None
+    ]
+    if not (weights := {name: it for name, it in named if isinstance(it, Weight)}):
+        return
+    ignored = parallel.parameters_to_ignore = _Ignored(parallel.parameters_to_ignore)
+    ignored.tables = {*weights, *(f".{it}" for it in weights)} - ignored
+    ignored |= ignored.tables
+    has_others = any(it.requires_grad and name not in parallel.parameters_to_ignore for name, it in named)
+    banks, signals = list(dict.fromkeys(it.source.bank for it in weights.values())), {}
+    reducer = Reducer(parallel)
+    for number, bank in enumerate(banks):
+        # A signal gets its gradient last, and holds back its bucket. Under `in_backward` ranks object.
+        has_objections = has_others and bank.trainer and bank.trainer.in_backward
+        weight, bank.signal, bank.reducer = bank.weight(), None, reducer
+        if weight.requires_grad and not has_objections:
+            signal = nn.Parameter(torch.zeros(1, dtype=torch.float32, device=weight.device))
+            bank.signal = signals[f"embank_signal_{number}"] = signal
+            reducer.signalled.append(ref(bank))
+        for module in bank.modules:
+            module._follow_weights()
+
+    def make_reducer(parameters: list[Tensor], are_sparse: list[bool], *args: Any, **kwargs: Any) -> None:
+        """The constructor has listed the parameters by now, so the model gives the signals up again."""
+        del vars(parallel)["_ddp_init_helper"]
+        for key in signals:
+            del model._parameters[key]
+        ours = set(signals.values())  # DDP takes all parameters of a module with `sparse=True` for sparse.
+        are_sparse = [sparse and it not in ours for it, sparse in zip(parameters, are_sparse, strict=True)]
+        parallel._ddp_init_helper(parameters, are_sparse, *args, **kwargs)  # type: ignore[no-untyped-call]
+
+    follow = partial(_follow_signal, WeakSet(banks))
+    for signal in signals.values():
+        signal.register_post_accumulate_grad_hook(follow)  # type: ignore[no-untyped-call]
+    model._parameters.update(signals)
+    vars(parallel).update(_ddp_init_helper=make_reducer, _embank_banks=banks)
+    vars(parallel)["_register_fused_optim"] = _refuse_fused_optimizer
+    parallel.register_forward_hook(_after_forward)
+
+
+def _refuse_fused_optimizer(*_args: Any, **_options: Any) -> None:
+    raise WeightError(
+        "an optimizer that is fused into DDP's all-reduce would never reach the tables. Use "
+        "embank.torch.Optimizer(model, dense=..., in_backward=True)."
+    )
+
+
+@torch.compiler.disable  # type: ignore[untyped-decorator]
+def _after_forward(parallel: Any, _args: Any, output: Any) -> None:
+    if torch.is_grad_enabled() and any(
+        it.weight() is None and not it.is_copy for it in parallel._embank_banks
+    ):
+        raise WeightError(
+            "DDP has wrapped this model before revert, and leaves its tables out. Wrap it again."
+        )
+    banks, is_synchronised = parallel._embank_banks, parallel.require_backward_grad_sync
+    reducer = REDUCERS.get(parallel)
+    awaits_all = torch.is_grad_enabled() and not parallel.find_unused_parameters
+    for found in reducer.signalled if reducer and awaits_all else ():
+        if (bank := found()) and bank.reducer is not reducer:
+            raise WeightError(
+                f"a later DistributedDataParallel has wrapped the tables {bank.names} too, and a table can "
+                "train in only one. Wrap one module that holds all its users."
+            )
+
+    def before_pass(_gradient: Tensor) -> None:
+        scaled = _follow_second_reduction(reducer, banks) if reducer else {}
+        if is_synchronised:  # Twice queued, it runs after the callback in which DDP waits for its all-reduce.
+            after_backward(lambda: after_backward(partial(_note_reduction, banks, scaled)))
+
+    for it in _find_tensors(output):  # type: ignore[no-untyped-call]
+        if it.grad_fn:
+            it.register_hook(before_pass)
+
+
+@torch.compiler.disable  # type: ignore[untyped-decorator]
+def _follow_second_reduction(reducer: Reducer, banks: Iterable[Any]) -> dict[Any, float]:
+    """Without ``no_sync``, DDP reduces the earlier passes' gradient again. Returns the factors of that.
+
+    That shrinks it if some ranks have run out of data and add zeros, and a hook that sums multiplies it.
+    """
+    factors: dict[Any, float] = {}
+    if reducer.roll_call is None and not reducer.own_hook():
+        return factors
+    for bank in banks:
+        source = getattr(getattr(bank.weight(), "grad", None), "source", None)
+        if not (source and source.reduction and bank.trainer) or not source.is_fresh:
+            continue
+        if (ranks := reducer.ranks_in(reducer.roll_call)) < reducer.ranks_in(source.reduction.roll_call):
+            raise WeightError(
+                f"a rank has run out of data with its part of the gradient of the rows of {bank.names}, "
+                "which DDP has averaged and this pass would add to. Under Join, make all but the last pass "
+                "of a step inside no_sync(), and call zero_grad() after the step."
+            )
+        sums = reducer.own_hook() and not bank.trainer.average
+        if (factor := ranks / (1 if sums else reducer.size())) != 1 and not source.reduction.is_followed:
+            source.values, factors[bank] = source.values * factor, factor
+            source.reduction = source.reduction._replace(is_followed=True)
+    return factors
+
+
+@torch.compiler.disable  # type: ignore[untyped-decorator]
+def _follow_signal(banks: Iterable[Any], signal: Any) -> None:
+    """For a pass that no output leads to, as under Lightning's manual optimization or ``replicate``."""
+    if (own := signal.grad) is None:  # Its table was fetched with the others, and not used.
+        return
+    version = own._version
+
+    def look() -> None:
+        if signal.grad is not None and (signal.grad is not own or own._version != version):
+            _note_reduction(banks, {})
+
+    after_backward(lambda: after_backward(look))
+
+
+@torch.compiler.disable  # type: ignore[untyped-decorator]
+def _note_reduction(banks: Iterable[Any], scaled: dict[Any, float]) -> None:
+    """From here on every rank has a gradient for each table that any has used, and it is the joint one."""
+    for bank in banks:
+        if bank.trainer and bank.trainer.has_stepped and not bank.trainer.in_backward:
+            bank.trainer.begin_batch()  # This rank's pass has used no table.
+        if bank in scaled and bank.signal.grad is None and type(unused := bank.weight().grad) is Rows:
+            unused.source.values /= scaled[bank]  # DDP leaves a gradient alone that no rank has added to.
+            unused.source.reduction = Reduction(bank.reducer.roll_call)
+        if bank.signal is None or bank.signal.grad is None or (weight := bank.weight()) is None:
+            continue
+        largest: Tensor = bank.signal.grad.detach()[0] / SIGNAL_SCALE
+        bank.signal.grad = None
+        if weight.grad is None and weight.requires_grad:
+            weight.grad = Rows.constant(weight)
+            weight.grad.source.is_placeholder = True
+        if type(gradient := weight.grad) is Rows:
+            source = gradient.source
+            source.is_reduced, source.reduction = True, Reduction(bank.reducer.roll_call)
+            source.largest = largest if source.largest is None else largest + source.largest.abs()
+
+
+def _broadcast_other_tensors(
+    broadcast: Any, process_group: Any, tensors: Any, *args: Any, **kwargs: Any
+) -> None:
+    """Lightning sends all of a model's parameters in one buffer before an evaluation, and makes no DDP."""
+    if others := [it for it in tensors if not isinstance(it, Weight)]:
+        broadcast(process_group, others, *args, **kwargs)
+
+
+if dist.is_available():
+    vars(dist)["_broadcast_coalesced"] = partial(_broadcast_other_tensors, vars(dist)["_broadcast_coalesced"])
+nn.modules.module.register_module_module_registration_hook(_on_wrapping)

@@ -1,0 +1,261 @@
+"""The arithmetic of lookups: from distinct rows to outputs, and from the outputs' gradients to the rows'.
+
+On the CPU each pass is one native call for all tables, which reads and writes the cache's memory in place. On
+a GPU it is a few of PyTorch's kernels for each width. All is computed in float32, since a popular row's
+gradient has thousands of terms, and in a fixed order, so that it repeats to the bit.
+"""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from functools import cache, lru_cache
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import Tensor
+from torch.nn import functional
+
+from embank import _packed
+from embank._batch import Values
+from embank._packed import Packed
+from embank.torch import _device
+from embank.torch.tensors._bank import Bank
+from embank.torch.tensors._lookup import Ids
+
+# A GPU adds up a bag in one thread for each column. A popular row's terms are added in chunks of this size.
+_CHUNK = 64
+_FLOAT = np.dtype(np.float32)
+
+
+@dataclass(eq=False, slots=True)
+class Form:
+    """What a lookup makes of its rows: an output of ``shape``, with a vector for each bag of its ``ids``."""
+
+    shape: tuple[int, ...]
+    ids: int
+    lengths: Ids | None = None
+    """Of the bags, unless each has one id."""
+    mean: bool | NDArray[np.bool_] = False
+    """For all bags, or for those of each feature."""
+    weights: Tensor | None = None
+    """One for each id, which gets no gradient."""
+    columns: Ids | None = None
+    """In a collection the bags go by feature and then by sample, and all its lookups share one output. These
+    are each feature's first columns there."""
+    offsets: bytes | None = None
+    """Those that the module was given, if the ``lengths`` come from there."""
+
+
+@lru_cache(4096)
+def regular_form(shape: tuple[int, ...], dim: int, length: int = 1, mean: bool = False) -> Form:
+    """For bags of one ``length``. Equal forms are the same object."""
+    bags = math.prod(shape)
+    return Form((*shape, dim), bags * length, None if length == 1 else np.full(bags, length), mean)
+
+
+class Wanted(NamedTuple):
+    bank: Bank
+    packed: Packed
+    rows: Values
+    form: Form
+
+
+Sums = tuple[Sequence[Values | Tensor], Any]
+"""Gradients of distinct rows, and the largest number in each if that has cost nothing."""
+
+
+def kernels_for(wanted: Sequence[Wanted], device: torch.device) -> OnHost | OnDevice:
+    return OnHost(wanted) if _device.is_host(device) else OnDevice(wanted, device)
+
+
+@cache
+def _keep_freed_memory() -> None:
+    """Has glibc keep the pages of a step's outputs and their gradients for the next step.
+
+    It returns free memory to the kernel beyond twice the largest block that it has seen freed. That block is
+    often our output, and every step then faults several of its size in again. This one is never touched.
+    """
+    np.empty(31 << 20, np.uint8)
+
+
+class OnHost:
+    def __init__(self, wanted: Sequence[Wanted]) -> None:
+        _keep_freed_memory()
+        self._wanted = wanted
+
+    def forward(self) -> list[Tensor]:
+        outputs: list[Values] = []
+        work = []
+        for _, packed, rows, form in self._wanted:
+            if form.columns is None or not outputs:
+                outputs.append(output := np.empty(form.shape, _FLOAT))
+                matrix = output if output.ndim == 2 else output.reshape(-1, form.shape[-1])
+            weights = None if form.weights is None else form.weights.numpy()
+            work.append((packed, rows, form.lengths, weights, form.mean, form.columns, matrix))
+        _packed.gather(work, torch.get_num_threads())
+        return list(map(torch.from_numpy, outputs))
+
+    def backward(self, gradients: dict[int, Tensor]) -> Sums:
+        """The keys are places among those wanted."""
+        work = []
+        for place, gradient in gradients.items():
+            _, packed, _, form = self._wanted[place]
+            weights = None if form.weights is None else form.weights.numpy()
+            array = gradient.numpy(force=True)
+            matrix = array if array.ndim == 2 else array.reshape(-1, form.shape[-1])
+            work.append((packed, form.lengths, weights, form.mean, form.columns, matrix))
+        return _packed.sum_by_row(work, torch.get_num_threads())
+
+
+class OnDevice:
+    def __init__(self, wanted: Sequence[Wanted], device: torch.device) -> None:
+        by_kind: dict[object, dict[int, Wanted]] = {}
+        for place, it in enumerate(wanted):
+            by_kind.setdefault(it.bank.shape[1], {})[place] = it
+        self._wanted, self._device = wanted, device
+        self._joints = [_Joint(it) for it in by_kind.values()]
+
+    def send(self, with_rows: bool = True) -> None:
+        arrays = [array for it in self._joints for array in it.arrays(with_rows)]
+        sent = iter(_device.upload(arrays, self._wanted[0].bank.client, self._device))
+        for joint in self._joints:
+            joint.receive(sent, with_rows)
+
+    def forward(self) -> list[Tensor]:
+        self.send()
+        if (first := self._wanted[0].form).columns is not None:
+            output = torch.empty(first.shape, dtype=torch.float32, device=self._device)
+            for joint in self._joints:
+                joint.write_columns(output)
+            return [output]
+        found = {place: output for it in self._joints for place, output in it.outputs().items()}
+        return [found[place] for place in range(len(found))]
+
+    def backward(self, gradients: dict[int, Tensor]) -> Sums:
+        if self._joints[0].indices is None:
+            self.send(with_rows=False)
+        found = {place: sums for it in self._joints for place, sums in it.backward(gradients).items()}
+        return [found[it] for it in gradients], None
+
+
+class _Joint:
+    """The lookups of one width as one. Their rows are one matrix, and its height is the padding's index."""
+
+    indices: Any = None
+
+    def __init__(self, wanted: dict[int, Wanted]) -> None:
+        self._wanted, self._forms = wanted, [it.form for it in wanted.values()]
+        self._sizes, self._dim = (
+            [len(it.packed) for it in wanted.values()],
+            next(iter(wanted.values())).bank.shape[1],
+        )
+        self._bags = [it.ids if it.lengths is None else len(it.lengths) for it in self._forms]
+        self._is_pooled = any(it.lengths is not None or it.weights is not None for it in self._forms)
+        self._has_padding = False
+
+    def arrays(self, with_rows: bool) -> list[list[NDArray[Any]]]:
+        """What the device needs: the rows, each id's row, and the bags' ends, factors and columns."""
+        indices, lengths, factors, first = [], [], [], 0
+        for it, size, bags in zip(self._wanted.values(), self._sizes, self._bags, strict=True):
+            own = it.packed.indices()
+            is_padding = own == size if it.bank.may_have_padding() else None
+            indices.append(own + first if first else own)
+            if is_padding is not None and is_padding.any():
+                self._has_padding, indices[-1] = True, np.where(is_padding, sum(self._sizes), indices[-1])
+            first += size
+            if self._is_pooled:
+                lengths.append(np.ones(bags, np.int64) if it.form.lengths is None else it.form.lengths)
+                factors.append(_factors(lengths[-1], it.form.mean, is_padding))
+        columns = self._forms[0].columns
+        self._has_factors = any(np.any(it.mean) for it in self._forms) and self._is_pooled
+        return [
+            *[[it.rows for it in self._wanted.values()]] * with_rows,
+            indices,
+            *([[np.cumsum(np.concatenate([[0], *lengths]))]] if self._is_pooled else ()),
+            *[factors] * self._has_factors,
+            *([] if columns is None else [[(columns[:, None] + np.arange(self._dim)).reshape(-1)]]),
+        ]
+
+    def receive(self, sent: Iterator[Tensor], with_rows: bool) -> None:
+        self._rows: Any = next(sent) if with_rows else None
+        self.indices = next(sent)
+        self._offsets: Any = next(sent) if self._is_pooled else None
+        self._factors = next(sent).unsqueeze(1) if self._has_factors else None
+        self._columns: Any = None if self._forms[0].columns is None else next(sent)
+        self._weights = self._forms[0].weights  # Lookups that are gathered together have none.
+
+    def _vectors(self) -> Tensor:
+        rows, self._rows = self._rows, None
+        if self._has_padding or not len(rows):
+            rows = functional.pad(rows, (0, 0, 0, 1))
+        if not self._is_pooled:
+            return rows.index_select(0, self.indices)  # type: ignore[no-any-return]
+        sums = _sum_bags(rows, self.indices, self._offsets, self._weights)
+        return sums if self._factors is None else sums.mul_(self._factors)
+
+    def outputs(self) -> dict[int, Tensor]:
+        parts = zip(self._wanted, self._vectors().split_with_sizes(self._bags), self._forms, strict=True)
+        # `data` makes each a tensor of its own, which its model may change in place.
+        return {place: part.view(form.shape).data for place, part, form in parts}
+
+    def write_columns(self, output: Tensor) -> None:
+        features, samples = len(self._columns) // self._dim, len(output)
+        by_sample = self._vectors().view(features, samples, self._dim).transpose(0, 1)
+        output.index_copy_(1, self._columns, by_sample.reshape(samples, len(self._columns)))
+
+    def backward(self, gradients: dict[int, Tensor]) -> dict[int, Tensor]:
+        given = [gradients.get(it) for it in self._wanted]
+        if (some := next((it for it in given if it is not None), None)) is None:
+            return {}
+        if self._columns is None:
+            parts = [
+                some.new_zeros(bags, self._dim) if it is None else it.detach().reshape(bags, self._dim)
+                for it, bags in zip(given, self._bags, strict=True)
+            ]
+            of_bags = parts[0] if len(parts) == 1 else torch.cat(parts)
+        else:
+            shape = len(some), len(self._columns) // self._dim, self._dim
+            of_bags = some.detach().index_select(1, self._columns).view(shape).transpose(0, 1).flatten(0, 1)
+        sums = self._sum_by_row(of_bags if self._factors is None else of_bags * self._factors)
+        return dict(zip(self._wanted, sums.split_with_sizes(self._sizes), strict=True))
+
+    def _sum_by_row(self, of_bags: Tensor) -> Tensor:
+        """Sorts the ids by row, and adds each row's terms as a bag. Atomic additions have no order."""
+        rows, device = sum(self._sizes), of_bags.device
+        if not rows:
+            return of_bags.new_empty(0, self._dim)
+        in_order, order = self.indices.sort(stable=True)
+        # The padding's terms come last, and make a row that is dropped.
+        starts = torch.searchsorted(in_order, torch.arange(rows + 2, device=device))
+        bags = torch.searchsorted(self._offsets, order, right=True).sub_(1) if self._is_pooled else order
+        chunks = torch.cat([starts, torch.arange(0, len(order), _CHUNK, device=device)]).sort().values
+        of_chunks = _sum_bags(of_bags, bags, chunks, None if self._weights is None else self._weights[order])
+        firsts = torch.searchsorted(chunks, starts)
+        firsts[-1:].fill_(len(of_chunks))
+        return _sum_bags(of_chunks, torch.arange(len(of_chunks), device=device), firsts, None)[:rows]
+
+
+def _sum_bags(vectors: Tensor, indices: Tensor, offsets: Tensor, weights: Tensor | None) -> Tensor:
+    """The ``offsets`` end with the number of ``indices``."""
+    return functional.embedding_bag(
+        indices,
+        vectors.contiguous(),
+        offsets,
+        mode="sum",
+        per_sample_weights=weights,
+        include_last_offset=True,
+    )
+
+
+def _factors(lengths: Ids, mean: Any, is_padding: NDArray[np.bool_] | None) -> Values:
+    """What each bag's sum is multiplied by."""
+    if not np.any(mean):
+        return np.ones(len(lengths), np.float32)
+    if is_padding is not None:
+        lengths = np.diff(np.concatenate([[0], np.cumsum(~is_padding)])[np.cumsum(lengths)], prepend=0)
+    is_mean = np.repeat(mean, len(lengths) // np.size(mean))
+    return (1 / np.where(is_mean, np.maximum(lengths, 1), 1)).astype(np.float32)

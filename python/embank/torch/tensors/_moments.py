@@ -1,0 +1,155 @@
+"""Naming the state that tables are in, and telling later whether they are still in it.
+
+A state dict holds a moment as text. That is the text of an ``embank.Moment``, or ``UNKNOWN``, or something
+that only ``_migration`` can read.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+from typing import ClassVar
+from weakref import WeakKeyDictionary
+
+from embank import (
+    Client,
+    HistoryChanged,
+    Moment,
+    StalenessChanged,
+    Table,
+    TableDropped,
+    TableNotFound,
+    _holders,
+)
+from embank.torch.ranks._job import flush_before_read
+from embank.torch.state import _migration
+
+UNKNOWN = "unknown"
+"""Of a table that could not be asked. No table is ever at it."""
+
+REPLACED = HistoryChanged, TableDropped, StalenessChanged
+"""What a handle raises once it has to be opened again."""
+
+
+@dataclass
+class TableRecord:
+    """What this job has done to a table. All the handles that one client has of it share this."""
+
+    visits: ClassVar[int] = 0
+    """Rises whenever any record is asked for, and so may change."""
+
+    is_own: bool | None = None
+    """Whether this program has trained it, or has taken it over in a resume. ``None`` if not known."""
+    was_made_here: bool = False
+    """By this program's ``convert``."""
+    left_at: Moment | None = None
+    """By the last load of this program that changed its rows."""
+    is_spared: bool = False
+    """Whether a roll-back was told that the table is another job's. Loads then leave it alone too."""
+    named: set[str] = field(default_factory=set)
+    """The moments that state dicts have named since the last step. A drain may have come between them."""
+    resumed: frozenset[str] = frozenset()
+    """Those of the save that was resumed, until the next step."""
+    restored_at: Moment | None = None
+    """The one among them that a roll-back has brought back."""
+
+    def note_step(self) -> None:
+        self.is_own, self.is_spared = True, False
+        self.forget_moments()
+
+    def forget_moments(self) -> None:
+        self.resumed = frozenset()
+        self.named.clear()
+
+    def has_resumed(self, moment: str) -> bool:
+        return not self.resumed.isdisjoint(_migration.aliases(moment))
+
+
+_RECORDS: WeakKeyDictionary[Client, dict[str, TableRecord]] = WeakKeyDictionary()
+
+
+def record_of(table: Table) -> TableRecord:
+    return record_by_name(table.client, table.name)
+
+
+def record_by_name(client: Client, name: str) -> TableRecord:
+    TableRecord.visits += 1
+    records = _RECORDS.setdefault(client, {})
+    return records.get(name) or records.setdefault(name, TableRecord())
+
+
+def moments_of(tables: Sequence[Table]) -> list[str]:
+    """As evaluation would find them. It goes by their names, so it works right after a restore too."""
+    found: dict[Table, Moment] = {}
+    for client in {it.client for it in tables if not it.client.closed}:
+        its = [it for it in tables if it.client is client]
+        with suppress(*REPLACED):
+            flush_before_read(its)
+        with suppress(TableNotFound):
+            found.update(zip(its, client.moments([it.name for it in its]), strict=True))
+    return [str(found.get(it, UNKNOWN)) for it in tables]
+
+
+def is_at(table: Table, saved: str, now: str) -> bool:
+    """Whether the table, which is at ``now``, has the rows and state of ``saved``, apart from rounding."""
+    if UNKNOWN in (saved, now):
+        return False
+    record, is_old = record_of(table), _migration.is_old(saved)
+    fitting = set() if is_old else {Moment.parse(saved)}
+    if record.restored_at and record.has_resumed(saved):
+        fitting.add(record.restored_at)
+    if Moment.parse(now) in fitting or fitting.intersection(table.client.moments([table.name])[0]._unrounded):
+        return True
+    return is_old and _migration.has_same_rows(table.client, table.name, saved)
+
+
+def is_trained_on(table: Table, saved: str) -> bool:
+    """Whether the table is at ``saved``, or has got to where it is from there by steps alone."""
+    if _migration.is_old(saved):
+        return _migration.is_trained_on(table.client, table.name, saved)
+    return saved != UNKNOWN and table.client.moments([table.name])[0].follows(Moment.parse(saved))
+
+
+def steps_on_their_way(tables: Sequence[Table]) -> dict[Table, str]:
+    """For each table whose moment may still lack gradients of its job, a mark for ``has_only_caught_up``.
+
+    It has the job's latest step, the job's id, and a number that rises when anyone else writes the table.
+    """
+    marks: dict[Table, str] = {}
+    for job in dict.fromkeys(it.job for it in tables if it.job and _holders.is_undrained(it.job)):
+        if step := job._last_step():
+            its, job_id = [it for it in tables if it.job is job], job._native.ids()[0]
+            writes = zip(its, _outside_writes(its, job_id), strict=True)
+            marks |= {table: f"{step}/{job_id:x}/{number}" for table, number in writes}
+    return marks
+
+
+def has_only_caught_up(table: Table, saved: str, mark: str) -> bool:
+    """Whether the table has taken nothing since ``saved`` but the gradients that were on their way then."""
+    step, job_id, writes = mark.split("/")
+    last_step = (table.job and table.job._last_step()) or table.client._last_steps.get(table.name)
+    if step != last_step or UNKNOWN in (saved, now := moments_of([table])[0]):
+        return False
+    earlier, later = Moment.parse(saved), Moment.parse(now)
+    is_only_trained = later.follows(earlier) and later._edits == earlier._edits
+    return is_only_trained and _outside_writes([table], int(job_id, 16)) == [int(writes)]
+
+
+def _outside_writes(tables: Sequence[Table], job_id: int) -> list[int]:
+    return tables[0].client._connect().outside_writes([it._open().identity()[0] for it in tables], job_id)
+
+
+def is_untrained(client: Client, name: str, now: str) -> bool:
+    """Whether no row has taken a step. Those from before the table counted its steps count too."""
+    if now == UNKNOWN or _migration.is_old(now) or (moment := Moment.parse(now)).steps:
+        return False
+    return not (moment.updates and client._connect().is_trained(name))
+
+
+def describe(moment: str) -> str:
+    if moment == UNKNOWN:
+        return "rows that could not be read"
+    if _migration.is_old(moment):
+        return "the rows that an earlier release saved"
+    return f"the rows after {Moment.parse(moment).updates:,} updates (moment {moment[:8]})"
