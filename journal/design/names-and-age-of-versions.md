@@ -67,10 +67,28 @@ A running `Reader` of 0.4 took a new version rightly. The example and the benchm
 
 - **The claim decided nothing.** A file with the same contents counts as one's own, since S3 and NFS repeat requests, and every claim was empty. So two rivals both succeeded unless one saw the other's manifest, where 0.4 refused one.
   The first test let the rival finish, so the listing alone passed it. The claim now holds the version's id, and a test keeps two publishers abreast.
-- **Open: a number can still return.** While the numbers are ahead of the clock they count by one, so an older copy that is put back repeats them, and a scorer that names one gets another version's rows. That takes a wrong clock as well as the copy.
-  A random step would only make it rarer. The case is `number_returns_while_the_clock_is_behind.py`.
+- **A number could still return.** While the numbers are ahead of the clock they count by one, so an older copy that is put back repeats them, and a scorer that names one gets another version's rows. That takes a wrong clock as well as the copy.
+  The next section ends that.
 
 **Smaller things, left as they are.** A rival that begins between another's claim and its manifest succeeds too, as in 0.4, since a claim may be a dead publisher's. Of 285 refused rivals, 6 got a `FileError` and not a `Conflict`, because the claim was pruned as they looked at it.
 A kill while the manifest is written leaves its small draft. By reading, a reader that holds only versions of 0.4 answers `NOT_FOUND` for the next such number, and does not wait for it.
 
 **The changed tests** are as strict as before. The deleted ones were about reservations and second names.
+
+## A number always ends in its time
+
+The fault was the fallback, "the last plus one": it depends only on what the URL holds, so the same copy gives the same number. We had thought that a fix must know the lost numbers. It only has to keep the time in every number. These were argued, and the last was built:
+
+| Option | Verdict |
+|---|---|
+| Refuse to publish behind the clock | One version from a clock that is a year ahead would stop a URL for a year |
+| A random step | Steps of up to 2^32 leave one chance in 2^31 for each version, and pass 2^53 after four million versions. The number no longer tells the time |
+| The last number plus the time since the last version | That time is negative just when the clock has gone back, so the first step needs a fallback again |
+| Scorers name the version's id | It breaks every scorer that compares `model_version` with what `publish` returned |
+| **The least number above the last whose last 13 digits are the time** | Chosen. It has no fallback. With right clocks the number is the time, as before. Each time a clock is behind the last version, the digits in front count up once |
+
+A publisher also waits a millisecond before it reads the clock, so that quick versions do not count up. Numbers stay below 2^53 for 900 such setbacks, and are exact beyond that, since they travel as text or as 64-bit integers. `created_ms` is now the true time behind the clock too.
+
+**What it relies on.** A number returns only if the URL forgets a version, the clock goes back, and a new version then begins in the very millisecond of the forgotten one.
+
+**What it costs.** If a publisher is killed while its clock is behind, and the next succeeds only once the clock has caught up, the killed attempt's files have a higher number than any version, and no prune removes them.

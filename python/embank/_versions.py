@@ -36,7 +36,7 @@ def publish(
 ) -> int:
     """Flush `tables`, add a version of them to `url`, and return its number.
 
-    The number is the time in milliseconds since 1970, or one more than the last if the clock is behind.
+    Numbers rise, and their last 13 digits are the time in milliseconds since 1970.
     This is `embank.torch.publish` without PyTorch. The rows are those of one step only if no trainer steps
     during the call. Otherwise each shard's are those of one moment, as in a checkpoint.
 

@@ -145,11 +145,35 @@ def test_no_number_returns_when_a_copy_from_before_the_url_was_emptied_is_put_ba
     assert numbers == sorted(set(numbers))
 
 
-def test_numbers_go_on_rising_if_the_clock_is_behind(model):
-    ahead = 2 * model.publish()
+def publish_a_day_ahead(model):
+    """Leaves the URL as a publisher does whose clock is wrong."""
+    ahead = model.publish() + 86_400_000
     (model.url / f"version-{model.latest}.json").rename(model.url / f"version-{ahead}.json")
-    assert [model.publish(keep=1) for _ in range(2)] == [ahead + 1, ahead + 2]
+    return ahead
+
+
+def test_numbers_go_on_rising_and_end_in_the_time_if_the_clock_is_behind(model, tmp_path):
+    ahead = publish_a_day_ahead(model)
+    first, second = (model.publish(keep=1) for _ in range(2))
+    assert model[1] < ahead < 10**13 + model[1] < first < second < 10**13 + ahead
     model.check(Reader(model.url))
+    with readers(tmp_path, model.url, 1) as [node]:
+        answer = look_up(caller := connect(node), version=second)
+        assert model.check_answer(answer) == second == 10**13 + parameter(answer, "created_ms")
+        with pytest.raises(InferenceServerException, match="NOT_FOUND"):
+            look_up(caller, version=first)
+
+
+def test_no_number_returns_when_a_copy_is_put_back_while_the_clock_is_behind(model, tmp_path):
+    publish_a_day_ahead(model)
+    copy = shutil.copytree(model.url, tmp_path / "copy")
+    lost = model.publish()
+    reader = Reader(model.url)
+    shutil.rmtree(model.url)
+    copy.rename(model.url)
+    assert model.publish() > lost and Reader(model.url).versions == [model.latest]
+    assert reader.refresh() and reader.versions == [lost, model.latest]
+    model.check(reader)
 
 
 @pytest.mark.parametrize("rivals_versions", [1, 2])

@@ -1,7 +1,7 @@
 //! Adds a version: a file of changed rows from every shard, the dense weights, and then the manifest.
 
 use std::collections::BTreeMap;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use embank_checkpoint::Location;
@@ -66,15 +66,20 @@ impl Transfers {
             )));
         }
         let before = latest.map(|it| read_if_sound(location, it)).transpose()?.flatten();
-        let created = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64();
-        // Scorers may still know the numbers that an emptied location has forgotten. The clock has passed those.
-        let number = ((created * 1e3) as u64).max(last + 1);
+        // However quick the last version was, this one begins in another millisecond.
+        std::thread::sleep(Duration::from_millis(1));
+        let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+        let number = Version::number_after(last, now_ms).ok_or_else(|| {
+            Error::Invalid(format!(
+                "{location} has no version number left after {last}: publish to another URL"
+            ))
+        })?;
         let mut version = Version {
             number,
             previous: latest,
             id: embank_link::random(),
             series: embank_link::random(),
-            created,
+            created: now_ms as f64 / 1e3,
             step: options.step,
             cluster: self.id,
             history: catalog.history,

@@ -30,12 +30,13 @@ pub const FILES: &str = "files";
 pub const MAX_CHAIN: usize = 32;
 
 const FORMAT: u32 = 1;
+/// A version's number is its time in milliseconds plus a multiple of this, which is over 300 years.
+const ERA_MS: u64 = 10_000_000_000_000;
 
 /// What one version holds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Version {
-    /// When it began, in milliseconds since 1970, or one more than the number before it if that is more. So a location
-    /// that is emptied gives no number twice. Before 0.5, versions counted from 1.
+    /// See [`Self::number_after`]. Before 0.5, versions counted from 1.
     pub number: u64,
     /// The number of the version that was the latest when it began. Before 0.5 this was left out.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -131,6 +132,13 @@ impl Version {
         Ok(taken_numbers(location)?.into_iter().fold(listed, u64::max))
     }
 
+    /// The least number above `last` whose last 13 digits are `now_ms`, the time since 1970. That is the time itself, until
+    /// a clock goes back. Versions of different times never share a number, whatever the location has forgotten.
+    pub fn number_after(last: u64, now_ms: u64) -> Option<u64> {
+        let in_same_era = (last - last % ERA_MS).checked_add(now_ms % ERA_MS)?;
+        if in_same_era > last { Some(in_same_era) } else { in_same_era.checked_add(ERA_MS) }
+    }
+
     /// Writes its manifest, unless another version has followed the [`Self::last_number`], which was `last` when this one
     /// began. Returns whether it did.
     pub fn commit(&self, location: &Location, last: u64) -> Result<bool> {
@@ -142,9 +150,9 @@ impl Version {
         Ok(is_next && location.publish(&Self::name(self.number), self.text().into())?)
     }
 
-    /// Its number, or for a version from before 0.5, when it began in milliseconds since 1970.
+    /// When it began, in milliseconds since 1970. From 0.5 on, its number ends in that.
     pub fn created_ms(&self) -> u64 {
-        ((self.created * 1e3) as u64).max(self.number)
+        ((self.created * 1e3) as u64).max(self.number % ERA_MS)
     }
 
     /// Whether it is the very next version after the one with this `number`.
@@ -261,6 +269,22 @@ pub fn worth_keeping(chain: &[ChainFile], shard: u32, most_bytes: u64) -> &[Chai
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_number_rises_and_ends_in_its_time_whatever_the_clock_does() {
+        const NOW: u64 = 1_800_000_000_000;
+        for (last, number) in [
+            (0, NOW),
+            (NOW - 1, NOW),
+            (NOW, 11_800_000_000_000),
+            (NOW + 86_400_000, 11_800_000_000_000),
+            (11_799_999_999_999, 11_800_000_000_000),
+            (11_800_000_000_001, 21_800_000_000_000),
+        ] {
+            assert_eq!(Version::number_after(last, NOW), Some(number));
+        }
+        assert_eq!(Version::number_after(u64::MAX - 1, NOW), None);
+    }
 
     /// No row changes twice here, which is the worst case: a file is as large as all that it stands for.
     #[test]

@@ -322,7 +322,7 @@ impl Call<'_> {
         let Some(newest) = held.last().map(|it| &it.version) else {
             return Err(Status::aborted(loading()));
         };
-        let may_come = number > newest.created_ms();
+        let may_come = number > newest.number.max(newest.created_ms());
         let why = format!(
             "version {number} is not held, but {numbers:?}: take the dense weights of the newest, and name that"
         );
