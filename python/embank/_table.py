@@ -88,7 +88,7 @@ class Table:
         """The open job of this client that trains the table, if there is one."""
         return self._client._jobs.get(self.name)
 
-    # Prefetching is off unless this is called: see `prefetch` in torch/training/_prefetch.py.
+    # Prefetching is off unless this is called: see `prefetch` in torch/prefetching/_prefetch.py.
     def prefetch(self, ids: Ids, steps_ahead: int = 1) -> None:
         """Announce a later `lookup` of `ids`, so that its rows are fetched early, and return at once.
 

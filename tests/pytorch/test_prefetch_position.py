@@ -13,7 +13,7 @@ from tqdm import tqdm
 
 import embank.torch
 from embank.torch import prefetch
-from embank.torch.training._read_ahead import _BY_LOADER, ReadAhead
+from embank.torch.prefetching._read_ahead import _BY_LOADER, ReadAhead
 
 
 class Counting:

@@ -10,7 +10,7 @@ The guide asks for that wrapper in a loop without a pipeline. From its second st
 
 ## The cause
 
-`Steps.begin_training` (python/embank/torchrec/_steps.py) declares the job only in the first lookup. So in a new program `_Prefetcher._announce` (python/embank/torch/training/_prefetch.py) takes the second batch for the job's first, and reads rows at other moments.
+`Steps.begin_training` (python/embank/torchrec/_steps.py) declares the job only in the first lookup. So in a new program `_Prefetcher._announce` (python/embank/torch/prefetching/_prefetch.py) takes the second batch for the job's first, and reads rows at other moments.
 
 ## The fix
 

@@ -20,6 +20,7 @@ from embank.torch.modules._collection import EmbeddingBagCollection, KeyedTensor
 from embank.torch.modules._convert import convert
 from embank.torch.modules._converted import revert
 from embank.torch.modules._modules import Embedding, EmbeddingBag
+from embank.torch.prefetching._prefetch import prefetch
 from embank.torch.saves._checkpoint import save
 from embank.torch.saves._publish import publish
 from embank.torch.saves._resume import resume
@@ -29,7 +30,6 @@ from embank.torch.saves._table_checkpoint import restore_tables, save_tables
 from embank.torch.training._clipping import clip_grad_norm_
 from embank.torch.training._dense import dense_parameters
 from embank.torch.training._optimizer import Optimizer
-from embank.torch.training._prefetch import prefetch
 
 __all__ = [
     "Embedding",

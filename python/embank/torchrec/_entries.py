@@ -17,15 +17,11 @@ from torchrec.distributed import model_parallel
 
 from embank import Table
 from embank.torch._errors import RowsMismatch, WeightError, is_accepting
-from embank.torch.state._state_dict import (
-    MomentTensor,
-    Named,
-    current_visit,
-    expect_distributed_checkpoints,
-    moments_to_save,
-)
+from embank.torch.state._state_dict import expect_distributed_checkpoints
 from embank.torch.tensors._hollow import Hollow
+from embank.torch.tensors._moment_tensor import MomentTensor, Named
 from embank.torch.tensors._moments import UNKNOWN, describe, is_at, moments_of, record_of
+from embank.torch.tensors._visit import current_visit, moments_to_save
 from embank.torchrec._moving import Checkpoint
 from embank.torchrec._rules import refusal
 from embank.torchrec._saves import being_loaded

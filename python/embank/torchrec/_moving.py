@@ -20,8 +20,8 @@ import embank
 from embank.torch._errors import RowsMismatch, WeightError
 from embank.torch.ranks._ranks import Ranks
 from embank.torch.ranks._sharded import local_parts
-from embank.torch.state._state_dict import MomentTensor
 from embank.torch.tensors._hollow import Hollow
+from embank.torch.tensors._moment_tensor import MomentTensor
 from embank.torchrec._tables import Moved
 
 _PIECE_BYTES = 16 << 20

@@ -21,7 +21,7 @@ from torchrec.optim import CombinedOptimizer
 from torchrec.optim.fused import FusedOptimizerModule
 from torchrec.sparse.tensor_dict import maybe_td_to_kjt
 
-from embank.torch.state._state_dict import current_visit
+from embank.torch.tensors._visit import current_visit
 from embank.torchrec._entries import StandIn
 from embank.torchrec._inputs import Stamp, Upcoming
 from embank.torchrec._order import Reordered, Reordering

@@ -23,7 +23,7 @@ from embank.torch.state import _rules  # noqa: F401 (`_rules` only installs itse
 from embank.torch.state._loading import load_module
 from embank.torch.state._state_dict import entry_for
 from embank.torch.tensors._autograd import attach
-from embank.torch.tensors._bank import Bank
+from embank.torch.tensors._bank import Bank, BankModule
 from embank.torch.tensors._kernels import Form, Wanted
 from embank.torch.tensors._lookup import Asked, Call, fetch
 from embank.torch.tensors._weight import Weight, cannot_write, new_weight
@@ -35,22 +35,15 @@ MODULES: WeakValueDictionary[int, TableModule] = WeakValueDictionary()
 """Every module by its ``_key``, since an operator's arguments can be numbers but not objects."""
 
 
-class TableModule(nn.Module):
+class TableModule(BankModule):
     """A module that looks rows up in tables. It has one parameter, a ``Weight``, for each of its banks."""
 
     _takes_tensor = False
     """Whether ``forward``'s first argument is simply a tensor of ids."""
     _names_its_tables = False
     """Whether its tables are named after its place in a model, so that another model may get them too."""
-    _pads_with_zeros = True
-    """If not, ``padding_idx`` is looked up like any other id."""
     _follows_padding = False
     """Whether a lookup may change that, when a compiled graph is already running."""
-    _has_unstored_padding = False
-    """Such a row counts as zeros. Any update would store it, with the values of the table's ``init``."""
-
-    tables: tuple[Table, ...]
-    padding_idx: int | None = None
 
     def __init__(
         self, banks: Mapping[str, Bank], device: torch.device | str | None, dtype: torch.dtype | None
@@ -136,11 +129,8 @@ class TableModule(nn.Module):
         self._dtype: torch.dtype = weight.dtype
         self._device: torch.device = weight.device
 
-    def _follow_padding(self, only_if_unsure: bool = False) -> None:
-        """Called when the table may have got other rows than this module has seen."""
-
-    def _takes_padding_for_zeros(self) -> bool:
-        return True
+    def _forget_fetched_rows(self) -> None:
+        self._calls.ready.clear()
 
     def _follow_fsdp(self) -> Unit | None:
         """Does what FSDP2 would have done to the weights, had it not left them out."""
@@ -192,10 +182,6 @@ class TableModule(nn.Module):
     def _ask(self, input: Any) -> Asked:
         """What ``forward(input)`` looks up."""
         raise NotImplementedError
-
-    def _padding(self) -> int | None:
-        """The id that gives zeros, and is not looked up."""
-        return self.padding_idx if self._pads_with_zeros else None
 
     def _pull(self, asked: Asked, forms: list[Form], *, may_recur: bool = False) -> Any:
         """The outputs for these ids, given a form for each bank. The next call may have its kind."""

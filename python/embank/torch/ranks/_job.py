@@ -12,7 +12,7 @@ import warnings
 from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple, Protocol
 from weakref import WeakKeyDictionary, WeakSet, ref
 
 import embank
@@ -20,9 +20,6 @@ from embank import Job, Table
 from embank._launcher import cache_identity
 from embank._local import check_that_ranks_share
 from embank.torch.ranks._ranks import Company, Ranks, RollCall, SomeRanks
-
-if TYPE_CHECKING:
-    from embank.torch.tensors._bank import Bank
 
 OPTIMIZERS_PREFIX = "torch-"
 
@@ -213,7 +210,14 @@ def membership_of(job: Job | None) -> Membership | None:
     return _MEMBERSHIPS[job]() if job and job in _MEMBERSHIPS else None
 
 
-def refuse_first_rank_alone(banks: Sequence[Bank], ranks: Ranks, call: str) -> None:
+class _Trained(Protocol):
+    """Tables that a job may be training, as a ``Bank`` has them."""
+
+    @property
+    def membership(self) -> Membership | None: ...
+
+
+def refuse_first_rank_alone(banks: Sequence[_Trained], ranks: Ranks, call: str) -> None:
     """Before the first collective of a ``call`` that needs all ``ranks``, if they are in one job."""
     for membership in dict.fromkeys(it.membership for it in banks):
         if membership and (membership.members.group, membership.members.size) == (ranks.group, ranks.size):

@@ -40,6 +40,7 @@ class Members:
         ranks: Ranks,
         host_timeout: float | None,
         drop_gradients: Callable[[], None],
+        leave_tables_out: Callable[[dict[str, Any], dict[str, Any]], None],
     ) -> None:
         if not all(hasattr(manager, it) for it in _NEEDED):
             raise TypeError(f"members must be a Manager of torchft 0.2, not a {type(manager).__name__}")
@@ -49,6 +50,7 @@ class Members:
                 f"has {ranks.size}. Give the optimizer the replica group's process group as `group`."
             )
         self._manager, self._ranks, self._drop_gradients = manager, ranks, drop_gradients
+        self._leave_tables_out = leave_tables_out
         self._is_in_rounds = self._has_failed = self._has_joined = False
         self._verdict: bool | None = None
         """Whether the latest step counts, until this optimizer has taken it or begun another."""
@@ -163,6 +165,7 @@ class Members:
             self.flush()
             self.job.tables[0].read(range(_ROWS_PROBED))  # It may have had nothing to flush.
         self._verdict, self._has_failed, self._has_joined = None, False, False
+        self._leave_tables_out(self._manager._user_state_dicts, self._manager._load_state_dict_fns)
 
     def hear_verdict(self) -> None:
         self._verdict, self._has_failed = self._quorums.is_committed, not self._quorums.is_committed

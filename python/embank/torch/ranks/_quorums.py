@@ -16,7 +16,6 @@ import torch
 import torch.distributed as dist
 
 from embank.torch._errors import WeightError
-from embank.torch.state._healing import leave_tables_out
 
 if TYPE_CHECKING:
     from embank.torch.ranks._members import Members
@@ -98,7 +97,6 @@ class Quorums:
         elif not self.is_in_step:  # A second quorum would discard the state that the first has fetched.
             for it in followers:
                 it.before_quorum()
-            leave_tables_out(self._manager._user_state_dicts, self._manager._load_state_dict_fns)
             self._start_quorum(*args, **options)
             self.is_in_step, self._options, self._rates = True, (args, options), None
         elif (args or options) and (args, options) != self._options:

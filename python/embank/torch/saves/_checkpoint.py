@@ -17,6 +17,8 @@ from torch.utils._pytree import tree_leaves
 from embank import Client, Moment, Save, Table, _native
 from embank.torch._errors import without_held_gradients
 from embank.torch.modules._table_module import TableModule
+from embank.torch.prefetching._prefetch import is_loader, refuse_unseen_position
+from embank.torch.prefetching._read_ahead import state_dict_of
 from embank.torch.ranks import _sharded
 from embank.torch.ranks._job import families_on_one_host, is_in_step_with_others, refuse_first_rank_alone
 from embank.torch.ranks._ranks import Ranks
@@ -28,12 +30,11 @@ from embank.torch.saves._saver import step_named
 from embank.torch.saves._saving import Saving
 from embank.torch.state._earlier_run import refuse_on_all_ranks
 from embank.torch.state._ownership import Notes
-from embank.torch.state._state_dict import Visit, snapshot, visiting
+from embank.torch.state._state_dict import snapshot
 from embank.torch.tensors._bank import Bank
 from embank.torch.tensors._moments import moments_of
+from embank.torch.tensors._visit import Visit, visiting
 from embank.torch.tensors._weight import Weight
-from embank.torch.training._prefetch import is_loader, refuse_unseen_position
-from embank.torch.training._read_ahead import state_dict_of
 
 
 @overload

@@ -23,6 +23,7 @@ from embank._save_files import own_tables
 from embank._save_order import Entry, Listing
 from embank.torch._errors import RowsMismatch, is_accepting
 from embank.torch.modules._table_module import live_modules
+from embank.torch.prefetching._read_ahead import drop_read_ahead
 from embank.torch.ranks import _sharded
 from embank.torch.ranks._job import family_of, open_jobs_of, refuse_first_rank_alone
 from embank.torch.ranks._ranks import Ranks
@@ -39,10 +40,9 @@ from embank.torch.saves._table_checkpoint import RollBack, find_checkpoint, go_o
 from embank.torch.state import _migration
 from embank.torch.state._ownership import Notes, Ownership, on_any_rank
 from embank.torch.state._runs import run_at
-from embank.torch.state._state_dict import Visit, visiting
 from embank.torch.tensors._bank import Bank
 from embank.torch.tensors._moments import describe, is_at, is_trained_on, moments_of
-from embank.torch.training._read_ahead import drop_read_ahead
+from embank.torch.tensors._visit import Visit, visiting
 
 # An agent whose trainers have died delivers their steps in much less, unless the cluster is in trouble.
 _AGENT_PATIENCE_S = 3.0

@@ -10,8 +10,9 @@ import torch
 
 from embank.torch._errors import accept_current_rows
 from embank.torch.ranks._sharded import map_values
-from embank.torch.state._state_dict import Visit, moment_tensor, visiting
 from embank.torch.tensors._hollow import Hollow
+from embank.torch.tensors._moment_tensor import moment_tensor
+from embank.torch.tensors._visit import Visit, visiting
 
 # It stands for a table's weight, with its shape. Every transport can carry a string.
 _LEFT_OUT = "embank: left out "

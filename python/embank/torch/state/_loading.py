@@ -11,7 +11,7 @@ from __future__ import annotations
 import threading
 from collections.abc import Iterable, Mapping
 from functools import partial
-from typing import TYPE_CHECKING, Any
+from typing import Any
 from weakref import ref
 
 import torch
@@ -26,20 +26,19 @@ from embank.torch.ranks._members import members_of
 from embank.torch.ranks._ranks import Ranks, awaiting_other_ranks
 from embank.torch.state import _migration
 from embank.torch.state._runs import has_been_updated
-from embank.torch.state._state_dict import Entry, MomentTensor, current_visit, moment_tensor, snapshot
+from embank.torch.state._state_dict import Entry, snapshot
 from embank.torch.state._together import (
     change_in_declared_job,
     change_on_ranks,
     has_others,
     pool_stale_states,
 )
-from embank.torch.tensors._bank import UNBOUNDED, Bank
+from embank.torch.tensors._bank import UNBOUNDED, Bank, BankModule
 from embank.torch.tensors._hollow import Hollow
+from embank.torch.tensors._moment_tensor import MomentTensor, moment_tensor
 from embank.torch.tensors._moments import REPLACED, describe, is_at, is_untrained, moments_of, record_of
+from embank.torch.tensors._visit import current_visit
 from embank.torch.tensors._weight import Weight
-
-if TYPE_CHECKING:
-    from embank.torch.modules._table_module import TableModule
 
 Loads = dict[Bank, Tensor]
 
@@ -71,7 +70,7 @@ def remove_load_hooks(model: nn.Module) -> None:
                     del hooks[key]
 
 
-def load_module(module: TableModule, state: dict[str, Any], prefix: str, metadata: Any, *rest: Any) -> None:
+def load_module(module: BankModule, state: dict[str, Any], prefix: str, metadata: Any, *rest: Any) -> None:
     """A module's ``_load_from_state_dict``. PyTorch's own reports the keys, and would wrap our errors."""
     _refit(module, state, prefix)
     loads = _gathered.of_module = Loads()
@@ -156,7 +155,7 @@ def _has_only_our_hooks(module: nn.Module) -> bool:
     return all(getattr(it, "hook", it) is _before_load for it in module._load_state_dict_pre_hooks.values())
 
 
-def _refit(module: TableModule, state: dict[str, Any], prefix: str) -> None:
+def _refit(module: BankModule, state: dict[str, Any], prefix: str) -> None:
     """A moment loads into a weight of any height, but rows need a weight that has some."""
     old = _migration.take_old_moments(module, state, prefix)
     for name, bank in zip(module._names, module._banks, strict=True):

@@ -1,40 +1,34 @@
 """Reads the saves and state dicts of formats 4 and 5, in which a module had two keys for all of its tables.
 
-``anchor_weight`` was a parameter whose values never mattered. ``_extra_state`` held a *fingerprint* of each
-table, as JSON: its ids, its counts, and a hash of some rows. Here that text takes the place of a moment.
+``anchor_weight`` was a parameter whose values never mattered. ``_extra_state`` held a fingerprint of each
+table (see ``tensors/_fingerprints.py``). Here that text takes the place of a moment.
 """
 
 from __future__ import annotations
 
-import hashlib
 import json
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from functools import cache, wraps
 from itertools import count
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import torch
 
 from embank import Client
 from embank.torch._errors import RowsMismatch
+from embank.torch.tensors._bank import BankModule
+from embank.torch.tensors._fingerprints import UNNAMED as UNNAMED
+from embank.torch.tensors._fingerprints import aliases as aliases
+from embank.torch.tensors._fingerprints import has_same_rows as has_same_rows
+from embank.torch.tensors._fingerprints import is_trained_on
 from embank.torch.tensors._hollow import Hollow
-
-if TYPE_CHECKING:
-    from embank.torch.modules._table_module import TableModule
-
-UNNAMED = ""
-"""Stands for rows of which an old file says nothing. They are taken to be those of a restored old save."""
 
 _ANCHOR = "anchor_weight"
 
 
-def is_old(moment: str) -> bool:
-    return moment == UNNAMED or moment.startswith("{")
-
-
-def take_old_moments(module: TableModule, state: dict[str, Any], prefix: str) -> dict[str, tuple[str, str]]:
+def take_old_moments(module: BankModule, state: dict[str, Any], prefix: str) -> dict[str, tuple[str, str]]:
     """Removes a module's old keys. Returns the name and the fingerprint that were saved for each table."""
     if not {prefix + _ANCHOR, f"{prefix}_extra_state"} <= state.keys():
         return {}
@@ -59,43 +53,10 @@ def upgrade_label(label: str) -> str | None:
     return f"{name} {'untrained' if is_untrained else 'trained'} {json.dumps(fingerprint | {'save': save})}"
 
 
-def aliases(moment: str) -> list[str]:
-    """What a save may know a moment as. An old one lists short hashes of its fingerprints."""
-    if not moment.startswith("{"):
-        return [moment]
-    it = json.loads(moment)
-    short = hashlib.sha256(str([it["origin"], it["counts"] and it["counts"][1]]).encode()).hexdigest()[:12]
-    return [short, *it.get("save", ())]
-
-
 def aliases_in(details: str) -> list[str]:
     """Those that go with an old result of ``save_tables``."""
     expect_old_optimizers()
     return [UNNAMED, *details.partition("; at ")[2].split()]
-
-
-def has_same_rows(client: Client, name: str, fingerprint: str) -> bool:
-    if fingerprint == UNNAMED or not (saved := json.loads(fingerprint))["origin"]:
-        return False
-    values, versions = client.table(name).read(saved["sample"])
-    versions[versions % 2**36 == 0] = 0  # The version of an id that has no row does not survive a restore.
-    counts = list(client.table_stats(name))
-    digest = hashlib.sha256(values.tobytes() + versions.tobytes()).hexdigest()[:32]
-    if digest != saved["sample_hash"] or counts != (saved["counts"] or counts):
-        return False
-    # Unwritten rows look alike in any table, and a load can give rows the values and versions of a step.
-    is_telling = saved["sample_updates"] > 0 and not _overwrites(client, name)
-    return is_telling or saved["origin"] == _origin(client, name) or saved["counts"] == [0, 0]
-
-
-def is_trained_on(client: Client, name: str, fingerprint: str, restored_as: object = None) -> bool:
-    """``restored_as`` is the origin that the table got when an earlier release rolled it back."""
-    if fingerprint == UNNAMED or "overwrites" not in (saved := json.loads(fingerprint)):
-        return False
-    origin, overwrites = _origin(client, name), _overwrites(client, name)
-    if (origin, overwrites) in ((saved["origin"], saved["overwrites"]), (restored_as, 0)):
-        return bool(client.table_stats(name)[1] >= saved["counts"][1])
-    return has_same_rows(client, name, fingerprint)
 
 
 def continues_save(client: Client, name: str, saved: Mapping[str, Any], folder: Path) -> bool:
@@ -184,14 +145,3 @@ def expect_old_distributed_checkpoints(await_restore: Callable[[torch.Tensor], N
 def _had_no_anchor(parameter: Any) -> bool:
     bank = getattr(parameter.source, "bank", None) if isinstance(parameter, Hollow) else None
     return bank is not None and any(it._banks[0] is not bank for it in bank.modules)
-
-
-def _origin(client: Client, name: str) -> list[int]:
-    status = client.status()
-    return next(
-        [status["cluster"], it["id"], status["history"]] for it in status["tables"] if it["name"] == name
-    )
-
-
-def _overwrites(client: Client, name: str) -> int:
-    return int(json.loads(client._connect().table_stats(name))["overwrites"])

@@ -5,84 +5,21 @@ from __future__ import annotations
 import sys
 import traceback
 import warnings
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
-from contextvars import ContextVar
-from dataclasses import dataclass, field
-from typing import Any, NoReturn
+from collections.abc import Callable, Sequence
 from weakref import WeakSet
 
 import torch
 from torch import Tensor
 
 import embank
-from embank import Table
 from embank.torch._errors import WeightError, is_accepting
 from embank.torch.state import _migration
 from embank.torch.state._gate import require_delivered
 from embank.torch.tensors._bank import Bank
-from embank.torch.tensors._hollow import Hollow
-from embank.torch.tensors._moments import REPLACED, UNKNOWN, moments_of, record_of
+from embank.torch.tensors._moment_tensor import MomentTensor, Named
+from embank.torch.tensors._moments import REPLACED
+from embank.torch.tensors._visit import current_visit, moments_to_save
 from embank.torch.tensors._weight import ALIASES, Live, Weight
-
-
-class Named:
-    """The value of a :class:`MomentTensor`: the moment of each table. Only a restore turns that into rows."""
-
-    def __init__(self, moments: Mapping[str, str]) -> None:
-        self.moments = dict(moments)
-
-    @property
-    def names(self) -> list[str]:
-        return list(self.moments)
-
-    def whole(self, *_args: Any) -> NoReturn:
-        if not self.moments:
-            raise WeightError(
-                "this stands for an optimizer's state of a table, which stays on the cluster. After revert() "
-                "or a deep copy, make a new optimizer."
-            )
-        raise WeightError(
-            f"this copy of a weight names the rows of {self.names} and does not hold them, since they are "
-            "too many, or have ids beyond num_embeddings. Keep them with embank.torch.save or Client.export."
-        )
-
-    before_write = whole
-
-
-class MomentTensor(Hollow):
-    """The copy of a weight whose table does not fit in it. It loads while the table is at its moment."""
-
-    source: Named
-
-    def copy(self, dtype: torch.dtype, device: torch.device) -> MomentTensor:
-        return self.of(Named(self.source.moments), self.shape, dtype, device)
-
-    def assign(self, given: Tensor) -> Any:
-        if not isinstance(given, MomentTensor):
-            return NotImplemented
-        self.source.moments = given.source.moments
-        return self
-
-    def data_ptr(self) -> int:
-        raise WeightError(
-            f"a state dict only names the rows of {self.source.names}, which safetensors cannot store. Write "
-            "it with torch.save, as Accelerate and Transformers do if given safe_serialization=False."
-        )
-
-    def __deepcopy__(self, _memo: dict[int, Any]) -> MomentTensor:
-        return self.copy(self.dtype, self.device)
-
-    def __reduce_ex__(self, _protocol: Any) -> Any:
-        return moment_tensor, (self.source.moments, tuple(self.shape), self.dtype)
-
-
-def moment_tensor(moments: Mapping[str, str], shape: Sequence[int], dtype: torch.dtype) -> MomentTensor:
-    """Saved files call this, so its module, name and arguments must stay."""
-    return MomentTensor.of(Named(moments), shape, dtype)
-
-
-torch.serialization.add_safe_globals([moment_tensor])
 
 
 class Entry(Live):
@@ -102,38 +39,7 @@ class Entry(Live):
             self.last.copy_(whole)
 
 
-@dataclass
-class Visit:
-    """What ``save`` or ``resume`` learns while it has objects give or take their state dicts.
-
-    A checkpoint holds the rows meanwhile, so nothing reads or writes them.
-    """
-
-    moment_of: Callable[[Table], str] | None = lambda _: UNKNOWN
-    """What copies are to name. ``None`` once the rows are back, and can be copied."""
-    is_resuming: bool = False
-    is_strict: bool = True
-    """If not, the model may have other tables than were saved."""
-    may_be_ahead: bool = False
-    """Whether the tables may have been trained on since the state dicts were saved."""
-    banks: dict[Bank, None] = field(default_factory=dict)
-    loaded: dict[Bank, Mapping[str, str] | None] = field(default_factory=dict)
-    """The moments that each was given, or ``None`` if its rows were accepted as they are."""
-    wants_rows: bool = False
-
-
-_VISIT: ContextVar[Visit | None] = ContextVar("visit", default=None)
-current_visit = _VISIT.get
 _WARNED_OF: WeakSet[Bank] = WeakSet()
-
-
-@contextmanager
-def visiting(visit: Visit) -> Iterator[Visit]:
-    token = _VISIT.set(visit)
-    try:
-        yield visit
-    finally:
-        _VISIT.reset(token)
 
 
 def entry_for(weight: Weight) -> Tensor:
@@ -176,15 +82,6 @@ def name_rows(weight: Weight, moments: Sequence[str] | None = None) -> MomentTen
     bank = weight.source.bank
     named = Named(dict(zip(bank.names, moments or moments_to_save(bank.tables), strict=True)))
     return MomentTensor.of(named, bank.shape, weight.dtype, weight.device)
-
-
-def moments_to_save(tables: Sequence[Table]) -> list[str]:
-    if (visit := current_visit()) and visit.moment_of:
-        return [visit.moment_of(it) for it in tables]
-    moments = moments_of(tables)
-    for table, moment in zip(tables, moments, strict=True):
-        record_of(table).named.add(moment)
-    return moments
 
 
 def blank_state(weight: Weight) -> MomentTensor:

@@ -24,13 +24,46 @@ from embank.torch.tensors._snapshot import Snapshot
 if TYPE_CHECKING:
     from torch import Tensor
 
-    from embank.torch.modules._table_module import TableModule
     from embank.torch.ranks._reducer import Reducer
     from embank.torch.tensors._gradient import Sparse
     from embank.torch.tensors._trainer import Trainer
 
 UNBOUNDED = 2**40
 """The height of the weight of a table that has no ``num_embeddings``."""
+
+
+class BankModule(torch.nn.Module):
+    """What banks and loads need of a module that looks rows up. ``TableModule`` does the lookups."""
+
+    _pads_with_zeros = True
+    """If not, ``padding_idx`` is looked up like any other id."""
+    _has_unstored_padding = False
+    """Such a row counts as zeros. Any update would store it, with the values of the table's ``init``."""
+
+    tables: tuple[Table, ...]
+    padding_idx: int | None = None
+    _banks: list[Bank]
+    _names: list[str]
+    """The name of each bank's parameter."""
+    _table_names: list[str]
+
+    def _follow_padding(self, only_if_unsure: bool = False) -> None:
+        """Called when the table may have got other rows than this module has seen."""
+
+    def _takes_padding_for_zeros(self) -> bool:
+        return True
+
+    def _padding(self) -> int | None:
+        """The id that gives zeros, and is not looked up."""
+        return self.padding_idx if self._pads_with_zeros else None
+
+    def _follow_weights(self) -> None:
+        """Called when a weight has got another type or device, or DDP has wrapped the module."""
+        raise NotImplementedError
+
+    def _forget_fetched_rows(self) -> None:
+        """Called when rows that were fetched for later calls have become out of date."""
+        raise NotImplementedError
 
 
 class Bank:
@@ -50,7 +83,7 @@ class Bank:
         self.steps_all_rows = steps_all_rows
         self.weight: Callable[[], Any] = _nothing
         """A weak reference to the parameter."""
-        self.modules: WeakSet[TableModule] = WeakSet()
+        self.modules: WeakSet[BankModule] = WeakSet()
         self.snapshot, self.saved = Snapshot(tables[0], height), BankRecord()
         self.is_copy = False
         """Whether it belongs to a deep copy that shares the original's rows."""
@@ -164,7 +197,7 @@ class Bank:
         """After a load or a restore, which outdates whatever the modules have read."""
         self.snapshot.drop()
         for module in self.modules:
-            module._calls.ready.clear()
+            module._forget_fetched_rows()
             module._follow_padding()
 
     def before_gradient_changes(self, source: Sparse | None) -> None:

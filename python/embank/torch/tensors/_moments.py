@@ -1,7 +1,7 @@
 """Naming the state that tables are in, and telling later whether they are still in it.
 
 A state dict holds a moment as text. That is the text of an ``embank.Moment``, or ``UNKNOWN``, or something
-that only ``_migration`` can read.
+that only ``_fingerprints`` can read.
 """
 
 from __future__ import annotations
@@ -23,7 +23,7 @@ from embank import (
     _holders,
 )
 from embank.torch.ranks._job import flush_before_read
-from embank.torch.state import _migration
+from embank.torch.tensors import _fingerprints
 
 UNKNOWN = "unknown"
 """Of a table that could not be asked. No table is ever at it."""
@@ -63,7 +63,7 @@ class TableRecord:
         self.named.clear()
 
     def has_resumed(self, moment: str) -> bool:
-        return not self.resumed.isdisjoint(_migration.aliases(moment))
+        return not self.resumed.isdisjoint(_fingerprints.aliases(moment))
 
 
 _RECORDS: WeakKeyDictionary[Client, dict[str, TableRecord]] = WeakKeyDictionary()
@@ -95,19 +95,19 @@ def is_at(table: Table, saved: str, now: str) -> bool:
     """Whether the table, which is at ``now``, has the rows and state of ``saved``, apart from rounding."""
     if UNKNOWN in (saved, now):
         return False
-    record, is_old = record_of(table), _migration.is_old(saved)
+    record, is_old = record_of(table), _fingerprints.is_old(saved)
     fitting = set() if is_old else {Moment.parse(saved)}
     if record.restored_at and record.has_resumed(saved):
         fitting.add(record.restored_at)
     if Moment.parse(now) in fitting or fitting.intersection(table.client.moments([table.name])[0]._unrounded):
         return True
-    return is_old and _migration.has_same_rows(table.client, table.name, saved)
+    return is_old and _fingerprints.has_same_rows(table.client, table.name, saved)
 
 
 def is_trained_on(table: Table, saved: str) -> bool:
     """Whether the table is at ``saved``, or has got to where it is from there by steps alone."""
-    if _migration.is_old(saved):
-        return _migration.is_trained_on(table.client, table.name, saved)
+    if _fingerprints.is_old(saved):
+        return _fingerprints.is_trained_on(table.client, table.name, saved)
     return saved != UNKNOWN and table.client.moments([table.name])[0].follows(Moment.parse(saved))
 
 
@@ -142,7 +142,7 @@ def _outside_writes(tables: Sequence[Table], job_id: int) -> list[int]:
 
 def is_untrained(client: Client, name: str, now: str) -> bool:
     """Whether no row has taken a step. Those from before the table counted its steps count too."""
-    if now == UNKNOWN or _migration.is_old(now) or (moment := Moment.parse(now)).steps:
+    if now == UNKNOWN or _fingerprints.is_old(now) or (moment := Moment.parse(now)).steps:
         return False
     return not (moment.updates and client._connect().is_trained(name))
 
@@ -150,6 +150,6 @@ def is_untrained(client: Client, name: str, now: str) -> bool:
 def describe(moment: str) -> str:
     if moment == UNKNOWN:
         return "rows that could not be read"
-    if _migration.is_old(moment):
+    if _fingerprints.is_old(moment):
         return "the rows that an earlier release saved"
     return f"the rows after {Moment.parse(moment).updates:,} updates (moment {moment[:8]})"

@@ -16,7 +16,9 @@ from embank.torch._tracing import unless_unused
 from embank.torch.tensors._bank import Bank
 from embank.torch.tensors._gradient import Rows, as_rows, note_clearing, too_large
 from embank.torch.tensors._hollow import Hollow
+from embank.torch.tensors._moment_tensor import Named
 from embank.torch.tensors._trainer import note_gradient
+from embank.torch.tensors._visit import moments_to_save
 
 _store_gradient = Tensor.grad.__set__  # type: ignore[union-attr]
 
@@ -59,8 +61,6 @@ class Live:
         raise cannot_write(self.bank)
 
     def __deepcopy__(self, _memo: dict[int, Any]) -> Any:
-        from embank.torch.state._state_dict import Named, moments_to_save  # That module builds on this one.
-
         if self.last is not None:
             return getattr(self.last, "source", None)
         return Named(dict(zip(self.names, moments_to_save(self.bank.tables), strict=True)))

@@ -1,1 +1,1 @@
-"""The optimizer, gradient clipping and prefetching."""
+"""The optimizer and gradient clipping."""

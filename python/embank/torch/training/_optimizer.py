@@ -25,6 +25,7 @@ from embank.torch.ranks._join import EmptySteps
 from embank.torch.ranks._members import Members, end_jobs_with_members
 from embank.torch.ranks._ranks import Ranks
 from embank.torch.ranks._sharded import refuse_unsupported
+from embank.torch.state._healing import leave_tables_out
 from embank.torch.state._loading import add_load_hooks
 from embank.torch.tensors._bank import Bank
 from embank.torch.tensors._gradient import Sparse, Stage, unscale_as_asked
@@ -374,7 +375,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         banks = self._banks
         end_earlier_jobs(self.tables, self._ranks)
         members = self._trainer.members = Members(
-            manager, self.tables, self._ranks, host_timeout, drop_gradients
+            manager, self.tables, self._ranks, host_timeout, drop_gradients, leave_tables_out
         )
         members.heal_with(load, take)
         members.rates, members.device = lambda: self._rates().tolist(), lambda: self.join_device

@@ -22,7 +22,6 @@ from embank.torch._errors import RowsMismatch, is_accepting
 from embank.torch.ranks._members import members_of
 from embank.torch.state import _migration
 from embank.torch.state._earlier_run import pool_marks, refuse_earlier_runs_rows
-from embank.torch.state._state_dict import current_visit, moments_to_save
 from embank.torch.state._together import (
     change_in_declared_job,
     change_on_ranks,
@@ -42,6 +41,7 @@ from embank.torch.tensors._moments import (
     record_of,
     steps_on_their_way,
 )
+from embank.torch.tensors._visit import current_visit, moments_to_save
 from embank.torch.training._dense import tables_in
 from embank.torch.training._groups import first_table_in
 

@@ -17,7 +17,7 @@ import numpy as np
 import torch
 from torch.utils.data import DataLoader, IterableDataset
 
-from embank.torch.training._position import Path, Position
+from embank.torch.prefetching._position import Path, Position
 
 AfterStop = Literal["restart", "continue"]
 

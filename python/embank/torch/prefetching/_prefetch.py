@@ -18,10 +18,9 @@ from embank import Job
 from embank.torch.modules._calls import MAX_BATCHES_AHEAD, Group, Watch, announce, new_calls
 from embank.torch.modules._guess import Guesser
 from embank.torch.modules._table_module import TableModule, job_of, table_modules
-from embank.torch.tensors._lookup import Call
-from embank.torch.training._batch_copy import copy_of
-from embank.torch.training._position import Position
-from embank.torch.training._read_ahead import (
+from embank.torch.prefetching._batch_copy import copy_of
+from embank.torch.prefetching._position import Position
+from embank.torch.prefetching._read_ahead import (
     AfterStop,
     Held,
     ReadAhead,
@@ -30,6 +29,7 @@ from embank.torch.training._read_ahead import (
     may_be_ahead_unseen,
     state_dict_of,
 )
+from embank.torch.tensors._lookup import Call
 
 T = TypeVar("T")
 M = TypeVar("M", bound=TableModule)

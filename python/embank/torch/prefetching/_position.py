@@ -15,7 +15,7 @@ from typing import Any
 
 import torch
 
-from embank.torch.training._batch_copy import copy_of
+from embank.torch.prefetching._batch_copy import copy_of
 
 Path = tuple[Any, ...]
 """The keys that lead to an entry of nested dictionaries."""
