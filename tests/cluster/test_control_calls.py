@@ -397,6 +397,17 @@ def split(tmp_path: Path) -> Iterator[tuple[Cluster, WireTap]]:
             yield cluster, link
 
 
+def test_new_tables_work_if_the_only_coordinator_dies_at_once(tmp_path: Path) -> None:
+    with Cluster(tmp_path, 2, 2) as cluster, embank.connect(cluster.address, timeout=PATIENCE_S) as client:
+        old = client.table("old", dim=1, init=embank.Zeros())
+        assert not old.lookup(IDS).any()
+        # The longer a series of tables is, the longer the coordinator holds it back.
+        new = [client.table(f"new-{it}", dim=1, init=embank.Zeros()) for it in range(20)]
+        cluster.coordinators[0].kill()
+        for table in new[-1], new[0], old:
+            assert not table.lookup(IDS).any()
+
+
 def test_a_coordinator_that_has_lost_etcd_lists_no_tables(split: tuple[Cluster, WireTap]) -> None:
     cluster, link = split
     cut_off, well = (coordinator.address for coordinator in cluster.coordinators)

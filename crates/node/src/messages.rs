@@ -81,6 +81,9 @@ pub(crate) enum CoordinatorMessage {
     Dialled { by: CoordinatorId, failure: Option<String> },
     /// Stands for a [`Self::Map`], by what it changes in the last one on this link.
     MapChange(#[serde(deserialize_with = "embank_wire::strict")] Arc<MapChange>),
+    /// The same, for a map that only adds tables. More may follow, so the server takes it only if the link ends before
+    /// the next map. See [`embank_placement::MapPace`].
+    HeldMapChange(#[serde(deserialize_with = "embank_wire::strict")] Arc<MapChange>),
 }
 
 /// The first message on a link that another node has opened to a server.

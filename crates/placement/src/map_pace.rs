@@ -1,8 +1,9 @@
-//! When a coordinator sends a new map to the servers: at once, unless it only has more tables.
+//! When a coordinator has the servers take a new map: at once, unless it only has more tables.
 //!
 //! Each map with other tables costs every server a save, and every shard a commit. A model makes its tables one by one,
 //! and uses them only afterwards. So new tables wait until no more come, or until they are a good share of all.
 //! A worker that is quicker than that only waits: shards hold requests for a table that they have yet to hear of.
+//! Servers are sent a held map too, and take it if their link to the coordinator ends first.
 
 use std::sync::Arc;
 use std::time::Duration;

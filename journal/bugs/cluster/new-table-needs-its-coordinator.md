@@ -6,6 +6,11 @@
 
 **Cause.** By reading: the coordinator answers once the table is in its map, and the servers hear of it only afterwards. A shard that is behind the catalog says that it is busy.
 
-**Fix.** None. Giving the table a `ttl` does not help, though a change of retention waits for the shards: 3 of 3 runs still failed. The coordinator could wait for `shard_without_catalog` before it answers. That was not built: it would add the window to the making of every table, which now takes 12 ms, and up to 1.5 s while a server is silent.
+The window was the pause for which a coordinator holds new tables back, to [send them in batches](../../design/map-changes.md).
 
-**Test.** `tests/known_issues/cases/cluster/new_table_needs_its_coordinator.py`, which is expected to fail.
+**Fix.** The coordinator sends a held map at once, marked as held, and answers once that is written to every link. A server takes a held map only if the link ends before the next map. So the saves and commits are still batched, and nobody waits for a server's answer.
+It costs one message of about 3 kB to each server for each new table. That was not measured on a large cluster. A coordinator's machine that loses power before its kernel has sent the message still leaves the outage.
+
+**Not built.** Waiting for `shard_without_catalog` would end the batching, and add up to 1.5 s while a server is silent. Pacing on the servers would end it too where the store is slow, since they cannot tell that the next table is being made.
+
+**Test.** `test_new_tables_work_if_the_only_coordinator_dies_at_once` in `tests/cluster/test_control_calls.py`.

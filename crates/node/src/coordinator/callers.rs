@@ -47,6 +47,8 @@ const SEND_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a call waits for news from the servers. Its caller then asks again, and knows what is missing.
 const SERVERS_TIMEOUT: Duration = Duration::from_millis(1500);
 const _: () = assert!(SERVERS_TIMEOUT.as_millis() < COORDINATOR_TIMEOUT.as_millis());
+/// How long a new table waits to be written to the servers' links.
+const LINKS_TIMEOUT: Duration = Duration::from_millis(250);
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link, seat: &Seat) -> Result<()> {
@@ -281,6 +283,9 @@ async fn change(
                 await_shards(coordinator, what, |placement| placement.shard_with_old_retention_of(tables))
                     .await?;
             }
+            // The caller's table must work even if we die next. Only a link whose buffers are full takes any time.
+            let _ =
+                tokio::time::timeout(LINKS_TIMEOUT, coordinator.for_servers.written(table.revision)).await;
             let answer = if is_old { Answer::OldTable } else { Answer::Table };
             Ok(answer(table.clone().into(), map.routes()))
         }

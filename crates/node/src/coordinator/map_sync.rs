@@ -143,7 +143,7 @@ impl MapSync {
                 job(&mut self);
             }
             if let Some(map) = self.pace.poll(host::now()) {
-                self.coordinator.for_servers.newest.send_replace(map);
+                self.coordinator.for_servers.release(map);
             }
             if host::now() >= next_decision {
                 let _ = self.if_usable().and_then(Self::decide);
@@ -305,8 +305,9 @@ impl MapSync {
             return;
         }
         *self.coordinator.map.lock() = map.clone();
-        if let Some(map) = self.pace.handle_map(host::now(), map.clone()) {
-            self.coordinator.for_servers.newest.send_replace(map);
+        match self.pace.handle_map(host::now(), map.clone()) {
+            Some(due) => self.coordinator.for_servers.release(due),
+            None => self.coordinator.for_servers.hold(map.clone()),
         }
         let routes = Routes { is_local: self.coordinator.routes.borrow().is_local, ..map.routes() };
         self.coordinator.routes.send_if_modified(|old| {

@@ -128,7 +128,8 @@ async fn exchange_messages(
 ) -> Result<Infallible> {
     let mut maps = coordinator.for_servers.newest.subscribe();
     maps.mark_changed();
-    let (mut heard, mut asked_for_map, mut sent_map) = (Instant::now(), None, None);
+    let (mut heard, mut asked_for_map, mut feed) =
+        (Instant::now(), None, coordinator.for_servers.open_link());
     let (tell_dialled, mut dialled) = mpsc::channel(1);
     // Taken by the first report, which has the address.
     let mut tell_dialled = Some(tell_dialled);
@@ -136,8 +137,8 @@ async fn exchange_messages(
         let message = tokio::select! {
             biased;
             _ = maps.changed() => {
-                let map = maps.borrow_and_update().clone();
-                coordinator.for_servers.message(&mut sent_map, map)
+                let offer = maps.borrow_and_update().clone();
+                feed.message(offer)
             }
             Some(failure) = dialled.recv() => note_dialled(coordinator, member, failure),
             received = tokio::time::timeout_at(heard + silence_timeout, link.receiver.receive()) => {
@@ -174,6 +175,7 @@ async fn exchange_messages(
             }
         };
         timeout(silence_timeout, link.sender.send(&message)).await??;
+        feed.note_written();
     }
 }
 

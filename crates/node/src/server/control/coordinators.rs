@@ -116,7 +116,13 @@ pub(super) async fn keep_link(
 ) {
     let mut warnings = Warnings::after(Duration::ZERO);
     loop {
-        let Err(error) = exchange_messages(&server, &address, &mut heartbeats, &newest_map, &tell).await;
+        let mut held = None;
+        let Err(error) =
+            exchange_messages(&server, &address, &mut heartbeats, &newest_map, &tell, &mut held).await;
+        // Trainers have been given its tables, and the coordinator may never say that it is due.
+        if let Some(map) = held {
+            let _ = tell.send(CoordinatorMessage::Map(map)).await;
+        }
         warnings.make(&address, &error);
         sleep(RETRY_DELAY).await;
     }
@@ -128,6 +134,7 @@ async fn exchange_messages(
     heartbeats: &mut Heartbeats,
     newest_map: &NewestMap,
     tell: &mpsc::Sender<CoordinatorMessage>,
+    held: &mut Option<Arc<ClusterMap>>,
 ) -> Result<std::convert::Infallible> {
     let newest = || newest_map.borrow().clone();
     let join = Join {
@@ -154,13 +161,18 @@ async fn exchange_messages(
             changed = heartbeats.changed() => {
                 changed?;
                 let Some(heartbeat) = heartbeats.borrow_and_update().clone() else { continue };
-                timeout(silence_timeout, link.sender.send(&heartbeat)).await??;
+                match timeout(silence_timeout, link.sender.send(&heartbeat)).await? {
+                    // The coordinator's last map may still be unread. The read after it fails too.
+                    Err(Error::Io(_)) => {}
+                    sent => sent?,
+                }
             }
             message = timeout_at(heard + silence_timeout, link.receiver.receive()) => {
                 let message = message.map_err(|_| anyhow!("it has fallen silent"))??;
+                let is_held = matches!(message, CoordinatorMessage::HeldMapChange(_));
                 let message = whole(message, last_map.as_deref())?;
                 if let CoordinatorMessage::Map(map) = &message {
-                    last_map = Some(map.clone());
+                    (last_map, *held) = (Some(map.clone()), is_held.then(|| map.clone()));
                     silence_timeout = map.settings.failure_timeout * SILENCE_TIMEOUTS;
                     let is_news = |ours: &Arc<_>| matches!(map.relation_to(ours), Relation::Older | Relation::Conflicting);
                     if let Some(ours) = newest().filter(is_news) {
@@ -168,7 +180,9 @@ async fn exchange_messages(
                     }
                 }
                 heard = Instant::now();
-                tell.send(message).await?;
+                if !is_held {
+                    tell.send(message).await?;
+                }
             }
         }
     }
@@ -176,7 +190,9 @@ async fn exchange_messages(
 
 /// Puts the new map in the place of a change to the `last` one on a link.
 fn whole(message: CoordinatorMessage, last: Option<&ClusterMap>) -> Result<CoordinatorMessage> {
-    let CoordinatorMessage::MapChange(change) = message else { return Ok(message) };
+    let (CoordinatorMessage::MapChange(change) | CoordinatorMessage::HeldMapChange(change)) = message else {
+        return Ok(message);
+    };
     let map = last.and_then(|last| change.apply_to(last));
     Ok(CoordinatorMessage::Map(
         map.ok_or_else(|| anyhow!("it sent a change to another map than its last"))?.into(),
