@@ -8,7 +8,6 @@ from threading import Event
 
 import pytest
 import torch
-import torch.distributed as dist
 from ranks import on_ranks
 from torch import nn
 from torch.distributed.checkpoint.state_dict import get_optimizer_state_dict, set_optimizer_state_dict
@@ -207,16 +206,6 @@ def test_a_second_stage_starts_with_no_state(client):
     assert torch.allclose(*results, atol=1e-5), results
 
 
-def load(model, state_dict, optimizer):
-    """Two ranks with no optimizer take turns, since their loading at once is among the known issues."""
-    takes_turns = optimizer is None and dist.is_initialized() and dist.get_world_size() > 1
-    if takes_turns and dist.get_rank() == 1:
-        dist.barrier()
-    model.load_state_dict(state_dict)
-    if takes_turns and dist.get_rank() == 0:
-        dist.barrier()
-
-
 def refused_second_stage(before, table, rank):
     model = make(table.client, if_exists="keep")
     first, optimizer = deepcopy(model.state_dict()), Optimizer(model)
@@ -230,7 +219,7 @@ def refused_second_stage(before, table, rank):
         model = make(table.client, if_exists="keep")
         optimizer = Optimizer(model) if before == "a late load" else None
         with embank.torch.replace_current_rows():
-            load(model, first, optimizer)
+            model.load_state_dict(first)
     optimizer = optimizer if before == "a late load" else Optimizer(model)
     # Accelerate has each optimizer load its own state dict, which must not pass for an answer.
     optimizer.load_state_dict(optimizer.state_dict())

@@ -9,7 +9,7 @@ use embank_wire::{Claim, Error, Full, Generation, History, Lost, TableMap, Time}
 
 use crate::arena::{PackRows, Values};
 use crate::batch::{BatchId, Pack};
-use crate::config::{Handle, HostConfig, Table};
+use crate::config::{Handle, HostConfig, Rank, Table};
 use crate::date::{Holds, Made, Stamp};
 use crate::stats::LaneCounts;
 
@@ -52,7 +52,7 @@ pub(crate) enum Order {
     /// Pushes what is held of these tables, and reports when that is acknowledged.
     Flush { ticket: Ticket, tables: Vec<Handle> },
     /// Pushes what is held of a table and then new values for a batch's rows, and reports when that is acknowledged.
-    Overwrite { ticket: Ticket, pack: Arc<Pack>, values: Values, generation: Generation },
+    Overwrite { ticket: Ticket, caller: Rank, pack: Arc<Pack>, values: Values, generation: Generation },
     /// Pushes what is held of these tables, which are in order, and drops their copies.
     Evict(Vec<Handle>),
     /// The host trains these tables from now on, so their expiry must wait for it.
@@ -225,6 +225,8 @@ pub(crate) enum Report {
     Overtaken(Handle, u64),
     /// Updates that will never be acknowledged.
     Lost(Handle, Lost),
+    /// The same for rows of this trainer's overwrite, which no step builds on.
+    OverwriteLost(Rank, Handle, Lost),
     /// The shard says that the table was dropped.
     Dropped(Handle),
     /// The shard says that the table's bounds are no longer those of this revision.

@@ -260,7 +260,11 @@ impl Group {
                 if self.config.mode() != Mode::Solo && !is_dropped {
                     self.end_job(now, lost.reason.to_string());
                 }
-                self.tables.lose(table, lost);
+                self.tables.lose(table, lost, (0..self.config.trainers()).map(Rank));
+                self.has_news = true;
+            }
+            Report::OverwriteLost(caller, table, lost) => {
+                self.tables.lose(table, lost, [caller]);
                 self.has_news = true;
             }
             Report::Ttl(table, ttl) => self.lookup_dates.set_ttl(table, ttl, &mut self.out),

@@ -125,7 +125,7 @@ impl Group {
         }
         ready!(self.await_shards(rank, progress, |ticket| {
             let (batch, generation) = accepted.expect("it is accepted just before the order is given");
-            Order::Overwrite { ticket, pack: batch, values: rows.values.clone(), generation }
+            Order::Overwrite { ticket, caller: rank, pack: batch, values: rows.values.clone(), generation }
         }));
         self.tables.for_writing(rows.table)?;
         Poll::Ready(self.tables.check_flushed(rank, &[rows.table], earlier_reports))

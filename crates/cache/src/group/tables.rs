@@ -43,8 +43,8 @@ struct OpenTable {
     predecessors: Vec<Handle>,
     stats: Stats,
     lanes: Vec<Arc<LaneCounts>>,
-    /// For each trainer, the losses that it has not been told of. A push does not say whose updates it holds, so
-    /// every trainer is told of all.
+    /// For each trainer, the losses that it has not been told of. All are told of lost gradients, which have been added
+    /// up. Only its caller is told of a lost overwrite.
     untold: Vec<Option<Lost>>,
     /// For each trainer, the number and the reason of the latest report that it has had.
     told: Vec<Option<(u64, Box<Error>)>>,
@@ -218,7 +218,8 @@ impl Tables {
         stats.unrepeatable_events += u64::from(is_used && table.longest_lease > 0);
     }
 
-    pub fn lose(&mut self, handle: Handle, lost: Lost) {
+    /// Counts a loss, and keeps it for each of its `owners` until that trainer has been told.
+    pub fn lose(&mut self, handle: Handle, lost: Lost, owners: impl IntoIterator<Item = Rank>) {
         let open = &mut self.all[handle.0 as usize];
         let reason = match *lost.reason {
             // A shard no longer knows the name of a table that was dropped.
@@ -231,8 +232,11 @@ impl Tables {
         open.stats.updates_refused += lost.refused;
         open.stats.updates_unknown += lost.unknown;
         self.pending -= lost.refused + lost.unknown;
-        open.untold.iter_mut().for_each(|untold| *untold = Some(combine(untold.take(), lost.clone())));
-        self.forewarned.retain(|&(_, table)| table != handle);
+        for rank in owners {
+            let untold = &mut open.untold[rank.0 as usize];
+            *untold = Some(combine(untold.take(), lost.clone()));
+            self.forewarned.remove(&(rank, handle));
+        }
     }
 
     pub fn count_overtaken(&mut self, handle: Handle, updates: u64) {

@@ -253,7 +253,13 @@ impl Encoder<'_> {
         push.last_step = push.last_step.min((shard.step + write_bound).saturating_sub(most_steps + 1));
         push.date = push.date.into_iter().chain(date).min();
         push.bytes += if IS_SOLO { (i - run.start) * known.table.row_bytes as usize } else { 0 };
-        push.receipt.runs.push(PushedRun { handle, table: known.id, updates: all_updates, date });
+        push.receipt.runs.push(PushedRun {
+            handle,
+            table: known.id,
+            updates: all_updates,
+            date,
+            overwriter: None,
+        });
         taken.rows.push((handle, (i - run.start) as u32));
         i
     }

@@ -158,10 +158,12 @@ impl Lane {
                 self.for_each_shard(|lane, shard| shard.flush(lane, *ticket, &tables));
                 self.has_unsent_flush = self.shards.iter().any(|shard| shard.flushes.has_unsent());
             }
-            Order::Overwrite { ticket, pack, values, generation } => self.for_each_shard(|lane, shard| {
-                writing::overwrite(lane, shard, pack, values.get(), *generation);
-                shard.flushes.add(*ticket, Some(shard.stream.pushes.count()));
-            }),
+            Order::Overwrite { ticket, caller, pack, values, generation } => {
+                self.for_each_shard(|lane, shard| {
+                    writing::overwrite(lane, shard, *caller, pack, values.get(), *generation);
+                    shard.flushes.add(*ticket, Some(shard.stream.pushes.count()));
+                })
+            }
             Order::Evict(tables) => {
                 let tables = self.common.tables.sorted(tables);
                 self.for_each_shard(|lane, shard| {

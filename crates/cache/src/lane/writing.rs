@@ -17,7 +17,7 @@ use super::shard::{Shard, Verdict};
 use super::values::kernels::Summands;
 use crate::batch::Pack;
 use crate::command::Report;
-use crate::config::{Handle, Mode};
+use crate::config::{Handle, Mode, Rank};
 use crate::stream::{Fate, Outgoing, PushedRun, Receipt};
 
 /// A host takes no further step while its unacknowledged pushes hold on to more than this, for all shards together.
@@ -113,7 +113,7 @@ pub(crate) fn drop_copies(lane: &mut Common, shard: &mut Shard, tables: &[Handle
     answers::void(lane, shard, is_meant);
     // A row that is read now may lack an overwrite that is on its way.
     let is_overwriting =
-        shard.stream.pushes.pending().any(|push| push.receipt.runs.iter().any(|it| it.date.is_none()));
+        shard.stream.pushes.pending().any(|push| push.receipt.runs.iter().any(|it| it.overwriter.is_some()));
     for &table in tables {
         if !is_overwriting {
             shard.news.solitude(table).drop_copies();
@@ -126,6 +126,7 @@ pub(crate) fn drop_copies(lane: &mut Common, shard: &mut Shard, tables: &[Handle
 pub(crate) fn overwrite(
     lane: &mut Common,
     shard: &mut Shard,
+    caller: Rank,
     pack: &Pack,
     values: &[f32],
     generation: Generation,
@@ -146,7 +147,13 @@ pub(crate) fn overwrite(
             let values = &values[row.position as usize * shape.dim..][..shape.dim];
             lane.pushed.add(PushedRow { id: row.id, updates: 1, occurrences: 0 }, values, 0);
         }
-        let runs = vec![PushedRun { handle, table, updates: rows.len() as u64, date: None }];
+        let runs = vec![PushedRun {
+            handle,
+            table,
+            updates: rows.len() as u64,
+            date: None,
+            overwriter: Some(caller),
+        }];
         let rows = lane.pushed.finish();
         shard.stream.pushes.add(Outgoing {
             bytes: rows.bytes(),
@@ -202,7 +209,7 @@ pub(crate) fn settle(lane: &mut Common, shard: &mut Shard, Receipt { runs, entri
         shard.news.pace += rise;
     }
     lane.unpin_all(&mut shard.share, &entries, |it| it.slot);
-    for PushedRun { handle, updates, date, .. } in runs {
+    for PushedRun { handle, updates, date, overwriter, .. } in runs {
         let lost = match fate {
             Fate::Acknowledged => {
                 let judge = |date| shard.news.judge(handle, date, lane.now);
@@ -227,7 +234,11 @@ pub(crate) fn settle(lane: &mut Common, shard: &mut Shard, Receipt { runs, entri
             Fate::Refused(reason) => Lost { refused: updates, unknown: 0, reason: reason.clone().into() },
             Fate::Unknown(reason) => Lost { refused: 0, unknown: updates, reason: reason.clone().into() },
         };
-        lane.reports.add(shard.id, Report::Lost(handle, lost));
+        let report = match overwriter {
+            Some(caller) => Report::OverwriteLost(caller, handle, lost),
+            None => Report::Lost(handle, lost),
+        };
+        lane.reports.add(shard.id, report);
         // The copies have the lost updates in them.
         shard.news.solitude(handle).fall_behind();
         shard.spoiled.push(handle);

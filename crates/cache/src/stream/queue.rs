@@ -6,7 +6,7 @@ use embank_rows::TableId;
 use embank_wire::{Claim, LogIndex, Part, PerTable, PushedRows, PushedRowsBuilder, RoundTag};
 
 use super::event::{Fate, StreamEvent};
-use crate::config::Handle;
+use crate::config::{Handle, Rank};
 use crate::date::Date;
 
 /// A push before it has a writer and a sequence number.
@@ -47,6 +47,8 @@ pub(crate) struct PushedRun {
     pub updates: u64,
     /// As for the push.
     pub date: Option<Date>,
+    /// The trainer whose overwrite they are. Gradients are nobody's, since those of all trainers are added up.
+    pub overwriter: Option<Rank>,
 }
 
 #[derive(Clone, Copy)]

@@ -165,8 +165,7 @@ fn an_overwrite_takes_no_generation_for_good_and_goes_under_one_that_is_given() 
     assert_eq!((rig.truth(RowId(7)).1, rig.workers[0].stats().updates_acknowledged), (Version(2), 2));
 }
 
-#[test]
-fn a_shared_cache_begins_with_its_last_trainer_and_goes_on_only_once_all_have_reopened() {
+fn host_of_two_trainers() -> Rig {
     let job = JobSpec {
         name: "job".into(),
         host: 0,
@@ -177,7 +176,35 @@ fn a_shared_cache_begins_with_its_last_trainer_and_goes_on_only_once_all_have_re
         host_timeout: None,
         term: None,
     };
-    let mut rig = Rig::as_host_of(job, fixed(1000, 64), uncached());
+    Rig::as_host_of(job, fixed(1000, 64), uncached())
+}
+
+#[test]
+fn a_refused_overwrite_is_told_to_its_caller_alone_and_ends_no_job() {
+    let mut rig = host_of_two_trainers();
+    let claim = Control::Claim(vec![(TABLE, Claim::Settled(Generation(0)))]);
+    rig.call_as(0, Rank(1), Call::Control(claim)).unwrap().unwrap();
+    load(&mut rig);
+    let overwrite = Call::Overwrite(Gradients::new(TABLE, batch([7]), vec![5.0; DIM], 0.0).unwrap());
+    // Its caller gives up on it, so the refusal has to wait for another call.
+    rig.holds_pushes = true;
+    assert!(rig.call_as(0, Rank(1), overwrite).is_none());
+    rig.holds_pushes = false;
+    rig.wait(Duration::from_secs(5));
+    let told = [0, 1].map(|rank| rig.workers[0].group.take_lost(Rank(rank)).map(|lost| lost.refused));
+    assert_eq!(told, [None, Some(1)]);
+
+    reopen(&mut rig, 1);
+    for rank in [0, 1].map(Rank) {
+        rig.call_as(0, rank, rig.tally_step(0, &batch(0..100))).unwrap().unwrap();
+    }
+    rig.wait(Duration::from_secs(5));
+    assert_eq!(versions(&rig), [Version(1); 100]);
+}
+
+#[test]
+fn a_shared_cache_begins_with_its_last_trainer_and_goes_on_only_once_all_have_reopened() {
+    let mut rig = host_of_two_trainers();
     let step = |rig: &mut Rig, rank| {
         rig.workers[0].group.take_lost(Rank(rank));
         rig.call_as(0, Rank(rank), rig.tally_step(0, &batch(0..100))).unwrap().unwrap();
