@@ -60,7 +60,22 @@ A model that had not written it ran these on real servers. Each has a test that 
 | A torchft survivor that copied a weight after `HostMissing` was refused in 37 of 50 runs, since the shards named its own open step | It waits for that step to land after it has left the round |
 
 These stay as limits, since the program has been told. A host that `HostMissing` named, or that the caller's own numbers left out, is not waited for. After an exception, a peer's part of the open step may come after the save.
-A new primary cannot name a host that died before it took over. It reports an unknown dead host until that writer expires, and then nothing.
+A new primary cannot name a host that died before it took over. It reports an unknown dead host until that writer expires, and [names it from then on](#a-loss-outlives-its-primary).
 An undrained label from another process passes if it is loaded after exactly as many steps of a job of the same name, and nobody else has written the table.
 
 The deleted tests pinned the old wait, and two asserted the loss itself. Their replacements are stricter, but none reused a job's name, which hid the first bug. The other two changed tests assert what they did.
+
+## A loss outlives its primary
+
+The list of dead hosts was in the primary's memory. So once all shards had failed over, before or after the writer's expiry, a save lacked that host's gradients and said nothing. A test of one replica without sockets shows both orders.
+
+The rule is that a loss is kept until the caller has been told. The list is now replicated state (`crates/shard/src/writers/seats.rs`): a writer that is closed while it holds gradients leaves its job, term and number behind.
+The primary's list is gone. The log needed no new field, since a round already has its job, its term, and its hosts' parts in order. A peer that gives up on its gradients and closes its own writer is now named too, which the old list missed.
+
+| Not built | Why |
+|---|---|
+| The caller compares `updates_abandoned` before and after | It counts every job's losses, and cannot name a host |
+| The primary names the host in the entry that expires it | A new primary has never heard that host |
+| The caller acknowledges the warning, and the shard then forgets | Each surviving process has to be told, and the shard does not know them |
+
+A shard forgets a loss when a later round has that seat, as before, or after 1,024 newer ones. A host that comes back after its expiry and only flushes stays on the list, since a plain push names no host. The warning is then needless.

@@ -53,4 +53,5 @@ pub use shard::Shard;
 pub use tier::fetching::FetchWait;
 pub use tier::mending::{Findings, Proofreading, WantedRows};
 pub use writers::authors::LastWrites;
+pub use writers::seats::Seat;
 pub use writers::{WriterState, is_repeated_push};

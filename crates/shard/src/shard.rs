@@ -25,6 +25,7 @@ use crate::retention::pauses::Pauses;
 use crate::table::{ApplyContext, RowBatch};
 use crate::tables::Tables;
 use crate::tier::Tier;
+use crate::writers::seats::Seat;
 use crate::writers::trail::Trail;
 use crate::writers::{WriterState, Writers};
 
@@ -132,6 +133,12 @@ impl Shard {
     /// How many updates an open writer's host held for this shard at its last push.
     pub fn held_by(&self, id: WriterId) -> u64 {
         self.writers.held.get(&id).copied().unwrap_or(0)
+    }
+
+    /// The hosts of synchronous jobs whose writers were closed while they held gradients, each with the tables that it had
+    /// trained. One that was only paused may have delivered them since, outside a round.
+    pub fn abandoned_seats(&self) -> impl Iterator<Item = &(Seat, TableSet)> {
+        self.writers.seats.abandoned()
     }
 
     /// Whether an open writer may have trained a `table` in a synchronous job.

@@ -8,11 +8,11 @@
 //! that of the writers that it inherits, so it takes each for a holder of the tables that it has stepped, until it is
 //! heard or has had the time to be.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embank_rows::TableId;
-use embank_shard::{Shard, WriterState};
+use embank_shard::{Seat, Shard, WriterState};
 use embank_wire::control::GradientHolder;
 use embank_wire::timings::{TIME_TO_REDIAL, WRITER_HEARTBEAT};
 use embank_wire::{
@@ -27,15 +27,12 @@ const TIME_TO_RETURN: Duration = WRITER_HEARTBEAT.saturating_add(TIME_TO_REDIAL)
 
 /// A host whose connection has closed is remembered for this long, which is well beyond its writer's expiry.
 const TIME_REMEMBERED: Duration = Duration::from_secs(600);
-const MOST_EXPIRED: usize = 1024;
 
 #[derive(Default)]
 pub(crate) struct Holders {
     heard: BTreeMap<ConnectionId, Holder>,
     /// Those whose connections have closed, and when. An idle host that dials again says nothing until its heartbeat.
     away: BTreeMap<WriterId, (Holder, Time)>,
-    /// The latest whose writers have expired while they held gradients. A save that lacks those has to say so.
-    expired: VecDeque<Holder>,
     unheard: BTreeSet<WriterId>,
     inherited_at: Time,
 }
@@ -113,7 +110,6 @@ impl Holders {
         if holder.seat.replace((tag.job, tag.host)).is_none() {
             // A job's name can be used again, and its new hosts do not answer for the earlier ones.
             self.away.retain(|_, (it, _)| it.seat != holder.seat);
-            self.expired.retain(|it| it.seat != holder.seat);
         }
         if part.held > 0 || !part.rows.is_empty() {
             holder.last_with_gradients = Some((part.sequence, step));
@@ -140,18 +136,6 @@ impl Holders {
         if let Some(holder) = self.heard.remove(&connection) {
             self.away.retain(|_, (_, left_at)| now < *left_at + TIME_REMEMBERED);
             self.away.insert(holder.writer, (holder, now));
-        }
-    }
-
-    /// Call it before a silent writer is closed, since the shard then forgets what it held.
-    pub fn expire(&mut self, writer: WriterId, shard: &Shard) {
-        let away = self.away.remove(&writer).map(|it| it.0);
-        if shard.held_by(writer) > 0
-            && let Some(holder) = away.or_else(|| self.heard.values().find(|it| it.writer == writer).cloned())
-            && !self.heard.values().any(|it| it.writer != writer && it.seat == holder.seat)
-        {
-            self.expired.push_front(holder);
-            self.expired.truncate(MOST_EXPIRED);
         }
     }
 
@@ -188,11 +172,19 @@ impl Holders {
             let in_flight = it.last_with_gradients.filter(|&(sequence, _)| applied < sequence);
             Some(it.describe(if holds_some(it.writer) { None } else { Some(in_flight?.1) }, is_dead))
         });
-        let expired = self.expired.iter().filter(|it| leased.iter().any(|&table| it.has_trained(table)));
+        let abandoned = shard
+            .abandoned_seats()
+            .filter(|(_, trained)| leased.iter().any(|&table| trained.contains(table)))
+            .map(|&(Seat { job, term, host }, _)| GradientHolder {
+                job: Some(job),
+                seat: Some((term, host)),
+                only_step: None,
+                is_dead: true,
+            });
         let is_dead = self.inherited_at + TIME_TO_RETURN <= now;
         let unknown = GradientHolder { job: None, seat: None, only_step: None, is_dead };
         let unheard = self.unheard.iter().any(|&writer| holds_some(writer)).then_some(unknown);
-        heard.chain(expired.map(|it| it.describe(None, true))).chain(unheard).collect()
+        heard.chain(abandoned).chain(unheard).collect()
     }
 
     /// When the oldest round opened in which a host waits that has trained `table`.

@@ -369,9 +369,6 @@ impl Writes {
         }
         let is_waiting = |id| self.held.holds(id) || self.rounds.staged(id).is_some();
         for entry in self.writers.search(is_waiting, &mut self.watermarks, core) {
-            if let (LogEntry::Close { writer }, Some(shard)) = (&entry, core.state.shard()) {
-                self.holders.expire(*writer, shard);
-            }
             core.out.stats.writers_expired += u64::from(matches!(entry, LogEntry::Close { .. }));
             self.log(entry, primary, core);
             self.writers.last_expiry = core.log.tip();

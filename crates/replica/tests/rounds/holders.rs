@@ -76,3 +76,29 @@ fn one_that_has_expired_is_named_as_dead_until_another_takes_its_place() {
         assert!(cluster.dead_hosts().is_empty());
     }
 }
+
+#[test]
+fn a_dead_host_is_still_named_after_a_failover_before_or_after_its_writer_expires() {
+    for fails_over_first in [false, true] {
+        let (mut cluster, [_, holder]) = with_a_holder();
+        cluster.disconnect(holder.connection);
+        if fails_over_first {
+            cluster.fail_over();
+        }
+        cluster.wait(2 * EXPIRY);
+        if !fails_over_first {
+            cluster.fail_over();
+        }
+        assert_eq!((cluster.holders(), cluster.dead_hosts()), (vec![], vec![1]));
+    }
+}
+
+#[test]
+fn one_whose_place_was_taken_before_it_expired_is_not_named() {
+    let (mut cluster, [_, holder]) = with_a_holder();
+    cluster.disconnect(holder.connection);
+    let successors: [Host; 2] = cluster.job(1);
+    successors.into_iter().for_each(|host| cluster.step_holding(host, 0, 0));
+    cluster.wait(2 * EXPIRY);
+    assert_eq!((cluster.holders(), cluster.dead_hosts()), (vec![], vec![]));
+}

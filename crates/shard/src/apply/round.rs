@@ -6,7 +6,7 @@
 use embank_planted::planted;
 use embank_rows::{Optimizer, Rounding, RowId, ShardSalt, TableId};
 use embank_wire::transfer::RoundHistory;
-use embank_wire::{Author, Catalog, Forecast, Push, Rates, Step, TableInfo};
+use embank_wire::{Author, Catalog, Forecast, JobId, Push, Rates, Step, TableInfo, WriterId};
 use serde::{Deserialize, Serialize};
 
 use crate::apply::histories::RoundTerms;
@@ -17,6 +17,8 @@ use crate::apply::sums::{Finisher, RowSum, SummedTable};
 use crate::persist::copy_on_write::CopyOnWrite;
 use crate::shard::Shard;
 use crate::table::{ApplyContext, RowBatch, ShardTable};
+use crate::writers::WriterState;
+use crate::writers::seats::Seat;
 
 /// What one job's hosts have pushed to a shard in one step.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -73,6 +75,16 @@ impl Round {
         Self { step, hosts, rates: rates.means(), pushes, is_exact, overlaps, rules: Self::RULES }
     }
 
+    /// The hosts of a synchronous round, whose parts are in their order. Only the earlier steps of a drain may lack some
+    /// hosts, and their order then tells nothing.
+    fn seats(&self) -> impl Iterator<Item = (WriterId, Seat)> {
+        let by_host = || self.pushes.chunk_by(|a, b| a.writer == b.writer);
+        let has_all = by_host().count() == self.hosts as usize;
+        by_host().zip(0..).filter(move |_| has_all).map(|(parts, host)| {
+            (parts[0].writer, Seat { job: JobId(parts[0].author.0), term: self.overlaps.job, host })
+        })
+    }
+
     /// The one author of all its pushes, whose hosts count it for themselves. To all others it is an outside write.
     fn author(&self) -> Option<Author> {
         let author = self.pushes.first()?.author;
@@ -99,6 +111,11 @@ impl Shard {
         let pushes: Vec<_> = round.pushes.iter().filter(|push| self.writers.take(push)).collect();
         if round.step.is_some() {
             pushes.iter().for_each(|push| self.writers.note_step(push.writer, &round.rates, at.index));
+            for (writer, seat) in round.seats() {
+                if matches!(self.writers.state(writer), WriterState::Open { .. }) {
+                    self.writers.seats.take(writer, seat);
+                }
+            }
         }
         self.overlaps.replace(&round.overlaps);
         self.apply_verdicts(at, &pushes);

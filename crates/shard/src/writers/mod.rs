@@ -10,6 +10,7 @@
 
 pub(crate) mod authors;
 pub(crate) mod generations;
+pub(crate) mod seats;
 pub(crate) mod trail;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -22,6 +23,7 @@ use embank_wire::{
 };
 use serde::{Deserialize, Serialize};
 
+use self::seats::Seats;
 use crate::retention::deletion::SettledDeletions;
 
 /// Far more than any job has. All of them still fit in the one frame that begins a copy.
@@ -79,6 +81,7 @@ pub(crate) struct Writers {
     pub latest_rounds: BTreeMap<WriterId, LogIndex>,
     /// The step for which each writer was closed, if that was the reason. It goes with the tombstone.
     pub oversized: BTreeMap<WriterId, OversizedStep>,
+    pub seats: Seats,
 }
 
 impl Writers {
@@ -181,9 +184,10 @@ impl Writers {
     pub fn close(&mut self, id: WriterId, index: LogIndex, max_tombstones: usize) {
         let Some(applied) = self.open.remove(&id) else { return };
         self.silences.remove(&id);
-        self.stepped.remove(&id);
         self.latest_rounds.remove(&id);
-        self.updates_abandoned = self.updates_abandoned.saturating_add(self.held.remove(&id).unwrap_or(0));
+        let (held, stepped) = (self.held.remove(&id).unwrap_or(0), self.stepped.remove(&id));
+        self.updates_abandoned = self.updates_abandoned.saturating_add(held);
+        self.seats.leave(id, stepped.filter(|_| held > 0));
         self.tombstones.insert(id, applied);
         self.closing_order.push_back(id);
         let excess = self.closing_order.len().saturating_sub(max_tombstones.max(1));
