@@ -52,3 +52,26 @@ impl Seats {
         self.abandoned.iter()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use embank_rows::TableId;
+    use embank_wire::frame;
+
+    use super::*;
+
+    #[test]
+    fn seats_and_the_latest_losses_are_stored() {
+        let seat = |host| Seat { job: JobId(7), term: JobId(8), host };
+        let (mut seats, last) = (Seats::default(), MOST_ABANDONED as u32);
+        let trained = TableSet::from_iter([TableId(3)]);
+        (0..=last).for_each(|host| seats.take(WriterId(host.into()), seat(host)));
+        (0..last).for_each(|host| seats.leave(WriterId(host.into()), Some(trained.clone())));
+        let mut stored = Vec::new();
+        frame::serialize(&seats, &mut stored);
+
+        let mut seats: Seats = frame::deserialize_shared(&stored.into()).unwrap();
+        seats.leave(WriterId(last.into()), Some(trained.clone()));
+        assert!(seats.abandoned().cloned().eq((1..=last).map(|host| (seat(host), trained.clone()))));
+    }
+}
