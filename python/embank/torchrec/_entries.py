@@ -7,7 +7,7 @@ may be restored before the load or after, but a script that forgets them cannot 
 from __future__ import annotations
 
 from collections.abc import Callable
-from functools import partial, wraps
+from functools import partial
 from typing import TYPE_CHECKING, Any, NoReturn
 
 import torch
@@ -16,6 +16,7 @@ from torch.distributed.checkpoint.metadata import ChunkStorageMetadata
 from torchrec.distributed import model_parallel
 
 from embank import Table
+from embank.torch import _patches
 from embank.torch._errors import RowsMismatch, WeightError, is_accepting
 from embank.torch.state._state_dict import expect_distributed_checkpoints
 from embank.torch.tensors._hollow import Hollow
@@ -194,27 +195,22 @@ class _Absent(Named):
         )
 
 
-def _refuse_delta_tracker(kind: Any) -> None:
-    """One would leave these tables out of its deltas. It asks no module, so its search is wrapped."""
-
-    @wraps(find := kind.fqn_to_feature_names)
-    def find_unless_moved(tracker: Any) -> Any:
-        for path, module in (
-            () if getattr(tracker, "_fqn_to_feature_map", None) else tracker._model.named_modules()
-        ):
-            if isinstance(module, StandIn) and set(path.split(".")).isdisjoint(tracker._fqns_to_skip or ()):
-                advice = "Name it in fqns_to_skip and export its deltas from the cluster"
-                raise refusal(path.rpartition(".")[2], "its ids tracked by TorchRec", advice)
-        return find(tracker)
-
-    kind.fqn_to_feature_names = find_unless_moved
+def _refuse_delta_tracker(find: Any, tracker: Any) -> Any:
+    """A tracker would leave these tables out of its deltas, and asks no module about them."""
+    for path, module in (
+        () if getattr(tracker, "_fqn_to_feature_map", None) else tracker._model.named_modules()
+    ):
+        if isinstance(module, StandIn) and set(path.split(".")).isdisjoint(tracker._fqns_to_skip or ()):
+            advice = "Name it in fqns_to_skip and export its deltas from the cluster"
+            raise refusal(path.rpartition(".")[2], "its ids tracked by TorchRec", advice)
+    return find(tracker)
 
 
 # Earlier releases of TorchRec have the second name, or no tracker.
 if _kind := vars(model_parallel).get("ModelDeltaTrackerTrec") or vars(model_parallel).get(
     "ModelDeltaTracker"
 ):
-    _refuse_delta_tracker(_kind)
+    _patches.torchrec_tracker_search(_kind).add(_refuse_delta_tracker)
 
 
 def _not_a_tensor(table: Table) -> RowsMismatch:

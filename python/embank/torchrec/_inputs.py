@@ -8,7 +8,6 @@ from __future__ import annotations
 
 import operator
 from dataclasses import dataclass
-from functools import wraps
 from itertools import count
 from typing import Any
 from weakref import WeakKeyDictionary, WeakSet, WeakValueDictionary
@@ -17,7 +16,7 @@ import torch
 from torchrec import KeyedJaggedTensor
 
 from embank._native import fingerprint
-from embank.torch import _device
+from embank.torch import _device, _patches
 
 READERS: WeakSet[Upcoming] = WeakSet()
 
@@ -115,18 +114,14 @@ def _with_all_samples(features: Any) -> Any:
     )
 
 
-def _note_moves() -> None:
-    @wraps(to := KeyedJaggedTensor.to)
-    def move_and_note(features: Any, *args: Any, **options: Any) -> Any:
-        moved = to(features, *args, **options)
-        if not torch.compiler.is_compiling() and READERS and type(moved.values()) is torch.Tensor:
-            has_left = features.values().is_cpu and not _device.is_host(moved.device())
-            kept = (_copy(features), Stamp(moved)) if has_left else (None, None)
-            move = _Move(next(_NUMBERS), *kept)
-            _MOVES[moved], _BY_NUMBER[move.number] = move, moved
-        return moved
-
-    KeyedJaggedTensor.to = move_and_note
+def _move_and_note(to: Any, features: Any, /, *args: Any, **options: Any) -> Any:
+    moved = to(features, *args, **options)
+    if not torch.compiler.is_compiling() and READERS and type(moved.values()) is torch.Tensor:
+        has_left = features.values().is_cpu and not _device.is_host(moved.device())
+        kept = (_copy(features), Stamp(moved)) if has_left else (None, None)
+        move = _Move(next(_NUMBERS), *kept)
+        _MOVES[moved], _BY_NUMBER[move.number] = move, moved
+    return moved
 
 
-_note_moves()
+_patches.TORCHREC_MOVE_FEATURES.add(_move_and_note)

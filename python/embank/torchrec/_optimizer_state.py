@@ -9,12 +9,12 @@ from __future__ import annotations
 
 from collections.abc import Iterator
 from dataclasses import dataclass
-from functools import wraps
 from typing import Any
 
 import torch
 from torch import Tensor
-from torchrec.optim import KeyedOptimizer
+
+from embank.torch import _patches
 
 
 @dataclass(eq=False)
@@ -35,22 +35,17 @@ def _tables_of(optimizer: Any) -> Iterator[tuple[str, TableState]]:
     return ((key, it._embank_state) for key, it in optimizer.params.items() if hasattr(it, "_embank_state"))
 
 
-def _follow_state_dicts() -> None:
-    @wraps(state_dict := KeyedOptimizer.state_dict)
-    def with_exports(optimizer: Any) -> Any:
-        found = state_dict(optimizer)
-        found["state"] |= {
-            key: dict(it.exported) for key, it in _tables_of(optimizer) if it.exported is not None
-        }
-        return found
-
-    @wraps(load := KeyedOptimizer.load_state_dict)
-    def load_and_note(optimizer: Any, state_dict: Any) -> None:
-        load(optimizer, state_dict)
-        for _, it in _tables_of(optimizer):
-            it.was_loaded = True
-
-    KeyedOptimizer.state_dict, KeyedOptimizer.load_state_dict = with_exports, load_and_note
+def _with_exports(state_dict: Any, optimizer: Any) -> Any:
+    found = state_dict(optimizer)
+    found["state"] |= {key: dict(it.exported) for key, it in _tables_of(optimizer) if it.exported is not None}
+    return found
 
 
-_follow_state_dicts()
+def _load_and_note(load: Any, optimizer: Any, state_dict: Any) -> None:
+    load(optimizer, state_dict)
+    for _, it in _tables_of(optimizer):
+        it.was_loaded = True
+
+
+_patches.TORCHREC_OPTIMIZER_STATE.add(_with_exports)
+_patches.TORCHREC_OPTIMIZER_LOAD.add(_load_and_note)

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import copy
 from collections.abc import Mapping
-from functools import wraps
 from typing import TYPE_CHECKING, Any
 
 import torch
@@ -12,10 +11,10 @@ from torch import nn
 from torchrec import EmbeddingBagCollection, EmbeddingCollection
 from torchrec.distributed.embedding import EmbeddingCollectionSharder
 from torchrec.distributed.embeddingbag import EmbeddingBagCollectionSharder
-from torchrec.distributed.planner.enumerators import EmbeddingEnumerator
 from torchrec.distributed.sharding_plan import get_default_sharders
 from torchrec.distributed.types import ModuleSharder
 
+from embank.torch import _patches
 from embank.torch.modules._replaced import STAND_IN, follow_torchrec, refuse_sharding
 from embank.torchrec._rules import check_constraints, refusal
 from embank.torchrec._sharded import join, only
@@ -72,17 +71,11 @@ class _Choosing(ModuleSharder):  # type: ignore[misc]
         return names
 
 
-def _follow_constraints() -> None:
-    """The planner tells a sharder nothing of the constraints of tables that it is not asked to place."""
-
-    @wraps(find_options := EmbeddingEnumerator.enumerate)
-    def tell_and_find(enumerator: Any, module: nn.Module, sharders: list[Any]) -> Any:
-        for it in (it for it in sharders if isinstance(it, _Choosing)):
-            it._constraints = enumerator._constraints or {}
-        return find_options(enumerator, module, sharders)
-
-    EmbeddingEnumerator.enumerate = tell_and_find
+def _tell_constraints(find_options: Any, enumerator: Any, module: nn.Module, sharders: list[Any]) -> Any:
+    for it in (it for it in sharders if isinstance(it, _Choosing)):
+        it._constraints = enumerator._constraints or {}
+    return find_options(enumerator, module, sharders)
 
 
-_follow_constraints()
+_patches.TORCHREC_ENUMERATE.add(_tell_constraints)
 follow_torchrec()

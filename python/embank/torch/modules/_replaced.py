@@ -4,11 +4,12 @@ from __future__ import annotations
 
 import warnings
 from collections.abc import Callable
-from functools import cache, partialmethod
+from functools import cache
 from typing import Any
 
 from torch import nn
 
+from embank.torch import _patches
 from embank.torch._errors import WeightError
 from embank.torch.modules._table_module import TableModule
 from embank.torch.tensors._weight import Weight
@@ -20,23 +21,20 @@ STAND_IN = "(tables on embank)"
 @cache
 def follow_torchrec() -> None:
     """Has ``DistributedModelParallel`` leave a converted collection alone, and refuse a mixed one."""
-    from torchrec.distributed import embedding, embeddingbag
-    from torchrec.distributed.planner import storage_reservations
-
-    size_of = storage_reservations.get_tensor_size_bytes
-    storage_reservations.get_tensor_size_bytes = lambda it: 0 if isinstance(it, Weight) else size_of(it)
-    for kind in embeddingbag.EmbeddingBagCollectionSharder, embedding.EmbeddingCollectionSharder:
-        kind.shardable_parameters = partialmethod(_unless_converted, kind.shardable_parameters)
-        kind.shard = partialmethod(_shard_or_refuse, kind.shard)
+    _patches.TORCHREC_TENSOR_SIZE.add(lambda size_of, it: 0 if isinstance(it, Weight) else size_of(it))
+    for patch in _patches.TORCHREC_SHARDABLE:
+        patch.add(_unless_converted)
+    for patch in _patches.TORCHREC_SHARD:
+        patch.add(_shard_or_refuse)
 
 
-def _unless_converted(sharder: Any, find: Callable[..., Any], module: nn.Module) -> Any:
+def _unless_converted(find: Callable[..., Any], sharder: Any, module: nn.Module) -> Any:
     parameters = find(sharder, module)
     return {} if all(isinstance(it, Weight) for it in parameters.values()) else parameters
 
 
 def _shard_or_refuse(
-    sharder: Any, shard: Callable[..., Any], /, module: nn.Module, params: Any, *args: Any, **options: Any
+    shard: Callable[..., Any], sharder: Any, /, module: nn.Module, params: Any, *args: Any, **options: Any
 ) -> Any:
     refuse_sharding(module)
     if STAND_IN in params:

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Collection
-from functools import wraps
 from typing import Any
 from weakref import ref
 
@@ -11,8 +10,8 @@ import torch
 from torch import nn
 from torch.distributed._composable.contract import REGISTRY_KEY
 from torch.distributed._composable_state import _module_state_mapping
-from torch.distributed.fsdp import FSDPModule
 
+from embank.torch import _patches
 from embank.torch._errors import WeightError
 
 _FACTOR = "_embank_divide_factor"
@@ -115,17 +114,10 @@ def divisor_of(units: Collection[Unit], default: float) -> float:
     return factors.pop() if factors else default
 
 
-def _note_divide_factors() -> None:
+def _note_divide_factor(setter: Any, module: Any, factor: float) -> None:
     """FSDP2 keeps a unit's factor with its sharded parameters, and so forgets it if there are only tables."""
-    names = "set_gradient_divide_factor", "set_reduce_scatter_divide_factor"
-    name = next(it for it in names if hasattr(FSDPModule, it))
-
-    @wraps(setter := getattr(FSDPModule, name))
-    def set_and_note(self: Any, factor: float) -> None:
-        setter(self, factor)
-        vars(self._get_fsdp_state())[_FACTOR] = factor
-
-    setattr(FSDPModule, name, set_and_note)
+    setter(module, factor)
+    vars(module._get_fsdp_state())[_FACTOR] = factor
 
 
-_note_divide_factors()
+_patches.FSDP_DIVIDE_FACTOR.add(_note_divide_factor)

@@ -8,13 +8,13 @@ from __future__ import annotations
 
 import hashlib
 import json
-from functools import wraps
 from typing import TYPE_CHECKING, Any
 from weakref import WeakSet
 
 import torch
 import torch.distributed as dist
 
+from embank.torch import _patches
 from embank.torch._errors import WeightError
 
 if TYPE_CHECKING:
@@ -40,7 +40,8 @@ class Quorums:
         self._past_terms: set[int | None] = set()
         self._heal, manager._apply_pending_state_dict = manager._apply_pending_state_dict, self.heal
         _ALL.add(self)
-        _heal_before_unscaling(torch.amp.GradScaler)
+        _patches.SCALER_UNSCALE.add(_heal_before_unscaling)
+        _patches.SCALER_STEP.add(_heal_before_unscaling)
         self._allreduce, manager.allreduce = manager.allreduce, self._on_allreduce
         manager._client = _Amended(manager._client, _quorum=self._ask)
         self._start_quorum, manager.start_quorum = manager.start_quorum, self._on_start_quorum
@@ -171,25 +172,12 @@ class _Amended:
         return getattr(self._original, name)
 
 
-def _heal_before_unscaling(kind: Any) -> None:
+def _heal_before_unscaling(method: Any, /, *args: Any, **options: Any) -> Any:
     """torchft heals at the commit. A new replica would first unscale the gradients by its own scale."""
-
-    def healing_first(method: Any) -> Any:
-        @wraps(method)
-        def heal_and_call(*args: Any, **options: Any) -> Any:
-            for it in list(_ALL):
-                if it.is_in_step:
-                    it.heal()
-            return method(*args, **options)
-
-        vars(heal_and_call)["_embank_heals"] = True
-        return heal_and_call
-
-    for subclass in kind.__subclasses__():
-        _heal_before_unscaling(subclass)
-    for name in vars(kind).keys() & ("unscale_", "step"):
-        if not hasattr(method := vars(kind)[name], "_embank_heals"):
-            setattr(kind, name, healing_first(method))
+    for it in list(_ALL):
+        if it.is_in_step:
+            it.heal()
+    return method(*args, **options)
 
 
 def _digest(*values: object) -> int:

@@ -4,14 +4,14 @@ from __future__ import annotations
 
 import inspect
 from collections.abc import Callable
-from functools import partial, wraps
+from functools import partial
 from typing import Any
 from weakref import WeakKeyDictionary, ref
 
 import torch
 import torch.distributed as dist
-from torch.distributed.algorithms.join import Join
 
+from embank.torch import _patches
 from embank.torch._errors import LEAVE_IT_OUT, WeightError
 
 _HOOKS = "torch.distributed.algorithms.ddp_comm_hooks"
@@ -89,30 +89,24 @@ def _averages(hook: Callable[..., Any]) -> bool:
     return inner is None or _averages(inner)
 
 
-def _follow_join() -> None:
-    notify, enter = Join.notify_join_context, Join.__enter__
-
-    @wraps(notify)
-    def notify_and_note(joinable: Any) -> Any:
-        work = notify(joinable)
-        if reducer := REDUCERS.get(joinable):
-            reducer.roll_call = work
-        return work
-
-    @wraps(enter)
-    def check_and_enter(self: Any) -> Any:
-        for joinable in self._joinables if self._enable and not self._throw_on_early_termination else ():
-            groups = joinable.param_groups if hasattr(joinable, "_partition_parameters") else ()
-            if any(it.requires_grad and hasattr(it, "source") for group in groups for it in group["params"]):
-                raise WeightError(
-                    "under Join, ZeroRedundancyOptimizer gives the weights of a rank that has run out no new "
-                    "gradients, but the rows would get theirs. Make it from "
-                    "embank.torch.dense_parameters(model)."
-                )
-        return enter(self)  # type: ignore[no-untyped-call]
-
-    Join.notify_join_context = staticmethod(notify_and_note)  # type: ignore[method-assign]
-    Join.__enter__ = check_and_enter  # type: ignore[method-assign]
+def _notify_and_note(notify: Any, joinable: Any) -> Any:
+    work = notify(joinable)
+    if reducer := REDUCERS.get(joinable):
+        reducer.roll_call = work
+    return work
 
 
-_follow_join()
+def _check_and_enter(enter: Any, join: Any) -> Any:
+    for joinable in join._joinables if join._enable and not join._throw_on_early_termination else ():
+        groups = joinable.param_groups if hasattr(joinable, "_partition_parameters") else ()
+        if any(it.requires_grad and hasattr(it, "source") for group in groups for it in group["params"]):
+            raise WeightError(
+                "under Join, ZeroRedundancyOptimizer gives the weights of a rank that has run out no new "
+                "gradients, but the rows would get theirs. Make it from "
+                "embank.torch.dense_parameters(model)."
+            )
+    return enter(join)
+
+
+_patches.JOIN_ROLL_CALL.add(_notify_and_note)
+_patches.JOIN_ENTER.add(_check_and_enter)

@@ -9,7 +9,7 @@ from __future__ import annotations
 import json
 from collections.abc import Callable, Mapping
 from contextlib import suppress
-from functools import cache, wraps
+from functools import cache
 from itertools import count
 from pathlib import Path
 from typing import Any
@@ -17,6 +17,7 @@ from typing import Any
 import torch
 
 from embank import Client
+from embank.torch import _patches
 from embank.torch._errors import RowsMismatch
 from embank.torch.tensors._bank import BankModule
 from embank.torch.tensors._fingerprints import UNNAMED as UNNAMED
@@ -96,10 +97,8 @@ def expect_old_optimizers() -> None:
 
     They have no global hook for loads, so their method is wrapped once the program has met old data.
     """
-    load = torch.optim.Optimizer.load_state_dict
 
-    @wraps(load)
-    def load_with_new_places(optimizer: torch.optim.Optimizer, state_dict: dict[str, Any]) -> None:
+    def load_with_new_places(load: Any, optimizer: torch.optim.Optimizer, state_dict: dict[str, Any]) -> None:
         groups, unused = list(state_dict.get("param_groups", ())), count(-1, -1)
         for place, (saved, group) in enumerate(zip(groups, optimizer.param_groups, strict=False)):
             are_new, old = [_had_no_anchor(it) for it in group["params"]], iter(saved["params"])
@@ -109,7 +108,7 @@ def expect_old_optimizers() -> None:
                 state_dict = state_dict | {"param_groups": groups}
         load(optimizer, state_dict)
 
-    torch.optim.Optimizer.load_state_dict = load_with_new_places  # type: ignore[method-assign,assignment]
+    _patches.OPTIMIZER_LOAD.add(load_with_new_places)
 
 
 @cache
@@ -118,12 +117,10 @@ def expect_old_distributed_checkpoints(await_restore: Callable[[torch.Tensor], N
 
     The entries of tables that have moved from TorchRec need the same, and say so by ``may_be_absent``.
     """
-    from torch.distributed.checkpoint import default_planner
 
-    plan = default_planner.create_default_local_load_plan
-
-    @wraps(plan)
-    def plan_without_weights(state_dict: dict[str, Any], metadata: Any, *args: Any, **kwargs: Any) -> Any:
+    def plan_without_weights(
+        plan: Any, state_dict: dict[str, Any], metadata: Any, *args: Any, **kwargs: Any
+    ) -> Any:
         stored = metadata.state_dict_metadata
         owners = {key.partition(_ANCHOR)[0] for key in stored if _ANCHOR in key.split(".")}
         wanted = dict(state_dict)
@@ -139,7 +136,7 @@ def expect_old_distributed_checkpoints(await_restore: Callable[[torch.Tensor], N
                 await_restore(it)
         return plan(wanted, metadata, *args, **kwargs)
 
-    default_planner.create_default_local_load_plan = plan_without_weights
+    _patches.LOAD_PLAN.add(plan_without_weights)
 
 
 def _had_no_anchor(parameter: Any) -> bool:

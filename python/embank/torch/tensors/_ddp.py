@@ -19,6 +19,7 @@ from torch import Tensor, nn
 from torch.nn.parallel import DistributedDataParallel
 from torch.nn.parallel.distributed import _find_tensors
 
+from embank.torch import _patches
 from embank.torch._errors import WeightError, is_accepting
 from embank.torch._tracing import after_backward
 from embank.torch.ranks._reducer import REDUCERS, Reducer
@@ -191,5 +192,5 @@ def _broadcast_other_tensors(
 
 
 if dist.is_available():
-    vars(dist)["_broadcast_coalesced"] = partial(_broadcast_other_tensors, vars(dist)["_broadcast_coalesced"])
+    _patches.BROADCAST.add(_broadcast_other_tensors)
 nn.modules.module.register_module_module_registration_hook(_on_wrapping)

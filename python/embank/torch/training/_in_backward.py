@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import math
 from collections.abc import Callable, Sequence
-from functools import wraps
 from typing import Any, ClassVar
 from weakref import WeakMethod, WeakSet
 
@@ -13,6 +12,7 @@ from torch import nn
 from torch.utils._pytree import tree_leaves
 
 from embank import Error
+from embank.torch import _patches
 from embank.torch._tracing import after_backward
 from embank.torch.tensors._gradient import Stage, gradient_of
 from embank.torch.tensors._trainer import Trainer
@@ -36,22 +36,12 @@ class _Scalers:
     """The final callbacks of those that are running. A pass that raises drops its own without calling it."""
 
     @classmethod
-    def follow(cls, kind: Any) -> None:
-        for subclass in kind.__subclasses__():
-            cls.follow(subclass)
-        if (scale := vars(kind).get("scale")) is None or hasattr(scale, "_embank_follows"):
-            return
-
-        @wraps(scale)
-        def scale_and_mark(self: Any, *args: Any, **options: Any) -> Any:
-            scaled = scale(self, *args, **options)
-            for loss in tree_leaves(scaled) if self.is_enabled() else ():
-                if getattr(loss, "requires_grad", False):
-                    loss.register_hook(cls._begin_pass)
-            return scaled
-
-        vars(scale_and_mark)["_embank_follows"] = True
-        kind.scale = scale_and_mark
+    def scale_and_mark(cls, scale: Any, scaler: Any, /, *args: Any, **options: Any) -> Any:
+        scaled = scale(scaler, *args, **options)
+        for loss in tree_leaves(scaled) if scaler.is_enabled() else ():
+            if getattr(loss, "requires_grad", False):
+                loss.register_hook(cls._begin_pass)
+        return scaled
 
     @classmethod
     def _begin_pass(cls, _gradient: object) -> None:
@@ -84,7 +74,7 @@ class EarlyPush:
         self.on_error: Callable[[Exception], None] = lambda _: None
         self._weights, self._has_refused = list(dense_parameters(model)), False
         self._pass, self._awaited = -1, 0
-        _Scalers.follow(torch.amp.GradScaler)
+        _patches.SCALER_SCALE.add(_Scalers.scale_and_mark)
         # A frozen table may be trained later, and only a tensor that requires a gradient has a node.
         frozen = [it.requires_grad_() for it in weights if not it.requires_grad]
         self._nodes = [torch.autograd.graph.get_gradient_edge(it).node for it in weights]

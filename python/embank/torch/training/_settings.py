@@ -5,7 +5,6 @@ from __future__ import annotations
 import math
 import warnings
 from collections.abc import Sequence
-from functools import cache, wraps
 from typing import Any
 from weakref import WeakKeyDictionary, WeakSet
 
@@ -13,6 +12,7 @@ import torch
 from torch.optim.lr_scheduler import ReduceLROnPlateau
 
 from embank import Adam, Sgd, Table
+from embank.torch import _patches
 from embank.torch._errors import LEAVE_IT_OUT, WeightError
 from embank.torch.tensors._weight import Weight
 from embank.torch.training._groups import Group
@@ -36,7 +36,7 @@ class Settings:
         """For each dense optimizer and table: the rate of the group that holds it, and its own."""
         self._moving = set[str]()
         """The tables whose rate has changed between two steps."""
-        _watch_plateaus()
+        _patches.PLATEAU_STEP.add(_note_plateau)
 
     def check_tables(self, groups: list[Group], stepping: set[str]) -> None:
         """The rows take only the rate from their group. Raises for anything else that was set there."""
@@ -143,16 +143,9 @@ class Settings:
             )
 
 
-@cache
-def _watch_plateaus() -> None:
-    """Of PyTorch's schedulers, only this one leaves no mark on its optimizer."""
-
-    @wraps(step := ReduceLROnPlateau.step)
-    def note_and_step(self: ReduceLROnPlateau, *args: Any, **kwargs: Any) -> None:
-        _under_plateaus.add(self.optimizer)
-        step(self, *args, **kwargs)
-
-    ReduceLROnPlateau.step = note_and_step  # type: ignore[method-assign]
+def _note_plateau(step: Any, scheduler: ReduceLROnPlateau, /, *args: Any, **kwargs: Any) -> None:
+    _under_plateaus.add(scheduler.optimizer)
+    step(scheduler, *args, **kwargs)
 
 
 def _base_rate(group: Group) -> float:
