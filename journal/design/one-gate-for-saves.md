@@ -61,7 +61,7 @@ A model that had not written it ran these on real servers. Each has a test that 
 
 These stay as limits, since the program has been told. A host that `HostMissing` named, or that the caller's own numbers left out, is not waited for. After an exception, a peer's part of the open step may come after the save.
 A new primary cannot name a host that died before it took over. It reports an unknown dead host until that writer expires, and [names it from then on](#a-loss-outlives-its-primary).
-An undrained label from another process passes if it is loaded after exactly as many steps of a job of the same name, and nobody else has written the table.
+An undrained label from another process still passed after exactly as many steps of a job of the same name. [That is fixed now](state-dicts-amid-rounds.md).
 
 The deleted tests pinned the old wait, and two asserted the loss itself. Their replacements are stricter, but none reused a job's name, which hid the first bug. The other two changed tests assert what they did.
 

@@ -1,7 +1,6 @@
 """One trainer's part in a job: the workers that train one model together."""
 
 import operator
-from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from types import TracebackType
 from typing import TYPE_CHECKING, NamedTuple, NoReturn
@@ -22,10 +21,6 @@ Updates = Iterable[tuple[Table, Ids, ArrayLike]]
 # Beyond this, so many hosts' steps come between a lookup and its update that quality suffers.
 _MOST_FREE_RUNNING_HOSTS = 64
 _LONGEST_HOST_TIMEOUT = 10**9
-
-
-# The steps of this process's closed jobs, by cluster, name, host and trainer. A name can be used again.
-_EARLIER_STEPS = Counter[tuple[str, str, int, int]]()
 
 
 class Seat(NamedTuple):
@@ -94,7 +89,8 @@ class Job:
                     f"{_MOST_FREE_RUNNING_HOSTS}. Make it synchronous, or let more trainers share a host",
                 )
         self._client, self._connection, self._is_closed = client, client._connected(), False
-        self._place = client.address, self.name, self.host, self.trainer
+        self._steps_before: dict[str, int] | None = None
+        """The shards' count of each table's steps, from just before an optimizer's first step in this job."""
         self._first_step = first_step  # Of its present term.
         self._drained_at: int | None = first_step
         self._flushed_at: int | None = None
@@ -284,7 +280,8 @@ class Job:
     def _last_step(self) -> str | None:
         """Names the latest `step()`, if there has been one. Trainers agree on it, and a drain keeps it."""
         steps = self._native.handovers()
-        return f"{self._native.ids()[1]:x}.{_EARLIER_STEPS[self._place] + steps}" if steps else None
+        beginning = sum(self._steps_before.values()) if self._steps_before else ""
+        return f"{self._native.ids()[1]:x}.{beginning}.{steps}" if steps else None
 
     def _check_open(self) -> None:
         if self.closed:
@@ -300,7 +297,6 @@ class Job:
                 _holders.note_left(self)
                 if last_step := self._last_step():
                     self._client._last_steps |= {table.name: last_step for table in self.tables}
-                    _EARLIER_STEPS[self._place] += self._native.handovers()
 
 
 def _check_number(name: str, value: int, *, bits: int) -> None:

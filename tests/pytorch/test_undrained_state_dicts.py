@@ -1,8 +1,11 @@
 """An optimizer's state dict fits its table until the job's next step, though held gradients land later."""
 
 import io
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from pathlib import Path
 from threading import Barrier, Event
 
 import pytest
@@ -11,7 +14,7 @@ from ranks import on_ranks
 from torch import nn
 
 import embank
-from embank.torch import Optimizer, RowsMismatch, convert, save
+from embank.torch import Optimizer, RowsMismatch, convert, restore_tables, save, save_tables
 
 IDS, SLOPES = torch.arange(4), (1.0, -0.2, -0.3, 0.5)
 
@@ -134,3 +137,168 @@ def test_nor_after_any_other_training(client, since):
         optimizer.load_state_dict(state)
         with pytest.raises(RowsMismatch, match="does not hold"):
             step(model, optimizer, 1)
+
+
+def refuse(model, optimizer, state):
+    optimizer.load_state_dict(state)
+    with pytest.raises(RowsMismatch, match="does not hold"):
+        step(model, optimizer, 1)
+
+
+class RoundThatLandsOnlyIfAwaited:
+    """Stands in for a job's native part. The other host takes its step once this one waits for the round."""
+
+    def __init__(self, native, peer):
+        self._native, self._steps = native, [peer.step]
+
+    def __getattr__(self, name):
+        return getattr(self._native, name)
+
+    def settle(self):
+        while self._steps:
+            self._steps.pop()()
+        self._native.settle()
+
+
+@pytest.mark.parametrize("taken", ["untrained", "drained", "undrained", "in a job of its name"])
+def test_nor_after_a_step_whose_round_has_yet_to_land(client, taken):
+    with embank.connect(client.address) as own, embank.connect(client.address) as other:
+        optimizer = Optimizer(model := make(own, optimizer=embank.Adam(0.1)))
+        job = own.job("run", model[0].tables, host=0, hosts=2)
+        peer = other.job("run", [other.table("0")], host=1, hosts=2)
+        if taken != "untrained":
+            step(model, optimizer, 0)
+            peer.step()
+            job._native.settle()
+        if taken == "drained":
+            drain(job, peer)
+        state = through_a_file(optimizer.state_dict())
+        if taken == "in a job of its name":
+            job.close()
+            peer.close()
+            job = own.job("run", model[0].tables, host=0, hosts=2)
+            peer = other.job("run", [other.table("0")], host=1, hosts=2)
+        step(model, optimizer, 0)
+        job._native = late = RoundThatLandsOnlyIfAwaited(job._native, peer)
+        try:
+            refuse(model, optimizer, state)
+        finally:
+            late.settle()
+
+
+def drain(*jobs):
+    with ThreadPoolExecutor(len(jobs)) as pool:
+        list(pool.map(embank.Job.drain, jobs))
+
+
+@pytest.mark.parametrize("job_is", ["open", "closed"])
+def test_nor_after_a_step_whose_gradients_another_host_still_holds(client, job_is):
+    options = {"optimizer": embank.Adagrad(0.1), "staleness": embank.Staleness(adaptive=False)}
+    with embank.connect(client.address) as own, embank.connect(client.address) as other:
+        optimizer, table = Optimizer(model := make(own, **options)), other.table("0")
+        job, peer = (
+            own.job("run", model[0].tables, host=0, hosts=2),
+            other.job("run", [table], host=1, hosts=2),
+        )
+
+        def step_on_the_other_host():
+            table.lookup(IDS)
+            peer.step([(table, IDS, torch.ones(4, 1))])
+            job.step()
+            job._native.settle()
+
+        for _ in range(20):
+            step_on_the_other_host()
+        for _ in range(20):
+            drain(job, peer)
+            state, before = optimizer.state_dict(), client.moments(["0"])
+            step_on_the_other_host()
+            if client.moments(["0"]) == before:
+                break
+        assert client.moments(["0"]) == before, "no step was held back whole"
+        if job_is == "closed":
+            job.close()
+        refuse(model, optimizer, state)
+
+
+def test_a_drained_one_loads_after_steps_that_trained_only_other_tables(client):
+    with embank.connect(client.address) as own, embank.connect(client.address) as other:
+        optimizer = Optimizer(model := make(own, optimizer=embank.Adam(0.1)))
+        second = own.table("second", 1, optimizer=embank.Adam(0.1))
+        job = own.job("run", [*model[0].tables, second], host=0, hosts=2)
+        peer = other.job("run", [other.table("0"), other.table("second")], host=1, hosts=2)
+        step(model, optimizer, 0)
+        peer.step()
+        drain(job, peer)
+        state = optimizer.state_dict()
+        job.step([(second, IDS, torch.ones(4, 1))])
+        peer.step()
+        optimizer.load_state_dict(state)
+        step(model, optimizer, 1)
+        peer.step()
+        drain(job, peer)
+    assert client.moments(["0"])[0].steps == 2
+
+
+def test_one_from_before_its_round_has_landed_does_not_fit_the_rows_from_before_that_step(client):
+    with embank.connect(client.address) as own, embank.connect(client.address) as other:
+        optimizer = Optimizer(model := make(own, optimizer=embank.Adam(0.1)))
+        own.job("run", model[0].tables, host=0, hosts=2)
+        peer = other.job("run", [other.table("0")], host=1, hosts=2)
+        step(model, optimizer, 0)
+        state = through_a_file(optimizer.state_dict())
+        peer.step()
+    with embank.local(shards=1) as untrained:
+        refuse(model := make(untrained, optimizer=embank.Adam(0.1)), Optimizer(model), state)
+
+
+def step_once_in_a_job(address, file):
+    with embank.connect(address) as own, embank.connect(address) as other:
+        optimizer = Optimizer(model := make(own, optimizer=embank.Adam(0.1)), rows_state="keep")
+        job, peer = step_in_a_job(own, other, model, optimizer)
+        torch.save(optimizer.state_dict(), file)
+        drain(job, peer)
+
+
+@pytest.mark.parametrize("whose", ["the other process's", "its own"])
+def test_nor_after_as_many_steps_of_another_process_in_a_job_of_its_name(client, tmp_path, whose):
+    def in_another_process():
+        code = f"import {__name__} as it; it.step_once_in_a_job({client.address!r}, {str(file)!r})"
+        subprocess.run([sys.executable, "-c", code], cwd=Path(__file__).parent, check=True)
+
+    file = tmp_path / "state.pt"
+    with embank.connect(client.address) as own, embank.connect(client.address) as other:
+        if whose != "its own":
+            in_another_process()
+        optimizer = Optimizer(model := make(own, optimizer=embank.Adam(0.1)), rows_state="keep")
+        job, peer = step_in_a_job(own, other, model, optimizer)
+        if whose == "its own":
+            state = optimizer.state_dict()
+            job.close()
+            peer.close()
+            in_another_process()
+        else:
+            state = torch.load(file)
+        refuse(model, optimizer, state)
+
+
+def restore_and_load(folder, table, _rank):
+    with embank.connect(table.client.address, cache=embank.CacheConfig(shared=False)) as own:
+        optimizer = Optimizer(model := nn.Sequential(embank.torch.Embedding(own.table(table.name))))
+        for at in range(3):
+            step(model, optimizer, at)
+        torch.distributed.broadcast_object_list(states := [optimizer.state_dict()])
+        saved = save_tables(model, folder)
+        rows = []
+        for _ in range(2):
+            step(model, optimizer, 3)
+            optimizer.drain()
+            rows.append(model(IDS).detach())
+            optimizer.load_state_dict(states[0])
+            restore_tables(model, saved)
+        assert torch.equal(*rows)
+
+
+def test_the_first_ranks_loads_on_all_with_the_tables_that_were_saved_after_it(client, tmp_path):
+    table = client.table("ads", 1, optimizer=embank.Adagrad(0.1), staleness=embank.Staleness(adaptive=False))
+    on_ranks(2, partial(restore_and_load, tmp_path / "run"), table, tmp_path)

@@ -33,7 +33,7 @@ def require_delivered(tables: Sequence[Table]) -> None:
 def _require_of_one_client(tables: Sequence[Table]) -> None:
     awaited, undrained = list[Peers](), list[Peers]()
     for job in dict.fromkeys(it.job for it in tables if it.job and _holders.is_undrained(it.job)):
-        _settle(job)
+        settle(job)
         if job._flushed_at == job.next_step:
             awaited.append(Peers.of(job))
         else:  # A host that has yet to regroup is still in an earlier term.
@@ -56,7 +56,7 @@ def _require_of_one_client(tables: Sequence[Table]) -> None:
         time.sleep(_POLL_SECONDS)
 
 
-def _settle(job: Job) -> None:
+def settle(job: Job) -> None:
     """Waits for the round of this host's last step, as a read does."""
     try:
         job._native.settle()

@@ -12,16 +12,7 @@ from dataclasses import dataclass, field
 from typing import ClassVar
 from weakref import WeakKeyDictionary
 
-from embank import (
-    Client,
-    HistoryChanged,
-    Moment,
-    StalenessChanged,
-    Table,
-    TableDropped,
-    TableNotFound,
-    _holders,
-)
+from embank import Client, HistoryChanged, Moment, StalenessChanged, Table, TableDropped, TableNotFound
 from embank.torch.ranks._job import flush_before_read
 from embank.torch.tensors import _fingerprints
 
@@ -109,35 +100,6 @@ def is_trained_on(table: Table, saved: str) -> bool:
     if _fingerprints.is_old(saved):
         return _fingerprints.is_trained_on(table.client, table.name, saved)
     return saved != UNKNOWN and table.client.moments([table.name])[0].follows(Moment.parse(saved))
-
-
-def steps_on_their_way(tables: Sequence[Table]) -> dict[Table, str]:
-    """For each table whose moment may still lack gradients of its job, a mark for ``has_only_caught_up``.
-
-    It has the job's latest step, the job's id, and a number that rises when anyone else writes the table.
-    """
-    marks: dict[Table, str] = {}
-    for job in dict.fromkeys(it.job for it in tables if it.job and _holders.is_undrained(it.job)):
-        if step := job._last_step():
-            its, job_id = [it for it in tables if it.job is job], job._native.ids()[0]
-            writes = zip(its, _outside_writes(its, job_id), strict=True)
-            marks |= {table: f"{step}/{job_id:x}/{number}" for table, number in writes}
-    return marks
-
-
-def has_only_caught_up(table: Table, saved: str, mark: str) -> bool:
-    """Whether the table has taken nothing since ``saved`` but the gradients that were on their way then."""
-    step, job_id, writes = mark.split("/")
-    last_step = (table.job and table.job._last_step()) or table.client._last_steps.get(table.name)
-    if step != last_step or UNKNOWN in (saved, now := moments_of([table])[0]):
-        return False
-    earlier, later = Moment.parse(saved), Moment.parse(now)
-    is_only_trained = later.follows(earlier) and later._edits == earlier._edits
-    return is_only_trained and _outside_writes([table], int(job_id, 16)) == [int(writes)]
-
-
-def _outside_writes(tables: Sequence[Table], job_id: int) -> list[int]:
-    return tables[0].client._connect().outside_writes([it._open().identity()[0] for it in tables], job_id)
 
 
 def is_untrained(client: Client, name: str, now: str) -> bool:

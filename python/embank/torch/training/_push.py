@@ -20,6 +20,7 @@ from embank.torch.modules._table_module import TableModule, identity
 from embank.torch.ranks._fsdp import is_fsdp_in_use
 from embank.torch.saves import _gaps
 from embank.torch.state._runs import Claims
+from embank.torch.state._undrained import note_beginning
 from embank.torch.tensors._bank import Bank
 from embank.torch.tensors._gradient import Sparse, Stage, add_up_terms, gradient_of, largest_of, total
 from embank.torch.tensors._trainer import Trainer
@@ -158,6 +159,8 @@ class Pusher:
 
         self.before_push([it.bank for it in sources if it.has_rows])
         self._claims.before_push(merged)
+        if not (self._trainer.membership or self._trainer.members):  # Those name their jobs themselves.
+            note_beginning(self.job_on(self.client))
         self._count_step(merged)
         for module in self._modules:
             module._calls.forget()

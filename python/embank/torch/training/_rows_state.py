@@ -17,7 +17,7 @@ from weakref import WeakSet
 
 import torch
 
-from embank import Job, Sgd, Table
+from embank import HostMissing, Job, Sgd, Table
 from embank.torch._errors import RowsMismatch, is_accepting
 from embank.torch.ranks._members import members_of
 from embank.torch.state import _migration
@@ -28,18 +28,22 @@ from embank.torch.state._together import (
     has_others,
     pool_stale_states,
 )
+from embank.torch.state._undrained import (
+    await_last_rounds,
+    has_held_steps,
+    has_only_caught_up,
+    steps_on_their_way,
+)
 from embank.torch.tensors._bank import Bank
 from embank.torch.tensors._moments import (
     UNKNOWN,
     TableRecord,
     describe,
-    has_only_caught_up,
     is_at,
     is_trained_on,
     is_untrained,
     moments_of,
     record_of,
-    steps_on_their_way,
 )
 from embank.torch.tensors._visit import current_visit, moments_to_save
 from embank.torch.training._dense import tables_in
@@ -51,6 +55,7 @@ if TYPE_CHECKING:
 # A table's label in a state dict is its name, one of these words and its moment. If a job's
 # gradients were still on their way to that moment, "@" and a mark of the job's last step follow the word.
 _TRAINED, _UNTRAINED, _TO_BE_RESET = "trained", "untrained", "reset"
+_AHEAD = "ahead"  # This host had gradients that the moment may lack, so the moment alone is not its state.
 _UNDECIDED = "undecided"  # A step would have asked whether to keep the state or to reset it.
 
 NO_RESET_WITH_MEMBERS = (
@@ -202,6 +207,9 @@ class RowsState:
         # With `members`, other replica groups take steps without this one.
         stateful = (it for it in tables if not isinstance(it.optimizer, Sgd))
         marks = steps_on_their_way([it for it in stateful if not (members_of(it.job) or current_visit())])
+        ahead = {
+            it for it in marks if it.stats().updates_pending
+        }  # Before the moments, which may lack those.
         for table, moment in zip(tables, moments_to_save(tables), strict=True):
             if self._choices[table.name] == "reset":
                 kind = _TO_BE_RESET
@@ -211,7 +219,7 @@ class RowsState:
                 kind, moment = self._awaited[table]
             else:
                 is_blank = isinstance(table.optimizer, Sgd) or is_untrained(table.client, table.name, moment)
-                kind = _UNTRAINED if is_blank else _TRAINED
+                kind = _AHEAD if table in ahead else _UNTRAINED if is_blank else _TRAINED
                 if table in marks:
                     kind += f"@{marks[table]}"
             labels.append(f"{table.name} {kind} {moment}")
@@ -241,11 +249,15 @@ class RowsState:
                     fresh.add(table)
         # It has a trained state as if it had stepped, so a later optimizer is asked what to do with that.
         for bank in (it for it in self._banks if it.weight().requires_grad):
-            if any(self._awaited[it][0] == _TRAINED for it in bank.tables if it in self._awaited):
+            if any(self._awaited[it][0] in (_TRAINED, _AHEAD) for it in bank.tables if it in self._awaited):
                 self._choices |= {name: self._choices[name] or "keep" for name in bank.names}
                 bank.saved.state = bank.saved.state or object()
         # Other workers may step before this one does, so what fits now is not asked about again.
-        misfits = self._misfits([it for it in self._awaited if it not in fresh])
+        asked = [it for it in self._awaited if it not in fresh]
+        try:
+            misfits = set(self._misfits(asked))
+        except HostMissing:  # A restore may follow, so the next step decides.
+            misfits = set(asked)
         self._found = {it: record_of(it).resumed for it in self._awaited.keys() - misfits}
 
     def _refuse_earlier_runs_rows(self) -> None:
@@ -256,10 +268,12 @@ class RowsState:
         trained = {name for it in self._banks if it.weight().requires_grad for name in it.names}
         tables = [it for it in self._awaited if it.name in trained]
         for table, now in self._misfits(tables).items():
+            kind, saved = self._awaited[table]
+            undrained = " and the gradients that no drain() had delivered yet" if kind == _AHEAD else ""
             raise RowsMismatch(
                 f"the optimizer's state dict does not hold the {_rule(table)} state of the table "
                 f"{table.name!r}, which is on the cluster. It belongs with "
-                f"{describe(self._awaited[table][1])}, but the table has {describe(now)}, so training would "
+                f"{describe(saved)}{undrained}, but the table has {describe(now)}, so training would "
                 "not go on from where it was saved. Resume with embank.torch.save and resume, with this "
                 "table's model in `state`, or with save_tables and restore_tables, which Lightning takes in "
                 "on_save_checkpoint and on_load_checkpoint. To go on with the state that the rows have now, "
@@ -272,17 +286,21 @@ class RowsState:
     def _misfits(self, tables: Iterable[Table]) -> dict[Table, str]:
         """Those that lack the state which was loaded, with their present moments."""
         unsure, visit = [it for it in tables if not self._is_known_to_fit(it)], current_visit()
+        may_be_ahead = visit and visit.may_be_ahead
 
         def fits(table: Table, now: str) -> bool:
             kind, saved = self._awaited[table]
             if kind == _UNTRAINED and is_untrained(table.client, table.name, now):
                 return True
-            return is_trained_on(table, saved) if visit and visit.may_be_ahead else is_at(table, saved, now)
+            if may_be_ahead:
+                return is_trained_on(table, saved)
+            return kind != _AHEAD and is_at(table, saved, now) and not has_held_steps(table, saved, now)
 
         # `resume` answers for the tables that it knows.
         resumed = {(it.client, name) for it in (visit.banks if visit else ()) for name in it.names}
         pending = {it: UNKNOWN for it in unsure if (it.client, it.name) in resumed}
         asked = [it for it in unsure if it not in pending]
+        await_last_rounds([] if may_be_ahead else asked)
         return pending | {
             it: now for it, now in zip(asked, moments_of(asked), strict=True) if not fits(it, now)
         }

@@ -1,0 +1,48 @@
+# An optimizer's state dict amid a job's rounds
+
+## The problem
+
+`test_nor_after_any_other_training[a job of its name]` failed once in CI: a stale optimizer state dict loaded, and the next step did not raise.
+The first guess was the job's identity, since another process's state dict was known to pass after as many steps of a job of the same name. That guess was wrong. The mark of the job's last step did differ.
+
+The load then fell back on comparing moments. `step()` returns before its round lands, so the shards still showed the moment that the state dict named, and the load remembered that it fitted.
+No reused name is needed for that. With the other host's step held back, a drained state dict passed after one more step too. Reading for the same cause found two more ways, and each has a test that failed first.
+
+| The table's moment equalled the state dict's, though | What decides now |
+|---|---|
+| The loader's last round had not landed | The check first waits for that round, as a read does |
+| It had landed, but the hosts held all its gradients, so no row had changed | While the job is undrained, the shards' counts of steps must be equal too |
+| The saver's last round had not landed, so the state dict named the rows from before that step | A state dict that was taken while its host had unacknowledged updates never fits by its moment alone |
+
+## The rule
+
+A table's state is its moment together with the steps that have been handed over. A moment stands for the state only if no step is missing from it, at the save and at the load.
+Otherwise the state dict fits only at the step that it names, or with a checkpoint that names it.
+
+## Naming a step
+
+A job that an optimizer declares has a random name, so its steps never repeat. The program may give its own jobs one name. So before an optimizer's first step in such a job, each trainer asks the shards
+how many steps its tables have had. No round closes without every host, so all get the same counts, and the counts only rise. A step's name is that sum and its number in the job.
+The counts also bound how many steps the table can have had since, which shows a later job of that name in which this process took no part. The process's own count of earlier jobs' steps is gone.
+
+## The options
+
+Only the last was built. The others were checked by reading.
+
+| Option | What fails |
+|---|---|
+| `state_dict()` waits for the round | It would block, or raise, in the handler that saves after a peer has died |
+| Any undrained step makes a state dict stale | With two optimizers in one job, one's step would refuse the other's state dict |
+| An undrained state dict never fits by its moment | A job that flushes on all ranks, and does not drain, could no longer restart from one |
+| A random name for each declaration | Hosts of a declared job have no channel but the shards, so rank 1 could not load rank 0's state dict |
+| The shards keep each host's random name from its rounds | Exact, but every part of every round would carry it, and the stored format would change |
+| Ask for the counts in `Client.job` | Native jobs would pay a call to every shard, and could not be declared during an outage |
+| **Ask before an optimizer's first step** | See the limits |
+
+## Limits
+
+These come from reading, and have no test.
+
+- Two jobs of one name begin at the same counts if the first left no step on any table: all its steps were empty, or it died in its first round.
+- A later job of that name in other processes goes unnoticed if it takes no more steps on a table than this process's job took without gradients for it.
+- A host knows only of its own unacknowledged updates. If it has none, its state dict may name the rows from before another host's last step.
