@@ -157,3 +157,17 @@ def test_expired_calls_do_not_fail_a_patient_callers(model, tmp_path):
         nodes[1].resume()
         was_brief = time.monotonic() - began < 1  # A peer that is silent for 2 s is rightly taken for dead.
         assert errors.get(timeout=60) is None or not was_brief
+
+
+def test_nor_do_calls_that_were_given_up_while_the_reader_itself_stood_still(model, tmp_path):
+    model.publish()
+    with readers(tmp_path, model.url, 1) as [node]:
+        await_version(caller := connect(node), model[1])
+        patient, hasty, inputs = queue.Queue(), queue.Queue(), [tensor("ads", np.arange(4))]
+        node.pause()
+        caller.async_infer("rows", inputs, lambda result, error: patient.put(error))
+        for _ in range(500):
+            caller.async_infer("rows", inputs, lambda result, error: hasty.put(error), client_timeout=0.2)
+        assert all(hasty.get(timeout=60) for _ in range(500))
+        node.resume()
+        assert patient.get(timeout=60) is None

@@ -20,6 +20,9 @@ use super::{Reader, calls};
 /// Further callers wait in the kernel's queue.
 const MAX_CONNECTIONS: usize = 16_384;
 const MAX_CALLS_PER_CONNECTION: u32 = 1024;
+/// A reader that stalls finds calls in its socket whose callers have given up meanwhile. HTTP/2 takes more
+/// than this many for a flood, and closes the connection with all its other calls. Its default is only 20.
+const MAX_UNREAD_CANCELLED_CALLS: usize = 4 * MAX_CALLS_PER_CONNECTION as usize;
 /// A connection is closed unless a call on it has shown a token within this time.
 const PROOF_TIMEOUT: Duration = Duration::from_secs(10);
 /// What the calls under way still get on a connection that is being closed.
@@ -64,7 +67,8 @@ async fn serve_connection(reader: Arc<Reader>, stream: TcpStream, mut stopped: w
     let mut http = http2::Builder::new(TokioExecutor::new());
     http.timer(TokioTimer::new())
         .keep_alive_interval(KEEPALIVE)
-        .max_concurrent_streams(MAX_CALLS_PER_CONNECTION);
+        .max_concurrent_streams(MAX_CALLS_PER_CONNECTION)
+        .max_pending_accept_reset_streams(MAX_UNREAD_CANCELLED_CALLS);
     let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
     tokio::select! {
         _ = &mut connection => return,
