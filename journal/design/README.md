@@ -93,6 +93,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [probing-with-full-packets](probing-with-full-packets.md): a check for a wrong MTU that blamed full links too.
 - [who-owns-a-folder-of-saves](who-owns-a-folder-of-saves.md): attempts and colleagues, and why no lease. Replaced by the next.
 - [order-of-saves](order-of-saves.md): saves are ordered by epoch and step, and nobody owns a folder.
+- [intent-before-the-act](intent-before-the-act.md): a successor announces its first step, and a moved job its epoch, before they act.
 - [prefetch-after-an-early-stop](prefetch-after-an-early-stop.md): a fix that was undone, and when not to read ahead.
 - [prefetch-is-told](prefetch-is-told.md): `after_stop`, copied batches and the saved position, with their costs.
 - [skipping-a-batch-under-in-backward](skipping-a-batch-under-in-backward.md): why nothing can raise before the push.

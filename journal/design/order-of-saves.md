@@ -79,7 +79,7 @@ Asking whenever the latest save does not descend from the last one written was r
 - 30 kills of real trainers that named no step, with saves in the background and moves between two clusters, in a folder, on the mock, and in a folder that 0.4 had written. No confirmed step was lost, for `resume` or a reader.
 - The audit's two scenarios for saves, with 11 faults, and the short drill.
 
-**What is left.** Nothing asks while the successor has saved no trained step, if it never resumed or resumed before the woken job, or if the two claim one term of one job. The folder then cannot tell them from a copy of an old save, a new run or a colleague.
+**What was left,** until [a successor announced itself](intent-before-the-act.md). Nothing asks while the successor has saved no trained step, if it never resumed or resumed before the woken job, or if the two claim one term of one job. The folder then cannot tell them from a copy of an old save, a new run or a colleague.
 A woken job that is not shut out is then one more writer of the tables, and its save with rows has the other's steps.
 
 **The changed tests** are as strict as before, or follow from a break in the changelog. The three in `test_save.py` are stricter. The deleted `test_order_of_savers.py` was judged by its subject, and not line by line.

@@ -5,6 +5,9 @@ matter which program wrote last: a job that wakes from a pause and saves an old 
 
 A roll-back makes its target the latest by adding the file `save-N.epoch-E`, which moves that save to epoch E.
 
+Before a program that has resumed takes its first step, it adds the file `save-N.trainer-ID`, where N is the
+highest number of a save at that time. Any later save of an earlier program has this one's steps in its rows.
+
 Saves of version 0.4 and earlier have neither an epoch nor a step. They come before all others of epoch 0, by
 their numbers, and those with an `abandoned-*` file come first of all.
 """
@@ -21,6 +24,7 @@ from embank._errors import Conflict, FileDamaged, FileMissing
 from embank._save_files import OLD_FILE, OLD_FILE_WITHOUT_ROWS, OLD_NUMBER, file_name, numbers, read_manifest
 
 EPOCH_FILE = re.compile(r"save-(\d{6,})\.epoch-(\d+)")
+_TRAINER_FILE = re.compile(r"save-\d{6,}\.trainer-[0-9a-f]{32}")
 
 
 class Rank(NamedTuple):
@@ -57,6 +61,40 @@ class Entry:
         return f"save {self.number}" + (f" (step {self.about['step']})" if "step" in self.about else "")
 
 
+class Trainer(NamedTuple):
+    """A program that has resumed from the folder, and has trained since."""
+
+    program: str
+    epoch: int
+    seen: int
+    """The highest number of a save when it resumed."""
+    began: list[float]
+    """The highest number of a save, and the time, at a moment before its first step."""
+    seats: list[list[Any]]
+    description: str
+
+    def may_have_replaced(self, save: Entry) -> bool:
+        """Whether it began after the program of that save had resumed or connected, and is no colleague.
+
+        A job that wakes from a pause looks just like a live job beside a stray launch. So this changes no
+        rank, and only makes the user choose.
+        """
+        if "came_after" not in save.about:
+            return False
+        # The numbers of the saves order two programs even if their machines' clocks differ.
+        number, time = save.about["came_after"]
+        return (
+            self.epoch == save.rank.epoch
+            and self.program != save.about["program"]
+            and self.began > [self.began[0] if number is None else number, time]
+            and not _share_a_term(self.seats, save.about.get("seats", []))
+        )
+
+    def is_rival_of(self, save: Entry) -> bool:
+        """Whether that program has also made the save only after this one had resumed."""
+        return self.may_have_replaced(save) and save.number > self.seen
+
+
 class Listing:
     """What a folder holds at one time.
 
@@ -81,6 +119,7 @@ class Listing:
             self.names = set(files.names()) - missing
             try:
                 self.entries = sorted(self._read(), key=lambda it: it.rank)
+                self.trainers = self._read_trainers()
                 break
             except FileMissing as error:  # A save that this listing may lack has just replaced that one.
                 if (name := error.path.rpartition("/")[2]) not in self.names:
@@ -106,20 +145,36 @@ class Listing:
         for entry in reversed(eligible):
             if not entry.about and entry.number > latest.number:  # Nothing says where it ranks.
                 _undamaged(entry)
+        if self.complete[-1].rank.epoch > max(latest.rank.epoch, 0):
+            raise Conflict(
+                f"the last save with rows in {self._url} is {latest}, but a roll-back or an overwrite has "
+                f"replaced that, and {self.complete[-1]} has no rows. To take those rows anyway, pass their "
+                "save from embank.saves() in place of the folder."
+            )
         if rivals := self.rivals(latest):
             raise Conflict(
                 f"two programs have trained on from the saves in {self._url}. The one that made {latest} may "
-                f"have been given up for dead, since the one that made {rivals[-1]} resumed later. Choose a "
-                "save from embank.saves(), and pass it in place of the folder. Then save with overwrite=True."
+                f"have been given up for dead, since {rivals[-1].description} began later. Choose a save "
+                "from embank.saves(), and pass it in place of the folder. Then save with overwrite=True. If "
+                "the two train together, declare one job for them."
             )
         return latest
 
-    def rivals(self, save: Entry) -> list[Entry]:
-        """Return the saves of programs that may have taken this one's place.
+    def rivals(self, save: Entry) -> list[Trainer]:
+        """Return the programs that may have taken the place of this save's, and trained the rows it holds.
 
-        Those without rows count too, since their programs have trained the rows that this save holds.
+        A program that steps without a PyTorch optimizer, or could not write its file, is known by its saves.
         """
-        return [it for it in self.complete if may_have_succeeded(it, save)]
+        savers = [_maker_of(it) for it in self.complete if it.about.get("has_trained_since_resume")]
+        return [it for it in [*self.trainers.values(), *savers] if it.is_rival_of(save)]
+
+    def _read_trainers(self) -> dict[str, Trainer]:
+        """By the names of their files. A damaged file counts as one that was never written."""
+        trainers = {}
+        for name in sorted(filter(_TRAINER_FILE.fullmatch, self.names)):
+            with suppress(ValueError, TypeError):
+                trainers[name] = Trainer(**json.loads(self._files.read(name)))
+        return trainers
 
     def _read(self) -> list[Entry]:
         self._moved: dict[int, int] = {}
@@ -160,32 +215,18 @@ class Listing:
         return Rank(epoch, about.get("step", -math.inf), number)
 
 
-def may_have_succeeded(rival: Entry, save: Entry) -> bool:
-    """Whether the program of ``rival`` may have taken the place of the one that made ``save``.
-
-    That takes a program which has resumed since the other did, or else since the other began, and has trained
-    on without seeing that save. A job that wakes from a pause looks just like a live job beside a stray
-    launch. So this changes no rank, and only makes the user choose.
-    """
-    its, others = rival.about, save.about
-    if not (its.get("has_trained_since_resume") and "came_after" in others):
-        return False
-    # The numbers of the saves that they found order two resumes even if their machines' clocks differ.
-    (seen, time), (others_seen, others_time) = its["came_after"], others["came_after"]
-    return (
-        rival.rank.epoch == save.rank.epoch
-        and its["program"] != others["program"]
-        and (seen, time) > (seen if others_seen is None else others_seen, others_time)
-        and save.number > seen
-        and not is_colleagues(rival, others.get("seats", []))
-    )
-
-
 def is_colleagues(save: Entry, seats: list[list[Any]]) -> bool:
     """Whether a program with these seats has been another trainer in the job and term of that save."""
-    return any(
-        own[:2] == its[:2] and own[2:] != its[2:] for its in save.about.get("seats", [])[-1:] for own in seats
-    )
+    return _share_a_term(save.about.get("seats", [])[-1:], seats)
+
+
+def _share_a_term(seats: list[list[Any]], others: list[list[Any]]) -> bool:
+    return any(own[:2] == its[:2] and own[2:] != its[2:] for own in seats for its in others)
+
+
+def _maker_of(save: Entry) -> Trainer:
+    program, began, seats = save.about["program"], save.about["came_after"], save.about["seats"][-1:]
+    return Trainer(program, save.rank.epoch, began[0], began, seats, f"the one that made {save}")
 
 
 def _undamaged(entry: Entry) -> Entry:

@@ -16,6 +16,7 @@ from weakref import WeakKeyDictionary
 import numpy as np
 
 from embank import Client, Error, FileError, Table
+from embank.torch.saves._announcement import announce_step
 from embank.torch.saves._save_folder import SaveFolder
 from embank.torch.saves._saver import count_step
 from embank.torch.state._ownership import Notes
@@ -69,6 +70,7 @@ def claim_gaps(client: Client, names: Callable[[], Iterable[str]]) -> None:
 def note_step(optimizer: object, client: Client, tables: Sequence[Table], stepped: Iterable[Any]) -> None:
     """``stepped`` has the places in ``tables`` of those that have gradients, as arrays."""
     count_step(client)
+    announce_step(client, tables)
     if watched := list(_WATCHED.get(client, {}).values()):
         places = list(stepped)
         counted = [it for it in watched if it.note_step(optimizer, tables, places)]

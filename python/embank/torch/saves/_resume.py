@@ -28,6 +28,7 @@ from embank.torch.ranks import _sharded
 from embank.torch.ranks._job import family_of, open_jobs_of, refuse_first_rank_alone
 from embank.torch.ranks._ranks import Ranks
 from embank.torch.saves import _per_rank
+from embank.torch.saves._announcement import announce_at_first_step
 from embank.torch.saves._checkpoint import banks_in, check_is_mapping, find_banks, models_in, without_guests
 from embank.torch.saves._cut import between_jobs, tables_of
 from embank.torch.saves._gaps import UNCOUNTED_STEPS, take_over_gaps
@@ -108,8 +109,9 @@ def resume(
             other rows than those that were saved or trained on from there. Or it was saved with another
             optimizer or initialiser than the script names. Or ``trains`` or ``new_tables`` is needed. The
             cluster is as it was.
-        Conflict: Two programs have trained on from the folder's saves, and the one with the higher step may
-            be a job that was given up for dead. Pass the save that you want.
+        Conflict: Two programs have trained on from the folder's saves, and the latest may be of a job that
+            was given up for dead. Or the last save with rows has been replaced by one without. Pass the
+            save that you want.
         ValueError: An object's state differed between the ranks, and their number has changed.
         FileDamaged: The dense state fails its checksums.
 
@@ -135,7 +137,7 @@ def resume(
         found = ranks.on_first(lambda: source.read(number, tables == "roll back", cluster))
         if found is None:
             for client in _possible_clients(targets) if ranks.is_first else ():
-                source.note_resume(client, 0)
+                source.note_empty_folder(client)
             return None
         number, contents = found
         saved = torch.load(io.BytesIO(contents), map_location="cpu", weights_only=True)
@@ -148,7 +150,7 @@ def resume(
             resuming.roll_back(source)
         else:
             plain.steps_ahead = resuming.keep_going(skips=tables == "skip ahead")
-            ranks.on_first(lambda: source.note_going_on(resuming.client, plain.steps_ahead))
+            ranks.on_first(lambda: source.note_going_on(resuming.client, resuming.names, plain.steps_ahead))
         run_at(resuming.client, url).last_save = number
         return plain
 
@@ -185,19 +187,27 @@ class _Source:
             )
         return (self._save.number, contents) if self._save else None
 
-    def note_resume(self, client: embank.Client, steps_ahead: int) -> Saver:
-        return Saver.after_resume(client, self._url, self._listing, self._save, steps_ahead)
+    def note_empty_folder(self, client: embank.Client) -> None:
+        announce_at_first_step(client, self._saver(client, 0), self._listing, None)
 
-    def note_going_on(self, client: embank.Client, steps_ahead: int) -> None:
-        cluster, saver = client._transfers(False).cluster(), self.note_resume(client, steps_ahead)
-        SaveFolder(self._url).note_move(self._listing, cluster, saver)
-
-    def note_roll_back(self, client: embank.Client, has_tables: bool, elsewhere: int | None) -> None:
+    def note_going_on(self, client: embank.Client, names: Collection[str], steps_ahead: int) -> None:
         assert self._save is not None
-        cluster, saver = client._transfers(False).cluster(), self.note_resume(client, 0)
+        cluster, saver = client._transfers(False).cluster(), self._saver(client, steps_ahead)
+        SaveFolder(self._url).note_move(self._listing, self._save, cluster, saver)
+        announce_at_first_step(client, saver, self._listing, names)
+
+    def note_roll_back(
+        self, client: embank.Client, names: Collection[str], has_tables: bool, elsewhere: int | None
+    ) -> None:
+        assert self._save is not None
+        cluster, saver = client._transfers(False).cluster(), self._saver(client, 0)
         SaveFolder(self._url).note_roll_back(
             self._save, cluster, saver, has_tables=has_tables, elsewhere=elsewhere
         )
+        announce_at_first_step(client, saver, self._listing, names)
+
+    def _saver(self, client: embank.Client, steps_ahead: int) -> Saver:
+        return Saver.after_resume(client, self._url, self._listing, self._save, steps_ahead)
 
 
 class _Resuming:
@@ -240,6 +250,11 @@ class _Resuming:
     def client(self) -> embank.Client:
         return self._banks()[0].client
 
+    @property
+    def names(self) -> Collection[str]:
+        """Those of the save's tables."""
+        return self._notes.moments.keys()
+
     def roll_back(self, source: _Source) -> None:
         def plan() -> RollBack:
             return RollBack(
@@ -259,7 +274,9 @@ class _Resuming:
             self._ranks.on_first(lambda: self._check_old_fingerprints(roll_back.names))
         roll_back.run(self._url)
         self._ranks.on_first(
-            lambda: source.note_roll_back(self.client, bool(roll_back.names), self._notes.elsewhere)
+            lambda: source.note_roll_back(
+                self.client, self.names, bool(roll_back.names), self._notes.elsewhere
+            )
         )
         self._ranks.on_first(self._take_over_gaps)
         self._finish()

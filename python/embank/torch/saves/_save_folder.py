@@ -113,13 +113,18 @@ class SaveFolder:
             for ending in "json", "pt":
                 self._files.remove(file_name(number, ending))
 
-    def note_move(self, listing: Listing, cluster: int, saver: Saver) -> None:
+    def note_move(self, listing: Listing, save: Entry, cluster: int, saver: Saver) -> None:
         """A job that has moved to another ``cluster`` begins a new epoch with its first save.
 
-        Its trainers come to the same epoch, whichever of them has rolled the tables back.
+        Its trainers come to the same epoch, whichever of them has rolled the tables back. They take along
+        the ``save`` that they have resumed from, and the last rows up to it.
         """
         if self._cluster_of(listing.complete[-1], listing) not in (cluster, None):
-            saver.epoch = listing.epoch + 1
+            earlier = [
+                it for it in listing.complete if it.rank.epoch == save.rank.epoch and it.rank < save.rank
+            ]
+            rows = [] if save.has_rows else [it for it in earlier if it.has_rows][-1:]
+            saver.epoch, saver.unmoved = listing.epoch + 1, [save, *rows]
 
     def note_roll_back(
         self, target: Entry, cluster: int, saver: Saver, *, has_tables: bool, elsewhere: int | None
@@ -142,7 +147,7 @@ class SaveFolder:
             is_own_cluster = self._cluster_of([target, *later][-1], listing) in (cluster, None)
             saver.epoch = listing.epoch
             if later or not is_own_cluster or target.rank.epoch < listing.epoch:
-                saver.epoch, saver.unmoved = listing.epoch + 1, target
+                saver.epoch, saver.unmoved = listing.epoch + 1, [target]
                 if is_own_cluster and has_tables:
                     saver.epoch = next_epoch(listing)
                     self.move_to_epoch(saver, cluster)
@@ -162,11 +167,10 @@ class SaveFolder:
             logging.getLogger("embank").warning("the later saves in %s stay in force: %s", self.url, error)
 
     def move_to_epoch(self, saver: Saver, cluster: int) -> None:
-        """Makes the save that this program has rolled back to the latest, if that has yet to be done."""
-        if saver.unmoved is not None:
-            name = file_name(saver.unmoved.number, f"epoch-{saver.epoch}")
-            self._files.publish(name, str(cluster).encode())
-            saver.unmoved = None
+        """Makes the save that this program goes on from the latest, if that has yet to be done."""
+        for save in saver.unmoved:
+            self._files.publish(file_name(save.number, f"epoch-{saver.epoch}"), str(cluster).encode())
+        saver.unmoved = []
 
     def keep_rows_elsewhere(self, save: Entry) -> None:
         """Has a prune of this save's ``tables_url`` keep its rows as long as the newest save's there."""
@@ -198,8 +202,11 @@ class SaveFolder:
             needless = [it for it in _needless(own, listing, keep, saver) if it.number != spared]
             for save in needless:
                 self._remove(save, listing.names)
+            kept = [it for it in listing.entries if it not in needless]
+            for name in _needless_trainers(own, listing, kept):
+                self._files.remove(name)
             if own.has_rows:
-                self._sweep(own, [it for it in listing.entries if it not in needless], listing.names)
+                self._sweep(own, kept, listing.names)
         except embank.Error as error:
             logging.getLogger("embank").warning("old saves stay in %s for now: %s", self.url, error)
 
@@ -370,13 +377,13 @@ class SaveFolder:
 def _needless(own: Entry, listing: Listing, keep: int, saver: Saver) -> list[Entry]:
     """A save with rows yields only to ``keep`` others with rows, and one without to any other.
 
-    Only the saves that the program may delete count, so that another's cannot push out its own. The rows
-    that a possible successor has found stay, since this program's later saves have that one's steps in them.
+    Only the saves that the program may delete count, so that another's cannot push out its own. The saves
+    that a possible successor has found stay, since this program's later ones have that one's steps in them.
     """
     needless, higher, higher_with_rows = [], 0, 0
-    seen = max((it.about["came_after"][0] for it in listing.rivals(own)), default=-1)
+    seen = max((it.seen for it in listing.rivals(own)), default=-1)
     for save in filter(saver.may_delete, reversed(listing.entries)):
-        is_outranked = higher_with_rows >= keep and save.number > seen if save.has_rows else higher > 0
+        is_outranked = save.number > seen and (higher_with_rows >= keep if save.has_rows else higher > 0)
         has_failed = not save.is_complete and (saver.has_made(save) or "is_called_off" in save.about)
         if (is_outranked or has_failed) and save.number < own.number and (own.has_rows or not save.has_rows):
             needless.append(save)
@@ -384,6 +391,19 @@ def _needless(own: Entry, listing: Listing, keep: int, saver: Saver) -> list[Ent
             higher += 1
             higher_with_rows += save.has_rows
     return needless
+
+
+def _needless_trainers(own: Entry, listing: Listing, kept: Collection[Entry]) -> list[str]:
+    """A program that has trained makes a restart ask about every job that its predecessors have replaced."""
+    if not own.about["has_trained_since_resume"]:
+        return []
+    return [
+        name
+        for name, it in listing.trainers.items()
+        if it.program != own.about["program"]
+        and it.epoch <= own.rank.epoch
+        and not (it.may_have_replaced(own) or any(map(it.is_rival_of, kept)))
+    ]
 
 
 def _gaps_of(token: str, elsewhere: int | None) -> str:

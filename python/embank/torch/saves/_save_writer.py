@@ -156,6 +156,8 @@ class SaveWriter:
         try:
             if self._checkpoint and not self._tables_url:  # The earlier rows are about to go.
                 self._cut.transfers.verify_added(self._rows_url, self._checkpoint.id)
+            # This comes first, or a kill could part a save of the new epoch from the rows before it.
+            self._folder.move_to_epoch(self._saver, self._cut.cluster)
             if self._folder.finish(self._number, dense, manifest):
                 return True
         except (embank.CheckpointNotFound, embank.FileMissing):
@@ -173,7 +175,6 @@ class SaveWriter:
     def _tidy_up(self) -> None:
         """Withdraws the save if a roll-back has undone its step. If not, removes those that it replaces."""
         try:
-            self._folder.move_to_epoch(self._saver, self._cut.cluster)
             listing = self._listing()
         except embank.FileError as error:
             logging.getLogger("embank").warning("old saves stay in %s for now: %s", self._url, error)
@@ -196,10 +197,10 @@ class SaveWriter:
                 warn("%s in %s is not the latest, since another program has made %s", own, self._url, latest)
         elif rivals := listing.rivals(own):
             warn(
-                "another program has resumed from %s and made %s. A restart must choose between that and %s, "
-                "unless the job that should go on saves once with overwrite=True",
+                "another program has resumed from %s and trained: %s. A restart must choose whether to take "
+                "%s, unless the job that should go on saves once with overwrite=True",
                 self._url,
-                rivals[-1],
+                rivals[-1].description,
                 own,
             )
 

@@ -58,8 +58,8 @@ class Saver:
         self.url, self.id, self._program = url, uuid.uuid4().hex, _program(client)
         self.epoch: int | None = None
         """``None`` until it has seen the folder."""
-        self.unmoved: Entry | None = None
-        """The save that it has rolled back to, if its first save has yet to move that to the new epoch."""
+        self.unmoved: list[Entry] = []
+        """The saves that it goes on from, if its first save has yet to move those to the new epoch."""
         self.manifests: dict[int, dict[str, Any]] = {}
         """Those that it has read, so that frequent saves without rows need not read them again."""
         self._found: dict[str, bool] = {}
@@ -92,13 +92,9 @@ class Saver:
         return max(self._program.earlier_steps + self._program.steps, jobs_step)
 
     def history(self, client: Client, step: int) -> dict[str, Any]:
-        """What a manifest says about its program, for ``may_have_succeeded``."""
+        """What a manifest says about its program, for ``Listing.rivals``."""
         has_trained = self._program.steps > self._steps_at_resume or step not in self._first_steps
-        seats = dict.fromkeys(it for it in client._seats if not is_optimizers(it.job))
-        return {
-            "has_trained_since_resume": self._has_resumed and has_trained,
-            "seats": [list(it) for it in seats][-_SEATS_IN_A_SAVE:],
-        }
+        return {"has_trained_since_resume": self._has_resumed and has_trained, "seats": seats_of(client)}
 
     def admit(
         self, listing: Listing, step: int, seats: list[list[Any]], *, overwrite: bool, is_counted: bool
@@ -106,11 +102,11 @@ class Saver:
         """Returns a new save's place in the order, or raises if the caller has probably made a mistake."""
         if overwrite:
             self._take_over(listing, next_epoch(listing))
-            self.unmoved = None
+            self.unmoved = []
         epoch = listing.epoch if self.epoch is None else self.epoch
         refuse_earlier_epoch(epoch, listing, self.url)
         known = [it for it in listing.complete if it.rank.epoch == epoch and self.may_delete(it)]
-        known += filter(None, [self.unmoved])
+        known += self.unmoved
         if is_counted:
             step = max([step, *(it.about.get("step", step) for it in known)])
         if behind := [it for it in known if it.rank.step > step]:
@@ -140,6 +136,12 @@ class Saver:
         self.epoch, self._has_resumed = epoch, True
         self._found = {it.token: it.is_complete for it in listing.entries}
         self._came_after = [max((it.number for it in listing.complete), default=0), time.time()]
+
+
+def seats_of(client: Client) -> list[list[Any]]:
+    """Its latest places in declared jobs, by which other programs know it for a colleague."""
+    seats = dict.fromkeys(it for it in client._seats if not is_optimizers(it.job))
+    return [list(it) for it in seats][-_SEATS_IN_A_SAVE:]
 
 
 def next_epoch(listing: Listing) -> int:

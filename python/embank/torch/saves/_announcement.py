@@ -1,0 +1,77 @@
+"""A program that has resumed says so in the folder before its first step reaches the saved tables.
+
+The job that it replaces may only be paused. If that wakes and saves, its rows have this program's steps and
+its dense state does not. The announcement makes a restart ask, even if this program never gets to save.
+"""
+
+from __future__ import annotations
+
+import json
+import time
+import uuid
+from collections.abc import Collection, Sequence
+from weakref import WeakKeyDictionary
+
+from embank import Client, FileError, Table, _native
+from embank._save_files import file_name, numbers
+from embank._save_order import Listing, Trainer
+from embank.torch.saves._saver import Saver, seats_of
+from embank.torch.tensors._moments import record_of
+
+_OPEN: WeakKeyDictionary[Client, dict[str, _Announcement]] = WeakKeyDictionary()
+"""By URL."""
+
+
+def announce_at_first_step(
+    client: Client, saver: Saver, listing: Listing, tables: Collection[str] | None
+) -> None:
+    """``tables`` are those of the save that the program has resumed from, if the ``listing`` had one."""
+    announcements = _OPEN.setdefault(client, {})
+    announcements.pop(saver.url, None)
+    if not saver.unmoved:  # What it trains on another cluster cannot reach the rows of the folder's job.
+        announcements[saver.url] = _Announcement(saver, listing, frozenset(tables or ()))
+
+
+def announce_step(client: Client, tables: Sequence[Table]) -> None:
+    """Call it before each step of an optimizer of these tables. Training goes on if the folder fails."""
+    announcements = _OPEN.get(client, {})
+    for url, announcement in list(announcements.items()):
+        try:
+            is_open = announcement.update(client, tables)
+        except FileError:
+            is_open = False
+        if not is_open:
+            del announcements[url]
+
+
+class _Announcement:
+    def __init__(self, saver: Saver, listing: Listing, saved: frozenset[str]) -> None:
+        self._saver, self._saved = saver, saved
+        self._seen = max((it.number for it in listing.complete), default=0)
+        self._began: list[float] = []
+        self._last_seat: object = None
+        self._file: str | None = None
+
+    def update(self, client: Client, tables: Sequence[Table]) -> bool:
+        """Writes the file, and again in each new term, where the trainer that saves may first meet this one.
+
+        Returns false once the file has been removed, as a colleague's save does.
+        """
+        if self._file and self._last_seat == client._seats[-1:]:
+            return True
+        if self._saved and not any(it.name in self._saved and record_of(it).is_own for it in tables):
+            return True  # It only reads the saved tables.
+        files, saver = _native.Files(self._saver.url), self._saver
+        last = max(numbers(names := files.names(), "json"), default=0)
+        if last < self._seen or (self._file and self._file not in names):  # The folder may have been emptied.
+            return False
+        assert saver.epoch is not None
+        self._began = self._began or [last, time.time()]
+        description = f"one that took its first step at {time.ctime(self._began[1])}"
+        trainer = Trainer(saver.id, saver.epoch, self._seen, self._began, seats_of(client), description)
+        name = file_name(last, f"trainer-{uuid.uuid4().hex}")
+        files.publish(name, json.dumps(trainer._asdict()).encode())
+        if self._file:
+            files.remove(self._file)
+        self._file, self._last_seat = name, client._seats[-1:]
+        return True
