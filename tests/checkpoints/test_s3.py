@@ -104,9 +104,14 @@ def test_a_model_is_saved_there_with_the_workers_token_and_resumed_on_another_cl
             with pytest.raises(embank.Denied):
                 client.checkpoint(url)
             state = {"model": embank.torch.Embedding(table := client.table("wide", 1000))}
+            (early, late), saving = np.split(np.arange(len(rows)), 2), None
             for step in range(3):
-                table.overwrite(np.arange(len(rows)), rows + step)
-                embank.torch.save(url, state | {"dense": dense + step, "step": step}, wait=False, keep=2)
+                table.overwrite(early, rows[early] + step)
+                if saving:  # A shard keeps at least 16 MiB of changed rows for it, and has 20 MB in all.
+                    saving.result()
+                table.overwrite(late, rows[late] + step)
+                state |= {"dense": dense + step, "step": step}
+                saving = embank.torch.save(url, state, wait=False, keep=2)
     monkeypatch.delenv("EMBANK_TOKEN")
     assert [it.values for it in embank.saves(url)] == [{"step": 1}, {"step": 2}]
     with embank.local(shards=3) as client:
