@@ -41,6 +41,8 @@ A trainer that polls with `lookup` and takes no step delays expiry by up to a `t
 
 ## Eviction
 
+[A later design](eviction-counts-training.md) has replaced the breaks, the guard and the shard's view of pauses that are described here.
+
 A job with fixed leases paused for 30 s, and `max_rows` then evicted rows that every eighth step trains. Eviction divides a row's idle time by the steps that
 a host may hold, and the pause had counted as idle time. An earlier guard helped only rows with 64 occurrences.
 

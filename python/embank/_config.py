@@ -176,9 +176,9 @@ class Retention:
     table's next step, and counts it in the same way, with a warning.
 
     Each shard keeps an equal share of `max_rows`. When it has more, it removes the excess and a sixteenth of
-    its share, in order of idle time divided by occurrences. Breaks in the table's training do not count as
-    idle time. For a row with 64 occurrences or more, steps that were slower than the latest count as no
-    slower. Updates wait only once a shard is over its share by half, or by 65,536 rows if that is more.
+    its share, in order of idleness divided by occurrences. A row's idleness is how many rows the table has
+    been sent since its last update, so a stall adds nothing. Updates wait only once a shard is over its share
+    by half, or by 65,536 rows if that is more.
     A limit that is added later takes a few seconds to start.
 
     A row's version keeps rising through removals. `version % 2**36` is the number of steps that its present

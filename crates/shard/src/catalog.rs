@@ -188,5 +188,10 @@ impl Shard {
                 (table.staleness, table.retention) = (listed.staleness, listed.retention);
             }
         }
+        let table = self.tables.get_mut(&listed.id).expect("a listed table exists");
+        match table.has_odometer() {
+            true => table.push_stats.odometer.count(self.applied, 0),
+            false => table.push_stats.odometer = Default::default(),
+        }
     }
 }

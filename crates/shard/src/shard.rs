@@ -367,7 +367,7 @@ impl Shard {
 
     /// The time of a table that is idle, or is being loaded, stands still.
     fn tick(&mut self, index: LogIndex, elapsed_ms: u32, idle: &TableSet) {
-        let (before_ms, then_ms) = (self.timeline.previous_ms(), self.timeline.now_ms());
+        let then_ms = self.timeline.now_ms();
         self.timeline.tick(index, elapsed_ms);
         self.sums.trim();
         let now_ms = self.timeline.now_ms();
@@ -376,12 +376,7 @@ impl Shard {
             let trained_ms = stats.pauses.time_ms(then_ms);
             if idle.contains(listed.id) && !listed.loading {
                 stats.pauses.note_idle(then_ms);
-                if listed.retention.max_rows.is_some() {
-                    // Training has stopped at some time between the last two ticks.
-                    stats.breaks.note_idle(before_ms);
-                }
             } else {
-                stats.breaks.end_break(now_ms);
                 stats.pauses.note_training(now_ms, listed.retention.time_to_live());
             }
             if listed.loading {

@@ -154,7 +154,7 @@ pub struct News {
     /// The position of [`Request::seen`], if the shard no longer has that entry's checksum. The host's copies may then
     /// be from another log, in which an equal version was another row. So it must drop them.
     pub unvouched: Option<LogIndex>,
-    /// With `cuts`: each table's latest eviction while some host was paused, if that is beyond the writer's watermark.
+    /// With every reply: the position of each table's latest eviction, if that is beyond [`Request::seen`].
     pub evictions: TableMap<LogIndex>,
 }
 

@@ -42,6 +42,7 @@ impl Lane {
                     shard.watermark.note_call(
                         call,
                         except.binary_search(&shard.id).is_err().then_some(date),
+                        &shard.stream.pushes,
                         now,
                     );
                 }

@@ -610,6 +610,48 @@ fn an_eviction_past_an_update_brings_a_warning() {
     }
 }
 
+impl Rig {
+    /// Trains another row of the shard of [`ROW`] for so many `seconds`, with no pause.
+    fn keep_training(&mut self, seconds: u64) {
+        for _ in 0..seconds {
+            self.pass(1);
+            self.update(0, &batch([neighbour()]));
+            self.flush(0);
+        }
+    }
+
+    /// Evicts [`ROW`], and has the host hear of that at once.
+    fn evict_and_tell(&mut self) {
+        self.remove(RemovalCause::Evicted, self.position().next());
+        self.call(0, Call::Read(vec![(TABLE, batch([neighbour()]))])).unwrap().unwrap();
+    }
+}
+
+#[test]
+fn an_eviction_at_any_moment_of_a_pause_brings_a_warning() {
+    for (before_s, after_s) in [(0, 5), (1, 5), (2, 5), (5, 0), (1, 1)] {
+        for mut rig in every_host() {
+            rig.keep_training(5);
+            let looked_up = rig.date_of(ROW.0);
+            rig.pass(before_s);
+            rig.evict_and_tell();
+            rig.pass(after_s);
+            assert_eq!(rig.step_dated(looked_up), Told::Warning, "{before_s} s and {after_s} s");
+        }
+    }
+}
+
+#[test]
+fn an_eviction_brings_no_warning_once_the_pause_is_over_and_a_later_push_is_acknowledged() {
+    for mut rig in every_host() {
+        let looked_up = rig.date_of(ROW.0);
+        rig.pass(10);
+        rig.keep_training(1);
+        rig.evict_and_tell();
+        assert_eq!(rig.step_dated(looked_up), Told::Nothing);
+    }
+}
+
 #[test]
 fn an_eviction_in_another_hosts_pause_brings_no_warning_even_after_a_later_pause() {
     for pause in [0, 10] {

@@ -154,7 +154,6 @@ impl Sweeper {
             Stage::Fetching(sweep) | Stage::Removing(sweep) => match Stage::with_victims(sweep, shard) {
                 Stage::Removing(mut sweep) if is_quiet => {
                     let cut = watermarks.cut(shard, sweep.table());
-                    sweep.has_paused_host = watermarks.has_paused_host(sweep.table());
                     removals = shard.take_victims(&mut sweep, cut);
                     self.next_step = core.now + SLICE_PAUSE;
                     Stage::Walking(sweep)

@@ -17,7 +17,7 @@ use embank_planted::planted;
 use embank_rows::TableId;
 use embank_shard::Shard;
 use embank_wire::status::ExpiryLag;
-use embank_wire::{LogIndex, Progress, Retention, TableMap, TableSet, WriterId};
+use embank_wire::{LogIndex, Progress, TableMap, TableSet, WriterId};
 
 /// A silent writer is waited for during one part in this many of a long `ttl`.
 const PATIENCE_PART: u32 = 8;
@@ -33,8 +33,6 @@ pub(crate) struct Watermarks {
     hearing_time: Duration,
     /// A silent writer is waited for at least this long, unless the `ttl` is shorter.
     least_patience: Duration,
-    /// Whether a silent writer has been closed. Its host may yet come back with updates.
-    has_forgotten_a_host: bool,
 }
 
 #[derive(Default)]
@@ -45,8 +43,6 @@ struct Report {
     inherited_silence: Duration,
     /// When its count of calls or its lowest watermark last changed.
     moved_at: Duration,
-    /// When its count of calls last changed, if this primary has seen that.
-    called_at: Option<Duration>,
 }
 
 impl Watermarks {
@@ -67,7 +63,6 @@ impl Watermarks {
                 heard_at: self.now,
                 inherited_silence: shard.logged_silence(writer).unwrap_or_default(),
                 moved_at: self.now,
-                called_at: None,
             });
         }
     }
@@ -80,10 +75,6 @@ impl Watermarks {
                 != (report.progress.calls, report.progress.lowest_watermark())
             {
                 report.moved_at = self.hearing_time;
-            }
-            // A first report may count calls from long ago.
-            if report.progress.serial > 0 && progress.calls != report.progress.calls {
-                report.called_at = Some(self.hearing_time);
             }
             if progress.trained.max_bytes() > MAX_TRAINED_BYTES {
                 progress.trained = TableSet::all(());
@@ -113,8 +104,7 @@ impl Watermarks {
     }
 
     pub fn forget(&mut self, writer: WriterId) {
-        let report = self.reports.remove(&writer);
-        self.has_forgotten_a_host |= report.is_some_and(|it| self.silence(&it) > self.least_patience / 2);
+        self.reports.remove(&writer);
     }
 
     pub fn end_history(&mut self) {
@@ -131,14 +121,6 @@ impl Watermarks {
         let latest = shard.latest_cut(table);
         planted!(Bug::ExpiryIgnoresWatermarks, return latest);
         self.slowest(shard, table).map_or(latest, |(watermark, _)| watermark.min(latest))
-    }
-
-    /// Whether some host that may train `table` has not been seen at work lately. The hosts know which of them that is.
-    pub fn has_paused_host(&self, table: TableId) -> bool {
-        let is_at_work =
-            |it: &Report| it.called_at.is_some_and(|at| self.now.saturating_sub(at) < Retention::HITCH);
-        self.has_forgotten_a_host
-            || self.reports.values().any(|it| it.progress.watermark_of(table).is_some() && !is_at_work(it))
     }
 
     /// How far back the updates may go that hosts have yet to deliver. A checkpoint lacks those, so it puts the table's

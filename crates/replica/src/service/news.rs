@@ -25,6 +25,8 @@ impl Recipient {
         if self.seen.position <= shard.applied() && !shard.vouches_for(self.seen) {
             news.unvouched = Some(self.seen.position);
         }
+        // A host that has no writer yet may have looked rows up for its first step.
+        news.evictions = shard.eviction_cuts().filter_map(|cut| (cut > self.seen.position).then_some(cut));
         let Some(writer) = self.writer else { return news };
         let unknown = Progress::default();
         let progress = watermarks.and_then(|all| all.of(writer)).unwrap_or(&unknown);
@@ -43,7 +45,6 @@ impl Recipient {
 /// The cuts cover every table, whichever the writer trains, so that no stale report can hide one.
 fn add_cuts(news: &mut News, shard: &Shard, progress: &Progress) {
     let watermark = progress.lowest_watermark().unwrap_or_default();
-    news.evictions = shard.eviction_cuts().filter_map(|cut| (cut > watermark).then_some(cut));
     if shard.highest_cut() <= watermark {
         news.cuts = PerTable::all(shard.highest_cut());
         let ttls_ms = shard.ttls_ms().zip(&progress.trained, |ttl_ms, trained| trained.and(ttl_ms));

@@ -16,8 +16,8 @@ use std::collections::VecDeque;
 use embank_planted::planted;
 use embank_shard::{Admission, FetchWait, Growth, LogEntry, Shard, WriterState, is_repeated_push};
 use embank_wire::{
-    Claim, Full, JobId, LogIndex, OversizedStep, PerTable, Progress, Push, Refusal, Sequence, Subject, Time,
-    WriterId,
+    Claim, Full, JobId, LogIndex, OversizedStep, PerTable, Progress, Push, Refusal, RemovalCause, Sequence,
+    Subject, Time, WriterId,
 };
 
 use crate::interface::{ConnectionId, Outbox, ReplicaConfig};
@@ -444,6 +444,9 @@ impl Writes {
         let shard = core.state.shard().expect("the entry was checked against it");
         if let LogEntry::Delete(deletion) = &mut entry {
             shard.find_deleted(deletion);
+        }
+        if let LogEntry::Remove { cause: RemovalCause::Evicted, cut, .. } = &mut entry {
+            *cut = core.log.tip().next();
         }
         let decided = self.admission.decide(shard, core.log.tip().next(), &mut entry);
         core.out.stats.retention = core.out.stats.retention.plus(decided);

@@ -121,7 +121,7 @@ fn a_row_whose_update_waits_in_a_round_for_another_host_does_not_expire() {
 }
 
 #[test]
-fn an_eviction_waits_for_no_host_and_tells_one_that_is_paused_whichever_rows_it_takes() {
+fn an_eviction_waits_for_no_host_and_tells_each_whether_or_not_it_seems_paused() {
     for (is_paused, later_rows) in [(true, 400), (true, 20), (false, 400)] {
         let mut cluster = Cluster::new().in_training();
         cluster.set_retention(None, Some(100));
@@ -137,8 +137,31 @@ fn an_eviction_waits_for_no_host_and_tells_one_that_is_paused_whichever_rows_it_
         cluster.wait(15 * SECOND);
         holder.report(&mut cluster, holder.date, 3);
         let is_told = cluster.news[&holder.host.connection].evictions.get(TABLE) > Some(holder.date);
-        assert_eq!(is_told, is_paused, "{is_paused}, {later_rows}");
+        assert!(is_told, "{is_paused}, {later_rows}");
     }
+}
+
+#[test]
+fn a_host_without_a_writer_hears_of_an_eviction_until_it_has_seen_the_log_up_to_there() {
+    let mut cluster = Cluster::new().in_training();
+    cluster.set_retention(None, Some(100));
+    cluster.update(1000..1090, 1);
+    cluster.wait(5 * SECOND);
+    let host = cluster.open(JobId(0), 0, 1);
+    let told_after = |cluster: &mut Cluster, seen| {
+        let read = Read { writer: None, ..host.read(ReadKind::Plain, 0, Format::F32, []) };
+        cluster.seen = seen;
+        cluster.deliver(host.connection, RequestBody::Read(read));
+        cluster.news[&host.connection].evictions.get(TABLE)
+    };
+    cluster.update(2000..2020, 1);
+    let before = cluster.shard().landmark();
+    assert_eq!(cluster.rows(), 110);
+    cluster.wait(SECOND);
+    assert!(cluster.rows() <= 100);
+    assert!(told_after(&mut cluster, before) > Some(before.position));
+    let after = cluster.shard().landmark();
+    assert_eq!(told_after(&mut cluster, after), None);
 }
 
 #[test]

@@ -38,6 +38,7 @@ pub enum LogEntry {
     Load { table: TableId, rows: RowBlock },
     /// Removes rows, and frees their memory and disk. A row that is pushed to later starts anew, from the first
     /// version of a later era. Expired rows were older than their `ttl` at the position `cut`.
+    /// An eviction's `cut` is its own position, or 0 up to format 9.
     Remove { table: TableId, ids: Vec<RowId>, cause: RemovalCause, cut: LogIndex },
     /// A [`Self::Round`] of formats 4 to 6.
     EarlierRound(EarlierRound),

@@ -27,6 +27,7 @@ impl Shard {
         planted!(Bug::AcknowledgedButDropped if at.index.0.is_multiple_of(64), return);
         self.apply_verdicts(at, &[push]);
         self.count_push(at, push);
+        self.count_training(at.index, &[push]);
         if push.rows.blocks().any(|block| block.contents != Contents::Excess) {
             self.writers.latest_rounds.remove(&push.writer);
         }

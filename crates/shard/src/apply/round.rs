@@ -127,6 +127,7 @@ impl Shard {
         let default_rate = |it: &SummedTable| (it.id, self.tables.at(it.place).spec.optimizer.lr());
         self.histories.note_round(terms, &round.rates, self.sums.tables().iter().map(default_rate));
         self.count_round(at, round.author());
+        self.count_training(at.index, &pushes);
         self.step_rows(at, terms, &pushes);
         if let Some(most) = rates::most_kept(self.catalog.tables.len()).filter(|_| round.rules > 0) {
             self.histories.keep_latest_rates(most);

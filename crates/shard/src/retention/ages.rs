@@ -84,11 +84,6 @@ impl Timeline {
         self.0[..place].last().map_or(0, |&(_, time)| time)
     }
 
-    /// The time of the last mark but one.
-    pub fn previous_ms(&self) -> u64 {
-        self.0.iter().nth_back(1).map_or(0, |&(_, time)| time)
-    }
-
     /// The latest marked entry that was logged at least this long `ago`, or 0.
     pub fn entry_before(&self, ago: Duration) -> LogIndex {
         let is_that_old =
@@ -204,20 +199,6 @@ impl Ages<'_> {
                 (likely + shift as f64).max(open_for as f64),
             ),
         }
-    }
-
-    /// How long a row has most likely gone without an update, if the table's `breaks` do not count. It never falls with
-    /// a row's age, so rows from before a restore all lose the same.
-    #[inline]
-    pub fn busy_ms(self, header: &RowHeader, breaks: &Pauses) -> f64 {
-        let idle_ms = self.idle_ms(header).1;
-        if breaks.is_empty() {
-            return idle_ms;
-        }
-        let reopened_at = self.rewinds.and_then(|it| it.0.last()?.opened).map(|(index, _)| index);
-        let index = changed_at(header).max(self.loaded_at).max(reopened_at.unwrap_or_default());
-        let in_breaks_ms = self.time_since(index).1 - Ages { pauses: breaks, ..self }.time_since(index).1;
-        (idle_ms - in_breaks_ms.max(0.0)).max(0.0)
     }
 
     /// As [`Self::idle_ms`] for the entry `index`, by the training time.

@@ -5,7 +5,7 @@
 //! update was made before the cut was logged, so its date is below the cut. That is how its host can tell.
 //!
 //! An eviction waits for nobody, since writes would stall. A paused host may hold an update for any row, however
-//! old. So while there is one, an eviction logs its own position as a cut, and that host is told.
+//! old, and the shard cannot know who is paused. So every eviction logs its own position as a cut, and all hosts are told.
 
 use std::time::Duration;
 
@@ -46,7 +46,7 @@ impl Shard {
         self.overview.highest_cut
     }
 
-    /// For each table, the position of its latest eviction during which some host was paused.
+    /// For each table, the position of its latest eviction.
     pub fn eviction_cuts(&self) -> &TableMap<LogIndex> {
         &self.overview.eviction_cuts
     }

@@ -4,6 +4,7 @@ pub(crate) mod admission;
 pub(crate) mod ages;
 pub(crate) mod cuts;
 pub(crate) mod deletion;
+pub(crate) mod odometer;
 pub(crate) mod pauses;
 pub(crate) mod removed;
 pub(crate) mod sweep;

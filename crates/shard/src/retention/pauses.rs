@@ -3,9 +3,6 @@
 //! The time stands still from the last tick at which the table was trained. Only when training goes on is it known what
 //! that break was. A short one is part of training, and counts in full. A pause counts for so little that it costs no
 //! row much of its life, but not for nothing, or a table that is trained in rare bursts would grow for ever.
-//!
-//! Eviction keeps a second such time, in which every break counts for [next to nothing](Pauses::end_break). A host holds a
-//! row's updates for a number of steps, so a break in mid-lease would make a row in steady use look idle.
 
 use std::time::Duration;
 
@@ -17,8 +14,6 @@ const LONGEST_BREAK: Duration = Duration::from_secs(120);
 const BREAK_PART: u32 = 4;
 /// A pause counts for one part in this many of the `ttl`, and at most as the longest break.
 const PAUSE_PART: u32 = 16;
-/// What a break counts for in an eviction. With nothing, time would stand still for a job whose every step is a break.
-const EVICTION_BREAK_MS: u64 = 100;
 /// Beyond so many, some rows count as younger than they are.
 const MAX_PAUSES: usize = 64;
 
@@ -72,19 +67,6 @@ impl Pauses {
         if now_ms.saturating_sub(since_ms) > part_ms(BREAK_PART) {
             self.add(since_ms + part_ms(PAUSE_PART), now_ms);
         }
-    }
-
-    /// Ends the present break, if there is one, so that it counts for next to nothing.
-    pub fn end_break(&mut self, now_ms: u64) {
-        let Some(since_ms) = self.idle_since_ms.take() else { return };
-        let start_ms = since_ms.max(self.past.last().map_or(0, |last| last.end_ms)) + EVICTION_BREAK_MS;
-        if start_ms < now_ms {
-            self.add(start_ms, now_ms);
-        }
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.past.is_empty() && self.idle_since_ms.is_none()
     }
 
     fn add(&mut self, start_ms: u64, now_ms: u64) {

@@ -14,6 +14,7 @@ use embank_wire::{LogIndex, RemovalCause, Retention, Staleness};
 use crate::apply::entry::LogEntry;
 use crate::apply::lease::RowUsage;
 use crate::retention::ages::{Ages, Timeline, age_when_loaded, changed_at, stamp_of};
+use crate::retention::odometer::Odometer;
 use crate::retention::pauses::Pauses;
 use crate::shard::Shard;
 use crate::table::{ShardTable, fetch_headers};
@@ -51,17 +52,13 @@ pub struct Sweep {
     began: LogIndex,
     /// Rows from this [`uselessness`] on are evicted, until there are no more `to_evict`.
     threshold: Option<Uselessness>,
-    /// The time as it was when the threshold was set. By a later one more and more rows would be beyond it.
+    /// The time and the training as they were when the threshold was set. By later ones more and more rows would be beyond it.
     timeline: Timeline,
     pauses: Pauses,
-    breaks: Pauses,
-    /// How long an entry of the log has taken, over the life of half of the table's rows.
-    entry_ms: f64,
+    odometer: Odometer,
     to_evict: u64,
     /// A row expires if it was older than its `ttl` at this position.
     cut: LogIndex,
-    /// Whether some host that trains the table is paused. An eviction then logs its own position as its cut.
-    pub has_paused_host: bool,
     expired: Vec<RowId>,
     evicted: Vec<RowId>,
     victims_wait: FetchWait,
@@ -151,8 +148,8 @@ impl Shard {
         }
     }
 
-    /// Starts a sweep of one of [`Self::swept_tables`]. An eviction goes by the ages as of the latest [`LogEntry::Tick`].
-    /// An expiry goes by those at the position `cut`.
+    /// Starts a sweep of one of [`Self::swept_tables`]. An eviction goes by the training so far, and an expiry by the
+    /// ages at the position `cut`.
     pub fn begin_sweep(&self, id: TableId, cut: LogIndex) -> Sweep {
         let (table, began) = (&self.tables[&id], self.applied);
         let to_evict = if self.is_over_limit(id) { self.excess(id, table.row_count().into()) } else { 0 };
@@ -165,11 +162,9 @@ impl Shard {
             threshold: None,
             timeline: self.timeline.clone(),
             pauses: self.ages(id).pauses.clone(),
-            breaks: self.tables[&id.owner()].push_stats.breaks.clone(),
-            entry_ms: f64::MAX,
+            odometer: self.tables[&id.owner()].push_stats.odometer.clone(),
             to_evict,
             cut,
-            has_paused_host: false,
             expired: Vec::new(),
             evicted: Vec::new(),
             victims_wait: FetchWait::default(),
@@ -191,8 +186,7 @@ impl Shard {
             });
         }
         let ages = Ages { timeline: &sweep.timeline, pauses: &sweep.pauses, ..self.ages(sweep.table) };
-        sweep.entry_ms = entry_ms(ages, &sweep.breaks, sweep.began, headers).unwrap_or(sweep.entry_ms);
-        let judge = |row| uselessness(table, ages, &sweep.breaks, sweep.began, sweep.entry_ms, row);
+        let judge = |row| uselessness(table, ages, &sweep.odometer, sweep.began, row);
         let mut sample = Vec::from_iter(headers.iter().map(judge));
         sample.sort_unstable_by(|a, b| b.0.total_cmp(&a.0).then((b.1, b.2).cmp(&(a.1, a.2))));
         let (rows, to_evict) = (u64::from(table.row_count()), sweep.to_evict);
@@ -221,8 +215,7 @@ impl Shard {
         let first_ages = Ages { timeline: &sweep.timeline, pauses: &sweep.pauses, ..self.ages(sweep.table) };
         move |changed_at| {
             let rarest = RowHeader { changed_at, ..RowHeader::default() };
-            let (idle, entries, _) =
-                uselessness(table, first_ages, &sweep.breaks, sweep.began, sweep.entry_ms, &rarest);
+            let (idle, entries, _) = uselessness(table, first_ages, &sweep.odometer, sweep.began, &rarest);
             has_expired(&rarest) || sweep.threshold.is_some_and(|it| (idle, entries, u64::MAX) >= it)
         }
     }
@@ -234,14 +227,13 @@ impl Shard {
         if sweep.sample.is_some() {
             return SweepState::Walking;
         }
-        let Sweep { began, threshold, entry_ms, .. } = *sweep;
+        let Sweep { began, threshold, .. } = *sweep;
         // Dating a row takes several times as long as reading it. Most are so recent that even a rare one would stay.
         let latest = latest_entry(began, self.may_go(table, sweep));
         let has_expired = self.expiry_test(sweep.table, sweep.cut);
         let first_ages = Ages { timeline: &sweep.timeline, pauses: &sweep.pauses, ..self.ages(sweep.table) };
         let is_useless = |row: &RowHeader| {
-            threshold
-                .is_some_and(|it| uselessness(table, first_ages, &sweep.breaks, began, entry_ms, row) >= it)
+            threshold.is_some_and(|it| uselessness(table, first_ages, &sweep.odometer, began, row) >= it)
         };
         let (batch_rows, mut rows_left) = (BATCH_BYTES.div_ceil(table.row_bytes()) as usize, SLICE_ROWS);
         let Sweep { cursor, expired, evicted, to_evict, .. } = sweep;
@@ -276,6 +268,7 @@ impl Shard {
 
     /// The entries that remove the rows that a sweep has chosen, but for those that were updated meanwhile.
     /// A writer may have come since the sweep began, so rows must have expired by the present `cut` too.
+    /// An eviction's cut is its own position, which the caller fills in.
     ///
     /// No write may be logged and not yet applied, so that each of their ids has a row, and the counts are exact.
     pub fn take_victims(&self, sweep: &mut Sweep, cut: LogIndex) -> Vec<LogEntry> {
@@ -295,9 +288,7 @@ impl Shard {
         // Deletions may have made room since the sweep began.
         let excess = self.excess(table, u64::from(rows.row_count()) - expired.len() as u64);
         evicted.truncate(excess as usize);
-        let must_tell = sweep.has_paused_host && !table.is_candidates();
-        let eviction_cut = LogIndex(if must_tell { self.applied.0 + 1 } else { 0 });
-        let batches = [(RemovalCause::Expired, expired, cut), (RemovalCause::Evicted, evicted, eviction_cut)];
+        let batches = [(RemovalCause::Expired, expired, cut), (RemovalCause::Evicted, evicted, LogIndex(0))];
         let batches = batches.into_iter().filter(|(_, ids, _)| !ids.is_empty());
         batches.map(|(cause, ids, cut)| LogEntry::Remove { table, ids, cause, cut }).collect()
     }
@@ -350,43 +341,23 @@ fn latest_entry(last: LogIndex, is_old: impl Fn(LogIndex) -> bool) -> LogIndex {
 /// However small the write bound is, a popular row may be idle this many times as long as one that was seen once.
 const LEAST_FAVOUR: u32 = 64;
 
-/// The least that the time between a row's uses can be, going by its last update.
+/// The least that the [training](Odometer) between a row's uses can be, going by its last update.
 ///
 /// A host may be holding back as many updates as the row has had occurrences, up to the write bound. Dividing by that
 /// keeps a row that is in steady use from looking idle, and favours frequent rows over those that were seen once.
-///
-/// What a host holds back is steps, and one may take far longer than the rest. So the `breaks` in the table's training do
-/// not count. And since others may train on while one host pauses, a popular row is idle for no longer than the entries
-/// since its last one would have taken, at `entry_ms` each.
 #[inline]
 fn uselessness(
     table: &ShardTable,
     ages: Ages<'_>,
-    breaks: &Pauses,
+    odometer: &Odometer,
     now: LogIndex,
-    entry_ms: f64,
     header: &RowHeader,
 ) -> Uselessness {
     let held =
         RowUsage::of(header).occurrences().min(table.staleness.write_bound.max(LEAST_FAVOUR) as f32).max(1.0);
-    let (entries, mut idle_ms) = (now.0.saturating_sub(changed_at(header).0), ages.busy_ms(header, breaks));
-    if held >= LEAST_FAVOUR as f32 && is_dated_by_the_log(header) {
-        idle_ms = idle_ms.min(entries as f64 * entry_ms);
-    }
-    // The added millisecond tells apart rows whose ages are not known yet.
-    ((idle_ms + 1.0) / f64::from(held), entries, mix(header.id.0))
-}
-
-/// The time that an entry has taken, on average, since the middle one of these rows changed.
-fn entry_ms(ages: Ages<'_>, breaks: &Pauses, now: LogIndex, rows: &[RowHeader]) -> Option<f64> {
-    let mut rows = Vec::from_iter(rows.iter().filter(|row| is_dated_by_the_log(row)));
-    rows.sort_unstable_by_key(|row| changed_at(row));
-    let middle = rows.get(rows.len() / 2)?;
-    Some((ages.busy_ms(middle, breaks) + 1.0) / (now.0.saturating_sub(changed_at(middle).0) + 1) as f64)
-}
-
-/// A row that came from a checkpoint is older than its position says.
-#[inline]
-fn is_dated_by_the_log(header: &RowHeader) -> bool {
-    stamp_of(header).is_none() && age_when_loaded(header).is_none()
+    (
+        odometer.idleness(ages, header) / f64::from(held),
+        now.0.saturating_sub(changed_at(header).0),
+        mix(header.id.0),
+    )
 }

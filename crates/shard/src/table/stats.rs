@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::read::clocks::OwnRises;
 use crate::retention::ages::Rewinds;
 use crate::retention::cuts::LoggedCut;
+use crate::retention::odometer::Odometer;
 use crate::retention::pauses::Pauses;
 use crate::writers::authors::LastWrites;
 use crate::writers::generations::Generations;
@@ -62,9 +63,8 @@ pub(crate) struct PushStats {
     pub usage_reset_at: LogIndex,
     /// Only while it is loading: the restore or the import has said that this shard has all of its rows.
     pub is_filled: bool,
-    /// The breaks in its training while it has had a `max_rows`.
-    pub breaks: Pauses,
-    /// The highest position that an eviction has passed while some host was paused before it.
+    pub odometer: Odometer,
+    /// The position of its latest eviction.
     pub eviction_cut: LogIndex,
     /// The latest entry that all its hosts have to hear of, even its author's. It may be too late.
     #[serde(skip)]

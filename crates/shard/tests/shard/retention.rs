@@ -332,18 +332,75 @@ fn a_popular_row_that_is_out_of_use_goes_though_every_step_is_a_break() {
     assert_eq!(logged.stored(13_500..15_000).len(), 1500);
 }
 
+/// Which rows a job leaves whose every step takes so many milliseconds. The table turns over in 25 steps, and rows 0 to 199
+/// occur four times and then rest for 60. From step 201 to 220 there are so many `other_entries` between two steps.
+fn rows_left(step_ms: impl Fn(u64) -> u32, other_entries: u32, in_rounds: bool) -> Vec<u64> {
+    let (mut logged, writer) =
+        Logged::with_retention(Retention { max_rows: Some(2500), ..Retention::default() });
+    for step in 0..260 {
+        let ids = (0..200).filter(|_| (197..=200).contains(&step)).chain((step + 2) * 100..(step + 3) * 100);
+        match in_rounds {
+            true => {
+                let rows = block(TABLE, 1, &Vec::from_iter(ids.map(|id| (id, 1.0))));
+                logged.round(writer, (step, 1), Some(1.0), rows)
+            }
+            false => logged.touch(writer, 1, ids),
+        }
+        if (201..=220).contains(&step) {
+            (0..other_entries).for_each(|_| logged.apply(LogEntry::Epoch));
+        }
+        logged.apply(LogEntry::Tick { elapsed_ms: step_ms(step), idle: Default::default() });
+        logged.sweep(logged.shard.applied());
+    }
+    logged.stored(0..30_000)
+}
+
 #[test]
-fn rare_rows_go_by_their_idle_time_though_training_has_sped_up() {
+fn no_stall_of_any_length_changes_which_rows_are_evicted() {
+    for in_rounds in [false, true] {
+        let steady = rows_left(|_| 10, 0, in_rounds);
+        assert!(steady.iter().copied().take(200).eq(0..200) && steady.len() <= 2500);
+        for stall_ms in [50, 600, 1900, 30_000] {
+            let step_ms = |step| if (201..=220).contains(&step) { stall_ms } else { 10 };
+            assert!(rows_left(step_ms, 0, in_rounds) == steady, "{stall_ms} ms");
+            assert!(rows_left(step_ms, 500, in_rounds).into_iter().take(200).eq(0..200), "{stall_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn rare_rows_go_by_the_training_since_their_use_though_steps_have_become_smaller_and_quicker() {
     let (mut logged, writer) =
         Logged::with_retention(Retention { max_rows: Some(2000), ..Retention::default() });
     logged.touch(writer, 2, 0..100);
-    logged.sweep_after(25);
+    for _ in 0..2 {
+        logged.touch(writer, 1, 10_000..11_500);
+        logged.sweep_after(12);
+    }
     for step in 1..22 {
         logged.touch(writer, 1, step * 100..(step + 1) * 100);
         logged.apply(LogEntry::Tick { elapsed_ms: 10, idle: Default::default() });
         logged.sweep(logged.shard.applied());
     }
     assert_eq!(logged.stored(0..100), [0; 0]);
+}
+
+#[test]
+fn a_wait_after_a_restore_costs_no_recurring_row_its_place_and_it_still_goes_once_it_is_out_of_use() {
+    let (mut logged, writer) =
+        Logged::with_retention(Retention { max_rows: Some(2000), ..Retention::default() });
+    logged.touch(writer, 4, 0..100);
+    logged.sweep_after(0);
+    let mut restored = logged.restored();
+    restored.sweep_after(60);
+    let writer = restored.open();
+    for step in 1..120 {
+        restored.touch(writer, 1, step * 100..(step + 1) * 100);
+        restored.apply(LogEntry::Tick { elapsed_ms: 10, idle: Default::default() });
+        restored.sweep(restored.shard.applied());
+        assert!(step > 60 || restored.stored(0..100).len() == 100, "step {step}");
+    }
+    assert_eq!(restored.stored(0..100), [0; 0]);
 }
 
 #[test]

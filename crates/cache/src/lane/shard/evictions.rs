@@ -1,45 +1,54 @@
 //! The evictions that took place while this host was paused.
 //!
 //! Any eviction may cross an update on its way, and its choice of rows allows for that. It does not allow for a pause. A
-//! shard announces every eviction during which some host was paused, and each host works out whether it was the one.
+//! shard tells every host of every eviction, and only the host knows its own pauses. It takes all evictions for part of
+//! one that it hears of from its last call before the pause until a push from after the pause is acknowledged.
 
 use embank_rows::TableId;
 use embank_wire::{LogIndex, Retention, TableMap, Time};
 
 use crate::date::Date;
+use crate::stream::Pushes;
 
 #[derive(Default)]
 pub(super) struct Evictions {
     /// Each table's latest that the shard has announced.
     announced: TableMap<LogIndex>,
-    /// Its latest in a pause of this host, and until when that pause had lasted.
+    /// Those that have been announced since the trainers' last call, which may turn out to have begun a pause.
+    since_call: TableMap<LogIndex>,
+    /// Each table's latest in a pause of this host, and until when that pause had lasted.
     in_pauses: TableMap<(LogIndex, Time)>,
     called_at: Time,
+    /// When the shard last replied, or the latest pause ended.
     replied_at: Time,
-    /// The end of the latest stretch in which the trainers made no call, or the shard could not be heard.
-    paused_until: Time,
+    /// The latest pause, while the shard may have more to tell of it.
+    pause: Option<Pause>,
+}
+
+/// A stretch in which the trainers made no call, or the shard could not be heard.
+#[derive(Clone, Copy)]
+struct Pause {
+    until: Time,
+    /// How many pushes the host had made by then. Their acknowledgements may have been sent before the pause.
+    pushes: u64,
 }
 
 impl Evictions {
-    pub fn note_call(&mut self, now: Time) {
-        self.note_gap(self.called_at, now);
-        self.called_at = now;
+    pub fn note_call(&mut self, pushes: &Pushes, now: Time) {
+        self.note_gap(self.called_at, pushes, now);
+        (self.called_at, self.since_call) = (now, TableMap::default());
     }
 
-    /// Takes the `cuts` of a reply.
-    pub fn hear(&mut self, cuts: &TableMap<LogIndex>, now: Time) {
-        self.note_gap(self.called_at.min(self.replied_at), now);
-        self.replied_at = now;
-        if self.announced.covers(cuts, |known, cut| known >= cut) {
-            return;
-        }
-        // The first replies after a pause may have been sent before it.
-        if now - self.paused_until < Retention::HITCH {
+    /// Takes the `cuts` of a reply that the `pushes` have already seen.
+    pub fn hear(&mut self, cuts: &TableMap<LogIndex>, pushes: &Pushes, now: Time) {
+        if !self.announced.covers(cuts, |known, cut| known >= cut) {
             let new = self.announced.zip(cuts, |known, cut| cut.filter(|_| cut > known));
-            self.in_pauses =
-                self.in_pauses.zip(&new, |old, new| new.map(|it| (it, self.paused_until)).or(old));
+            self.since_call = self.since_call.zip(&new, Option::max);
+            self.announced = self.announced.zip(cuts, Option::max);
         }
-        self.announced = self.announced.zip(cuts, Option::max);
+        self.note_gap(self.called_at.min(self.replied_at), pushes, now);
+        self.replied_at = now;
+        self.pause.take_if(|pause| pushes.settled() > pause.pushes);
     }
 
     /// Whether an update of this `date` has waited through a pause in which its table lost rows.
@@ -49,9 +58,14 @@ impl Evictions {
             .is_some_and(|(cut, until)| cut > date.position && date.time.age(until) >= Retention::HITCH)
     }
 
-    fn note_gap(&mut self, since: Time, now: Time) {
+    /// Notes that nothing has happened `since` then. If that or an earlier gap is a pause, the new evictions are part of it.
+    fn note_gap(&mut self, since: Time, pushes: &Pushes, now: Time) {
         if now - since >= Retention::HITCH {
-            self.paused_until = now;
+            (self.pause, self.replied_at) = (Some(Pause { until: now, pushes: pushes.count() }), now);
+        }
+        if let Some(Pause { until, .. }) = self.pause.filter(|_| !self.since_call.is_empty()) {
+            self.in_pauses =
+                self.in_pauses.zip(&self.since_call, |old, new| new.map(|it| (it, until)).or(old));
         }
     }
 }

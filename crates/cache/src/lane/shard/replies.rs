@@ -31,7 +31,7 @@ impl Shard {
         let host = lane.config.job.as_ref().map_or(0, |job| job.host);
         let answered = self.stream.handle_reply(lane.now, body, at, host, lane.config.full_timeout);
         self.news.hear_of_expiry(&news, &lane.tables, lane.now);
-        self.watermark.hear_of_evictions(&news.evictions, lane.now);
+        self.watermark.hear_of_evictions(&news.evictions, &self.stream.pushes, lane.now);
         let answered = match news.unvouched {
             Some(position) => self.distrust_copies(lane, position, answered),
             None => answered,

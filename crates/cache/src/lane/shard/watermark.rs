@@ -78,8 +78,8 @@ impl Watermark {
     }
 
     /// A call has a `date` if it may have updates for this shard.
-    pub fn note_call(&mut self, call: Ticket, date: Option<Date>, now: Time) {
-        self.evictions.note_call(now);
+    pub fn note_call(&mut self, call: Ticket, date: Option<Date>, pushes: &Pushes, now: Time) {
+        self.evictions.note_call(pushes, now);
         if let Some(date) = date {
             self.calls.insert(self.calls.partition_point(|it| it.0 < call), (call, date));
         }
@@ -138,8 +138,8 @@ impl Watermark {
         self.table_dates.note_step(*step_date, &made);
     }
 
-    pub fn hear_of_evictions(&mut self, cuts: &TableMap<LogIndex>, now: Time) {
-        self.evictions.hear(cuts, now);
+    pub fn hear_of_evictions(&mut self, cuts: &TableMap<LogIndex>, pushes: &Pushes, now: Time) {
+        self.evictions.hear(cuts, pushes, now);
     }
 
     /// Judges the updates of a `table` that were pushed under this `date`, given what `expiry` has done to each date.

@@ -1,0 +1,119 @@
+//! How much a table has been trained since each entry of the log. Eviction measures a row's idleness by that.
+//!
+//! A host holds a row's updates for some steps, however long those take. So seconds are the wrong measure: any stall would
+//! make a row in steady use look idle. The [`Odometer`] counts the rows that pushes bring the table, and no clock moves it.
+
+use embank_store::RowHeader;
+use embank_wire::{LogIndex, Push};
+use serde::{Deserialize, Serialize};
+
+use crate::retention::ages::{Ages, changed_at};
+use crate::shard::Shard;
+use crate::table::ShardTable;
+
+/// The marks are thinned out until their gaps are up to one part in this many of their age. That leaves about a hundred.
+const GAPS_AN_AGE: u64 = 4;
+/// They are thinned out whenever their number is a multiple of this.
+const NEW_MARKS: usize = 32;
+
+/// It runs only while its table is open and can lose rows or candidates to a limit.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Odometer {
+    /// Some entries, oldest first, each with the count before it. The first is where the odometer started.
+    marks: Vec<(LogIndex, u64)>,
+    rows: u64,
+}
+
+impl Odometer {
+    /// Counts so many `rows` in the entry `index`. It starts there, unless it is running.
+    pub fn count(&mut self, index: LogIndex, rows: u64) {
+        if self.marks.last().is_none_or(|&(last, _)| last < index) {
+            self.marks.push((index, self.rows));
+            if self.marks.len().is_multiple_of(NEW_MARKS) {
+                self.thin_out();
+            }
+        }
+        self.rows = self.rows.saturating_add(rows);
+    }
+
+    /// One more than the rows that have been pushed since a row last changed, those of its own entry included.
+    ///
+    /// A row from before the start, as a restored one is, has only an age in seconds. For it the count is extended
+    /// backwards, at the average pace since the start.
+    #[inline]
+    pub fn idleness(&self, ages: Ages<'_>, header: &RowHeader) -> f64 {
+        if let Some(rows) = self.rows_since(changed_at(header)) {
+            return rows + 1.0;
+        }
+        let running_ms =
+            self.marks.first().map_or(0, |&(start, _)| ages.aged_since(start).as_millis()) as f64;
+        (self.rows as f64 + 1.0) * ((ages.idle_ms(header).1 + 1.0) / (running_ms + 1.0)).max(1.0)
+    }
+
+    #[inline]
+    fn rows_since(&self, index: LogIndex) -> Option<f64> {
+        let place = self.marks.partition_point(|&(marked, _)| marked <= index);
+        let (previous, least) = self.marks[place.checked_sub(1)?];
+        let (next, most) = self.marks.get(place).copied().unwrap_or((previous.next(), self.rows));
+        let share = (index.min(next).0 - previous.0) as f64 / (next.0 - previous.0) as f64;
+        Some(self.rows.saturating_sub(least) as f64 - share * most.saturating_sub(least) as f64)
+    }
+
+    /// Keeps the first mark and the last.
+    fn thin_out(&mut self) {
+        let mut kept = 1;
+        for i in 1..self.marks.len() {
+            let leaves_a_long_gap = |&(_, next): &(_, u64)| {
+                next.saturating_sub(self.marks[kept - 1].1) > self.rows.saturating_sub(next) / GAPS_AN_AGE
+            };
+            if self.marks.get(i + 1).is_none_or(leaves_a_long_gap) {
+                self.marks[kept] = self.marks[i];
+                kept += 1;
+            }
+        }
+        self.marks.truncate(kept);
+    }
+}
+
+impl Shard {
+    /// Moves the odometers of the tables that these `pushes` of the entry `index` have rows for.
+    pub(crate) fn count_training(&mut self, index: LogIndex, pushes: &[&Push]) {
+        if self.overview.swept.is_empty() {
+            return;
+        }
+        for run in pushes.iter().flat_map(|push| push.rows.runs()).filter(|run| run.count() > 0) {
+            if let Some(place) = self.tables.place(run.table).filter(|&it| self.tables.at(it).has_odometer())
+            {
+                self.tables.stats_at(place).odometer.count(index, run.count() as u64);
+            }
+        }
+    }
+}
+
+impl ShardTable {
+    /// Whether its [`Odometer`] runs.
+    pub(crate) fn has_odometer(&self) -> bool {
+        !self.is_loading && (self.retention.max_rows.is_some() || self.retention.has_admission())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_run_takes_few_marks_and_dates_every_entry_closely_whatever_else_the_log_has() {
+        let (mut odometer, steps) = (Odometer::default(), 100_000);
+        // Every hundredth step follows a stall, in which other tables have filled the log.
+        let index = |step: u64| LogIndex(1 + step + step / 100 * 1_000_000);
+        (0..steps).for_each(|step| odometer.count(index(step), 1000));
+        assert!(odometer.marks.len() < 128, "{}", odometer.marks.len());
+        assert_eq!(odometer.rows_since(LogIndex(0)), None);
+        let mut last = f64::MAX;
+        for step in 0..steps {
+            let (rows, truth) = (odometer.rows_since(index(step)).unwrap(), (steps - step) as f64 * 1000.0);
+            assert!(rows <= last && (rows - truth).abs() <= truth / 4.0, "{rows} for {truth}");
+            last = rows;
+        }
+    }
+}
