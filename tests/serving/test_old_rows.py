@@ -176,6 +176,16 @@ def test_no_number_returns_when_a_copy_is_put_back_while_the_clock_is_behind(mod
     model.check(reader)
 
 
+@pytest.mark.parametrize("lead_ms", [86_400_000, 10**13], ids=["a day ahead", "behind the last version"])
+def test_the_files_of_a_publisher_that_was_killed_while_its_clock_was_wrong_are_pruned(model, lead_ms):
+    number = model.publish() + lead_ms
+    (left := model.url / f"files/{number}-0badc0de-00000-0000.rows").write_bytes(b"a killed publisher's")
+    (stranger := model.url / f"files/{2**64 - 2}-notes.txt").touch()
+    model.publish(keep=1)
+    assert not left.exists() and stranger.exists()
+    model.check(Reader(model.url))
+
+
 @pytest.mark.parametrize("rivals_versions", [1, 2])
 def test_of_two_publishers_with_one_predecessor_only_the_first_succeeds(
     tmp_path, monkeypatch, rivals_versions

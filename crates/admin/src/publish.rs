@@ -66,12 +66,13 @@ impl Transfers {
             )));
         }
         let before = latest.map(|it| read_if_sound(location, it)).transpose()?.flatten();
+        let highest = last.max(Version::last_attempt(location)?);
         // However quick the last version was, this one begins in another millisecond.
         std::thread::sleep(Duration::from_millis(1));
         let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
-        let number = Version::number_after(last, now_ms).ok_or_else(|| {
+        let number = Version::number_after(highest, now_ms).ok_or_else(|| {
             Error::Invalid(format!(
-                "{location} has no version number left after {last}: publish to another URL"
+                "{location} has no version number left after {highest}: publish to another URL"
             ))
         })?;
         let mut version = Version {

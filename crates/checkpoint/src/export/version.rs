@@ -132,6 +132,12 @@ impl Version {
         Ok(taken_numbers(location)?.into_iter().fold(listed, u64::max))
     }
 
+    /// The highest number that any file has, be it of an attempt that was killed. A prune removes such files only once a
+    /// version has passed their number.
+    pub fn last_attempt(location: &Location) -> Result<u64> {
+        Ok(location.list(FILES)?.iter().filter_map(|it| number_of_file(&it.name)).max().unwrap_or(0))
+    }
+
     /// The least number above `last` whose last 13 digits are `now_ms`, the time since 1970. That is the time itself, until
     /// a clock goes back. Versions of different times never share a number, whatever the location has forgotten.
     pub fn number_after(last: u64, now_ms: u64) -> Option<u64> {
@@ -202,20 +208,24 @@ impl Version {
         earlier.iter().try_for_each(|(_, manifest)| location.remove(&manifest.name))?;
         let needed = BTreeSet::from_iter(oldest.iter().flat_map(Self::files).map(|file| &file.name));
         let taken = taken_numbers(location)?;
-        let number_of = |name: &str| name[FILES.len() + 1..].split_once('-')?.0.parse::<u64>().ok();
         let is_outside_kept = |number: u64| {
             kept.first().is_some_and(|it| number <= it.0)
                 || failed.contains(&number) && kept.last().is_none_or(|it| number > it.0)
         };
         for FileInfo { name, .. } in location.list(FILES)? {
-            let is_ours = [".rows", "-dense.safetensors", INVITATION].iter().any(|it| name.ends_with(it));
-            if is_ours && number_of(&name).is_some_and(is_outside_kept) && !needed.contains(&name) {
+            if number_of_file(&name).is_some_and(is_outside_kept) && !needed.contains(&name) {
                 location.remove(&name)?;
             }
         }
         let mut outdated = taken.into_iter().filter(|&number| kept.last().is_some_and(|it| number < it.0));
         outdated.try_for_each(|number| location.remove(&taken_name(number)))
     }
+}
+
+/// The number of the version or attempt that wrote this file in [`FILES`], unless the file is a stranger's.
+fn number_of_file(name: &str) -> Option<u64> {
+    let is_ours = [".rows", "-dense.safetensors", INVITATION].iter().any(|it| name.ends_with(it));
+    name[FILES.len() + 1..].split_once('-')?.0.parse().ok().filter(|_| is_ours)
 }
 
 fn taken_name(number: u64) -> String {
