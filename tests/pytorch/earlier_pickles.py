@@ -12,6 +12,7 @@ import warnings
 import torch
 from earlier_saves import IDS, RULE, Model
 from torch import nn
+from torch.utils.data import DataLoader
 
 import embank
 import embank.torch
@@ -71,6 +72,8 @@ def write(client):
     torch.save(model.state_dict(), "state.pt")
     torch.save((model, optimizer), "model.pt", pickle_module=Pickler(client))
     torch.save(outputs(model), "outputs.pt")
+    model.loaders = [embank.torch.prefetch(it, model) for it in (DataLoader(IDS, 2), list(IDS.split(2)))]
+    torch.save(model, "loaders.pt", pickle_module=Pickler(client))
 
 
 if __name__ == "__main__":

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 import torch
 from earlier_pickles import Pickler, outputs, train, write
+from earlier_saves import IDS
 from torch.testing import assert_close
 
 import embank
@@ -42,10 +43,18 @@ def test_a_model_and_a_state_dict_that_release_0_4_pickled_load_and_train_on(cli
     assert (model.hashed_bag.tables[0].read([0])[0] != rows).all()
 
 
+def test_so_does_a_model_that_holds_loaders_from_prefetch(client_of_0_4):
+    model = torch.load("loaders.pt", pickle_module=Pickler(client_of_0_4), weights_only=False)
+    assert len(model.loaders) == 2
+    for loader in model.loaders:
+        assert_close(torch.cat([model.bag(ids[:, None]) for ids in loader]), model.bag(IDS[:, None]))
+
+
 @pytest.mark.filterwarnings("ignore:the table")
 def test_new_pickles_name_no_private_file(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     with embank.local(shards=1) as client:
         write(client)
-    assert modules_named_in("state.pt") == modules_named_in("model.pt") == {"embank.torch.serialization"}
+    for file in "state.pt", "model.pt", "loaders.pt":
+        assert modules_named_in(file) == {"embank.torch.serialization"}
     assert torch.load("state.pt", weights_only=True)["hashed.weight"].source.names == ["hashed"]

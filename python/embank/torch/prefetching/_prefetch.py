@@ -253,6 +253,10 @@ def _is_wrappers(attribute: str) -> bool:
 
 
 class _Prefetcher(Generic[T]):
+    # The pickles of release 0.4 lack these two.
+    _after_stop: AfterStop | None = None
+    _copies = True
+
     def __init__(
         self,
         modules: list[TableModule],
