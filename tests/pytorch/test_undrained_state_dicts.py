@@ -252,6 +252,20 @@ def test_one_from_before_its_round_has_landed_does_not_fit_the_rows_from_before_
         refuse(model := make(untrained, optimizer=embank.Adam(0.1)), Optimizer(model), state)
 
 
+def test_nor_a_checkpoint_from_before_that_step(client, tmp_path):
+    with embank.connect(client.address) as own, embank.connect(client.address) as other:
+        optimizer = Optimizer(model := make(own, optimizer=embank.Adam(0.1)))
+        step(model, optimizer, 0)
+        saved = save_tables(model, tmp_path / "run")
+        peer = other.job("run", [other.table("0")], host=1, hosts=2)
+        with own.job("run", model[0].tables, host=0, hosts=2), peer:
+            step(model, optimizer, 1)
+            state = through_a_file(optimizer.state_dict())
+            peer.step()
+        restore_tables(model, saved)
+        refuse(model, optimizer, state)
+
+
 def step_once_in_a_job(address, file):
     with embank.connect(address) as own, embank.connect(address) as other:
         optimizer = Optimizer(model := make(own, optimizer=embank.Adam(0.1)), rows_state="keep")

@@ -207,9 +207,8 @@ class RowsState:
         # With `members`, other replica groups take steps without this one.
         stateful = (it for it in tables if not isinstance(it.optimizer, Sgd))
         marks = steps_on_their_way([it for it in stateful if not (members_of(it.job) or current_visit())])
-        ahead = {
-            it for it in marks if it.stats().updates_pending
-        }  # Before the moments, which may lack those.
+        # These are counted before the moments are read, which may lack them.
+        ahead = {it for it in marks if it.stats().updates_pending}
         for table, moment in zip(tables, moments_to_save(tables), strict=True):
             if self._choices[table.name] == "reset":
                 kind = _TO_BE_RESET
@@ -222,6 +221,7 @@ class RowsState:
                 kind = _AHEAD if table in ahead else _UNTRAINED if is_blank else _TRAINED
                 if table in marks:
                     kind += f"@{marks[table]}"
+                record_of(table).named.add(_name_in_saves(kind, moment))
             labels.append(f"{table.name} {kind} {moment}")
         return labels
 
@@ -235,7 +235,7 @@ class RowsState:
         self._has_loaded, fresh = True, set()
         for table, label in labels.items():
             kind, _, moment = (_migration.upgrade_label(label) or label).partition(" ")[2].partition(" ")
-            kind, _, step = kind.partition("@")
+            kind, _, step = (marked := kind).partition("@")
             self._choices[table.name] = "keep"
             if is_accepting():
                 continue
@@ -244,12 +244,12 @@ class RowsState:
             elif kind == _UNDECIDED:
                 self._choices[table.name] = self._choice or _UNDECIDED
             elif not isinstance(table.optimizer, Sgd):
-                self._awaited[table] = kind, moment
+                self._awaited[table] = marked if kind == _AHEAD else kind, moment
                 if step and has_only_caught_up(table, moment, step):
                     fresh.add(table)
         # It has a trained state as if it had stepped, so a later optimizer is asked what to do with that.
         for bank in (it for it in self._banks if it.weight().requires_grad):
-            if any(self._awaited[it][0] in (_TRAINED, _AHEAD) for it in bank.tables if it in self._awaited):
+            if any(self._awaited[it][0] != _UNTRAINED for it in bank.tables if it in self._awaited):
                 self._choices |= {name: self._choices[name] or "keep" for name in bank.names}
                 bank.saved.state = bank.saved.state or object()
         # Other workers may step before this one does, so what fits now is not asked about again.
@@ -269,7 +269,7 @@ class RowsState:
         tables = [it for it in self._awaited if it.name in trained]
         for table, now in self._misfits(tables).items():
             kind, saved = self._awaited[table]
-            undrained = " and the gradients that no drain() had delivered yet" if kind == _AHEAD else ""
+            undrained = " and the gradients that no drain() had delivered yet" if _is_ahead(kind) else ""
             raise RowsMismatch(
                 f"the optimizer's state dict does not hold the {_rule(table)} state of the table "
                 f"{table.name!r}, which is on the cluster. It belongs with "
@@ -294,7 +294,7 @@ class RowsState:
                 return True
             if may_be_ahead:
                 return is_trained_on(table, saved)
-            return kind != _AHEAD and is_at(table, saved, now) and not has_held_steps(table, saved, now)
+            return not _is_ahead(kind) and is_at(table, saved, now) and not has_held_steps(table, saved, now)
 
         # `resume` answers for the tables that it knows.
         resumed = {(it.client, name) for it in (visit.banks if visit else ()) for name in it.names}
@@ -306,8 +306,8 @@ class RowsState:
         }
 
     def _is_known_to_fit(self, table: Table) -> bool:
-        record = record_of(table)
-        return self._found.get(table) is record.resumed or record.has_resumed(self._awaited[table][1])
+        record, name = record_of(table), _name_in_saves(*self._awaited[table])
+        return self._found.get(table) is record.resumed or record.has_resumed(name)
 
     def _begin_training(self) -> None:
         """A new optimizer trains on from whatever rows the tables have, even after another's load."""
@@ -464,3 +464,12 @@ def _has_state(dense: torch.optim.Optimizer | None) -> bool:
 
 def _has_entries(dense: torch.optim.Optimizer) -> bool:
     return any(isinstance(it, dict) and it for it in getattr(dense, "state", {}).values())
+
+
+def _is_ahead(kind: str) -> bool:
+    return kind.partition("@")[0] == _AHEAD
+
+
+def _name_in_saves(kind: str, moment: str) -> str:
+    """What a checkpoint of the same step lists. One from before that step may have the bare moment."""
+    return f"{kind} {moment}" if _is_ahead(kind) else moment
