@@ -15,6 +15,7 @@ their numbers, and those with an `abandoned-*` file come first of all.
 import json
 import math
 import re
+from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any, NamedTuple
@@ -72,6 +73,8 @@ class Trainer(NamedTuple):
     """The highest number of a save, and the time, at a moment before its first step."""
     seats: list[list[Any]]
     description: str
+    untouched: Sequence[int] = ()
+    """The numbers of later saves than `seen` that were complete before its first step."""
 
     def may_have_replaced(self, save: Entry) -> bool:
         """Whether it began after the program of that save had resumed or connected, and is no colleague.
@@ -91,8 +94,8 @@ class Trainer(NamedTuple):
         )
 
     def is_rival_of(self, save: Entry) -> bool:
-        """Whether that program has also made the save only after this one had resumed."""
-        return self.may_have_replaced(save) and save.number > self.seen
+        """Whether that save may also have this one's steps in its rows."""
+        return self.may_have_replaced(save) and save.number > self.seen and save.number not in self.untouched
 
 
 class Listing:

@@ -1,5 +1,6 @@
 """A restart does not silently take a save whose rows have a successor's steps, or which has been replaced."""
 
+import shutil
 import sys
 from contextlib import ExitStack
 
@@ -95,6 +96,35 @@ def test_restarts_that_die_before_they_save_raise_no_question_and_leave_no_files
     last.save()
     assert len(list(tmp_path.glob("*.trainer-*"))) == 1
     assert start().resume("roll back").steps_and_rows() == (4, 4)
+
+
+def test_nor_do_they_beside_the_manifest_of_a_cancelled_save(start, tmp_path):
+    start().resume().train().save()
+    shutil.copy(tmp_path / "save-000001.json", tmp_path / "save-000002.json")
+    start().resume().train()
+    start().resume().train().save()
+    assert start().resume("roll back").steps_and_rows() == (3, 3)
+
+
+def test_nor_does_a_worker_that_joins_only_after_the_latest_save(start):
+    live = start().resume().train().save()
+    joiner = start().resume()
+    live.train().save()
+    for host, it in enumerate([live, joiner]):
+        it.table.client.job("j", [it.table], host=host, hosts=2, synchronous=False)
+    joiner.train()
+    assert start().resume("roll back").steps_and_rows() == (2, 2)
+
+
+def test_the_last_save_before_a_successors_first_step_stays(start, tmp_path):
+    old = start().resume().train().save()
+    new = start().resume()
+    old.train().save()
+    new.train(5)
+    old.train().save()
+    with pytest.raises(embank.Conflict, match="Choose"):
+        start().resume("roll back")
+    assert start().resume("roll back", embank.saves(tmp_path)[0]).steps_and_rows() == (2, 2)
 
 
 def test_nor_does_a_program_that_only_reads_the_saved_tables(start):

@@ -13,7 +13,7 @@ from collections.abc import Collection, Sequence
 from weakref import WeakKeyDictionary
 
 from embank import Client, FileError, Table, _native
-from embank._save_files import file_name, numbers
+from embank._save_files import file_name
 from embank._save_order import Listing, Trainer
 from embank.torch.saves._saver import Saver, seats_of
 from embank.torch.tensors._moments import record_of
@@ -49,6 +49,7 @@ class _Announcement:
         self._saver, self._saved = saver, saved
         self._seen = max((it.number for it in listing.complete), default=0)
         self._began: list[float] = []
+        self._untouched: list[int] = []
         self._last_seat: object = None
         self._file: str | None = None
 
@@ -62,13 +63,18 @@ class _Announcement:
         if self._saved and not any(it.name in self._saved and record_of(it).is_own for it in tables):
             return True  # It only reads the saved tables.
         files, saver = _native.Files(self._saver.url), self._saver
-        last = max(numbers(names := files.names(), "json"), default=0)
-        if last < self._seen or (self._file and self._file not in names):  # The folder may have been emptied.
+        listing = Listing(files, saver.url)
+        last = max((it.number for it in listing.complete), default=0)
+        if last < self._seen or (self._file and self._file not in listing.names):  # It may have been emptied.
             return False
         assert saver.epoch is not None
-        self._began = self._began or [last, time.time()]
+        if not self._began:
+            self._began = [last, time.time()]
+            self._untouched = [it.number for it in listing.complete if it.number > self._seen]
         description = f"one that took its first step at {time.ctime(self._began[1])}"
-        trainer = Trainer(saver.id, saver.epoch, self._seen, self._began, seats_of(client), description)
+        trainer = Trainer(
+            saver.id, saver.epoch, self._seen, self._began, seats_of(client), description, self._untouched
+        )
         name = file_name(last, f"trainer-{uuid.uuid4().hex}")
         files.publish(name, json.dumps(trainer._asdict()).encode())
         if self._file:

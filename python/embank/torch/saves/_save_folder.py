@@ -378,12 +378,12 @@ def _needless(own: Entry, listing: Listing, keep: int, saver: Saver) -> list[Ent
     """A save with rows yields only to ``keep`` others with rows, and one without to any other.
 
     Only the saves that the program may delete count, so that another's cannot push out its own. The saves
-    that a possible successor has found stay, since this program's later ones have that one's steps in them.
+    from before a possible successor began stay, since this program's later ones have that one's steps.
     """
     needless, higher, higher_with_rows = [], 0, 0
-    seen = max((it.seen for it in listing.rivals(own)), default=-1)
+    sound = max((it.began[0] for it in listing.rivals(own)), default=-1)
     for save in filter(saver.may_delete, reversed(listing.entries)):
-        is_outranked = save.number > seen and (higher_with_rows >= keep if save.has_rows else higher > 0)
+        is_outranked = save.number > sound and (higher_with_rows >= keep if save.has_rows else higher > 0)
         has_failed = not save.is_complete and (saver.has_made(save) or "is_called_off" in save.about)
         if (is_outranked or has_failed) and save.number < own.number and (own.has_rows or not save.has_rows):
             needless.append(save)
