@@ -97,6 +97,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [intent-before-the-act](intent-before-the-act.md): a successor announces its first step, and a moved job its epoch, before they act.
 - [prefetch-after-an-early-stop](prefetch-after-an-early-stop.md): a fix that was undone, and when not to read ahead.
 - [prefetch-is-told](prefetch-is-told.md): `after_stop`, copied batches and the saved position, with their costs.
+- [tentative-steps](tentative-steps.md): how `in_backward` keeps its overlap although no row changes before `step()`.
 - [skipping-a-batch-under-in-backward](skipping-a-batch-under-in-backward.md): why nothing can raise before the push.
 - [a-cut-off-host-under-torchft](a-cut-off-host-under-torchft.md): why it still holds up its only peer.
 - [two-bugs-of-jobs-left-open](two-bugs-of-jobs-left-open.md): a decay that counts twice, and a failover that forgets a dead host.

@@ -56,7 +56,7 @@ A model that had not written it compared the rules with plain PyTorch. It ran ab
 
 These gave PyTorch's weights: the held-back push on two hosts under `Join`, with a rank that has no batch or one, and with a NaN in the first steps; `rows_state="reset"` with a table that is unfrozen later, under DDP and on model-parallel ranks; and that across a `"keep going"` resume.
 
-**A loop that starts to clip later under `in_backward` stays a limit.** Until its first clipping it is the same program as one that never clips, and by then its backward pass has pushed. Only holding every push back would end that, which is the same as turning the option off.
+**A loop that starts to clip later under `in_backward` stayed a limit,** until [tentative steps](tentative-steps.md) ended it. Until its first clipping it is the same program as one that never clips, and by then its backward pass has pushed. Only holding every push back would end that, which is the same as turning the option off.
 A push that the shards apply only after a commit from `step()` would end it too, but changes the protocol, and leaves only the transfer to overlap. The loop gets an error, where PyTorch's own optimizer in backward skips the clipping with none.
 
 The changed tests follow from the two rules, and none was weakened otherwise.

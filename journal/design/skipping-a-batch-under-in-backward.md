@@ -1,5 +1,7 @@
 # Skipping a batch under `in_backward`
 
+*Superseded by [tentative steps](tentative-steps.md), which is the first option below. The reason against it was wrong.*
+
 `backward()`, `zero_grad()`, `step()` [raises](../bugs/torch/in-backward-ignored-a-skip.md), but the rows have taken that batch. This follows from the option's meaning.
 
 Up to the end of `backward()`, a loop that will skip the batch makes the same calls as one that will not. For the second, the option promises that the gradient is on its way by then. So it is for the first too.

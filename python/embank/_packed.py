@@ -89,6 +89,7 @@ def push(
     divisor: float = 1,
     largest: float | None = None,
     objection: bool | None = None,
+    is_tentative: bool = False,
     receipts: list[None] | None = None,
 ) -> None:
     """`Job.step`, or without a job `Client.update_many`.
@@ -102,6 +103,8 @@ def push(
         largest: The largest magnitude among them, if it is known.
         objection: In a job, whether this trainer objects to the step. One objection voids it for all trainers
             of all hosts: see `verdict`. In any one step either all trainers give `None`, or none does.
+        is_tentative: Whether no row may change until this trainer has confirmed the step, with `verdict`.
+            It needs a synchronous job of several hosts, and an `objection` that is not `None`.
         receipts: Without a job, it gets an item if they were accepted, whatever is raised.
     """
     if objection:
@@ -112,14 +115,17 @@ def push(
     )
     if job:
         job._check_open()
-        job._step.hand_over(updates, objection)
+        job._step.hand_over(updates, objection, is_tentative)
     else:
         client._update(updates, [] if receipts is None else receipts)
 
 
-def verdict(job: "Job") -> bool:
-    """Whether this trainer's latest step is void. It waits for the trainers that could still object."""
-    return job._native.is_step_void()
+def verdict(job: "Job", confirms: bool = True) -> bool:
+    """Whether this trainer's latest step is void. It waits for the trainers that could still object.
+
+    Unless it `confirms` a tentative step, it withdraws that, and raises `JobEnded`.
+    """
+    return job._native.is_step_void(confirms)
 
 
 def _pairs(packs: Sequence[Packed]) -> Iterator[tuple[Table, None]]:

@@ -50,7 +50,9 @@ class OpenStep:
             finally:
                 self._is_adding = False
 
-    def hand_over(self, more: _native.Updates, objects: bool | None = None) -> None:
+    def hand_over(
+        self, more: _native.Updates, objects: bool | None = None, is_tentative: bool = False
+    ) -> None:
         """Take the job's step with what is buffered and `more`. The buffer stays if that is refused."""
         self.job.handovers()  # This raises in a forked child, where the lock may be held for ever.
         with self._lock:
@@ -60,7 +62,7 @@ class OpenStep:
                 updates = [*self.entries(), more]
                 if self.is_closed:
                     raise Error(f"the job {self.name!r} is closed")
-                self.job.step(updates, objects)
+                self.job.step(updates, objects, is_tentative)
                 self._buffer = 0, []
             finally:
                 self._is_stepping = False

@@ -15,6 +15,12 @@ def trainer(make_table):
     return embedding, Optimizer(embedding, in_backward=True)
 
 
+def fused(optimizer):
+    """As for TorchRec's tables, which take their step in the backward pass even on one host."""
+    optimizer._early.is_fused = True
+    return optimizer
+
+
 def test_two_modules_of_one_table_train_as_plain_pytorch_does(make_table):
     table = make_table(optimizer=embank.Adagrad(lr=0.05, initial_accumulator=1e-4))
     plain, ours = plain_embedding(table).cpu(), nn.ModuleList([Embedding(table), Embedding(table)])
@@ -24,9 +30,9 @@ def test_two_modules_of_one_table_train_as_plain_pytorch_does(make_table):
         accepted = table.stats().updates_accepted
         sparse.zero_grad()
         loss_of(ours[0](ids[0]) * ours[1](ids[1])).backward()
-        # The first push waits for step().
-        assert table.stats().updates_accepted == accepted + (len(ids.unique()) if accepted else 0)
+        assert table.stats().updates_accepted == accepted, "on one host the push waits for step()"
         sparse.step()
+        assert table.stats().updates_accepted == accepted + len(ids.unique())
         theirs.zero_grad()
         loss_of(plain(ids[0]) * plain(ids[1])).backward()
         theirs.step()
@@ -47,7 +53,7 @@ def test_a_module_that_is_unfrozen_later_is_trained_from_then_on(make_table):
 
 def test_a_gradient_that_comes_after_the_push_raises_and_is_kept(make_table):
     model = nn.ModuleList([Embedding(make_table()), Embedding(make_table())])
-    sparse, ids = Optimizer(model, in_backward=True), torch.tensor([3])
+    sparse, ids = fused(Optimizer(model, in_backward=True)), torch.tensor([3])
     model[1](ids).sum().backward()
     sparse.step()
     sparse.zero_grad()
@@ -61,6 +67,7 @@ def test_a_gradient_that_comes_after_the_push_raises_and_is_kept(make_table):
 
 def test_a_push_that_fails_raises_in_step_and_keeps_its_gradient(trainer, monkeypatch):
     embedding, sparse = trainer
+    fused(sparse)
 
     def fail(*_args, **_kwargs):
         raise embank.Error("no room")

@@ -232,8 +232,8 @@ def name_a_rank_that_could_still_object(client):
         if client and job.rank == 1:
             with patch("embank._packed.push", side_effect=embank.Unavailable("not yet")):
                 job.loss().backward()
-            with pytest.raises(embank.Unavailable):
-                job.optimizer.step()
+                with pytest.raises(embank.Unavailable):
+                    job.optimizer.step()
             store.wait([f"waited for by {rank}" for rank in (0, 2)])
         else:
             job.loss().backward()

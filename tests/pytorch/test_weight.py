@@ -331,6 +331,7 @@ def test_one_rate_for_the_whole_model_need_not_be_the_rows(model):
 
 def test_a_rate_that_is_set_after_a_push_in_the_backward_pass_raises(model):
     train(model, optimizer := Optimizer(model, in_backward=True))
+    optimizer._early.is_fused = True  # On one host no other table is pushed in the backward pass.
     optimizer.zero_grad()
     loss_of(model(IDS)).backward()
     optimizer.param_groups[0]["lr"] = 0.001

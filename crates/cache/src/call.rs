@@ -67,7 +67,11 @@ pub enum Control {
     /// The same, and begins a term once every trainer of the host has asked for it and all is acknowledged.
     Regroup(Term),
     /// Waits until it is known whether anybody has objected to the trainer's latest step: [`Outcome::Verdict`].
+    /// It confirms a [tentative](Objection::Tentative) step, and then waits for the host's other trainers to do so too.
     Verdict,
+    /// The same, but a tentative step is withdrawn. That ends the job, so the call fails. None of this host's
+    /// gradients in that step counts.
+    Withdraw,
     /// Flushes a table, but leaves any loss for a later call to report.
     Deliver(Handle),
     /// Gives the cluster's history, as a coordinator has just told it.

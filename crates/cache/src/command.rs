@@ -1,6 +1,7 @@
 //! What a host's group tells its lanes, and what they tell it. A driver only passes these on, in order.
 
 use std::ops::Range;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -72,6 +73,8 @@ pub(crate) enum Order {
     Settle(Ticket),
     /// Has the shard say whom the open round waits for, which comes as [`Report::Waiting`].
     AskWhoIsMissing,
+    /// The group has fixed the verdict on a tentative step.
+    Judged,
     /// Ends the job once its open round is over, or has had its time. The host is solo from then on.
     Leave,
     /// The same without waiting.
@@ -107,8 +110,11 @@ pub(crate) struct JointStep {
     pub claims: Vec<(Handle, Claim)>,
     /// Only a synchronous job of several hosts has any. The group settles the others' by itself.
     pub objection: Objection,
-    /// Where an objection is possible, the first lane that learns how the step ends fixes that for all.
+    /// Where an objection is possible, the first lane that learns how the step ends fixes that for all. Only the group
+    /// lets a tentative step go.
     pub heard_verdict: OnceLock<StepVerdict>,
+    /// Whether any lane has sent [`Report::Unopposed`] for it.
+    pub is_unopposed: AtomicBool,
 }
 
 /// Whether a step's gradients count.
@@ -130,6 +136,9 @@ pub enum Objection {
     None,
     /// Somebody else may.
     Possible,
+    /// The same, and the step counts only once this trainer has confirmed it, by asking for its
+    /// [verdict](crate::Control::Verdict). It is for synchronous jobs, and others may give [`Self::Possible`] beside it.
+    Tentative,
     /// It is void: all trainers of all hosts take it, but none of their gradients counts.
     Raised,
 }
@@ -165,7 +174,7 @@ impl JointStep {
     pub fn verdict(&self) -> Option<StepVerdict> {
         match self.objection {
             Objection::None => Some(StepVerdict::Go),
-            Objection::Possible => self.heard_verdict.get().copied(),
+            Objection::Possible | Objection::Tentative => self.heard_verdict.get().copied(),
             Objection::Raised => Some(StepVerdict::Objected),
         }
     }
@@ -206,6 +215,8 @@ pub(crate) enum Report {
     /// Whether a step that might have been objected to is void. A host has one verdict for a step. The updates of a void
     /// one get no other outcome.
     Verdict { step: u64, is_void: bool },
+    /// No host has objected to this tentative step, so only the host's own trainers can still stop it.
+    Unopposed { step: u64 },
     /// A flush or a stop is complete on this shard.
     Done(Ticket),
     /// Rows of this table that were reported earlier may since have been overtaken.

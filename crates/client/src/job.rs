@@ -28,6 +28,8 @@ struct Progress {
     next_step: Step,
     /// Whether a drain has been handed over since the last step.
     is_drained: bool,
+    /// Whether the last step is tentative, and has been neither confirmed nor withdrawn.
+    is_undecided: bool,
     handovers: u64,
     /// The handover that was last dated, and all tables that any has been dated for.
     dated: Option<u64>,
@@ -44,6 +46,7 @@ impl Job {
             progress: Mutex::new(Progress {
                 next_step: spec.first_step,
                 is_drained: false,
+                is_undecided: false,
                 handovers: 0,
                 dated: None,
                 dated_tables: BTreeSet::new(),
@@ -134,6 +137,7 @@ impl Job {
         match &stepped {
             Ok(_) => {
                 (progress.next_step, progress.is_drained) = (progress.next_step.next(), false);
+                progress.is_undecided = objection == Objection::Tentative;
                 progress.handovers += 1;
             }
             Err(Error::UpdatesLost(lost))
@@ -148,9 +152,12 @@ impl Job {
 
     /// Whether this trainer's latest step is void, since some trainer has objected to it. None of its gradients then
     /// counts. It waits until all trainers have handed that step over, or until this host's have and one has objected.
-    pub fn is_step_void(&self) -> Result<bool> {
-        let answer =
-            self.session.call(&Operation::Control(Control::Verdict), &mut [], self.caches.timeout())?;
+    ///
+    /// It confirms a [tentative](Objection::Tentative) step, or else withdraws it: see [`Control::Withdraw`].
+    pub fn is_step_void(&self, confirms: bool) -> Result<bool> {
+        self.progress.lock().is_undecided = false;
+        let control = if confirms { Control::Verdict } else { Control::Withdraw };
+        let answer = self.session.call(&Operation::Control(control), &mut [], self.caches.timeout())?;
         Ok(matches!(answer, Answer::Verdict { is_void: true }))
     }
 
@@ -162,6 +169,11 @@ impl Job {
     ///
     /// It fails if the job's history is over or a table was replaced, since what was acknowledged may then be gone.
     pub fn drain(&self) -> Result<()> {
+        if self.progress.lock().is_undecided {
+            let why =
+                "under in_backward, step() must follow backward() before the job can be drained or saved";
+            return Err(Error::Invalid(why.into()));
+        }
         self.deliver_all()?;
         let JobSpec { hosts, trainers, .. } = self.spec();
         self.caches.check_rows_stand(&self.name, &*self.session, hosts > 1 || trainers > 1)?;

@@ -13,10 +13,20 @@ pub(crate) struct Job(pub Unforked<embank_client::Job>);
 #[pymethods]
 impl Job {
     /// With `objects`, any trainer may object to the step, and it says whether this one does.
-    fn step(&self, py: Python<'_>, updates: Vec<Py<Updates>>, objects: Option<bool>) -> PyResult<()> {
+    fn step(
+        &self,
+        py: Python<'_>,
+        updates: Vec<Py<Updates>>,
+        objects: Option<bool>,
+        is_tentative: bool,
+    ) -> PyResult<()> {
         let job = self.0.get()?;
-        let objection =
-            objects.map_or(Objection::None, |it| if it { Objection::Raised } else { Objection::Possible });
+        let objection = match objects {
+            Some(true) => Objection::Raised,
+            _ if is_tentative => Objection::Tentative,
+            Some(false) => Objection::Possible,
+            None => Objection::None,
+        };
         let groups = if objection == Objection::Raised { Vec::new() } else { by_table(&updates)? };
         hand_over(py, &groups, |updates| job.step_with(updates, objection))
     }
@@ -27,9 +37,9 @@ impl Job {
         detached(py, || job.date_step(&tables))
     }
 
-    fn is_step_void(&self, py: Python<'_>) -> PyResult<bool> {
+    fn is_step_void(&self, py: Python<'_>, confirms: bool) -> PyResult<bool> {
         let job = self.0.get()?;
-        detached(py, || job.is_step_void())
+        detached(py, || job.is_step_void(confirms))
     }
 
     /// An attribute, since Python may run a signal handler after any call, but runs none after an assignment.

@@ -152,7 +152,8 @@ impl Group {
         let shards = self.awaited_shards(&pending);
         let detail = match pending.progress {
             Progress::Regrouping => self.terms.describe_wait(),
-            _ => self.steps.describe_wait(pending.rank, &shards),
+            _ => (self.verdicts.describe_wait())
+                .unwrap_or_else(|| self.steps.describe_wait(pending.rank, &shards)),
         };
         if let (Progress::Fetching(sources), Some(_)) = (&pending.progress, &self.config.job) {
             self.undo_lookup(pending.rank, sources);
@@ -203,6 +204,7 @@ impl Group {
     /// Notes that a trainer has gone for good. What it had handed over is still delivered, and its job ends.
     pub fn handle_departure(&mut self, now: Time, rank: Rank) {
         self.has_news |= self.steps.depart(rank);
+        self.withdraw(now, rank);
         self.take_step_if_due(now);
     }
 
@@ -245,6 +247,7 @@ impl Group {
             Report::Counting(table, counts) => self.tables.add_lane(table, counts),
             Report::Counted { acknowledged, moved } => self.tables.count(acknowledged, &moved),
             Report::Verdict { step, is_void } => self.handle_verdict(step, is_void),
+            Report::Unopposed { step } => self.handle_unopposed(step),
             Report::Announced(table, generation) => self.generations.hear(table, generation),
             Report::Answered(ticket) => self.has_news |= self.generations.handle_answer(ticket),
             Report::Adopted { table, generation, step } => {
@@ -479,7 +482,14 @@ impl Group {
                 self.train(now, tables)?;
                 self.lookup_dates.hold(now, held.into_iter(), &mut self.out);
             }
-            Control::Verdict => return self.await_verdict(rank, progress).map(Ok),
+            Control::Verdict => {
+                self.confirm(rank);
+                return self.await_verdict(rank, progress);
+            }
+            Control::Withdraw => {
+                self.withdraw(now, rank);
+                return self.await_verdict(rank, progress);
+            }
             Control::History(history) => self.handle_history(*history),
             Control::LeaveRounds => {
                 self.leave_rounds();

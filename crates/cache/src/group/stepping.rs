@@ -34,6 +34,7 @@ impl Group {
         self.tables.take_lost(rank, &concerned).map_or(Ok(()), Err)?;
         self.steps.check_open()?;
         self.check_term(rank, true)?;
+        self.check_tentative(rank, objection)?;
         if let Progress::NotBegun = progress {
             let (batches, ticket) = (self.pack_gradients(rank, gradients)?, self.out.ticket());
             if self.config.job.is_none() {
@@ -89,6 +90,7 @@ impl Group {
             &self.tables,
         );
         self.terms.note_handover(rank);
+        self.verdicts.note_handover(rank, objection);
         self.take_step_if_due(now);
         Poll::Ready(Ok(Outcome::Accepted { pending: self.tables.pending() }))
     }
@@ -153,7 +155,9 @@ impl Group {
         step.claims = self.generations.take_step(&stepped);
         let last = number + step.steps() - 1;
         self.move_batches_on(last, &stepped, &mut step);
-        self.out.send(Order::Step(Arc::new(step)));
+        let step = Arc::new(step);
+        self.verdicts.note_order(&step);
+        self.out.send(Order::Step(step));
         self.gather_next_rows(now, last, &stepped);
         self.has_news = true;
     }

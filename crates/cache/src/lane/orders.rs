@@ -29,6 +29,8 @@ impl Lane {
             Order::LeaveNow | Order::EndHistory | Order::Stop { .. } => {
                 self.for_each_shard(|_, shard| shard.leaves_at = Some(now))
             }
+            // The lane finds the verdict in the step itself, as soon as it advances.
+            Order::Judged => return,
             Order::AskWhoIsMissing => {
                 return self.for_each_shard(|_, shard| shard.stream.pushes.ask_who_is_missing(true));
             }
@@ -198,6 +200,7 @@ impl Lane {
             Order::Leave => self.has_left = true,
             Order::Regroup { config, tables } => self.regroup(config, tables),
             Order::AskWhoIsMissing
+            | Order::Judged
             | Order::LeaveNow
             | Order::Date { .. }
             | Order::Hold { .. }

@@ -65,7 +65,9 @@ class Call:
 def fetch(banks: list[Any], packs: Sequence[Packed], for_training: bool) -> list[Values]:
     """In one native call, and one exchange with each server."""
     with profiled("embank::wait_for_rows"):
-        if (trainer := banks[0].trainer) and trainer.members:
+        if trainer := banks[0].trainer:
+            trainer.refuse_lookup_before_step()
+        if trainer and trainer.members:
             rows: list[Values] = trainer.members.look_up(partial(_fetch, banks, packs), for_training)
             return rows
         return _fetch(banks, packs, for_training)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+import threading
 import warnings
 from collections import Counter
 from collections.abc import Sequence
@@ -41,6 +42,10 @@ class Trainer:
     """Under ``in_backward``: whether a backward pass has begun a step that ``step()`` has yet to end."""
     is_push_held_back = False
     """Whether that pass has left its push to ``step()``: see ``EarlyPush``."""
+    is_step_tentative = False
+    """Whether it has pushed, and the rows wait for ``step()`` to confirm that."""
+    stepping_thread: int | None = None
+    """Under ``in_backward``: the thread that last called ``step()``."""
 
     has_agreed = False
     """Whether the ranks have voted for a step that this one has yet to push."""
@@ -133,6 +138,14 @@ class Trainer:
     def may_object(self) -> bool:
         """Whether the ranks push before they can know of another's NaN, and so any may void the step."""
         return self.in_backward and self.exchange is not None
+
+    def refuse_lookup_before_step(self) -> None:
+        """The cache serves a lookup after the step that was handed over, which this thread has to confirm."""
+        if self.is_step_tentative and self.stepping_thread == threading.get_ident():
+            raise WeightError(
+                "under in_backward=True a job of several hosts cannot look rows up between backward() and "
+                "step(). Call step() first. To accumulate gradients, turn in_backward off."
+            )
 
     def note_scalers_verdict(self, found_inf: torch.Tensor) -> None:
         """After an overflow the scaler does not call ``step()``, which shows only when it looks again."""

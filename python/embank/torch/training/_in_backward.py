@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+import threading
 from collections.abc import Callable, Sequence
 from typing import Any, ClassVar
 from weakref import WeakMethod, WeakSet
@@ -13,6 +14,7 @@ from torch.utils._pytree import tree_leaves
 
 from embank import Error
 from embank.torch import _patches
+from embank.torch._errors import WeightError
 from embank.torch._tracing import after_backward
 from embank.torch.tensors._gradient import Stage, gradient_of
 from embank.torch.tensors._trainer import Trainer
@@ -58,8 +60,11 @@ class EarlyPush:
     Among several ranks nobody waits for the others' consent. A rank with a NaN pushes an objection, which
     makes the step void for all, and ``step()`` hears the verdict.
 
-    A loop that clips or accumulates can be refused only after its backward pass. So the first push is held
-    back until ``step()``, and such a loop raises before any row has changed.
+    A loop that clips, accumulates or clears can be refused only after its backward pass, so no row may change
+    before ``step()``. In a synchronous job of several hosts the push is *tentative*: the hosts exchange the
+    rows that the next step needs, and the shards apply nothing until ``step()`` has confirmed it. Anywhere
+    else a push is final, so it is held back until ``step()``. So is the first, which lets a loop that always
+    clips fail with its job intact. Only tables that were fused to begin with step in the backward pass.
     """
 
     is_fused = False
@@ -67,7 +72,7 @@ class EarlyPush:
     _has_taken_a_step = False
 
     def __init__(
-        self, model: nn.Module, weights: Sequence[Weight], trainer: Trainer, push: Callable[[], None]
+        self, model: nn.Module, weights: Sequence[Weight], trainer: Trainer, push: Callable[[bool], None]
     ) -> None:
         self._push, self._tables, self._trainer, self._has_pushed = WeakMethod(push), weights, trainer, False
         self._error: Exception | None = None
@@ -99,7 +104,7 @@ class EarlyPush:
             return
         try:
             self._trainer.is_push_held_back, self._has_taken_a_step = False, True
-            self._push_or_keep_error()
+            self._push_or_keep_error(is_tentative=False)
         except BaseException:  # A signal handler has raised, and the step may be called again.
             self._trainer.is_push_held_back = any(it and it.is_fresh for it in map(gradient_of, self._tables))
             raise
@@ -114,6 +119,15 @@ class EarlyPush:
         is_standing = self._has_pushed and not (self._has_refused or self.is_fused)
         return is_standing and any(it.source.bank.is_cleared_too_soon for it in self._tables)
 
+    def refuse_skipping(self, skipped: Sequence[Weight]) -> None:
+        """For tables that a dense optimizer holds, and has left out of its step."""
+        is_waiting = self._trainer.is_push_held_back or self._trainer.is_step_tentative
+        if is_waiting and any(it.grad is not None for it in skipped):
+            raise WeightError(
+                "the dense optimizer has skipped its step, but in_backward=True pushes the rows' gradient in "
+                "backward(). Skip a batch before its backward(), or turn in_backward off."
+            )
+
     def end_step(self, is_scaled: bool) -> bool:
         """Says whether the step's gradients have been pushed, or raises the reason why not."""
         if not is_scaled:
@@ -121,22 +135,27 @@ class EarlyPush:
         has_pushed, error = self._has_pushed, self._error
         self.forget()
         _Scalers.passes.clear()
+        self._trainer.stepping_thread = threading.get_ident()
         if is_scaled:
             raise RuntimeError(_SCALED)
         if error:
             self._has_refused = True
             raise error
+        return has_pushed
+
+    def find_late_gradient(self) -> RuntimeError | None:
+        """The error for a gradient that the push has missed."""
         late = [
             it.names
             for it in map(gradient_of, self._tables)
             if it and it.stage is Stage.FRESH and it.has_rows
         ]
-        if has_pushed and late:
-            raise RuntimeError(
-                f"the gradients of {late[0]} came after the push in the backward pass, as when .grad is "
-                "assigned. Turn in_backward off for that, and make the optimizer after any call of to()."
-            )
-        return has_pushed
+        if not late:
+            return None
+        return RuntimeError(
+            f"the gradients of {late[0]} came after the push in the backward pass, as when .grad is "
+            "assigned. Turn in_backward off for that, and make the optimizer after any call of to()."
+        )
 
     def hear_verdict(self, is_void: Callable[[], bool]) -> None:
         """Raises on all ranks alike if any has a NaN. The step is then repeated, and must not count twice."""
@@ -172,20 +191,26 @@ class EarlyPush:
             )
         self._has_pushed, self._has_refused = True, False
         self._trainer.is_between_pass_and_step = True
-        if self._has_taken_a_step or self.is_fused or _Scalers.passes:
-            self._push_or_keep_error()
+        if self.is_fused or _Scalers.passes:
+            self._push_or_keep_error(is_tentative=False)
+        elif self._has_taken_a_step and self._has_rounds():
+            self._push_or_keep_error(is_tentative=True)
         else:
             self._trainer.is_push_held_back = True
             for weight in self._tables:  # As after a push, only a clearing from now on is too soon.
                 weight.source.bank.is_cleared_too_soon = False
 
-    def _push_or_keep_error(self) -> None:
+    def _has_rounds(self) -> bool:
+        membership = self._trainer.membership
+        return bool(self._trainer.may_object and membership and membership.job.hosts > 1)
+
+    def _push_or_keep_error(self, *, is_tentative: bool) -> None:
         """Raising in a backward pass would leave DDP's all-reduce unfinished."""
         try:
             if _Scalers.passes:
                 raise RuntimeError(_SCALED)
             if push := self._push():
-                push()
+                push(is_tentative)
         except (Error, ValueError, RuntimeError) as error:
             self._error = error
             self.on_error(error)

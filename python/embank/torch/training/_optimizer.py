@@ -79,13 +79,14 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         group: The ranks that train together. By default, all of ``torch.distributed``.
         synchronous: Turn it off for ranks that never wait for each other, and so do not use DDP. Each then
             has a cache of its own and may take any number of steps. Training is neither exact nor repeatable.
-        in_backward: Pushes the rows' gradients as soon as ``backward()`` has computed them, so that the
-            cache and the network work on them during DDP's all-reduce and the dense optimizer's step. Every
-            backward pass is then a step for the rows: their gradients cannot be accumulated, clipped, scaled
-            or dropped. The first push waits for :meth:`step`, so a loop that tries raises before any row has
-            changed. Call :meth:`step` in every step. It raises any error of the push. In a synchronous
-            job, a NaN on any rank makes the step void for all. If you can, make the optimizer before wrapping
-            ``model`` in DDP: the all-reduce then starts without waiting for the rows' gradients.
+        in_backward: In a synchronous job of several hosts, sends the rows' gradients as soon as
+            ``backward()`` has computed them, so that the cache and the network work on them during DDP's
+            all-reduce. Other jobs gain nothing. The gradients cannot then be accumulated, clipped, scaled or
+            dropped, and no table can be read or saved before :meth:`step`. No row changes until that call,
+            so a loop that tries raises before any harm. Call :meth:`step` in every step. It raises any error
+            of the push. In a synchronous job, a NaN on any rank makes the step void for all. If you can, make
+            the optimizer before wrapping ``model`` in DDP: the all-reduce then starts without waiting for the
+            rows' gradients.
         members: A ``torchft.Manager``, which then chooses the job's hosts, so that it goes on when some are
             lost. ``group`` is the replica group. :meth:`zero_grad` starts the quorum and :meth:`step` asks
             whether to commit, unless you have. It adds ``model`` and this optimizer to the state that heals
@@ -110,12 +111,11 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         group: dist.ProcessGroup | None = None,
         # Running freely is off by default: see `JobSpec` in crates/cache/src/config.rs.
         synchronous: bool = True,
-        # Off by default. Gain: the push overlaps DDP's all-reduce. On an earlier design a step took 60 ms
-        # against 69 (one run each, on a busy machine).
-        # Why off: every backward pass is then a step for the rows, so accumulation, clipping and `GradScaler`
-        # raise.
-        # Turn on: under DDP with a long all-reduce, if you need none of those. Time it both ways.
-        # Journal: journal/design/pytorch-job.md, journal/design/speed-after-the-fixes.md.
+        # Off by default. Gain: on several hosts the push overlaps DDP's all-reduce. On the scoreboard a step
+        # takes 9% to 23% longer without it.
+        # Why off: accumulation, clipping and `GradScaler` then raise.
+        # Turn on: under DDP on several hosts, if you need none of those.
+        # Journal: journal/design/tentative-steps.md.
         in_backward: bool = False,
         members: Any = None,
         host_timeout: float | None = None,
@@ -439,9 +439,13 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 result = dense.step(closure) if closure else dense.step()
             finally:
                 step.end()
-            if not (self._pusher.has_pushed or self._begin_rows_step()):
+            if not self._pusher.has_pushed:
                 # It has skipped this step for the tables that it holds. Other ranks may not have.
-                self._push(skipped={it.source.bank for it in tables_in(dense.param_groups)})
+                skipped = list(tables_in(dense.param_groups))
+                if self._early:
+                    self._early.refuse_skipping(skipped)
+                if not self._begin_rows_step():
+                    self._push(skipped={it.source.bank for it in skipped})
         if dense:
             self._release_gradients(dense)
         if self._early:
@@ -461,7 +465,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 self._failed = FailedStep([it for group in self.param_groups for it in group["params"]])
             raise
 
-    def _push(self, skipped: Collection[Bank] = ()) -> None:
+    def _push(self, skipped: Collection[Bank] = (), *, is_tentative: bool = False) -> None:
         if not self.job and Ranks(self._ranks.group).size > 1:
             raise RuntimeError(
                 "this optimizer was made before init_process_group(), so the ranks have declared no job. "
@@ -479,7 +483,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         if self._frozen and not self._frozen.isdisjoint(it.bank for it in pending):
             self._declare_paddings()
         objects = bool(self._early and self._trainer.may_object and self._early.finds_nan())
-        self._pusher.push(pending, present, self._rates(), objects)
+        self._pusher.push(pending, present, self._rates(), objects, is_tentative)
 
     def _refuse_pushed_gradients(self, pending: list[Sparse], present: list[Sparse]) -> None:
         """The loop may want another step on such a gradient, as in PyTorch, or may have failed to clear it.
@@ -523,27 +527,36 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         is_scaled = hasattr(self, "found_inf")  # GradScaler sets it for the length of the call.
         was_cleared = self._early.was_cleared()
         has_pushed = self._early.end_step(is_scaled)
+        refusal = self._find_refusal(self._early, was_cleared) if has_pushed else None
         if self._trainer.may_object:
             if not has_pushed:  # This rank's pass has used no table.
-                self._push_early()
-            self._early.hear_verdict(self._pusher.is_void)
+                self._push_early(False)
+            self._early.hear_verdict(partial(self._pusher.is_void, refusal))
             has_pushed = True
+        if refusal:
+            raise refusal
+        return has_pushed
+
+    def _find_refusal(self, early: EarlyPush, was_cleared: bool) -> Exception | None:
+        """The error for a loop that has asked for another step than the one that was pushed."""
+        if late := early.find_late_gradient():
+            return late
         if was_cleared:
-            raise WeightError(
+            return WeightError(
                 "zero_grad() came between backward() and step(), but in_backward=True pushes the rows' "
                 "gradient in backward(). Skip a batch before its backward(), or turn in_backward off."
             )
-        if has_pushed and (self._rates() != self._pushed_rates).any():
-            raise WeightError(
+        if (self._rates() != self._pushed_rates).any():
+            return WeightError(
                 "the rows' rate was changed between backward() and step(), but in_backward=True had already "
                 "pushed their gradient at the old one. Set the rate before backward(), or after step()."
             )
-        return has_pushed
+        return None
 
     @torch.no_grad()
-    def _push_early(self) -> None:
+    def _push_early(self, is_tentative: bool) -> None:
         self._pushed_rates = self._rates()
-        self._push()
+        self._push(is_tentative=is_tentative)
 
     def _rate_groups(self) -> list[Group]:
         """The group from which each table takes its rate."""

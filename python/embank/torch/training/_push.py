@@ -11,7 +11,7 @@ from weakref import ref
 import numpy as np
 import torch
 
-from embank import Batch, Client, Job, Table, _packed
+from embank import Batch, Client, Job, JobEnded, Table, _packed
 from embank._packed import Packed
 from embank.torch import _device
 from embank.torch._errors import WeightError
@@ -112,7 +112,9 @@ class Pusher:
         """Takes an empty step after an overflow. Other ranks may have had none, and would wait for it."""
         self._send([], present, None)
 
-    def push(self, pending: list[Sparse], present: list[Sparse], rates: Any, objects: bool) -> None:
+    def push(
+        self, pending: list[Sparse], present: list[Sparse], rates: Any, objects: bool, is_tentative: bool
+    ) -> None:
         """Where ranks may object, this one does so if told to, or if its rows' gradients are not sound."""
         for module in self._modules if is_fsdp_in_use() else ():
             module._follow_fsdp()
@@ -124,20 +126,37 @@ class Pusher:
         # As in PyTorch, all rows also take a step on a gradient that `zero_grad` has left as zeros.
         stepped = dict.fromkeys(it.bank for it in pending if it.bank.steps_all_rows and not it.is_placeholder)
         sources = pending + [self._zeros_for_all_rows(it) for it in stepped]
-        self._send(sources, present, rates, objects)
+        self._send(sources, present, rates, objects, is_tentative)
 
-    def is_void(self) -> bool:
-        """Waits to hear whether any rank has objected to the latest step. Its gradients are then kept."""
-        job = self.job_on(self.client)
-        with profiled("embank::wait_for_verdict"):
-            is_void = job is not None and _packed.verdict(job)
+    def is_void(self, refusal: Exception | None) -> bool:
+        """Waits to hear whether any rank has objected to the latest step. Its gradients are then kept.
+
+        It confirms a tentative step. With a ``refusal`` it withdraws that, which ends the job, and raises.
+        """
+        if self._trainer.is_step_tentative:
+            self._forget_calls()
+        job, self._trainer.is_step_tentative = self.job_on(self.client), False
+        try:
+            with profiled("embank::wait_for_verdict"):
+                is_void = job is not None and _packed.verdict(job, confirms=refusal is None)
+        except JobEnded as error:
+            if refusal:
+                raise refusal from error
+            raise
         if is_void:
             self._count_step([])
             for source in filter(None, (it() for it in self._latest)):
                 source.stage = Stage.FRESH
         return is_void
 
-    def _send(self, sources: list[Sparse], present: list[Sparse], rates: Any, objects: bool = False) -> None:
+    def _send(
+        self,
+        sources: list[Sparse],
+        present: list[Sparse],
+        rates: Any,
+        objects: bool = False,
+        is_tentative: bool = False,
+    ) -> None:
         """Takes the rows' step on ``sources``, which makes the ``present`` gradients read-only."""
         merged, divisor = self.merged(sources), self._trainer.divisor()
         if len(self._clients) > 1:
@@ -162,8 +181,8 @@ class Pusher:
         if not (self._trainer.membership or self._trainer.members):  # Those name their jobs themselves.
             note_beginning(self.job_on(self.client))
         self._count_step(merged)
-        for module in self._modules:
-            module._calls.forget()
+        if not is_tentative:  # Otherwise the rest of the backward pass may yet repeat a lookup.
+            self._forget_calls()
         updates = [
             (it.terms[0][0], array, rates[self._places[it.bank]])
             for it, array in zip(merged, arrays, strict=True)
@@ -182,14 +201,15 @@ class Pusher:
                         divisor=divisor,
                         largest=largest,
                         objection=objection,
+                        is_tentative=is_tentative,
                         receipts=receipts,
                     )
                     members.hand_over(push) if (members := self._trainer.members) else push()
-            self._note_push(stages)
+            self._note_push(stages, is_tentative)
         except BaseException as error:
             # A signal handler may raise after they were taken.
             if receipts or (job and job._native.handovers() != handovers):
-                self._note_push(stages)
+                self._note_push(stages, is_tentative)
             else:
                 self._count_step([])
             if type(error) is ValueError and self._trainer.exchange and "the same rate" in str(error):
@@ -240,8 +260,12 @@ class Pusher:
         largest = None if None in sizes else math.nan if math.isnan(sum(known)) else max(known, default=0.0)
         return arrays, largest, float(told if on_device or not signals else told.tolist())
 
-    def _note_push(self, stages: list[tuple[Sparse, Stage]]) -> None:
-        self.has_pushed, self._trainer.has_agreed = True, False
+    def _forget_calls(self) -> None:
+        for module in self._modules:
+            module._calls.forget()
+
+    def _note_push(self, stages: list[tuple[Sparse, Stage]], is_tentative: bool) -> None:
+        self.has_pushed, self._trainer.has_agreed, self._trainer.is_step_tentative = True, False, is_tentative
         for bank in self._banks:
             bank.due, bank.unscaled_with, bank.steps_missed = None, None, 0
             bank.is_cleared_too_soon = False

@@ -141,7 +141,7 @@ impl Shard {
         let is_peek = matches!(question.kind, ReadKind::Peek { .. });
         answers::take(lane, self, question, Some((&answer.found, as_of)));
         if is_peek {
-            self.hear_verdict(lane, StepVerdict::Go);
+            self.hear_of_no_objection(lane);
         }
         let has_exact_rows = || self.parked.iter().any(|arrived| arrived.has_exact_rows);
         if (answer.is_forecast_broken || answer.has_forgotten_forecast) && has_exact_rows() {

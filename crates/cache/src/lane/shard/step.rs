@@ -11,6 +11,7 @@
 //! before their step.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use embank_planted::planted;
@@ -18,7 +19,7 @@ use embank_wire::{Error, Lost, Part, Rates, ReadKind, TableSet, Time};
 
 use super::{Shard, claims};
 use crate::batch::BatchId;
-use crate::command::{JointStep, Report, StepVerdict};
+use crate::command::{JointStep, Objection, Report, StepVerdict};
 use crate::config::Mode;
 use crate::date::Date;
 use crate::lane::asking::{Occasion, Wanted};
@@ -306,6 +307,16 @@ impl Shard {
         }
         self.awaits_news_until.take_if(|until| *until <= lane.now);
         self.awaits_news_until.is_some()
+    }
+
+    /// Takes a shard's word that no host has objected to the step that is under way.
+    pub(super) fn hear_of_no_objection(&mut self, lane: &mut Common) {
+        let Some(Stepping { step, .. }) = &self.stepping else { return };
+        if step.joint.objection != Objection::Tentative {
+            step.decide(lane, StepVerdict::Go);
+        } else if !step.joint.is_unopposed.swap(true, Relaxed) {
+            lane.reports.add_for_lane(Report::Unopposed { step: step.number });
+        }
     }
 
     /// Takes a `verdict` on the step that is under way, and returns whether it is the one that holds.
