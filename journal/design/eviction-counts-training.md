@@ -51,3 +51,9 @@ Two seconds remain, as the definition of a pause. An update that crosses an evic
 
 **What it costs.** A job whose every step takes two seconds or more pauses in each, and is now warned once for each bounded table. So is one that holds updates through a pause which begins just as an eviction is due.
 Speed was not measured. A shard with no retention pays one comparison for an entry, and a bounded table one mark.
+
+## The attack
+
+A model that had not written it ran the job with 200 recurring rows on real servers, with a fault ten steps into their rest. None was lost to a restart of both servers, a kill of each in turn, a pause of both,
+a restore between two waits, a tighter limit, admission, or 3,000 pushes to another table. The warnings were judged by reading only.
+Both changed tests follow from the new rules, and assert as much as before.

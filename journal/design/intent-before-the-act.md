@@ -48,3 +48,17 @@ Only a roll-back shuts a woken job out. Without one, its late steps reach the ro
 ## A wrong guess
 
 The first plan was to call the woken job's save sound while its successor has saved nothing, since nothing has superseded it. But its rows hold steps that its dense state lacks, and a save at the same point is what the earlier attack had counted as broken.
+
+## The attack
+
+A model that had not written it found three faults, and each has a test that failed first. No test had been changed.
+
+| What broke | The fix |
+|---|---|
+| A job saved between a successor's resume and its first step. Its next save held the successor's steps, and pruned the only sound one | The saves up to the first step stay, and not just those up to the resume |
+| If the successor was in fact a worker that joined the job, that sound save made restarts and readers raise `Conflict` | The announcement lists the saves that were complete before the first step |
+| Beside the manifest of a cancelled save, a dead program passed for a later one, so every restart raised | Both sides count only complete saves |
+
+Comparing numbers would not do for the second: a save that has taken its number may cut the rows only after a pause.
+
+From reading, nothing asks if both the woken job and its successor have moved to another cluster and neither had saved there, since a program announces nothing until it has.

@@ -26,3 +26,8 @@ A loader that `prefetch` has wrapped is left out. One of 0.4 names a class that 
 
 **Decisions by the call stack** all remain, because none was free. Without them `orthogonal_` [sets the rows before it raises](../bugs/torch/orthogonal-init-raised-late.md), a Lightning evaluation
 passes for a resumed fit, a full state dict of FSDP2 follows the rows but not the dense weights, and two checks of TorchRec's models cannot tell who calls. That is from reading, and no removal was tried.
+
+## The attack
+
+A model that had not written it compared each patch with its earlier form, and found no difference in effect. A model that held a loader from `prefetch` did not load from a pickle of 0.4.
+It does now, and the fixture has one for each kind of loader.

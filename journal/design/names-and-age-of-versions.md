@@ -91,4 +91,6 @@ A publisher also waits a millisecond before it reads the clock, so that quick ve
 
 **What it relies on.** A number returns only if the URL forgets a version, the clock goes back, and a new version then begins in the very millisecond of the forgotten one.
 
-**What it costs.** If a publisher is killed while its clock is behind, and the next succeeds only once the clock has caught up, the killed attempt's files have a higher number than any version, and no prune removes them.
+**The attack.** A model that had not written it found no wrong answer by reading, and the one changed test is as strict as before. One leak was real: the files of a publisher that was killed while its clock was wrong
+had a higher number than any later version, so no prune removed them. A version's number now passes that of every file too, which costs one more listing. The test plants such a file.
+Naming files after their predecessor was rejected on paper, since a prune could then take the latest version's files once an older copy is merged into an emptied URL.

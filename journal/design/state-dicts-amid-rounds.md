@@ -46,3 +46,14 @@ These come from reading, and have no test.
 - Two jobs of one name begin at the same counts if the first left no step on any table: all its steps were empty, or it died in its first round.
 - A later job of that name in other processes goes unnoticed if it takes no more steps on a table than this process's job took without gradients for it.
 - A host knows only of its own unacknowledged updates. If it has none, its state dict may name the rows from before another host's last step.
+
+## The attack
+
+A model that had not written it tried these on real servers.
+
+- **One broke.** A state dict from the step just after a checkpoint, taken before its round had landed, has the checkpoint's own moment. So it loaded after a restore of that checkpoint, and nothing raised.
+  A checkpoint now vouches for such a state dict only if it lists its step too. Lightning's checkpoints do, since they take the state dict first.
+- **These held:** Lightning's order on two hosts with a restart in new processes, with the load before the restore and after it; and a job of one name that takes the same step again after a restore.
+- **Left, from reading:** a checkpoint lists the bare moment of an undrained state dict too, so one from the step before that can pass. Checkpoints of 0.4 list nothing else.
+
+No test had been changed. The new ones passed 8 times each with their threads held back at random.
