@@ -90,6 +90,8 @@ def refuse(client, name, change):
     before = loop.weights()
     loop.optimizer.zero_grad()
     loop.backward()
+    if dist.is_initialized():
+        dist.barrier()  # Otherwise a slow rank's push may find that a quick one has ended the job.
     with pytest.raises((WeightError, ValueError), match=r"in_backward|whole gradient"):
         change(loop)
         loop.optimizer.step()
