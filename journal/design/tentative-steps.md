@@ -47,3 +47,14 @@ All ranges overlap. In the last run of the new code the machine waited 21 s for 
 
 - **"Waiting for a word from `step()` brings back the default's timing"** ([the earlier entry](skipping-a-batch-under-in-backward.md)). The round trip that trainers wait for is the peek, which needs no commit.
 - **"A withdrawal should first hear whether the step is void anyway, to spare the job."** The first version did. But the first host to leave takes its first part with it, so a slower host's peek would never be answered. We found that by reading.
+
+## The attack
+
+A model that had not written it ran three ranks on two hosts, with leased rows that count their steps. It found no loss and no wrong answer.
+
+- All ranks cleared or left after 2 or 17 steps, also with one rank half a second late. The rows had exactly the confirmed steps, the held ones included.
+- If only one rank cleared, the other host either delivered its share of that step, or raised `HostMissing` and delivered none.
+- One server was paused and another killed between `backward()` and `step()`. All 30 steps counted once.
+- A roll-back, a save and a load in between left the right counts. `resume` without a roll-back raises there only at the client's timeout, with the remedy.
+
+Three changed tests now mark their tables as fused, since no other table is pushed early on one host. They assert what they did. A late gradient and a failed push have no test in a tentative step.
