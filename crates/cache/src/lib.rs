@@ -26,6 +26,7 @@ mod group;
 mod lane;
 mod stats;
 mod stream;
+mod windows;
 
 pub use arena::{Arena, Buffer, Values};
 pub use call::{Call, Control, FetchedRows, Gradients, Outcome, PendingCall};
@@ -35,3 +36,4 @@ pub use date::Stamp;
 pub use group::Group;
 pub use lane::Lane;
 pub use stats::{Count, Counter, Stats};
+pub use windows::{HotWindow, WindowStep};

@@ -37,6 +37,7 @@ mod time;
 pub mod timings;
 pub mod transfer;
 mod watermark;
+mod window;
 mod worker;
 pub mod zero_copy;
 
@@ -74,6 +75,7 @@ pub use staleness::Staleness;
 pub use table_map::{TableMap, TableSet};
 pub use time::Time;
 pub use watermark::Progress;
+pub use window::{HotRow, HotRows, Nominees, Stride, TableAge, WindowAnswer, WindowPart};
 pub use worker::{
     News, OversizedStep, Read, ReadKind, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId, Rows,
     Sequence, Step, Subject, WriterId,

@@ -9,7 +9,7 @@
 use embank_rows::{ShardId, TableId, number};
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::{ClusterId, History, LogIndex, Routes};
+use crate::cluster::{ClusterId, History, JobId, LogIndex, Routes};
 use crate::error::{Cause, Error, Full};
 use crate::forecast::{InForecast, Marks};
 use crate::generation::{Claim, Generation};
@@ -20,6 +20,7 @@ use crate::push::{Attempt, Author, Part, Push};
 use crate::read::{FoundRows, OpenTables, TableNews, WantedRows};
 use crate::table_map::{TableMap, TableSet};
 use crate::watermark::Progress;
+use crate::window::{Stride, TableAge, WindowAnswer};
 
 number! {
     /// One host's stream of pushes to one shard, for all of its tables. It is the index of the log entry
@@ -124,6 +125,11 @@ pub enum ReadKind {
     /// For a free-running host, so many `steps_ahead` of its next one. The rows have in them what the open round
     /// holds so far, which is enough for `after`. For a later step, an urgent row that is due before it is deferred.
     Free { steps_ahead: u32 },
+    /// For the window that ends at `turn`. A read that `is_ahead` follows the round of two windows earlier, and any other
+    /// that of the window before. The leases count windows. With `hot_of`, the answer has that job's [`Rows::window`].
+    Window { turn: Step, stride: Stride, is_ahead: bool, hot_of: Option<JobId> },
+    /// For no rows, but for the [`Rows::ages`] of the host's open tables.
+    Ages,
 }
 
 /// From a primary to a worker.
@@ -210,6 +216,10 @@ pub struct Rows {
     /// The shard cannot tell yet whether some table has been given a `min_count`. Until an answer says otherwise, the host
     /// must act as if each had one.
     pub may_lack_min_count: bool,
+    /// For a [`ReadKind::Window`] that asks for it. It is missing if the shard has had no room to remember the job.
+    pub window: Option<Box<WindowAnswer>>,
+    /// For [`ReadKind::Ages`].
+    pub ages: Vec<(TableId, TableAge)>,
 }
 
 impl Rows {

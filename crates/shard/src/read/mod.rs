@@ -48,6 +48,8 @@ impl Shard {
             rounds: self.job_rounds.of(read.author),
             changed: self.exceptions(listener, &read.unheard, read.author),
             may_lack_min_count: false,
+            window: None,
+            ages: Vec::new(),
             is_forecast_broken: is_forecast_broken || is_inexact,
         })
     }

@@ -109,7 +109,7 @@ impl Shard {
     ) -> TableReader<'a> {
         let history = open.map_or(&self.histories, |open| open.histories).get(table.id);
         let leased_for = match kind {
-            ReadKind::Plain => None,
+            ReadKind::Plain | ReadKind::Window { .. } | ReadKind::Ages => None,
             ReadKind::Current { step } | ReadKind::Peek { step } => Some((step, 0)),
             ReadKind::Ahead { step, .. } => Some((step, 1)),
             ReadKind::Free { steps_ahead } => {

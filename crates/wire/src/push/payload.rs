@@ -7,6 +7,7 @@ use super::rows::PushedRows;
 use crate::cluster::JobId;
 use crate::forecast::Forecast;
 use crate::table_map::TableMap;
+use crate::window::{Stride, WindowPart};
 use crate::worker::{Sequence, Step, WriterId};
 
 number! {
@@ -78,6 +79,8 @@ pub struct RoundTag {
     /// The part has more rows than one push holds, and the writer's next push goes on with them. Those further pushes
     /// name no rates, and only the final one may have a forecast. A first part is never continued.
     pub is_continued: bool,
+    /// In the final push of a [`Part::Window`].
+    pub window: Option<Box<WindowPart>>,
 }
 
 /// A host's part in a round.
@@ -96,12 +99,16 @@ pub enum Part {
     /// as a round of its own, once every host has sent a part of that step or of a later one.
     #[allow(missing_docs, reason = "the variant's comment covers it")]
     Drain { steps_left: u32 },
+    /// In a job that is in windows: all rows that are due at the shard's turn. The round closes once every host's has
+    /// come. Its rates are each table's latest in the window, on which hosts need not agree.
+    #[allow(missing_docs, reason = "the variant's comment covers it")]
+    Window { stride: Stride },
 }
 
 impl RoundTag {
     /// Whether its synchronous host sends no more before it is acknowledged.
     pub fn is_last(&self) -> bool {
-        matches!(self.part, Part::Last | Part::Drain { steps_left: 0 }) && !self.is_continued
+        matches!(self.part, Part::Last | Part::Drain { steps_left: 0 } | Part::Window { .. }) && !self.is_continued
     }
 }
 

@@ -94,6 +94,7 @@ impl HostEnd {
             RequestBody::Push(push, attempt) => {
                 let tag = push.tag.as_ref().map(|tag| RoundTag {
                     forecast: None,
+                    window: None,
                     rates: tag.rates.clone(),
                     ..*tag
                 });

@@ -1,0 +1,5 @@
+//! A trainer's side of long rounds. [`embank_wire::Stride`] has the idea.
+
+mod step;
+
+pub use step::{HotWindow, WindowStep};

@@ -1,0 +1,170 @@
+//! Long rounds: what hosts and shards say to each other while a job trains in *windows*.
+//!
+//! A shard then has a round only in every few steps, which are its *turns*. The steps after one turn, up to and including
+//! the next, are a window. The answer to the round that ends window j is first needed in window j + 2, so no step waits
+//! for it. The few *hot* rows that could not bear that lag are stepped by the trainers themselves, and the shard adds
+//! their *moves*. `docs/internals/windows.md` follows a window from end to end.
+
+use bytes::Bytes;
+use embank_rows::{Optimizer, RowId, ShardId, TableId, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::columns;
+use crate::forecast::RowList;
+use crate::staleness::Staleness;
+
+/// How many steps a window has: 2, 4, 8 or 16.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "u32", into = "u32")]
+pub struct Stride(u32);
+
+/// What the final push of a [`crate::Part::Window`] has besides its rows. Call the window that it ends j.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WindowPart {
+    /// In how many of the window's steps the host had gradients.
+    pub trained_steps: u32,
+    /// The rows that the host will train in window j + 2. All hosts' together elect its hot rows.
+    pub nominees: Nominees,
+    /// How each hot row has changed in window j, with its optimizer's state. One host of the job sends them.
+    pub moves: HotRows,
+    /// Whether this part has all of the host's gradients for those rows, and the moves have them too. Unless that holds
+    /// for every host, the shard ignores the moves and applies the sums, so that each gradient counts once.
+    pub has_all_sums: bool,
+    /// Of the host's own moves. Hosts that disagree about it no longer have the same hot rows.
+    pub checksum: u64,
+}
+
+/// Distinct rows, each with its occurrences on one host in one window.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Nominees {
+    pub(crate) rows: RowList,
+    /// A number of variable length for each row.
+    #[serde(with = "crate::zero_copy")]
+    pub(crate) counts: Bytes,
+    /// Whether the ids may get short names, as those of compact rows do.
+    pub(crate) is_compact: bool,
+}
+
+/// What a shard says of its hot rows after the round that ends window j.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WindowAnswer {
+    /// The rows that are hot in window j + 1 or j + 2, in an order that is the same for all hosts and in every run.
+    pub hot: HotRows,
+    /// Whether the round that ends window j + 2 might be too large for one log entry, so that the job must leave windows.
+    pub is_too_large: bool,
+}
+
+/// Some rows' exact values, each followed by its optimizer's state. Or how those have changed.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct HotRows {
+    rows: Vec<(HotRow, u32)>,
+    floats: Vec<f32>,
+}
+
+/// One of [`HotRows`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct HotRow {
+    /// Whose row it is.
+    pub table: TableId,
+    /// Which row.
+    pub id: RowId,
+    /// Its version on the shard. A move has that of the answer from which its trainers began.
+    pub version: Version,
+    /// Whether it is hot in window j + 2. If not, it has just cooled.
+    pub is_hot: bool,
+}
+
+/// How far a table has been trained, which decides how long a stride it can bear.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TableAge {
+    /// The steps that have trained it since its optimizer's state was last reset.
+    pub steps: u64,
+    /// The sum of their learning rates.
+    pub rate_sum: f64,
+}
+
+impl Stride {
+    /// From the shortest to the longest.
+    pub const ALL: [Self; 4] = [Self(2), Self(4), Self(8), Self(16)];
+
+    /// How many steps a window has.
+    #[inline]
+    pub fn steps(self) -> u64 {
+        self.0.into()
+    }
+
+    /// The last step of the window in which a `shard` is at `step`.
+    #[inline]
+    pub fn turn(self, shard: ShardId, step: u64) -> u64 {
+        step + (step.wrapping_add(shard.0.into()).wrapping_neg() & (self.steps() - 1))
+    }
+
+    /// The most windows that a row's lease covers, which is at least 1. Its gradients stay unacknowledged for one more.
+    pub fn longest_lease(self, staleness: &Staleness, optimizer: &Optimizer) -> u32 {
+        let within_write_bound = (staleness.write_bound / self.0).saturating_sub(1);
+        within_write_bound.min(staleness.longest_lease(optimizer) / self.0).max(1)
+    }
+}
+
+impl TryFrom<u32> for Stride {
+    type Error = String;
+
+    fn try_from(steps: u32) -> Result<Self, String> {
+        let found = Self::ALL.into_iter().find(|it| it.0 == steps);
+        found.ok_or_else(|| format!("a stride must be 2, 4, 8 or 16; got {steps}"))
+    }
+}
+
+impl From<Stride> for u32 {
+    fn from(stride: Stride) -> Self {
+        stride.0
+    }
+}
+
+impl Nominees {
+    /// A host nominates at most so many rows to one shard.
+    pub const MAX_ROWS: usize = 1 << 19;
+
+    /// There must be one of the `counts` for each of the `rows`.
+    pub fn new(rows: RowList, counts: impl Iterator<Item = u32>, is_compact: bool) -> Self {
+        let mut bytes = Vec::with_capacity(rows.count());
+        counts.for_each(|count| columns::put(&mut bytes, count.into()));
+        Self { rows, counts: bytes.into(), is_compact }
+    }
+
+    /// Their size.
+    pub fn bytes(&self) -> usize {
+        self.rows.0.bytes() + self.counts.len()
+    }
+}
+
+impl WindowPart {
+    /// The size of its lists.
+    pub fn bytes(&self) -> usize {
+        self.nominees.bytes() + self.moves.bytes()
+    }
+}
+
+impl HotRows {
+    /// Adds a row.
+    pub fn push(&mut self, row: HotRow, floats: &[f32]) {
+        self.rows.push((row, floats.len() as u32));
+        self.floats.extend_from_slice(floats);
+    }
+
+    /// Each row with its floats.
+    pub fn iter(&self) -> impl Iterator<Item = (HotRow, &[f32])> {
+        let mut floats = &self.floats[..];
+        self.rows.iter().map_while(move |&(row, width)| Some((row, floats.split_off(..width as usize)?)))
+    }
+
+    /// How many rows there are.
+    pub fn count(&self) -> usize {
+        self.rows.len()
+    }
+
+    /// About their size.
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.rows[..]) + size_of_val(&self.floats[..])
+    }
+}
