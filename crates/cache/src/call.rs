@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use embank_rows::{Batch, Invalid, TableId, Version, check_gradients, check_lr, require};
-use embank_wire::{Claim, Error, History, TableInfo, Time};
+use embank_wire::{Claim, Error, History, TableAge, TableInfo, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::arena::{Buffer, PackRows, Values};
@@ -11,6 +11,7 @@ use crate::batch::Pack;
 use crate::command::{Objection, Ticket};
 use crate::config::{Handle, Rank, Term};
 use crate::date::Stamp;
+use crate::windows::{HotWindow, WindowStep};
 
 /// One call of one trainer. A call that fails, or is cancelled before it is ready, has accepted no gradient.
 #[derive(Debug)]
@@ -83,6 +84,12 @@ pub enum Control {
     /// first step, shards take its lookups for those of a mere reader. Unless it `has_read_rows` just now, its
     /// gradients may come from an earlier lookup, which therefore keeps its place.
     HoldExpiry { tables: Vec<Handle>, has_read_rows: bool },
+    /// In windows: waits for the hot rows of each shard whose present window has begun after the step `since`, in which
+    /// the trainer last asked: [`Outcome::HotRows`]. There are none in the first two windows' steps, or in closing ones.
+    HotRows { since: Option<u64> },
+    /// Asks how old a synchronous job's tables are after this host's last round: [`Outcome::Ages`]. All hosts that ask in
+    /// the same step get the same answer.
+    Ages,
 }
 
 impl From<Control> for Call {
@@ -107,6 +114,9 @@ pub enum Outcome {
     Verdict {
         is_void: bool,
     },
+    /// In order of shard.
+    HotRows(Vec<HotWindow>),
+    Ages(Vec<(TableId, TableAge)>),
 }
 
 /// One trainer's gradients for one table in one step.
@@ -199,6 +209,7 @@ pub struct PendingCall {
     pub(crate) consent: fn() -> bool,
     pub(crate) objection: Objection,
     pub(crate) wants_versions: bool,
+    pub(crate) window: Option<Box<WindowStep>>,
     /// How many reports of losses the group had made when it first saw this call.
     pub(crate) earlier_reports: Option<u64>,
 }
@@ -220,6 +231,10 @@ pub(crate) enum Progress {
     Awaiting(Ticket),
     /// It waits for the next term to begin.
     Regrouping,
+    /// See [`Control::HotRows`].
+    AwaitingHotRows { since: Option<u64> },
+    /// The first shard has been asked for the tables' ages.
+    AwaitingAges(Ticket),
 }
 
 /// Where the rows of a lookup or a read come from.
@@ -243,6 +258,7 @@ impl PendingCall {
             consent: || true,
             objection: Objection::None,
             wants_versions: false,
+            window: None,
             earlier_reports: None,
         }
     }
@@ -250,6 +266,11 @@ impl PendingCall {
     /// Has a step make this `objection`, or allow for another's.
     pub fn with_objection(self, objection: Objection) -> Self {
         Self { objection, ..self }
+    }
+
+    /// Has a step taken in windows.
+    pub fn in_window(self, window: Option<WindowStep>) -> Self {
+        Self { window: window.map(Box::new), ..self }
     }
 
     /// Has a lookup in an exact table give each row's exact version. It then waits until the step that it has peeked at is

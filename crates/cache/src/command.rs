@@ -5,14 +5,15 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use embank_rows::{Batch, ShardId, TypicalGradient, number};
-use embank_wire::{Claim, Error, Full, Generation, History, Lost, TableMap, Time};
+use embank_rows::{Batch, ShardId, TableId, TypicalGradient, number};
+use embank_wire::{Claim, Error, Full, Generation, History, Lost, TableAge, TableMap, Time, WindowAnswer};
 
 use crate::arena::{PackRows, Values};
 use crate::batch::{BatchId, Pack};
 use crate::config::{Handle, HostConfig, Rank, Table};
 use crate::date::{Holds, Made, Stamp};
 use crate::stats::LaneCounts;
+use crate::windows::WindowStep;
 
 number! {
     /// Matches events with the order that asked for them.
@@ -67,6 +68,8 @@ pub(crate) enum Order {
     Backdate { calls: Range<Ticket>, made: TableMap<Made<Stamp>> },
     /// Asks for the generations of these tables: [`Report::Answered`].
     AskGenerations { ticket: Ticket, tables: Vec<Handle> },
+    /// Asks the first shard for the tables' ages: [`Report::Ages`].
+    AskAges(Ticket),
     /// One shard has told of the generation on which the job's hosts agree. Another may be down until the job has ended.
     Adopt(Handle, Generation),
     /// Reports when all pushes so far are acknowledged.
@@ -104,6 +107,8 @@ pub(crate) struct JointStep {
     pub steps_to_drain: u32,
     /// Whether it stands for that many empty steps, and at least one.
     pub is_drain: bool,
+    /// If it is taken in windows.
+    pub window: Option<WindowStep>,
     /// From the first [call](Order::Date) that may date it, to the first one that a later step may need.
     pub calls: Range<Ticket>,
     /// The claims that change with it, in order of handle.
@@ -230,6 +235,10 @@ pub(crate) enum Report {
     Announced(Handle, Generation),
     /// The shard has named all generations that were asked for with this ticket.
     Answered(Ticket),
+    /// The answer to [`Order::AskAges`].
+    Ages(Ticket, Vec<(TableId, TableAge)>),
+    /// The shard's hot rows in the window that ends at `turn`, and in the one before.
+    HotRows { turn: u64, answer: Arc<WindowAnswer> },
     /// The job's hosts have agreed on this generation in the round of this step.
     Adopted { table: Handle, generation: Generation, step: u64 },
     /// Updates that came after an expiry. No mere count, so that it is never known before the loss that may go with it.

@@ -191,6 +191,8 @@ pub enum Answer {
     Counts(Box<Counts>),
     /// Each table's by handle, but without [`Stats::rows_moved`].
     AllCounts(Vec<Counts>),
+    HotRows(Vec<embank_cache::HotWindow>),
+    Ages(Vec<(embank_rows::TableId, embank_wire::TableAge)>),
 }
 
 impl Answer {
@@ -201,6 +203,8 @@ impl Answer {
             Outcome::Opened(handle) => (Self::Opened(handle), Vec::new()),
             Outcome::Accepted { pending } => (Self::Accepted { pending }, Vec::new()),
             Outcome::Verdict { is_void } => (Self::Verdict { is_void }, Vec::new()),
+            Outcome::HotRows(windows) => (Self::HotRows(windows), Vec::new()),
+            Outcome::Ages(ages) => (Self::Ages(ages), Vec::new()),
             Outcome::Rows(rows) => (Self::Done, rows),
         }
     }

@@ -282,7 +282,7 @@ impl Oracle {
         if let Some(tag) = &push.tag {
             let ended_steps = match tag.part {
                 Part::First | Part::Free => 0,
-                Part::Last => 1,
+                Part::Last | Part::Window { .. } => 1,
                 Part::Drain { steps_left } => tag.steps_to_drain - steps_left,
             };
             for step in (tag.is_continued.into()..ended_steps).map(|back| Step(tag.step.0 - u64::from(back)))

@@ -208,10 +208,11 @@ impl Batches {
     }
 
     /// The packs that the lanes are told of with the step of this `number`, each with its own step. All that was announced
-    /// for one step goes in as few as can be.
-    pub fn take_announced(&mut self, number: u64, packer: &mut Packer) -> Vec<(u64, Arc<Pack>)> {
-        let mut due =
-            Vec::from_iter(self.known.extract_if(.., |it| it.announce_in.is_some_and(|step| step <= number)));
+    /// for one step goes in as few as can be. In windows, the lanes need them at least `lead` steps before their use.
+    pub fn take_announced(&mut self, number: u64, lead: u64, packer: &mut Packer) -> Vec<(u64, Arc<Pack>)> {
+        let is_due =
+            |it: &mut Known| it.announce_in.is_some_and(|step| step <= number || it.step <= number + lead);
+        let mut due = Vec::from_iter(self.known.extract_if(.., is_due));
         due.sort_by_key(|it| it.step);
         let first = self.known.len();
         for together in due.chunk_by(|a, b| a.step == b.step) {

@@ -20,6 +20,7 @@ mod tables;
 mod terms;
 mod turns;
 mod verdicts;
+mod windows;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -40,6 +41,7 @@ use self::tables::Tables;
 use self::terms::Terms;
 use self::turns::Turns;
 use self::verdicts::Verdicts;
+use self::windows::Windows;
 use crate::arena::Arena;
 use crate::call::{Call, Control, Outcome, PendingCall, Progress, Sources};
 use crate::command::{Command, Event, Objection, Order, Report, Ticket};
@@ -58,6 +60,7 @@ pub struct Group {
     generations: Generations,
     turns: Turns,
     verdicts: Verdicts,
+    windows: Windows,
     packer: Packer,
     /// For each trainer.
     batches: Vec<Batches>,
@@ -105,6 +108,7 @@ impl Group {
             generations: Generations::new(config.trainers()),
             turns: Turns::new(config.shards),
             verdicts: Verdicts::default(),
+            windows: Windows::default(),
             packer: Packer::new(config.shards),
             batches: (0..config.trainers()).map(|_| Batches::new(&config)).collect(),
             fetches: Fetches::default(),
@@ -181,6 +185,8 @@ impl Group {
                 all.fetches.iter().flat_map(|it| self.fetches.missing_shards(it.0)).collect()
             }
             Progress::Awaiting(ticket) => self.unfinished[ticket].clone(),
+            Progress::AwaitingHotRows { since } => self.shards_lacking_hot_rows(*since),
+            Progress::AwaitingAges(_) => BTreeSet::from([ShardId(0)]),
             Progress::Regrouping => {
                 self.terms.flush.map(|it| self.unfinished[&it].clone()).unwrap_or_default()
             }
@@ -250,6 +256,14 @@ impl Group {
             Report::Unopposed { step } => self.handle_unopposed(step),
             Report::Announced(table, generation) => self.generations.hear(table, generation),
             Report::Answered(ticket) => self.has_news |= self.generations.handle_answer(ticket),
+            Report::Ages(ticket, ages) => {
+                self.windows.handle_ages(ticket, ages);
+                self.has_news = true;
+            }
+            Report::HotRows { turn, answer } => {
+                self.windows.handle_hot_rows(shard, turn, answer);
+                self.has_news = true;
+            }
             Report::Adopted { table, generation, step } => {
                 if self.generations.adopt(table, generation, step) {
                     self.out.send(Order::Adopt(table, generation));
@@ -370,8 +384,17 @@ impl Group {
     }
 
     fn advance(&mut self, now: Time, pending: &mut PendingCall) -> Poll<Result<Outcome>> {
-        let PendingCall { rank, call, began, progress, consent, objection, wants_versions, earlier_reports } =
-            pending;
+        let PendingCall {
+            rank,
+            call,
+            began,
+            progress,
+            consent,
+            objection,
+            wants_versions,
+            window,
+            earlier_reports,
+        } = pending;
         let (rank, earlier_reports) = (*rank, *earlier_reports.get_or_insert(self.tables.reports()));
         match call {
             Call::Prefetch { batches, steps_ahead } => self.prefetch(rank, batches, *steps_ahead)?,
@@ -380,11 +403,12 @@ impl Group {
             }
             Call::Read(batches) => return self.read(rank, batches, progress),
             Call::Step(gradients) => {
-                return self.hand_over(now, rank, *began, gradients, progress, (*consent, *objection, false));
+                let terms = (*consent, *objection, false);
+                return self.hand_over(now, rank, *began, (gradients, window), progress, terms);
             }
             Call::Drain => {
                 let terms = (*consent, Objection::None, self.steps_to_drain().is_some());
-                return self.hand_over(now, rank, *began, &mut Vec::new(), progress, terms);
+                return self.hand_over(now, rank, *began, (&mut Vec::new(), window), progress, terms);
             }
             Call::Overwrite(rows) => ready!(self.overwrite(now, rank, rows, progress, earlier_reports))?,
             Call::Control(control) => return self.control(now, rank, control, progress, earlier_reports),
@@ -490,6 +514,8 @@ impl Group {
                 self.withdraw(now, rank);
                 return self.await_verdict(rank, progress);
             }
+            Control::HotRows { since } => return self.await_hot_rows(rank, *since, progress),
+            Control::Ages => return self.await_ages(rank, progress),
             Control::History(history) => self.handle_history(*history),
             Control::LeaveRounds => {
                 self.leave_rounds();
@@ -586,7 +612,12 @@ impl Group {
     /// Lets go of all that a call holds.
     fn end(&mut self, pending: &mut PendingCall) {
         match std::mem::take(&mut pending.progress) {
-            Progress::NotBegun | Progress::Judging => {}
+            Progress::NotBegun | Progress::Judging | Progress::AwaitingHotRows { .. } => {}
+            Progress::AwaitingAges(ticket) => {
+                if self.windows.end_question(ticket) {
+                    self.out.send(Order::Cancel(ticket));
+                }
+            }
             Progress::Packed(ticket, _) => {
                 self.has_news |= self.turns.end(ticket);
                 self.dates.end(pending.rank, ticket);

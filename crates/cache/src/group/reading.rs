@@ -171,11 +171,12 @@ impl Group {
     pub(super) fn move_batches_on(&mut self, number: u64, stepped: &[Handle], step: &mut JointStep) {
         let mut released = Released::default();
         let prepares = self.config.mode() == Mode::Synchronous && !self.config.cache.max_read_delay.is_zero();
+        let lead = step.window.as_ref().map_or(0, |it| 2 * it.stride.steps());
         for (rank, batches) in (0..).map(Rank).zip(&mut self.batches) {
             batches.finish_step(number, stepped, self.out.last_ticket);
             batches.sweep(&mut released);
             if self.config.job.is_some() {
-                step.announced.extend(batches.take_announced(number, &mut self.packer));
+                step.announced.extend(batches.take_announced(number, lead, &mut self.packer));
                 step.next.extend(
                     batches.first_expected(number + 1, stepped).into_iter().map(|it| it.pack.clone()),
                 );

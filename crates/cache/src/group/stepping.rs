@@ -14,6 +14,7 @@ use crate::batch::Pack;
 use crate::call::{Gradients, Outcome, Progress};
 use crate::command::{Objection, Order};
 use crate::config::{Handle, Mode, Rank};
+use crate::windows::WindowStep;
 
 impl Group {
     pub(super) fn hand_over(
@@ -21,7 +22,7 @@ impl Group {
         now: Time,
         rank: Rank,
         began: Time,
-        gradients: &mut Vec<Gradients>,
+        (gradients, window): (&mut Vec<Gradients>, &mut Option<Box<WindowStep>>),
         progress: &mut Progress,
         (consent, objection, is_drain): (fn() -> bool, Objection, bool),
     ) -> Poll<Result<Outcome>> {
@@ -59,6 +60,7 @@ impl Group {
         }
         self.steps.check_rates(rank, gradients)?;
         self.steps.check_kind(rank, is_drain)?;
+        self.check_window(rank, window.as_deref(), objection, is_drain)?;
         // A trainer that comes later may have loaded the table, so the last one asks for all of them.
         if self.steps.lacks_one() {
             let stepped = self.steps.tables().chain(gradients.iter().map(|it| it.table));
@@ -90,6 +92,7 @@ impl Group {
             &self.tables,
         );
         self.terms.note_handover(rank);
+        self.windows.note_handover(rank, window.take().map(|it| *it));
         self.verdicts.note_handover(rank, objection);
         self.take_step_if_due(now);
         Poll::Ready(Ok(Outcome::Accepted { pending: self.tables.pending() }))
@@ -146,6 +149,7 @@ impl Group {
 
     pub(super) fn take_step(&mut self, now: Time) {
         let (number, mut step, updates) = self.steps.take(self.steps_to_drain().unwrap_or(0));
+        step.window = self.windows.take_step(number);
         self.judge(number, &mut step, updates);
         self.steps.give(&step);
         self.note_round_went_on();

@@ -154,6 +154,7 @@ impl Group {
         self.steps.begin_term(&self.config);
         self.generations.begin_term();
         self.absences.begin_term();
+        self.windows.begin_term();
         self.terms = Terms::new(self.config.trainers());
         let tables = self.tables.begin_term(&self.config);
         self.out.send(Order::Regroup { config: Arc::new(self.config.clone()), tables });

@@ -87,7 +87,8 @@ impl Group {
             (step.parts, step.tables) = Default::default();
         }
         is_void.into_iter().for_each(|is_void| self.handle_verdict(number, is_void));
-        if !is_in_rounds {
+        // In windows all hosts know the verdict already, and a void step is simply one without gradients.
+        if !is_in_rounds || step.window.is_some() {
             step.objection = Objection::None;
         }
     }

@@ -34,6 +34,8 @@ pub(crate) enum Purpose {
     Trainer { fetch: Arc<Fetch>, places: Vec<u32>, unanswered: Arc<AtomicUsize> },
     /// It has no rows. The call with this ticket waits for the tables' generations.
     Generations(Option<Ticket>),
+    /// The same for their ages.
+    Ages(Ticket),
 }
 
 /// One row of a read, from when it is asked for until it is in its entry, which it pins.
@@ -65,6 +67,10 @@ pub(crate) enum Outcome {
 /// An answer that is decoded, but not yet in its entries.
 pub(crate) struct Arrived {
     pub step: u64,
+    /// The last step of the window that it is for, and the steps in each window of its leases. Outside windows those
+    /// are `step` and 1.
+    turn: u64,
+    stride: u64,
     pub was_for_later: bool,
     /// Its leases follow from the first parts of a round, and the last ones may yet change them.
     pub was_peek: bool,
@@ -86,7 +92,7 @@ impl Purpose {
     pub fn rows(&self) -> &[Answer] {
         match self {
             Self::Copies { rows, .. } => rows,
-            Self::Trainer { .. } | Self::Generations(_) => &[],
+            Self::Trainer { .. } | Self::Generations(_) | Self::Ages(_) => &[],
         }
     }
 
@@ -107,12 +113,26 @@ pub(crate) fn take(
 ) {
     let Question { kind, rows: wanted, destination, .. } = question;
     match destination.purpose {
+        Purpose::Ages(_) => {}
         Purpose::Copies { rows, .. } if rows.is_empty() => {}
         Purpose::Copies { step, is_for_later, rows } => {
             let (was_peek, clocks) = (matches!(kind, ReadKind::Peek { .. }), shard.news.clocks.clone());
             let (was_for_later, deferred) = (is_for_later, Vec::new());
-            let mut arrived =
-                Arrived { step, was_for_later, was_peek, clocks, rows, deferred, has_exact_rows: false };
+            let (turn, stride) = match kind {
+                ReadKind::Window { turn, stride, .. } => (turn.0, stride.steps()),
+                _ => (step, 1),
+            };
+            let mut arrived = Arrived {
+                step,
+                turn,
+                stride,
+                was_for_later,
+                was_peek,
+                clocks,
+                rows,
+                deferred,
+                has_exact_rows: false,
+            };
             if let Some((found, _)) = found {
                 arrived.decode(lane, shard, &wanted, found);
             }
@@ -146,7 +166,7 @@ pub(crate) fn take(
 pub(crate) fn void(lane: &mut Common, shard: &mut Shard, is_meant: impl Fn(Handle) -> bool) {
     let awaited = shard.stream.reads.destinations().filter_map(|it| match &mut it.purpose {
         Purpose::Copies { rows, .. } => Some(rows),
-        Purpose::Trainer { .. } | Purpose::Generations(_) => None,
+        Purpose::Trainer { .. } | Purpose::Generations(_) | Purpose::Ages(_) => None,
     });
     for row in awaited
         .chain(shard.parked.iter_mut().map(|it| &mut it.rows))
@@ -239,7 +259,7 @@ impl Arrived {
         for of_table in self.rows.chunk_by(|a, b| a.table == b.table) {
             let (table, known) = (of_table[0].table, &lane.tables[of_table[0].table]);
             let (clock, dim, longest_lease) =
-                (self.clocks.of(table), known.shape.dim, known.table.longest_lease);
+                (self.clocks.of(table), known.shape.dim, u64::from(known.table.longest_lease) / self.stride);
             let admits_all = is_solo && shard.news.admits_all(table, lane.now);
             for (i, row) in (start..).zip(of_table) {
                 lane.directory.prefetch_ahead(&self.rows, i, |row| row.slot);
@@ -281,10 +301,12 @@ impl Arrived {
                     } else {
                         // A copy that lacks gradients which the host was holding ends when those are pushed.
                         let due_in = lease.due_in.min(longest_lease.saturating_sub(1) as u16);
-                        let until_pushed = row.pushed_in.saturating_sub(self.step);
+                        let until_pushed = row.pushed_in.saturating_sub(self.turn) >> self.stride.ilog2();
                         let lasts = if lease.is_lasting { until_pushed.min(due_in.into()) } else { 0 };
-                        (entry.expires, entry.lease_beyond_copy) =
-                            (self.step + 1 + lasts, due_in - lasts as u16);
+                        (entry.expires, entry.lease_beyond_copy) = (
+                            self.turn + 1 + lasts * self.stride,
+                            (due_in - lasts as u16) * self.stride as u16,
+                        );
                         entry.max_occurrences = lease.max_occurrences;
                     }
                 }

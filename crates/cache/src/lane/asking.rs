@@ -40,6 +40,8 @@ pub(crate) struct Wanted {
 pub(crate) enum Occasion {
     Announcement,
     Peek,
+    /// A window has ended. The answer also has the hot rows.
+    Turn,
     /// A lookup has found that it lacks them.
     Lookup,
 }
@@ -118,9 +120,16 @@ impl Wanted {
         if self.rows.is_empty() && !self.is_needed {
             return false;
         }
-        let (step, is_news) = (Step(self.step), self.rows.is_empty() && occasion != Occasion::Peek);
+        let (step, is_news) =
+            (Step(self.step), self.rows.is_empty() && !matches!(occasion, Occasion::Peek | Occasion::Turn));
         let kind = match shard.mode {
             _ if is_news => ReadKind::Plain,
+            _ if let Some(windows) = &shard.windows => ReadKind::Window {
+                turn: Step(shard.window_of(self.step).0),
+                stride: windows.stride,
+                is_ahead: self.is_for_later,
+                hot_of: (occasion == Occasion::Turn).then_some(lane.signature.job),
+            },
             Mode::Solo => ReadKind::Plain,
             Mode::FreeRunning => ReadKind::Free { steps_ahead: self.is_for_later.into() },
             Mode::Synchronous if self.is_for_later => ReadKind::Ahead { step, forecast: None },
@@ -195,12 +204,22 @@ pub(crate) fn ask_for_generations(lane: &mut Common, shard: &mut Shard, ticket: 
     );
 }
 
+/// Asks for the ages of all tables, after the host's last round. The call with this `ticket` waits for them.
+pub(crate) fn ask_for_ages(lane: &mut Common, shard: &mut Shard, ticket: Ticket) {
+    send(
+        lane,
+        shard,
+        Terms { kind: ReadKind::Ages, needs_pushes: true, confirm: false },
+        Purpose::Ages(ticket),
+    );
+}
+
 /// Sends at least one read. The `rows` are in order of table.
 fn ask_for_copies(
     lane: &mut Common,
     shard: &mut Shard,
     mut rows: Vec<Answer>,
-    terms: Terms,
+    mut terms: Terms,
     must_round_alone: bool,
     purpose: impl Fn(Vec<Answer>) -> Purpose,
 ) {
@@ -225,6 +244,9 @@ fn ask_for_copies(
             start += count;
         }
         send(lane, shard, terms, purpose(own));
+        if let ReadKind::Window { hot_of, .. } = &mut terms.kind {
+            *hot_of = None;
+        }
     }
 }
 

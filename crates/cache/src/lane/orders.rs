@@ -191,6 +191,11 @@ impl Lane {
             Order::AskGenerations { ticket, .. } => {
                 self.for_each_shard(|lane, shard| asking::ask_for_generations(lane, shard, Some(*ticket)))
             }
+            Order::AskAges(ticket) => self.for_each_shard(|lane, shard| {
+                if shard.id.0 == 0 {
+                    asking::ask_for_ages(lane, shard, *ticket);
+                }
+            }),
             Order::Adopt(table, generation) => {
                 self.for_each_shard(|lane, shard| claims::follow(lane, shard, &[(*table, *generation)]))
             }

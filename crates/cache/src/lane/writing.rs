@@ -3,7 +3,7 @@
 use embank_rows::{Basis, Format};
 use embank_wire::{
     Cause, Claim, Contents, Error, Generation, Lost, Part, PerTable, Push, PushedRow, PushedRowsBuilder,
-    Rates, RoundTag, Shape, Step,
+    Rates, RoundTag, Shape, Step, Stride, WindowPart,
 };
 
 use super::answers;
@@ -69,6 +69,28 @@ pub(crate) fn push_part(
         }
         round.rates = None;
     }
+}
+
+/// Sends the part that ends a window. What it has besides its `rows` goes in its final push.
+pub(crate) fn push_window(
+    lane: &mut Common,
+    shard: &mut Shard,
+    round: Round<'_>,
+    rows: Vec<Row>,
+    stride: Stride,
+    window: WindowPart,
+) {
+    let part = Part::Window { stride };
+    push_part(lane, shard, round, rows, part);
+    // A part that continues an oversized step is refused as it is added.
+    let Some(last) = shard.stream.pushes.last_unsent() else { return };
+    if !last.rows.is_empty() && last.rows.bytes() + window.bytes() > lane.config.push_bytes {
+        last.tag.as_mut().expect("it is a part").is_continued = true;
+        push_part(lane, shard, Round { rates: None, ..round }, Vec::new(), part);
+    }
+    let Some(last) = shard.stream.pushes.last_unsent() else { return };
+    last.bytes += window.bytes();
+    last.tag.as_mut().expect("it is a part").window = Some(Box::new(window));
 }
 
 pub(crate) fn push_plainly(lane: &mut Common, shard: &mut Shard, summands: Summands<'_>, mut rows: Vec<Row>) {

@@ -89,6 +89,7 @@ impl Outgoing {
     fn strike(&mut self, table: TableId) -> Option<Receipt> {
         if let Some(tag) = &mut self.tag {
             tag.rates = tag.rates.without(table);
+            tag.window.iter_mut().for_each(|window| window.has_all_sums = false);
         }
         if !self.has(table) {
             return None;

@@ -36,6 +36,11 @@ impl Pushes {
         fits
     }
 
+    /// The push that was just added.
+    pub fn last_unsent(&mut self) -> Option<&mut Outgoing> {
+        self.queue.pushes.iter_mut().skip(self.queue.ever_sent).next_back()
+    }
+
     /// Has the steps of a drain wait for the acknowledgement of earlier ones, so that so many `hosts` keep to the
     /// [window](DRAIN_WINDOW_BYTES) together. A step's pushes go together, since none is acknowledged without the others.
     pub fn pace_drain(&mut self, hosts: u32) {

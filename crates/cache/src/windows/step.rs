@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use embank_rows::ShardId;
-use embank_wire::{HotRows, Stride, WindowAnswer};
+use embank_wire::{HotRows, Stride, TableSet, WindowAnswer};
 use serde::{Deserialize, Serialize};
 
 /// What a trainer hands over with a [step](crate::PendingCall::in_window) that it takes in windows.
@@ -15,6 +15,8 @@ use serde::{Deserialize, Serialize};
 pub struct WindowStep {
     /// How many steps a window has.
     pub stride: Stride,
+    /// The tables that the job trains. Only their rows can be hot.
+    pub tables: TableSet,
     /// Whether the job is about to drain, so that the shards whose turn this is need elect and read nothing.
     pub is_closing: bool,
     /// Whether the hot rows have taken every step of the windows that end now. If not, their sums count instead.

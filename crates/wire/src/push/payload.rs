@@ -108,7 +108,8 @@ pub enum Part {
 impl RoundTag {
     /// Whether its synchronous host sends no more before it is acknowledged.
     pub fn is_last(&self) -> bool {
-        matches!(self.part, Part::Last | Part::Drain { steps_left: 0 } | Part::Window { .. }) && !self.is_continued
+        matches!(self.part, Part::Last | Part::Drain { steps_left: 0 } | Part::Window { .. })
+            && !self.is_continued
     }
 }
 

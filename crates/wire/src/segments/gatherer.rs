@@ -76,7 +76,9 @@ impl Gatherer {
             }
             RequestBody::Read(read) => match read.kind {
                 ReadKind::Peek { .. } => (Answer::Rows(read.id), Urgency::Peek),
-                ReadKind::Current { .. } | ReadKind::Window { is_ahead: false, .. } => (Answer::Rows(read.id), Urgency::Current),
+                ReadKind::Current { .. } | ReadKind::Window { is_ahead: false, .. } => {
+                    (Answer::Rows(read.id), Urgency::Current)
+                }
                 ReadKind::Ahead { .. } | ReadKind::Window { .. } => (Answer::Rows(read.id), Urgency::Bulk),
                 ReadKind::Plain | ReadKind::Free { .. } | ReadKind::Ages => return,
             },

@@ -1,4 +1,5 @@
 //! In a job of several hosts a row waits for the end of its lease, unless it has turned hot or there is no room.
+//! In windows every row waits at least until its shard's next turn.
 //!
 //! Under a weight decay a synchronous host holds no gradient. A shard decays a row once for a step only if all hosts
 //! push that step's gradients in one round, and any host may have to push at once.
@@ -52,13 +53,13 @@ impl Calendar {
     }
 }
 
-/// Has the shard's next step push whatever these rows hold, although their leases go on.
-pub(crate) fn make_due(lane: &mut Common, shard: &mut Shard, slots: &[Slot]) {
+/// Has the `step` that is planned next push whatever these rows hold, although their leases go on.
+pub(crate) fn make_due(lane: &mut Common, shard: &mut Shard, slots: &[Slot], step: u64) {
     for &slot in slots {
         let held = lane.directory[slot].held;
-        if held.exists() && lane.held.note(held).due > shard.step {
-            lane.held.get_mut(held).1.due = shard.step;
-            list(lane, shard, slot, shard.step);
+        if held.exists() && lane.held.note(held).due > step {
+            lane.held.get_mut(held).1.due = step;
+            list(lane, shard, slot, step);
         }
     }
 }
@@ -67,10 +68,12 @@ pub(crate) fn make_due(lane: &mut Common, shard: &mut Shard, slots: &[Slot]) {
 pub(crate) fn plan(lane: &mut Common, shard: &Shard, rows: &[Row], step: u64) -> Plan {
     let Common { tables, directory, held: buffers, .. } = lane;
     let (mut plan, mut budget) = (Plan::default(), shard.share.budget);
+    let ((turn, _), has_first_part) =
+        (shard.window_of(step), shard.mode == Mode::Synchronous && shard.windows.is_none());
     plan.held.reserve(rows.len());
     plan.last.reserve(rows.len() + shard.calendar.due_in(step).len());
     let add_push = |plan: &mut Plan, row: Row, entry: &Entry| {
-        let is_first = entry.is(Flags::URGENT) && shard.mode == Mode::Synchronous;
+        let is_first = entry.is(Flags::URGENT) && has_first_part;
         if is_first { &mut plan.first } else { &mut plan.last }.push(row);
     };
     for (i, &row) in rows.iter().enumerate().filter(|(_, row)| !tables[row.table].is_forgotten) {
@@ -82,18 +85,21 @@ pub(crate) fn plan(lane: &mut Common, shard: &Shard, rows: &[Row], step: u64) ->
         let due = entry.due().min(listed);
         let has_turned_hot = row.occurrences.saturating_add(held.occurrences) > entry.max_occurrences;
         let may_wait = shard.mode != Mode::Synchronous || !tables[row.table].table.spec().optimizer.decays();
-        if due > step && may_wait && !has_turned_hot && (entry.held.exists() || budget.has_room_for(cost)) {
-            plan.held.push(HeldRow { row, due });
-            if due < listed {
-                plan.listed.push((row.slot, due));
-                budget.keep(cost);
-            }
-            continue;
-        }
-        if due > step && (may_wait || has_turned_hot) {
+        let keeps_lease =
+            due > turn && may_wait && !has_turned_hot && (entry.held.exists() || budget.has_room_for(cost));
+        if due > turn && !keeps_lease && (may_wait || has_turned_hot) {
             plan.early.push((row.slot, row.table, has_turned_hot));
         }
-        add_push(&mut plan, row, entry);
+        let due = if keeps_lease { due } else { turn };
+        if due == step {
+            add_push(&mut plan, row, entry);
+            continue;
+        }
+        plan.held.push(HeldRow { row, due });
+        if due < listed {
+            plan.listed.push((row.slot, due));
+            budget.keep(cost);
+        }
     }
 
     // The rows whose leases end, though no trainer has used them in this step.
@@ -124,12 +130,13 @@ pub(crate) fn record(lane: &mut Common, shard: &mut Shard, plan: &Plan, step: u6
         lane.directory.prefetch_ahead(&plan.listed, i, |it| it.0);
         list(lane, shard, slot, due);
     }
+    let (turn, stride) = shard.window_of(step);
     for &(slot, table, has_turned_hot) in &plan.early {
         lane.reports.counts(table).pushed_early.add(1);
         if has_turned_hot {
-            // The next step's batches count on the copy. Later ones read the row again.
+            // The next step's batches, or the next window's, count on the copy. Later ones read the row again.
             let entry = &mut lane.directory[slot];
-            (entry.expires, entry.lease_beyond_copy) = (entry.expires.min(step + 2), 0);
+            (entry.expires, entry.lease_beyond_copy) = (entry.expires.min(turn + stride + 1), 0);
         }
     }
     let due = shard.calendar.take_first();

@@ -27,7 +27,7 @@ impl Shard {
         self.joints.iter_mut().for_each(|joint| joint.has_unread_rows = true);
         std::mem::take(&mut self.parked).into_iter().for_each(|arrived| arrived.install(lane, self));
         std::mem::take(&mut self.expected).release(lane, &mut self.share);
-        self.has_peeked = false;
+        (self.has_peeked, self.windows) = (false, None);
 
         for steps_left in (0..steps).rev() {
             let mut plan = leased::plan(lane, self, &[], self.step);

@@ -15,6 +15,7 @@ mod step;
 mod table_dates;
 mod terms;
 mod watermark;
+mod windows;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,6 +31,7 @@ pub(crate) use self::news::{Clocks, News};
 pub(crate) use self::step::{Chore, Step};
 use self::step::{Prepared, Stepping};
 pub(crate) use self::watermark::{DateNumber, Verdict, Watermark};
+use self::windows::Windows;
 use super::answers::{self, Arrived, Destination, Purpose};
 use super::asking::{self, Occasion, Wanted};
 use super::cohorts::{Cohort, CohortId};
@@ -65,6 +67,8 @@ pub(crate) struct Shard {
     pub joints: Joints,
     pub calendar: Calendar,
     expected: ExpectedPushes,
+    /// If a synchronous job is in windows.
+    pub windows: Option<Windows>,
     /// Answers that wait for their step to be recorded.
     pub parked: Vec<Arrived>,
     /// Counts what has happened to its entries, so that work which was done ahead can tell whether it still holds.
@@ -126,6 +130,7 @@ impl Shard {
             joints: Joints::default(),
             calendar: Calendar::new(config.first_step()),
             expected: ExpectedPushes::default(),
+            windows: None,
             parked: Vec::new(),
             changes: 0,
             queued: None,
@@ -292,12 +297,7 @@ impl Shard {
                 wanted.add_lacking(lane, &joint.rows, |row| row.slot, Some(&self.news.clocks));
             (joint.step, has_rows) = (Some(step), has_rows || !joint.rows.is_empty());
         }
-        // News that will be too old by the time of the lookup is renewed now.
-        let half_delay = lane.config.cache.max_read_delay / 2;
-        if has_rows
-            && !half_delay.is_zero()
-            && self.news.as_of.is_none_or(|as_of| as_of + half_delay < lane.now)
-        {
+        if has_rows && self.has_ageing_news(lane) {
             wanted.add_news(self);
         }
         wanted.ask(Occasion::Announcement, lane, self);
@@ -315,6 +315,7 @@ impl Shard {
         self.stream.reads.cancel(|question| match &question.destination.purpose {
             Purpose::Trainer { fetch, .. } => fetch.ticket == ticket,
             Purpose::Generations(own) => *own == Some(ticket),
+            Purpose::Ages(own) => *own == ticket,
             Purpose::Copies { .. } => false,
         });
     }
@@ -402,6 +403,12 @@ impl Shard {
         (copies, self.stepping.as_ref().map_or(0, Stepping::taken_rows))
     }
 
+    /// Whether its news may be too old by the time of the next lookup, and so should be renewed now.
+    fn has_ageing_news(&self, lane: &Common) -> bool {
+        let half_delay = lane.config.cache.max_read_delay / 2;
+        !half_delay.is_zero() && self.news.as_of.is_none_or(|as_of| as_of + half_delay < lane.now)
+    }
+
     fn is_between_steps(&self) -> bool {
         self.queued.is_none() && self.stepping.is_none()
     }
@@ -441,8 +448,10 @@ impl Shard {
         for ticket in self.flushes.take_done(&self.stream.pushes) {
             lane.reports.add(self.id, Report::Done(ticket));
         }
-        // No host of a synchronous job gets more than one step ahead of another.
-        let have_all_stepped = || self.mode != Mode::Synchronous || self.has_peeked || !self.is_in_round();
+        // No host of a synchronous job gets more than one step ahead of another. In windows their all-reduce sees to that.
+        let have_all_stepped = || {
+            self.mode != Mode::Synchronous || self.windows.is_some() || self.has_peeked || !self.is_in_round()
+        };
         if self.owes_ready && self.stepping.is_none() && have_all_stepped() && writing::has_room(lane, self) {
             self.owes_ready = false;
             lane.reports.add(self.id, Report::Ready);

@@ -8,7 +8,7 @@ use embank_wire::{InForecast, LogIndex, News, ReadKind, Reply, ReplyBody, Rows};
 use super::{Shard, claims};
 use crate::command::{Report, StepVerdict, Wait};
 use crate::config::{Handle, Mode};
-use crate::lane::answers::{self, Destination};
+use crate::lane::answers::{self, Destination, Purpose};
 use crate::lane::common::Common;
 use crate::lane::directory::Flags;
 use crate::lane::writing;
@@ -137,6 +137,11 @@ impl Shard {
         unrepeatable.into_iter().for_each(|table| self.count_unrepeatable(lane, table));
         if matches!(question.kind, ReadKind::Ahead { forecast: Some(InForecast { place: 0, .. }), .. }) {
             self.expected.peeked = std::mem::take(&mut answer.peeked);
+        }
+        if let ReadKind::Window { turn, hot_of: Some(_), .. } = question.kind {
+            self.hear_of_hot_rows(lane, turn.0, answer.window.take());
+        } else if let Purpose::Ages(ticket) = question.destination.purpose {
+            lane.reports.add(self.id, Report::Ages(ticket, std::mem::take(&mut answer.ages)));
         }
         let is_peek = matches!(question.kind, ReadKind::Peek { .. });
         answers::take(lane, self, question, Some((&answer.found, as_of)));

@@ -8,7 +8,7 @@
 //! Each shard begins as soon as its own last round is over, which keeps the links busy while the others' are replicated.
 //! Once the round's peek is answered, `step()` does not wait for that: the step is queued. A lookup that was not
 //! announced is read after the host's last round, and lacks nothing. A free-running host reads its urgent rows just
-//! before their step.
+//! before their step. [`super::windows`] has both halves of a step in windows.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -144,7 +144,7 @@ impl Shard {
         self.stream.pushes.ask_who_is_missing(false);
         if lane.config.job.is_some() || step.joint.touches(self.id) {
             self.queued = Some(step.clone());
-            self.has_time = self.mode == Mode::Synchronous && self.is_round_over();
+            self.has_time = self.mode == Mode::Synchronous && self.is_ready_for_step();
             lane.unfinished_shards += 1;
             return;
         }
@@ -183,7 +183,7 @@ impl Shard {
                 let is_prepared = self.prepared.as_ref().is_some_and(|it| it.changes == self.changes);
                 let is_due = self.mode == Mode::Synchronous && self.queued.is_none() && !is_prepared;
                 let has_rows = || self.joints.iter().any(|joint| !joint.rows.is_empty());
-                (is_due && self.lookups.is_empty() && self.is_round_over() && has_rows())
+                (is_due && self.lookups.is_empty() && self.is_ready_for_step() && has_rows())
                     .then_some(Chore::Prepare)
             }
         }
@@ -199,7 +199,7 @@ impl Shard {
     /// Plans the next step if its packs are known, and writes the rows of the step after it as far as they have come.
     pub fn prepare(&mut self, lane: &mut Common) {
         let (mut joints, mut plan) = (self.joints.of_step(self.step), None);
-        if let (Some(joint), None) = (joints.next(), joints.next()) {
+        if let (Some(joint), None, None) = (joints.next(), joints.next(), &self.windows) {
             plan = Some((joint.cohort.id, self.plan(lane, Some(joint), self.step)));
         }
         drop(joints);
@@ -217,7 +217,14 @@ impl Shard {
     /// whether it did.
     pub fn begin_step(&mut self, lane: &mut Common) -> bool {
         let is_due = match self.mode {
-            Mode::Synchronous => self.is_round_over(),
+            // An open round's hosts may still have to agree on the claims that it was sent under.
+            Mode::Synchronous => {
+                match self.queued.as_ref().is_some_and(|it| it.joint.is_drain || !it.joint.claims.is_empty())
+                {
+                    true => self.is_round_over(),
+                    false => self.is_ready_for_step(),
+                }
+            }
             Mode::Solo => !self.await_news(lane),
             Mode::FreeRunning => true,
         };
@@ -267,6 +274,9 @@ impl Shard {
                 let round = round(&stepping.step, &stepping.joint, date, false);
                 self.drain(lane, round, stepping.step.joint.steps() as u32);
                 (self.prepared, stepping.goes_on_at) = (None, lane.now);
+            }
+            Mode::Synchronous if let Some(window) = &stepping.step.joint.window => {
+                self.begin_window_step(window)
             }
             Mode::Synchronous => {
                 let prepared = self.prepared.take().filter(|it| it.changes == self.changes && !is_skipped);
@@ -379,15 +389,20 @@ impl Shard {
                 hold::<false>(lane, &mut self.watermark, &plan.held, round.summands, self.step)
             }
             Mode::Synchronous if step.joint.is_drain => {}
+            Mode::Synchronous if self.windows.is_some() => {
+                self.finish_window_step(lane, &step, &joint, round)
+            }
             Mode::Synchronous => {
                 hold::<false>(lane, &mut self.watermark, &plan.held, round.summands, self.step);
                 writing::push_part(lane, self, round, plan.last, Part::Last);
             }
         }
         self.watermark.finish_calls_of(&step.joint);
-        self.read_ahead(lane, &step);
-        if self.mode == Mode::Synchronous && !step.joint.is_drain {
-            self.expected = ExpectedPushes::announce(lane, self);
+        if self.windows.is_none() {
+            self.read_ahead(lane, &step);
+            if self.mode == Mode::Synchronous && !step.joint.is_drain {
+                self.expected = ExpectedPushes::announce(lane, self);
+            }
         }
         if !is_skipped {
             self.count_rows(lane, &joint);
@@ -411,7 +426,7 @@ impl Shard {
     }
 
     /// Nothing is ever more than one round ahead, so a read that is asked again finds the same rows.
-    fn is_round_over(&self) -> bool {
+    pub(super) fn is_round_over(&self) -> bool {
         self.stream.pushes.pending().len() == 0
             && self.stream.reads.pending().all(|it| it.kind == ReadKind::Plain)
     }
@@ -463,7 +478,7 @@ impl Shard {
     /// Its one part goes before the peek, which would otherwise lack this host's own gradients.
     fn begin_free_step(&mut self, lane: &mut Common, stepping: &mut Stepping) {
         let old = self.sweep(lane.now);
-        leased::make_due(lane, self, &old);
+        leased::make_due(lane, self, &old, self.step);
         stepping.plan = leased::plan(lane, self, &stepping.joint.rows, self.step);
         stepping.due = leased::record(lane, self, &stepping.plan, self.step);
         self.step += 1;

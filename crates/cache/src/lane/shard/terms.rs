@@ -30,7 +30,7 @@ impl Shard {
         std::mem::take(&mut self.expected).release(lane, &mut self.share);
         leased::end_leases(lane, self);
         self.stream.pushes.leave_rounds();
-        (self.mode, self.prepared) = (Mode::Solo, None);
+        (self.mode, self.prepared, self.windows) = (Mode::Solo, None, None);
         std::mem::take(&mut self.parked).into_iter().for_each(|arrived| arrived.install(lane, self));
         self.cancel_reads(lane, |_, question| question.kind != ReadKind::Plain);
         self.left_after = self.stream.pushes.count();
