@@ -144,6 +144,8 @@ class Staleness:
         write_bound: The most updates of one row that a trainer may hold unacknowledged.
         adaptive: Whether young and rare rows are held to tighter limits, which protects the model's
             quality. If false, the two bounds alone apply, unless `slack` is 0.
+        stride: The most steps that a synchronous job may take between two rounds of a shard: 2, 4, 8 or 16.
+            With 0 every step has a round. The default lets embank choose, which for now is the same as 0.
     """
 
     # For the modes that are off by default, here and in `adaptive`, see `Staleness` in
@@ -152,6 +154,7 @@ class Staleness:
     read_bound: int = DEFAULTS["read_bound"]
     write_bound: int = DEFAULTS["write_bound"]
     adaptive: bool = DEFAULTS["adaptive"]
+    stride: int | None = DEFAULTS["stride"]
 
 
 @dataclass(frozen=True)

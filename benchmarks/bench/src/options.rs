@@ -254,7 +254,7 @@ impl TableArgs {
 
     pub(crate) fn staleness(&self) -> Staleness {
         let Self { slack, read_bound, write_bound, .. } = *self;
-        Staleness { slack, read_bound, write_bound, adaptive: !self.no_adaptive }
+        Staleness { slack, read_bound, write_bound, adaptive: !self.no_adaptive, stride: None }
     }
 
     pub(crate) fn retention(&self) -> Retention {

@@ -65,6 +65,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
                 ("read bound", staleness.read_bound.to_string()),
                 ("write bound", staleness.write_bound.to_string()),
                 ("adaptive", staleness.adaptive.to_string()),
+                ("stride", staleness.stride.map_or("default".into(), |steps| steps.to_string())),
                 ("min count", retention.min_count.unwrap_or(1).to_string()),
                 ("ttl", or_none(retention.ttl.map(|seconds| format!("{seconds} s")))),
                 ("max rows", or_none(retention.max_rows.map(|rows| rows.to_string()))),

@@ -879,6 +879,7 @@ fn a_full_catalog_can_be_restored_over_tables_with_other_settings() {
                     read_bound: 1000,
                     write_bound: 1000,
                     adaptive: true,
+                    stride: Some(16),
                 },
                 retention: Retention { ttl: Some(1e9), max_rows: Some(1 << 63), ..Retention::default() },
                 ..table
@@ -907,7 +908,13 @@ fn a_full_catalog_can_be_restored_over_itself_again_and_again_with_room_for_a_fa
     let spec = TableSpec::new(1, Optimizer::sgd(1.0), Init::Normal { mean: 0.1, std: 0.1, seed: !0 });
     let retention = Retention { ttl: Some(1e9), max_rows: Some(1 << 63), ..Retention::default() };
     let table = |id: TableId| TableInfo {
-        staleness: Staleness { slack: Some(0.5), read_bound: 1000, write_bound: 1000, adaptive: true },
+        staleness: Staleness {
+            slack: Some(0.5),
+            read_bound: 1000,
+            write_bound: 1000,
+            adaptive: true,
+            stride: Some(16),
+        },
         retention,
         ..TableInfo::new(id, format!("{:x>128}", id.0), spec)
     };
@@ -1099,7 +1106,13 @@ fn tables_are_refused_while_the_map_still_has_room_for_a_failover() {
         skips_correction: false,
     };
     let spec = TableSpec::new(1, optimizer, Init::Normal { mean: 0.1, std: 0.1, seed: u64::MAX });
-    let staleness = Some(Staleness { slack: Some(0.5), read_bound: 1000, write_bound: 1000, adaptive: true });
+    let staleness = Some(Staleness {
+        slack: Some(0.5),
+        read_bound: 1000,
+        write_bound: 1000,
+        adaptive: true,
+        stride: Some(16),
+    });
     let retention = Some(Retention { ttl: Some(1e9), max_rows: Some(1 << 63), ..Retention::default() });
     let open = |number| Change::OpenTable {
         name: format!("{number:x>128}"),

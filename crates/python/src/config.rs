@@ -75,6 +75,7 @@ pub(crate) fn staleness(it: &Any<'_>) -> PyResult<Staleness> {
         write_bound: bound("write_bound")?,
         adaptive: field(it, "adaptive")?,
         slack: field(it, "slack")?,
+        stride: field(it, "stride")?,
     })
 }
 
@@ -85,12 +86,13 @@ pub(crate) fn retention(it: &Any<'_>) -> PyResult<Retention> {
 }
 
 fn staleness_fields(py: Python<'_>, staleness: Staleness) -> PyResult<Bound<'_, PyDict>> {
-    let Staleness { slack, read_bound, write_bound, adaptive } = staleness;
+    let Staleness { slack, read_bound, write_bound, adaptive, stride } = staleness;
     let fields = PyDict::new(py);
     fields.set_item("read_bound", read_bound)?;
     fields.set_item("write_bound", write_bound)?;
     fields.set_item("adaptive", adaptive)?;
     fields.set_item("slack", slack.map(wide))?;
+    fields.set_item("stride", stride)?;
     Ok(fields)
 }
 

@@ -3,6 +3,8 @@
 use embank_rows::{Invalid, Optimizer, Uses, require};
 use serde::{Deserialize, Serialize};
 
+use crate::window::Stride;
+
 /// A table's limits on staleness. They can be changed between training runs.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -29,11 +31,14 @@ pub struct Staleness {
     // Journal: journal/design/scale.md.
     /// Whether a row must earn its lease. Otherwise only R and S apply.
     pub adaptive: bool,
+    /// The longest [`Stride`] of the jobs that train the table. With 0 they have a round in every step, and `None`
+    /// leaves the choice to embank.
+    pub stride: Option<u32>,
 }
 
 impl Default for Staleness {
     fn default() -> Self {
-        Self { slack: None, read_bound: 128, write_bound: 64, adaptive: true }
+        Self { slack: None, read_bound: 128, write_bound: 64, adaptive: true, stride: None }
     }
 }
 
@@ -66,11 +71,21 @@ impl Staleness {
         self.read_bound.min(self.write_bound.saturating_sub(2)).min(most)
     }
 
+    /// The longest stride at which a job may train the table in windows, if it may at all.
+    pub fn longest_stride(&self) -> Option<Stride> {
+        self.stride?.try_into().ok()
+    }
+
     /// Refuses bounds that no worker could keep.
     pub fn check(&self) -> Result<(), Invalid> {
         require!(self.write_bound >= 1, "write_bound must be at least 1, since an update in flight counts");
         let slack = self.slack.unwrap_or_default();
         require!(slack.is_finite() && slack >= 0.0, "slack must be finite and not negative; got {slack}");
+        let stride = self.stride.unwrap_or_default();
+        require!(
+            stride == 0 || self.longest_stride().is_some(),
+            "stride must be 0, 2, 4, 8 or 16; got {stride}"
+        );
         Ok(())
     }
 }

@@ -163,7 +163,13 @@ impl Plan {
             lossy_wire: Format::Int8,
             rows: 24 * u64::from(shards),
             think: Duration::from_millis(30),
-            staleness: Staleness { read_bound: 16, write_bound: 4, adaptive: false, slack: None },
+            staleness: Staleness {
+                read_bound: 16,
+                write_bound: 4,
+                adaptive: false,
+                slack: None,
+                stride: None,
+            },
             retention: Retention::default(),
             cache: CacheConfig {
                 max_read_delay: Duration::from_millis(200),
@@ -277,6 +283,7 @@ impl Plan {
                 read_bound: pick(rng, &[0, 1, 3, 16, 16, 64, 64, 128]),
                 write_bound: pick(rng, &[1, 2, 3, 4, 5, 8, 8, 8, 18, 18]),
                 adaptive: rng.random_bool(0.6),
+                stride: None,
             };
         }
         plan.has_readers = rng.random_bool(0.3);

@@ -78,6 +78,7 @@ impl World {
             read_bound: *[0, 3, 9, 30, 1000].choose(&mut rng).unwrap(),
             write_bound: *[1, 2, 5, 64].choose(&mut rng).unwrap(),
             adaptive: rng.random(),
+            stride: None,
             slack: None,
         };
         let configs = [(); DIM].map(|()| CacheConfig {

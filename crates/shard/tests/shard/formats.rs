@@ -27,7 +27,8 @@ fn entries() -> Vec<LogEntry> {
         skips_correction: false,
     };
     let spec = TableSpec::new(2, optimizer, Init::Normal { mean: 2.0, std: 4.0, seed: 3 });
-    let staleness = Staleness { slack: Some(8.0), read_bound: 4, write_bound: 5, adaptive: true };
+    let staleness =
+        Staleness { slack: Some(8.0), read_bound: 4, write_bound: 5, adaptive: true, stride: None };
     let tables = vec![TableInfo {
         id: TableId(6),
         name: "t".into(),

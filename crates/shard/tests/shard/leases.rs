@@ -11,7 +11,8 @@ use crate::{ADAGRAD, Answer, Logged, SGD, TABLE, block, config, push, table};
 const HOSTS: u32 = 8;
 const RATE: Option<f32> = Some(0.2);
 /// The figures below are worked out for this, whatever the default is.
-const SLACK: Staleness = Staleness { slack: Some(0.05), read_bound: 128, write_bound: 64, adaptive: true };
+const SLACK: Staleness =
+    Staleness { slack: Some(0.05), read_bound: 128, write_bound: 64, adaptive: true, stride: None };
 
 fn lease(logged: &Logged, id: u64, step: u64) -> RowLease {
     logged.ask(ReadKind::Current { step: Step(step) }, id, None, None).lease()

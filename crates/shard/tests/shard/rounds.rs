@@ -11,9 +11,11 @@ use rand::{Rng, SeedableRng};
 
 use crate::{ADAGRAD, Answer, Logged, SGD, TABLE, block, config, push, table};
 
-const EXACT: Staleness = Staleness { slack: Some(0.0), read_bound: 128, write_bound: 64, adaptive: true };
+const EXACT: Staleness =
+    Staleness { slack: Some(0.0), read_bound: 128, write_bound: 64, adaptive: true, stride: None };
 /// Every row is due once in four steps.
-const EVERY_FOURTH: Staleness = Staleness { slack: None, read_bound: 4, write_bound: 64, adaptive: false };
+const EVERY_FOURTH: Staleness =
+    Staleness { slack: None, read_bound: 4, write_bound: 64, adaptive: false, stride: None };
 /// Rows earn leases within a few steps.
 const LOOSE: Staleness = Staleness { slack: Some(5.0), ..EXACT };
 
