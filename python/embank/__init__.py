@@ -67,7 +67,7 @@ from embank._local import local
 from embank._moment import Moment
 from embank._native import __version__
 from embank._saves import Save, saves
-from embank._stats import AgentStats, Histogram, ShardStats, Stats
+from embank._stats import AgentStats, Histogram, JobStats, ShardStats, Stats
 from embank._table import Table
 
 __all__ = [
@@ -100,6 +100,7 @@ __all__ = [
     "InternalError",
     "Job",
     "JobEnded",
+    "JobStats",
     "Moment",
     "Normal",
     "Receipt",

@@ -38,7 +38,7 @@ from embank._errors import Denied, Error, HostMissing, TableNotFound
 from embank._generations import AnnouncedLoad
 from embank._harms import Harms
 from embank._imports import Import
-from embank._job import Job, Seat, Updates
+from embank._job import AllReduce, Job, Seat, Updates
 from embank._moment import Moment
 from embank._restores import Restores
 from embank._saves import Save
@@ -292,6 +292,9 @@ class Client:
         first_step: int = 0,
         term: int | None = None,
         host_timeout: float | None = None,
+        all_reduce: AllReduce | None = None,
+        # Skipping the ramp is off by default: see `WindowOptions` in crates/cache/src/windows/machine.rs.
+        skip_ramp: bool = False,
     ) -> Job:
         """Take part in a job: trainers that train the same tables together. See `docs/guide/jobs.md`.
 
@@ -324,6 +327,11 @@ class Client:
             term: In a job whose members change, the term in which this host joins. See `Job.regroup`.
             host_timeout: The seconds after which waiting for a silent or slow host raises `HostMissing`. By
                 default only `timeout` ends that wait. A host whose process has ended is given up after 5 s.
+            all_reduce: Replaces a float32 array, in place, with its sum over all trainers of all hosts, and
+                gives them all the same bits. With it, the job trains in windows if its tables set a `stride`.
+                Either all trainers give one, or none.
+            skip_ramp: Enter windows after the first step, however young the tables are. That can harm the
+                model, so it is only for tests and timing.
 
         Raises:
             ValueError: The numbers are impossible, or another trainer of this host has declared other ones.
@@ -341,6 +349,8 @@ class Client:
             first_step=first_step,
             term=term,
             host_timeout=host_timeout,
+            all_reduce=all_reduce,
+            skip_ramp=skip_ramp,
         )
         by_table = {table.name: job for table in job.tables}
         self._restores.catch_up(job.tables)

@@ -1,15 +1,18 @@
 """One trainer's part in a job: the workers that train one model together."""
 
 import operator
+import weakref
 from collections.abc import Callable, Iterable, Sequence
 from types import TracebackType
 from typing import TYPE_CHECKING, NamedTuple, NoReturn
 
-from numpy.typing import ArrayLike
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
 
 from embank import _holders, _native
 from embank._batch import Ids
 from embank._errors import Error
+from embank._stats import JobStats
 from embank._step import OpenStep
 from embank._table import Table
 
@@ -17,6 +20,7 @@ if TYPE_CHECKING:
     from embank._client import Client
 
 Updates = Iterable[tuple[Table, Ids, ArrayLike]]
+AllReduce = Callable[[NDArray[np.float32]], object]
 
 # Beyond this, so many hosts' steps come between a lookup and its update that quality suffers.
 _MOST_FREE_RUNNING_HOSTS = 64
@@ -68,7 +72,12 @@ class Job:
         first_step: int,
         term: int | None,
         host_timeout: float | None,
+        all_reduce: AllReduce | None,
+        skip_ramp: bool,
     ) -> None:
+        if all_reduce is not None and not callable(all_reduce):
+            raise TypeError(f"all_reduce must be a function that sums an array in place; got {all_reduce!r}")
+        self._all_reduce, self._skips_ramp = all_reduce, bool(skip_ramp)
         self.name, self.tables, self.synchronous = name, tuple(tables), synchronous
         self.host, self.hosts, self.trainer, self.trainers = host, hosts, trainer, trainers
         self.term, self.host_timeout = term, host_timeout
@@ -102,6 +111,11 @@ class Job:
         return self._native.next_step()
 
     @property
+    def steps_ahead(self) -> int:
+        """How far ahead to `prefetch` batches: twice the tables' stride, or 2 without windows."""
+        return self._native.steps_ahead()
+
+    @property
     def updates_in_step(self) -> int:
         """How many tables' gradients `update` and `update_many` have added to this trainer's current step.
 
@@ -114,6 +128,10 @@ class Job:
         """Whether the job, or its client, has been closed."""
         return self._is_closed or self._client.closed
 
+    def stats(self) -> JobStats:
+        """Return whether the job trains in windows, and if not, why. It can be read after closing."""
+        return JobStats(*self._native.stats())
+
     def step(self, updates: Updates = (), *, lr: Sequence[float | None] | None = None) -> None:
         """End this trainer's current step, and hand over its gradients: all of them or, if this raises, none.
 
@@ -122,6 +140,10 @@ class Job:
         step is complete. After an error the step is still open, with what was given to `update`, so the call
         can be repeated. A signal handler may raise, as on Ctrl-C, just after the step was accepted:
         `next_step` has then risen.
+
+        In windows, and in a vote on them, it calls the job's `all_reduce`, and raises what that raises. Once
+        that has begun, a step that fails must be repeated with the same gradients. `next_step` jumps when the
+        job enters or leaves windows.
 
         Args:
             updates: Triples of a table, ids and gradients, as for `Client.update_many`.
@@ -245,8 +267,17 @@ class Job:
     def _declare(self, first_step: int) -> None:
         opened = [table._open() for table in self.tables]
         self._identities = {it.identity() for it in opened}
-        self._native = self._connection.native.job(self, opened, first_step)
+        self._native = self._connection.native.job(self, opened, first_step, self._weak_all_reduce())
         self._step = OpenStep(self.name, self._native)
+
+    def _weak_all_reduce(self) -> Callable[[NDArray[np.float32]], None] | None:
+        """The collector cannot see into the native job, and the user's function may refer to the client."""
+        job = weakref.proxy(self)
+
+        def all_reduce(floats: NDArray[np.float32]) -> None:
+            job._all_reduce(floats)
+
+        return None if self._all_reduce is None else all_reduce
 
     def _withdraw(self, cause: BaseException) -> None:
         """Undo as much of the declaration as was made. It is not confirmed, so it can be made again."""

@@ -56,6 +56,27 @@ class AgentStats:
 
 
 @dataclass(frozen=True)
+class JobStats:
+    """What a job has done in windows, where a step waits for no server. See `docs/guide/jobs.md`.
+
+    Attributes:
+        stride: How many steps a window has now, or 0 if the job is not in windows.
+        steps_in_windows: How many calls of `step` were in windows.
+        hot_rows: How many rows the trainers step by themselves now.
+        entries: How often the job has entered windows.
+        floats_summed: The length of all arrays that `all_reduce` has summed.
+        why_out: Why the job last left windows, or stayed out of them.
+    """
+
+    stride: int
+    steps_in_windows: int
+    hot_rows: int
+    entries: int
+    floats_summed: int
+    why_out: str | None
+
+
+@dataclass(frozen=True)
 class ShardStats:
     """What a table's shards hold, and what all workers together have done to it. A restore keeps the counts.
 

@@ -279,7 +279,20 @@ impl Values {
     /// If they are not within the buffer.
     #[inline]
     pub fn get(&self) -> &[f32] {
-        &self.0[self.1.clone()]
+        assert!(self.1.start <= self.1.end && self.1.end <= self.0.len, "the floats are within their buffer");
+        // SAFETY: they are within the buffer. It refers to no others, which [`Self::get_mut`] may have lent out.
+        unsafe { std::slice::from_raw_parts(self.0.as_raw().add(self.1.start), self.1.len()) }
+    }
+
+    /// The same floats, to be changed where they lie.
+    ///
+    /// # Safety
+    /// Nobody else may use these floats meanwhile. That holds for the rows that a lookup has just returned, since the
+    /// cache gives a section of a buffer to one lookup only, and does not read it again.
+    pub unsafe fn get_mut(&mut self) -> &mut [f32] {
+        assert!(self.1.start <= self.1.end && self.1.end <= self.0.len, "the floats are within their buffer");
+        // SAFETY: they are within the buffer, and the caller has them to itself.
+        unsafe { std::slice::from_raw_parts_mut(self.0.as_raw().add(self.1.start), self.1.len()) }
     }
 }
 

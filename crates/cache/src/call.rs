@@ -157,6 +157,29 @@ impl Gradients {
         require!(scale > 0.0 && scale.is_finite(), "gradients cannot be scaled by {scale}");
         Ok(Self { table, batch, values, lr, scale, looked_up: None })
     }
+
+    /// Refuses one call's gradients unless they fit their tables, whose widths `dim_of` gives, and each other.
+    pub(crate) fn check_all(
+        all: &[Self],
+        dim_of: impl Fn(Handle) -> Result<usize, Error>,
+    ) -> Result<(), Error> {
+        for Self { table, batch, values, scale, .. } in all {
+            let (needed, got) = (batch.distinct().len() * dim_of(*table)?, values.get().len());
+            if got != needed {
+                return Err(Error::Invalid(format!(
+                    "the batch needs {needed} floats of gradients; got {got}"
+                )));
+            } else if *scale != all[0].scale {
+                return Err(Error::Invalid("all gradients of one call have the same scale".into()));
+            }
+        }
+        let mut tables = Vec::from_iter(all.iter().map(|it| it.table));
+        tables.sort();
+        match tables.is_sorted_by(|a, b| a < b) {
+            true => Ok(()),
+            false => Err(Error::Invalid("one call updates different tables of one client".into())),
+        }
+    }
 }
 
 /// The rows of one batch, as a lookup or a read returns them.

@@ -346,6 +346,6 @@ impl Table {
 /// The most memory that a cached row costs: a copy of so many `floats`, as many for what it holds back, and as many
 /// again for the push in which a flush sends that, since it sends all rows at once. A push that `has_whole_rows`
 /// also keeps the merged updates, in case it is refused.
-fn row_bytes(floats: usize, has_whole_rows: bool) -> u32 {
+pub(crate) fn row_bytes(floats: usize, has_whole_rows: bool) -> u32 {
     (ROW_OVERHEAD_BYTES + (3 + usize::from(has_whole_rows)) * floats * size_of::<f32>()) as u32
 }

@@ -36,4 +36,6 @@ pub use date::Stamp;
 pub use group::Group;
 pub use lane::Lane;
 pub use stats::{Count, Counter, Stats};
-pub use windows::{HotWindow, WindowStep};
+pub use windows::{
+    HotWindow, Purpose, Task, TrainerCall, WhyOut, WindowOptions, WindowStats, WindowStep, Windows,
+};

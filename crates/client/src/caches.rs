@@ -297,7 +297,7 @@ impl Caches {
         &self,
         name: &str,
         keys: &[TableKey],
-        start: impl FnOnce() -> Result<Arc<dyn Session>>,
+        start: impl FnOnce(&[TableInfo]) -> Result<Arc<dyn Session>>,
     ) -> Result<Arc<dyn Session>> {
         self.catch_up()?;
         let state = self.state.lock();
@@ -311,7 +311,7 @@ impl Caches {
             own.call(&Operation::Control(Control::Evict(used)), &mut [], self.timeout())?;
         }
         let claims = Vec::from_iter(keys.iter().map(|&key| self.claim(key)));
-        let session = start()?;
+        let session = start(&infos)?;
         let handles = infos.iter().zip(keys).map(|(info, &key)| self.open_in(&*session, info, key));
         let handles = handles.collect::<Result<Vec<_>>>()?;
         self.give_claims(&*session, handles.iter().copied().zip(claims.iter().copied()).collect())?;

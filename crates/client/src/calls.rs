@@ -125,7 +125,10 @@ pub fn update_many(updates: &[Update<'_>]) -> Result<()> {
             )));
         }
     }
-    routed.sessions[0].0.call(&Operation::Step(Objection::None), &mut operands, caches.timeout()).map(drop)
+    routed.sessions[0]
+        .0
+        .call(&Operation::Step(Objection::None, None), &mut operands, caches.timeout())
+        .map(drop)
 }
 
 /// Whether each table has been trained in a way that may hurt the model, as far as can be told without waiting.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_cache::{CacheConfig, JobSpec, Rank};
+use embank_cache::{CacheConfig, JobSpec, Rank, WhyOut, WindowOptions, Windows};
 use embank_rows::TableSpec;
 use embank_wire::control::Listing;
 use embank_wire::{Retention, Staleness};
@@ -17,6 +17,7 @@ use crate::job::Job;
 use crate::options::Options;
 use crate::session::{Departure, Session};
 use crate::table::Table;
+use crate::windowed::{AllReduce, OwningAllReduce, Windowed};
 
 /// One trainer's connections to a cluster. Any number of threads may share it.
 ///
@@ -104,16 +105,34 @@ impl Client {
     /// [`embank_wire::Cause::CannotShare`], and the trainers may declare another job as a host each. After any
     /// error this trainer counts as one that has yet to come, so the call can be repeated.
     pub fn job(&self, spec: JobSpec, rank: Rank, tables: &[&Table], agent: &AgentCommand) -> Result<Job> {
-        self.unconfirmed_job(spec, rank, tables, agent).inspect(Job::confirm)
+        self.unconfirmed_job(spec, rank, tables, agent, None).inspect(Job::confirm)
     }
 
-    /// [`Self::job`], for a caller who may still fail, and calls [`Job::confirm`] once it no longer can.
+    /// [`Self::job`], for a job that may train in windows, where a step waits for no server. It does so if its tables
+    /// set a stride, and as long as it announces its batches [far enough ahead](Job::steps_ahead).
+    ///
+    /// Either all of a job's trainers make this call, or none.
+    pub fn job_in_windows(
+        &self,
+        spec: JobSpec,
+        rank: Rank,
+        tables: &[&Table],
+        agent: &AgentCommand,
+        mut all_reduce: AllReduce,
+        options: WindowOptions,
+    ) -> Result<Job> {
+        let all_reduce = Box::new(move |mut floats: Vec<f32>| all_reduce(&mut floats).map(|()| floats));
+        self.unconfirmed_job(spec, rank, tables, agent, Some((all_reduce, options))).inspect(Job::confirm)
+    }
+
+    /// Either of those, for a caller who may still fail, and calls [`Job::confirm`] once it no longer can.
     pub fn unconfirmed_job(
         &self,
         spec: JobSpec,
         rank: Rank,
         tables: &[&Table],
         agent: &AgentCommand,
+        windows: Option<(OwningAllReduce, WindowOptions)>,
     ) -> Result<Job> {
         spec.check(rank)?;
         if !tables.iter().all(|table| Arc::ptr_eq(&table.caches, &self.caches)) {
@@ -132,8 +151,23 @@ impl Client {
                 RunningHost::start(&caches.control, caches.routes(), caches.config, Some(spec.clone()))?;
             Ok(Arc::new(Trainer::alone(host)))
         };
-        let session = caches.begin_job(&spec.name, &keys, start)?;
-        Ok(Job::new(caches.clone(), session, spec))
+        let mut windowed = Err(WhyOut::NoAllReduce);
+        let session = caches.begin_job(&spec.name, &keys, |infos| {
+            let cache = start()?;
+            let Some((all_reduce, options)) = windows else { return Ok(cache) };
+            windowed = Windows::why_never(&spec, infos).map_or(Ok(()), Err).map(|()| {
+                let shards = caches.routes().primaries.len() as u32;
+                let windows = Windows::new(&spec, rank, shards, caches.config, options);
+                Arc::new(Windowed::new(
+                    cache.clone(),
+                    windows,
+                    all_reduce,
+                    caches.control.options().interrupted,
+                ))
+            });
+            Ok(windowed.clone().map_or(cache, |it| it as Arc<dyn Session>))
+        })?;
+        Ok(Job::new(caches.clone(), session, windowed, spec))
     }
 
     /// Deletes a table from the cluster, and with it any updates to it that this client's caches still hold.

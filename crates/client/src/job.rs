@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use embank_cache::{Control, Handle, JobSpec, Objection, Term};
+use embank_cache::{Control, Handle, JobSpec, Objection, Term, WhyOut, WindowStats, Windows};
 use embank_wire::{Cause, Step};
 use parking_lot::Mutex;
 
@@ -12,6 +12,7 @@ use crate::calls::{Update, route_updates};
 use crate::error::{Error, Result};
 use crate::session::{Answer, Departure, Operation, Session};
 use crate::table::Table;
+use crate::windowed::Windowed;
 
 /// A job, as [`crate::Client::job`] has declared it. Dropping it closes it.
 ///
@@ -19,12 +20,15 @@ use crate::table::Table;
 pub struct Job {
     caches: Arc<Caches>,
     session: Arc<dyn Session>,
+    /// That same session, or why the job can never use windows.
+    windowed: Result<Arc<Windowed>, WhyOut>,
     name: String,
     progress: Mutex<Progress>,
 }
 
 struct Progress {
     spec: JobSpec,
+    /// It leaves out the empty steps by which the job has entered and left windows.
     next_step: Step,
     /// Whether a drain has been handed over since the last step.
     is_drained: bool,
@@ -38,10 +42,16 @@ struct Progress {
 }
 
 impl Job {
-    pub(crate) fn new(caches: Arc<Caches>, session: Arc<dyn Session>, spec: JobSpec) -> Self {
+    pub(crate) fn new(
+        caches: Arc<Caches>,
+        session: Arc<dyn Session>,
+        windowed: Result<Arc<Windowed>, WhyOut>,
+        spec: JobSpec,
+    ) -> Self {
         Self {
             caches,
             session,
+            windowed,
             name: spec.name.clone(),
             progress: Mutex::new(Progress {
                 next_step: spec.first_step,
@@ -69,7 +79,24 @@ impl Job {
 
     /// The number of the step that this trainer is in. A job that resumes here takes it as its first.
     pub fn next_step(&self) -> Step {
-        self.progress.lock().next_step
+        let progress = self.progress.lock();
+        // Windows end with the first term.
+        let windowed = self.windowed.as_ref().ok().filter(|_| progress.earlier_terms.is_empty());
+        Step(progress.next_step.0 + windowed.map_or(0, |it| it.empty_steps()))
+    }
+
+    /// How many steps ahead its batches are best [announced](Table::prefetch). A job with fewer stays out of windows, or
+    /// has shorter ones.
+    pub fn steps_ahead(&self) -> u32 {
+        self.windowed.as_ref().map_or(Windows::USUAL_STEPS_AHEAD, |it| it.steps_ahead())
+    }
+
+    /// What this trainer has done in windows.
+    pub fn window_stats(&self) -> WindowStats {
+        match &self.windowed {
+            Ok(windowed) => windowed.stats(),
+            &Err(why) => WindowStats { why_out: Some(why), ..WindowStats::default() },
+        }
     }
 
     /// How many calls of [`Self::step`] have taken their gradients: those that were accepted, and any that has reported
@@ -109,6 +136,8 @@ impl Job {
     /// The step is then still open, and the call can be repeated.
     ///
     /// It waits only until the trainer's previous step has been sent, and not for the other trainers to reach this one.
+    /// In windows, and in a vote on them, it also calls the job's all-reduce. If it fails after that, it must be repeated with
+    /// the same gradients.
     pub fn step(&self, updates: &[Update<'_>]) -> Result<()> {
         self.step_with(updates, Objection::None)
     }
@@ -132,7 +161,8 @@ impl Job {
             return not_in_job(&updates[place]);
         }
         self.caches.note_drained(&self.name, false);
-        let stepped = self.session.call(&Operation::Step(objection), &mut operands, self.caches.timeout());
+        let stepped =
+            self.session.call(&Operation::Step(objection, None), &mut operands, self.caches.timeout());
         let mut progress = self.progress.lock();
         match &stepped {
             Ok(_) => {
@@ -225,6 +255,7 @@ impl Job {
     /// Stops waiting for the other hosts. This trainer may hand over one more step, which is applied without them, and
     /// must then [regroup](Self::regroup) or close. A close then waits for nobody.
     pub fn leave_rounds(&self) -> Result<()> {
+        self.windowed.iter().for_each(|it| it.end());
         self.session.call(&Operation::Control(Control::LeaveRounds), &mut [], self.caches.timeout()).map(drop)
     }
 
@@ -238,7 +269,9 @@ impl Job {
     /// Leaves the rounds of the present term, and begins `term` once every trainer of this host has asked for it and all
     /// their updates are acknowledged. It waits for no other host. If the call fails, it can be repeated.
     pub fn regroup(&self, term: Term) -> Result<()> {
-        self.is_new_term(term)?;
+        if self.is_new_term(term)? {
+            self.windowed.iter().for_each(|it| it.end());
+        }
         self.caches.catch_up()?;
         self.session.call(&Operation::Control(Control::Regroup(term)), &mut [], self.caches.timeout())?;
         let mut progress = self.progress.lock();

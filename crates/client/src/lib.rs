@@ -33,6 +33,7 @@ mod options;
 pub mod session;
 mod side_by_side;
 mod table;
+mod windowed;
 
 pub use calls::{
     Fetch, Update, fetch_many, flush_many, harmed, hold_expiry, prefetch_later, prefetch_many, stamp_now,
@@ -40,10 +41,14 @@ pub use calls::{
 };
 pub use client::Client;
 pub use control::ControlClient;
-pub use embank_cache::{Arena, Buffer, CacheConfig, JobSpec, Objection, Rank, Stamp, Stats, Term, Values};
+pub use embank_cache::{
+    Arena, Buffer, CacheConfig, JobSpec, Objection, Rank, Stamp, Stats, Term, Values, WhyOut, WindowOptions,
+    WindowStats,
+};
 pub use embank_wire::{Histogram, Lost};
 pub use error::{Error, Result};
 pub use job::Job;
 pub use options::{INTERRUPT_CHECK_INTERVAL, Options};
 pub use session::{AgentStats, Counts, Departure, NetworkStats, Rows};
 pub use table::Table;
+pub use windowed::{AllReduce, OwningAllReduce};

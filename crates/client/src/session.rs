@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use embank_cache::{
     Buffer, Call, Control, Count, FetchedRows, Gradients, Handle, Objection, Outcome, Stamp, Stats, Values,
+    WindowStep,
 };
 use embank_rows::{Batch, Version};
 use embank_wire::activity::Activity;
@@ -52,6 +53,22 @@ pub struct Given {
     pub wants_versions: bool,
 }
 
+impl Given {
+    pub(crate) fn of(operands: &[Operand]) -> Result<Self> {
+        let mut given = Self::default();
+        for Operand { table, batch, floats } in operands {
+            if let Floats::Gradients { values, lr, scale, looked_up } = floats {
+                let gradients = Gradients::in_place(*table, batch.clone(), values.clone(), *lr, *scale)?;
+                given.gradients.push_mut(gradients).looked_up = *looked_up;
+            } else {
+                given.batches.push((*table, batch.clone()));
+                given.wants_versions |= matches!(floats, Floats::Wanted { versions: true });
+            }
+        }
+        Ok(given)
+    }
+}
+
 /// A call without its arrays.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "those without a comment are described in `embank_cache::Call`")]
@@ -61,7 +78,7 @@ pub enum Operation {
     },
     Lookup,
     Read,
-    Step(Objection),
+    Step(Objection, Option<Box<WindowStep>>),
     Drain,
     Overwrite,
     Control(Control),
@@ -95,11 +112,10 @@ impl Operation {
     }
 
     /// Whether it is a write, flush, drain or close. A loss is kept until one of those has returned it.
-    #[cfg(target_os = "linux")]
     pub(crate) fn reports_losses(&self) -> bool {
         matches!(
             self,
-            Self::Step(_)
+            Self::Step(..)
                 | Self::Overwrite
                 | Self::StepsToDrain
                 | Self::Drain
@@ -112,7 +128,12 @@ impl Operation {
 
     /// That of a step.
     pub fn objection(&self) -> Objection {
-        if let Self::Step(objection) = self { *objection } else { Objection::None }
+        if let Self::Step(objection, _) = self { *objection } else { Objection::None }
+    }
+
+    /// That of a step in windows.
+    pub fn window(&self) -> Option<WindowStep> {
+        if let Self::Step(_, window) = self { window.as_deref().cloned() } else { None }
     }
 
     /// What the cache's group is asked, if the operation is for the group to carry out.
@@ -120,16 +141,16 @@ impl Operation {
         if let Self::Control(Control::Open { table, .. }) = self {
             table.spec.check().and_then(|()| table.staleness.check())?;
         }
-        Ok(Some(match self.clone() {
+        Ok(Some(match *self {
             Self::Prefetch { steps_ahead } => Call::Prefetch { batches, steps_ahead },
             Self::Lookup => Call::Lookup(batches),
             Self::Read => Call::Read(batches),
-            Self::Step(_) if batches.is_empty() => Call::Step(gradients),
-            Self::Step(_) => return Err(Error::Invalid("a step's batches need gradients".into())),
+            Self::Step(..) if batches.is_empty() => Call::Step(gradients),
+            Self::Step(..) => return Err(Error::Invalid("a step's batches need gradients".into())),
             Self::Drain => Call::Drain,
             Self::Overwrite if gradients.len() == 1 => Call::Overwrite(gradients.remove(0)),
             Self::Overwrite => return Err(Error::Invalid("one call overwrites rows of one table".into())),
-            Self::Control(control) => control.into(),
+            Self::Control(ref control) => control.clone().into(),
             Self::Close(_) => Control::Leave.into(),
             Self::StepsToDrain | Self::Counts(_) | Self::AllCounts => return Ok(None),
         }))

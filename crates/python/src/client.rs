@@ -74,7 +74,13 @@ impl Client {
     }
 
     /// Declares the job that an `embank.Job` describes.
-    fn job(&self, job: &Bound<'_, PyAny>, tables: Vec<Py<Table>>, first_step: u64) -> PyResult<Job> {
+    fn job(
+        &self,
+        job: &Bound<'_, PyAny>,
+        tables: Vec<Py<Table>>,
+        first_step: u64,
+        sum: Option<Py<PyAny>>,
+    ) -> PyResult<Job> {
         let spec = JobSpec {
             name: field(job, "name")?,
             host: field(job, "host")?,
@@ -87,7 +93,11 @@ impl Client {
         };
         let (client, rank) = (self.0.get()?, Rank(field(job, "trainer")?));
         let tables = tables.iter().map(|table| table.get().0.get()).collect::<PyResult<Vec<_>>>()?;
-        Ok(Job(Unforked::new(detached(job.py(), || client.unconfirmed_job(spec, rank, &tables, &self.1))?)))
+        let options = embank_client::WindowOptions { skips_ramp: field(job, "_skips_ramp")? };
+        let windows = sum.map(|sum| (crate::all_reduce::all_reduce(sum), options));
+        Ok(Job(Unforked::new(detached(job.py(), || {
+            client.unconfirmed_job(spec, rank, &tables, &self.1, windows)
+        })?)))
     }
 
     fn table(

@@ -33,6 +33,12 @@ pub(crate) fn interrupted() -> bool {
     ends_call == Some(true)
 }
 
+/// Has the [`detached`] call that this thread is in raise `error`, which the user's own code has raised within it.
+pub(crate) fn interrupt_with(error: PyErr) -> Error {
+    INTERRUPTION.set(Some(error));
+    Error::Interrupted
+}
+
 /// [`detached`] for a `close`. It is the last chance to deliver, so only Ctrl-C ends it before its timeout. What other
 /// signals' handlers raise, as at a second notice of pre-emption, is raised afterwards.
 pub(crate) fn closing(

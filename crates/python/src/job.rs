@@ -1,6 +1,6 @@
 //! One trainer's part in a declared job.
 
-use embank_client::{Objection, Term};
+use embank_client::{Objection, Term, WindowStats};
 use embank_wire::Step;
 use pyo3::prelude::*;
 
@@ -53,6 +53,24 @@ impl Job {
 
     fn next_step(&self) -> PyResult<u64> {
         Ok(self.0.get()?.next_step().0)
+    }
+
+    fn steps_ahead(&self) -> PyResult<u32> {
+        Ok(self.0.get()?.steps_ahead())
+    }
+
+    /// The fields of `embank.JobStats`.
+    fn stats(&self) -> PyResult<(u32, u64, u64, u64, u64, Option<String>)> {
+        let WindowStats { stride, steps_in_windows, hot_rows, entries, floats_summed, why_out } =
+            self.0.get()?.window_stats();
+        Ok((
+            stride.map_or(0, u32::from),
+            steps_in_windows,
+            hot_rows,
+            entries,
+            floats_summed,
+            why_out.map(|it| it.to_string()),
+        ))
     }
 
     /// What the shards call the job, and its present term.

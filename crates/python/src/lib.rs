@@ -3,6 +3,7 @@
 //! That package converts arguments that are not plain arrays. This module does all that a step does for each table or id,
 //! converts settings and errors, and lets go of the GIL for anything that computes or waits.
 
+mod all_reduce;
 mod arrays;
 mod bags;
 mod batch;

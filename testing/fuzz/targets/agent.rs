@@ -68,7 +68,7 @@ fn write_seeds() {
             [
                 both(|| Operation::Prefetch { steps_ahead: 2 }, rows),
                 both(|| Operation::Lookup, rows),
-                both(|| Operation::Step(Objection::None), rows),
+                both(|| Operation::Step(Objection::None, None), rows),
             ]
         });
         seed(
@@ -104,7 +104,7 @@ libfuzzer_sys::fuzz_target!(init: write_seeds(), |data: &[u8]| {
         let (trainer, request) = match input {
             Input::Call(trainer, operation, shapes) => {
                 let payload = match operation {
-                    Operation::Step(_) | Operation::Overwrite => {
+                    Operation::Step(..) | Operation::Overwrite => {
                         Payload::Gradients { at: Place::default(), lr: 0.1, scale: 1.0, looked_up: None }
                     }
                     _ => Payload::Versions,

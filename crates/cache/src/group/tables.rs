@@ -149,23 +149,7 @@ impl Tables {
 
     /// Fails unless one step's gradients fit their tables.
     pub fn check_writable(&self, gradients: &[Gradients]) -> Result<()> {
-        for Gradients { table, batch, values, scale, .. } in gradients {
-            let (needed, got) =
-                (batch.distinct().len() * self.for_writing(*table)?.spec().dim, values.get().len());
-            if got != needed {
-                return Err(Error::Invalid(format!(
-                    "the batch needs {needed} floats of gradients; got {got}"
-                )));
-            } else if *scale != gradients[0].scale {
-                return Err(Error::Invalid("all gradients of one call have the same scale".into()));
-            }
-        }
-        let mut tables = Vec::from_iter(gradients.iter().map(|it| it.table));
-        tables.sort();
-        match tables.is_sorted_by(|a, b| a < b) {
-            true => Ok(()),
-            false => Err(Error::Invalid("one call updates different tables of one client".into())),
-        }
+        Gradients::check_all(gradients, |table| Ok(self.for_writing(table)?.spec().dim))
     }
 
     pub fn steps_to_drain(&self) -> u32 {

@@ -64,7 +64,7 @@ impl Connection {
     /// update which returns an error was not accepted. One that is given up leaves the connection overdue.
     pub fn call(&mut self, request: &Request, wait: &mut Wait<'_>) -> io::Result<Reply> {
         let is_step =
-            matches!(request, Request::Call { operation: Operation::Step(_) | Operation::Drain, .. });
+            matches!(request, Request::Call { operation: Operation::Step(..) | Operation::Drain, .. });
         if is_step {
             self.offer.make()?;
         }
@@ -144,7 +144,7 @@ mod tests {
         let mut connection = Connection { channel, offer, is_overdue: false };
         let (parts, ids, transfer) = Default::default();
         let step = Request::Call {
-            operation: Operation::Step(Default::default()),
+            operation: Operation::Step(Default::default(), None),
             parts,
             ids,
             transfer,

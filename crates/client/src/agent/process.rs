@@ -182,12 +182,12 @@ impl Agent {
                 other => matches!(other, Request::Confirm),
             };
             is_confirmed.fetch_or(confirms, SeqCst);
-            let is_step = matches!(request, Request::Call { operation: Operation::Step(_), .. });
+            let is_step = matches!(request, Request::Call { operation: Operation::Step(..), .. });
             let _raised = is_step.then(|| self.sign.raise(&self.name)).transpose()?;
             if let Some(reply) = service.serve(&request) {
                 if let Request::Call { operation, .. } = &request {
                     match (operation, &reply) {
-                        (Operation::Step(_), Reply { answer: Ok(Answer::Accepted { .. }), .. }) => {
+                        (Operation::Step(..), Reply { answer: Ok(Answer::Accepted { .. }), .. }) => {
                             _ = steps.fetch_add(1, SeqCst)
                         }
                         (Operation::Close(_), _) => self.write_receipts(),

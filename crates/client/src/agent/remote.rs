@@ -142,7 +142,7 @@ impl Session for AgentSession {
                 self.state.lock().has_failed_write |= answer.is_err();
                 answer
             }
-            Operation::Step(_) => {
+            Operation::Step(..) => {
                 self.exchange(operation, operands, timeout).inspect(|_| self.learn_generations(timeout))
             }
             _ => self.exchange(operation, operands, timeout),
@@ -170,7 +170,7 @@ impl AgentSession {
     /// Makes a call, and keeps track of the updates that are in doubt.
     fn exchange(&self, operation: &Operation, operands: &mut [Operand], timeout: Duration) -> Result<Answer> {
         let updates = match operation {
-            Operation::Step(_) | Operation::Overwrite => {
+            Operation::Step(..) | Operation::Overwrite => {
                 operands.iter().map(|it| it.batch.distinct().len() as u64).sum()
             }
             _ => 0,
@@ -180,7 +180,7 @@ impl AgentSession {
             let mut state = self.state.lock();
             state.is_confirmed |= operation.takes_part();
             match operation {
-                Operation::Step(_) => state.stepped.extend(operands.iter().map(|it| it.table)),
+                Operation::Step(..) => state.stepped.extend(operands.iter().map(|it| it.table)),
                 Operation::Control(Control::Claim(claims)) => {
                     claims.iter().for_each(|(table, _)| _ = state.stepped.remove(table))
                 }
@@ -207,7 +207,7 @@ impl AgentSession {
                     return Err(in_doubt(updates, reason.clone()));
                 }
                 state.accepted += updates;
-                state.steps += u64::from(matches!(operation, Operation::Step(_)));
+                state.steps += u64::from(matches!(operation, Operation::Step(..)));
                 state.settled = state.settled.max((earlier + updates).saturating_sub(pending));
             }
             (Operation::Control(Control::Flush(named)), Ok(_))

@@ -94,7 +94,7 @@ impl<C: Calls> Service<C> {
         timeout: Duration,
     ) -> Result<(Answer, Found)> {
         match operation {
-            Operation::Step(_) => {}
+            Operation::Step(..) => {}
             // Nothing makes these values safe as it reads them.
             Operation::Overwrite => {
                 given.gradients =

@@ -34,7 +34,7 @@ impl StepClocks {
             operation,
             Operation::Prefetch { .. }
                 | Operation::Lookup
-                | Operation::Step(_)
+                | Operation::Step(..)
                 | Operation::Control(Control::Verdict)
         )
     }
@@ -59,7 +59,7 @@ impl StepClocks {
         match operation {
             Operation::Lookup => clock.has_looked_up = true,
             Operation::Control(Control::Verdict) => clock.has_looked_up = false,
-            Operation::Step(objection) if has_succeeded => {
+            Operation::Step(objection, _) if has_succeeded => {
                 clock.times.steps += 1;
                 // One that may be objected to comes from the backward pass. The model goes on until its verdict.
                 clock.has_looked_up = *objection != Objection::None;
@@ -107,7 +107,7 @@ mod tests {
         let (mut clocks, at) = (StepClocks::default(), |us| Time::default() + Duration::from_micros(us));
         let calls = [
             (0, Operation::Lookup),
-            (10, Operation::Step(Objection::Possible)),
+            (10, Operation::Step(Objection::Possible, None)),
             (110, Operation::Control(Control::Verdict)),
         ];
         for (us, operation) in calls {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use embank_cache::{Arena, Buffer, Call, Control, FetchedRows, Gradients, Handle, Rank, Stamp};
+use embank_cache::{Arena, Buffer, Call, Control, FetchedRows, Handle, Rank, Stamp};
 use embank_wire::Lost;
 use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
@@ -159,6 +159,7 @@ impl Calls for Trainer {
                             it.with_consent(self.consent)
                                 .with_objection(operation.objection())
                                 .with_versions(wants_versions)
+                                .in_window(operation.window())
                         })
                     })?;
                     if let Operation::Control(Control::Settle) = operation {
@@ -179,17 +180,7 @@ impl Calls for Trainer {
 
 impl Session for Trainer {
     fn call(&self, operation: &Operation, operands: &mut [Operand], timeout: Duration) -> Result<Answer> {
-        let mut given = Given::default();
-        for Operand { table, batch, floats } in &*operands {
-            if let Floats::Gradients { values, lr, scale, looked_up } = floats {
-                let gradients = Gradients::in_place(*table, batch.clone(), values.clone(), *lr, *scale)?;
-                given.gradients.push_mut(gradients).looked_up = *looked_up;
-            } else {
-                given.batches.push((*table, batch.clone()));
-                given.wants_versions |= matches!(floats, Floats::Wanted { versions: true });
-            }
-        }
-        let (answer, fetched) = self.make(operation, given, timeout)?;
+        let (answer, fetched) = self.make(operation, Given::of(operands)?, timeout)?;
         for (rows, operand) in fetched.iter().zip(operands) {
             let wants_versions = matches!(operand.floats, Floats::Wanted { versions: true });
             let versions = if wants_versions { rows.versions().collect() } else { Vec::new() };

@@ -1,0 +1,263 @@
+//! A trainer's own copies of the hot rows, which it steps on the sum of all trainers' gradients.
+//!
+//! All trainers get the same lists of rows from the shards, so the buffer that they sum needs no ids: it has each shard's
+//! hot rows in that shard's order, one shard after another.
+//!
+//! A copy is *anchored* at the start of each window, at the value that its shard has told plus its move in the window that
+//! has just ended. The shard computes that very sum when it gets the move, so a copy cannot drift from its row.
+
+use embank_rows::{
+    Batch, MAX_PUSHED_GRADIENT, RowId, ShardId, Version, largest_magnitude, mix, sum_scaled_gradients,
+};
+use embank_wire::{HotRow, HotRows};
+
+use super::tables::JobTables;
+use crate::call::Gradients;
+
+/// The copies of all shards' hot rows.
+#[derive(Default)]
+pub(super) struct HotCopies {
+    shards: Vec<ShardCopies>,
+    /// The memory of the copies that were replaced last.
+    spare: ShardCopies,
+}
+
+/// One shard's rows that are hot in its present window, or were in the window before.
+#[derive(Default)]
+struct ShardCopies {
+    rows: Vec<RowCopy>,
+    /// A hash table of places in `rows`, with open addressing.
+    index: Vec<u32>,
+    /// Each row's values and optimizer's state.
+    floats: Vec<f32>,
+    /// The same as they were before the window's first step, for the rows that have moved.
+    anchors: Vec<f32>,
+    hot_rows: usize,
+    /// Where its part of the buffer begins, and how long that is.
+    first_sum: usize,
+    sums: usize,
+    /// Of the steps that the window's rows have taken.
+    checksum: u64,
+    /// Whether the window is still going on. If not, the next one's rows have yet to be fetched.
+    is_current: bool,
+}
+
+struct RowCopy {
+    id: RowId,
+    version: Version,
+    /// Its table's place in [`JobTables`].
+    table: u32,
+    /// Where it begins in [`ShardCopies::floats`].
+    at: u32,
+    /// Where it begins in its shard's part of the buffer, unless it has cooled.
+    sum_at: Option<u32>,
+    has_moved: bool,
+}
+
+const NO_ROW: u32 = u32::MAX;
+
+impl HotCopies {
+    /// It has no rows yet, so every shard's are [due](Self::due).
+    pub fn new(shards: u32) -> Self {
+        Self { shards: (0..shards).map(|_| ShardCopies::default()).collect(), ..Self::default() }
+    }
+
+    /// The shards whose windows have ended, and whose next hot rows are needed.
+    pub fn due(&self) -> impl Iterator<Item = ShardId> {
+        (0..).map(ShardId).zip(&self.shards).filter(|it| !it.1.is_current).map(|it| it.0)
+    }
+
+    /// Whether there is no copy to serve.
+    pub fn is_empty(&self) -> bool {
+        self.shards.iter().all(|it| it.rows.is_empty())
+    }
+
+    pub fn hot_rows(&self) -> usize {
+        self.shards.iter().map(|it| it.hot_rows).sum()
+    }
+
+    /// How many floats the hot rows take in the buffer.
+    pub fn sums(&self) -> usize {
+        self.shards.last().map_or(0, |it| it.first_sum + it.sums)
+    }
+
+    /// Begins the next window of each of these shards, with the rows that it has told.
+    pub fn anchor<'a>(&mut self, told: impl Iterator<Item = (ShardId, &'a HotRows)>, tables: &JobTables) {
+        for (shard, rows) in told {
+            let copies = &mut self.shards[shard.0 as usize];
+            self.spare.fill(rows, copies, tables);
+            std::mem::swap(copies, &mut self.spare);
+        }
+        let mut first_sum = 0;
+        for copies in &mut self.shards {
+            copies.first_sum = first_sum;
+            first_sum += copies.sums;
+        }
+    }
+
+    /// Writes the copies over the rows that the cache has given for a batch. Where the cache has a higher version, somebody
+    /// has written to the row since its shard told it, so the cache's stays.
+    pub fn patch(
+        &self,
+        tables: &JobTables,
+        table: usize,
+        batch: &Batch,
+        values: &mut [f32],
+        versions: &mut [Version],
+    ) {
+        let dim = tables[table].info.spec.dim;
+        for (position, copies, row) in self.find(tables, table, batch) {
+            if versions[position] <= row.version {
+                versions[position] = row.version;
+                values[position * dim..][..dim].copy_from_slice(&copies.floats[row.at as usize..][..dim]);
+            }
+        }
+    }
+
+    /// Writes this trainer's gradients of one table's hot rows into a buffer of zeros.
+    pub fn fill(&self, tables: &JobTables, table: usize, gradients: &Gradients, buffer: &mut [f32]) {
+        let (dim, values) = (tables[table].info.spec.dim, gradients.values.get());
+        for (position, copies, row) in self.find(tables, table, &gradients.batch) {
+            if let Some(sum_at) = row.sum_at {
+                let gradient = (&values[position * dim..][..dim], gradients.scale);
+                let sum = &mut buffer[copies.first_sum + sum_at as usize..][..dim];
+                sum_scaled_gradients(sum, None, std::iter::once(gradient));
+            }
+        }
+    }
+
+    /// Steps the hot rows on the summed `buffer`, and leaves zeros there. `rates` has each table's, if all trainers know it.
+    ///
+    /// Returns whether every row has taken its step. One cannot if its rate is unknown, or its sum has overflowed.
+    pub fn step(&mut self, tables: &JobTables, rates: &[Option<f32>], buffer: &mut [f32]) -> bool {
+        let of_rates =
+            rates.iter().fold(0, |all, it| mix(all ^ it.map_or(u64::MAX, |lr| lr.to_bits().into())));
+        let mut is_complete = true;
+        for copies in &mut self.shards {
+            copies.checksum = mix(copies.checksum ^ of_rates);
+            is_complete &= copies.step(tables, rates, &mut buffer[copies.first_sum..][..copies.sums]);
+        }
+        is_complete
+    }
+
+    /// Of the rows, sums and rates in a shard's present window, which are the same for all trainers unless their rates or
+    /// their all-reduce's results differ. The rows' values are left out, since hosts may have read those on either side of
+    /// somebody's write.
+    pub fn checksum(&self, shard: ShardId) -> u64 {
+        let copies = &self.shards[shard.0 as usize];
+        if copies.is_current { copies.checksum } else { 0 }
+    }
+
+    /// How a shard's hot rows have changed in its present window.
+    pub fn moves(&self, shard: ShardId, tables: &JobTables) -> HotRows {
+        let (copies, mut moves, mut change) =
+            (&self.shards[shard.0 as usize], HotRows::default(), Vec::new());
+        for row in copies.rows.iter().filter(|it| copies.is_current && it.has_moved) {
+            let info = &tables[row.table as usize].info;
+            change.clear();
+            change.extend(copies.move_of(row, info.spec.row_floats()));
+            moves.push(HotRow { table: info.id, id: row.id, version: row.version, is_hot: true }, &change);
+        }
+        moves
+    }
+
+    /// Notes that a shard has had its turn. Its copies are still served until the next ones have come.
+    pub fn end_window(&mut self, shard: ShardId) {
+        self.shards[shard.0 as usize].is_current = false;
+    }
+
+    /// The rows of a batch that have copies, each with its position in the batch.
+    fn find<'a>(
+        &'a self,
+        tables: &JobTables,
+        table: usize,
+        batch: &'a Batch,
+    ) -> impl Iterator<Item = (usize, &'a ShardCopies, &'a RowCopy)> + use<'a> {
+        let (salt, shards) = (tables[table].salt, self.shards.len() as u32);
+        batch.distinct().iter().enumerate().filter_map(move |(position, &id)| {
+            let copies = &self.shards[id.shard(salt, shards).0 as usize];
+            Some((position, copies, copies.find(table as u32, id)?))
+        })
+    }
+}
+
+impl ShardCopies {
+    /// Takes the rows that a shard has `told`, and adds their moves in the `last` window.
+    fn fill(&mut self, told: &HotRows, last: &Self, tables: &JobTables) {
+        self.rows.clear();
+        self.floats.clear();
+        self.index.clear();
+        self.index.resize((4 * told.count()).next_power_of_two(), NO_ROW);
+        (self.hot_rows, self.sums, self.checksum, self.is_current) = (0, 0, 0, true);
+        for (HotRow { table, id, version, is_hot }, floats) in told.iter() {
+            let fits = |&place: &usize| tables[place].info.spec.row_floats() == floats.len();
+            let Some(place) = tables.place_of_id(table).filter(fits) else { continue };
+            let (table, at) = (place as u32, self.floats.len() as u32);
+            match last.find(table, id).filter(|it| it.has_moved) {
+                Some(row) => {
+                    self.floats.extend(floats.iter().zip(last.move_of(row, floats.len())).map(|(a, b)| a + b))
+                }
+                None => self.floats.extend_from_slice(floats),
+            }
+            let slot = self.slot_of(table, id);
+            self.index[slot] = self.rows.len() as u32;
+            let sum_at = is_hot.then_some(self.sums as u32);
+            self.rows.push(RowCopy { id, version, table, at, sum_at, has_moved: false });
+            if is_hot {
+                self.hot_rows += 1;
+                self.sums += tables[place].info.spec.dim;
+            }
+        }
+        self.anchors.resize(self.floats.len().max(self.anchors.len()), 0.0);
+    }
+
+    fn step(&mut self, tables: &JobTables, rates: &[Option<f32>], buffer: &mut [f32]) -> bool {
+        let mut is_complete = true;
+        for row in &mut self.rows {
+            let Some(sum_at) = row.sum_at else { continue };
+            let spec = &tables[row.table as usize].info.spec;
+            let sum = &mut buffer[sum_at as usize..][..spec.dim];
+            let largest = largest_magnitude(sum);
+            match rates[row.table as usize] {
+                // Under Adagrad a gradient of zero changes nothing, so the buffer need not say which rows were used.
+                _ if largest == 0.0 => {}
+                Some(lr) if largest <= MAX_PUSHED_GRADIENT => {
+                    let place = row.at as usize..row.at as usize + spec.row_floats();
+                    if !std::mem::replace(&mut row.has_moved, true) {
+                        self.anchors[place.clone()].copy_from_slice(&self.floats[place.clone()]);
+                    }
+                    spec.optimizer.step(&mut self.floats[place], sum, lr);
+                    let bits = sum.iter().fold(0u32, |all, it| all.wrapping_add(it.to_bits()));
+                    self.checksum = self.checksum.wrapping_add(mix(row.id.0 ^ u64::from(bits) << 32));
+                }
+                _ => is_complete = false,
+            }
+            sum.fill(0.0);
+        }
+        is_complete
+    }
+
+    fn move_of(&self, row: &RowCopy, floats: usize) -> impl Iterator<Item = f32> {
+        let place = row.at as usize..row.at as usize + floats;
+        self.floats[place.clone()].iter().zip(&self.anchors[place]).map(|(now, anchor)| now - anchor)
+    }
+
+    #[inline]
+    fn find(&self, table: u32, id: RowId) -> Option<&RowCopy> {
+        if self.rows.is_empty() {
+            return None;
+        }
+        self.rows.get(self.index[self.slot_of(table, id)] as usize)
+    }
+
+    /// The slot of the index that has a row, or else the free one where it belongs.
+    #[inline]
+    fn slot_of(&self, table: u32, id: RowId) -> usize {
+        let mask = self.index.len() - 1;
+        let mut slot = mix(id.0 ^ u64::from(table) << 48) as usize & mask;
+        while self.rows.get(self.index[slot] as usize).is_some_and(|it| (it.id, it.table) != (id, table)) {
+            slot = (slot + 1) & mask;
+        }
+        slot
+    }
+}
