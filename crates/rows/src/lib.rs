@@ -25,6 +25,8 @@ mod table;
 
 pub use batch::Batch;
 pub use block::{Block, BlockBuilder, BlockReader};
+#[cfg(fuzzing)]
+pub use compact::with_portable_codec;
 pub use compact::{Basis, Precision};
 pub use decay::Uses;
 pub use dtype::{Dtype, StoredRow};

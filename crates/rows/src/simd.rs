@@ -19,19 +19,34 @@ pub(crate) use vectorised;
 /// for each of the usual widths, in which `$width` is a constant. It should cut its slices to that length.
 macro_rules! vectorised_row {
     ($dim:expr, |$width:ident| $body:block) => {
-        $crate::simd::vectorised_row!($dim, |$width| $body, 8, 16, 32, 64, 128)
-    };
-    ($dim:expr, |$width:ident| $body:block, $($usual:literal),+) => {
-        match $dim {
-            $($usual => $crate::simd::vectorised!({
-                let $width: usize = $usual;
-                $body
-            }),)+
-            $width => $crate::simd::vectorised!($body),
-        }
+        $crate::simd::for_width!($dim, |$width| $crate::simd::vectorised!({
+            let $width = $width();
+            $body
+        }))
     };
 }
 pub(crate) use vectorised_row;
+
+/// Repeats `$work` for each usual width and once for all others. `$width` is a closure that returns `$dim`, so that a
+/// usual width is still a constant inside a function that is not inlined.
+macro_rules! for_width {
+    ($dim:expr, |$width:ident| $work:expr) => {
+        $crate::simd::for_width!($dim, |$width| $work, 8, 16, 32, 64, 128)
+    };
+    ($dim:expr, |$width:ident| $work:expr, $($usual:literal),+) => {
+        match $dim {
+            $($usual => {
+                let $width = || -> usize { $usual };
+                $work
+            })+
+            other => {
+                let $width = move || other;
+                $work
+            }
+        }
+    };
+}
+pub(crate) use for_width;
 
 /// The bound makes the closure a plain `FnOnce`. Any other kind is called through a shim, and a large one is then
 /// not inlined, and so is compiled without the wide vectors.
@@ -106,6 +121,16 @@ pub(crate) fn update<T: Copy + Default, U: Copy>(out: &mut [T], other: &[U], new
         *out = vector(|lane| new(out[lane], other[lane]));
     }
     out_rest.iter_mut().zip(other_rest).for_each(|(out, &other)| *out = new(*out, other));
+}
+
+/// Sets each float of `out` from the same floats of `a` and `b`. All are whole vectors.
+#[inline(always)]
+pub(crate) fn combine(out: &mut [f32], a: &[f32], b: &[f32], new: impl Fn(f32, f32) -> f32) {
+    let (a, b) = (a[..out.len()].as_chunks::<VECTOR>().0, b[..out.len()].as_chunks::<VECTOR>().0);
+    let out = out.as_chunks_mut::<VECTOR>().0;
+    for i in one_by_one(0..out.len()) {
+        out[i] = vector(|lane| new(a[i][lane], b[i][lane]));
+    }
 }
 
 /// Adding this to a small float rounds it to an integer, which is then the low bits of the sum.

@@ -1,16 +1,28 @@
-//! Any bytes are refused as a compact block or decode to harmless floats, and any finite floats can be sent.
+//! Any bytes are refused as a compact block or decode to harmless floats, and any finite floats can be sent. Both give
+//! the same bits with this processor's own kernels as with the portable ones.
 #![no_main]
 
 use embank_fuzz::values;
 use embank_rows::{Basis, Block, BlockBuilder, Format, MAX_PUSHED_GRADIENT, Precision, largest_magnitude};
 
+fn both_ways<T: PartialEq>(work: impl Fn() -> T) -> T {
+    let result = work();
+    #[cfg(fuzzing)]
+    assert!(result == embank_rows::with_portable_codec(work));
+    result
+}
+
 fn decode_all(bytes: &[u8], dim: usize) {
-    let (block, mut floats) = (Block { format: Format::Compact, bytes }, vec![f32::NAN; dim]);
-    let mut reader = block.reader(dim);
-    for row in 0..block.rows(dim) {
-        reader.decode(row, &mut floats);
-        assert!(largest_magnitude(&floats) <= MAX_PUSHED_GRADIENT);
-    }
+    both_ways(|| {
+        let (block, mut floats) = (Block { format: Format::Compact, bytes }, vec![f32::NAN; dim]);
+        let (mut reader, mut bits) = (block.reader(dim), Vec::new());
+        for row in 0..block.rows(dim) {
+            reader.decode(row, &mut floats);
+            assert!(largest_magnitude(&floats) <= MAX_PUSHED_GRADIENT);
+            bits.extend(floats.iter().map(|float| float.to_bits()));
+        }
+        bits
+    });
 }
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
@@ -23,9 +35,16 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let floats: Vec<_> = floats.filter(|float| float.is_finite()).collect();
     // Rows that overlap make a sample out of few floats.
     let rows = || floats.windows(dim).take(Basis::SAMPLE_ROWS);
-    let mut builder = BlockBuilder::new(Format::Compact, dim, 1000, &Basis::fit(rows(), dim));
-    rows().for_each(|row| builder.add(row, Precision { absolute, relative }, noise));
-    let block = Block { format: Format::Compact, bytes: &builder.finish() };
+    let basis = Basis::fit(rows(), dim);
+    let bytes = both_ways(|| {
+        let mut builder = BlockBuilder::new(Format::Compact, dim, 1000, &basis);
+        if noise >> 63 == 1 {
+            builder = builder.bounding_each_error();
+        }
+        rows().for_each(|row| builder.add(row, Precision { absolute, relative }, noise));
+        builder.finish()
+    });
+    let block = Block { format: Format::Compact, bytes: &bytes };
     assert!(block.is_whole(rows().count(), dim));
     assert!(
         block.bytes.len() <= BlockBuilder::MAX_HEADER_BYTES + rows().count() * Format::Compact.row_bytes(dim)

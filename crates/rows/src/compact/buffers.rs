@@ -15,6 +15,8 @@ pub(super) struct Buffers {
     pub key_and_rows: Floats,
     pub directions: Floats,
     pub residuals: Floats,
+    /// A vector for each row of a group, whose lanes are then added up.
+    pub lanes: Floats,
     pub ranks: Vec<u16>,
     pub writer: RiceWriter,
     pub reader: RiceReader,

@@ -1,15 +1,15 @@
 //! Reading a compact block.
 
-use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use super::basis::{direction_bytes, scale};
 use super::buffers::{Borrowed, Buffers, room};
 use super::grid::{Noise, Step, unzigzag};
-use super::group::{Column, GROUP_ROWS, Group, RowList, columns, prediction, stride};
+use super::group::{Column, GROUP_ROWS, Group, RowSet, columns, prediction, stride};
+use super::kernels::{Kernels, with_kernels};
 use super::rice::Runs;
 use super::{FIXED_HEADER_BYTES, MAX_DECODED, MAX_DIRECTIONS};
-use crate::simd::{largest_of, update, vector, vectorised_row};
+use crate::simd::{largest_of, update, vector};
 
 /// With no larger steps, no codes bring a row near [`MAX_DECODED`], or change a key that is there.
 const HARMLESS_STEP: f32 = 1e5;
@@ -78,12 +78,12 @@ impl<'a> BlockDecoder<'a> {
 
     #[inline(never)]
     fn next_group(&mut self) {
-        vectorised_row!(self.dim, |dim| { self.read_group(dim) });
+        with_kernels!(self.dim, |dim, kernels| { self.read_group(kernels, dim) });
     }
 
     /// Leaves the rows at zero if their codes are cut short.
     #[inline(always)]
-    fn read_group(&mut self, dim: usize) -> Option<()> {
+    fn read_group(&mut self, kernels: impl Kernels, dim: usize) -> Option<()> {
         let group = Group::take(&mut self.groups_left, dim).expect("the block has the row");
         let (count, stride, key) = (group.rows, stride(dim), std::mem::take(&mut self.key));
         self.numbers = self.numbers.end..self.numbers.end + count;
@@ -95,57 +95,46 @@ impl<'a> BlockDecoder<'a> {
 
         // Read the codes.
         let mut about_rows = [[0; GROUP_ROWS]; 3];
-        reader.start(group.lows, group.unary, stride.max(GROUP_ROWS));
-        reader.take_with_orders(columns(count), about_rows.as_flattened_mut())?;
+        reader.start(kernels, group.lows, group.unary, stride.max(GROUP_ROWS));
+        reader.take_with_orders(kernels, columns(count), about_rows.as_flattened_mut())?;
         let [predictions, shifts, orders] = &about_rows;
-        let keys = RowList::of(count, |i| predictions[i] == prediction::DIRECTIONS);
+        let keys = kernels.rows_holding(predictions, prediction::DIRECTIONS, count);
         let encoded = self.header.directions.chunks_exact(direction_bytes(dim));
         let mut coefficient_ranks = [[0; GROUP_ROWS]; MAX_DIRECTIONS];
         let coefficient_ranks = &mut coefficient_ranks[..encoded.len()];
-        reader.take_with_orders(columns(keys.len()), coefficient_ranks.as_flattened_mut())?;
-        let sent = RowList::of(count, |i| orders[i] > 0);
+        reader.take_with_orders(kernels, columns(keys.len()), coefficient_ranks.as_flattened_mut())?;
+        let sent = kernels.rows_holding(orders, 0, count).others(count);
         let (ranks, orders) =
-            (room(ranks, sent.len() * stride), sent.pick(&vector(|i| orders[i].wrapping_sub(1))));
-        reader.take(Runs { count: dim, stride }, ranks, &orders[..sent.len()])?;
+            (room(ranks, sent.len() * stride), kernels.pick(sent, &vector(|i| orders[i].wrapping_sub(1))));
+        reader.take(kernels, Runs { count: dim, stride }, ranks, &orders[..sent.len()])?;
 
         // Add up the keys' parts along the directions, and the residuals.
         let noises = Noise::of_rows(self.header.seed, self.numbers.start);
         let steps: Column<f32> = vector(|i| self.header.usual_step.shifted(unzigzag(shifts[i])).0);
-        let (key_noises, key_steps) = (keys.pick(&noises), keys.pick(&steps));
         let directions = directions.first(encoded.len() * stride).chunks_exact(stride);
         for (d, ((direction, bytes), ranks)) in directions.zip(encoded).zip(&*coefficient_ranks).enumerate() {
-            let (direction, scale) = (&direction[..stride], scale(bytes));
+            let (direction, scale, ranks) = (&direction[..stride], scale(bytes), kernels.place(keys, ranks));
             let factors: Column<f32> =
-                vector(|i| key_noises[i].of_coefficient(d).point(ranks[i]) * key_steps[i] * scale);
-            for (i, &factor) in keys.iter().zip(&factors) {
+                vector(|i| noises[i].of_coefficient(d).point(ranks[i]) * steps[i] * scale);
+            for i in keys {
+                let factor = factors[i];
                 update(&mut rows[i * stride..][..stride], direction, |x, along| x + factor * along);
             }
         }
-        for (i, ranks) in sent.iter().zip(ranks.chunks_exact(stride)) {
-            add_points(&mut rows[i * stride..][..stride], ranks, steps[i], noises[i]);
+        for (i, ranks) in sent.zip(ranks.chunks_exact(stride)) {
+            kernels.add_points(&mut rows[i * stride..][..stride], ranks, steps[i], noises[i]);
         }
 
         // Add each key to the rows that follow it.
-        let (mut last_keys, mut key) = ([0; GROUP_ROWS], 0);
-        for (i, last_key) in last_keys.iter_mut().enumerate().take(count) {
-            key = select_unpredictable(predictions[i] == prediction::DIRECTIONS, i + 1, key);
-            *last_key = key;
-        }
-        self.key = key;
-        for i in RowList::of(count, |i| predictions[i] == prediction::KEY).iter() {
-            let (earlier, row) = key_and_rows.split_at_mut((1 + i) * stride);
-            update(&mut row[..stride], &earlier[last_keys[i] * stride..][..stride], |x, key| key + x);
+        self.key = keys.end();
+        for i in kernels.rows_holding(predictions, prediction::KEY, count) {
+            let ((earlier, row), key) =
+                (key_and_rows.split_at_mut((1 + i) * stride), (keys & RowSet::first(i)).end());
+            update(&mut row[..stride], &earlier[key * stride..][..stride], |x, key| key + x);
         }
         if largest_of(&steps[..count]) > HARMLESS_STEP {
             key_and_rows.iter_mut().for_each(|x| *x = x.clamp(-MAX_DECODED, MAX_DECODED));
         }
         Some(())
-    }
-}
-
-#[inline(always)]
-fn add_points(row: &mut [f32], ranks: &[u16], step: f32, noise: Noise) {
-    for ((x, &rank), dither) in row.iter_mut().zip(ranks).zip(noise.of_columns(ranks.len())) {
-        *x += dither.point(rank) * step;
     }
 }

@@ -3,11 +3,12 @@
 use super::basis::Basis;
 use super::buffers::{Borrowed, Buffers, room};
 use super::grid::{Noise, Precision, Step, zigzag};
-use super::group::{Column, GROUP_ROWS, Group, RowList, columns, most_rows, prediction, stride};
+use super::group::{Column, GROUP_ROWS, Group, columns, most_rows, prediction, stride};
+use super::kernels::{Kernels, with_kernels};
 use super::rice::Runs;
 use super::{MAX_DIRECTIONS, MAX_FLOAT, max_row_bytes};
 use crate::simd::{
-    VECTOR, largest_magnitude, one_by_one, sum_of_pairs, update, vector, vectorised_row, vectors,
+    VECTOR, combine, largest_magnitude, largest_of, one_by_one, sum_of_pairs, update, vector, vectors,
 };
 
 /// A residual takes a bit a float however small it is. So one whose root mean square is less than so many steps is
@@ -92,7 +93,7 @@ impl BlockEncoder {
     /// Appends the waiting rows to `block`.
     pub fn flush(&mut self, block: &mut Vec<u8>) {
         if self.rows_waiting > 0 {
-            vectorised_row!(self.dim, |dim| { self.write_group(dim, block) });
+            with_kernels!(self.dim, |dim, kernels| { self.write_group(kernels, dim, block) });
         }
     }
 
@@ -109,16 +110,23 @@ impl BlockEncoder {
     }
 
     #[inline(always)]
-    fn write_group(&mut self, dim: usize, block: &mut Vec<u8>) {
+    fn write_group(&mut self, kernels: impl Kernels, dim: usize, block: &mut Vec<u8>) {
         let (count, stride) = (std::mem::take(&mut self.rows_waiting), stride(dim));
-        let Buffers { key_and_rows, directions, residuals, ranks, writer, .. } = &mut *self.buffers;
+        let Buffers { key_and_rows, directions, residuals, lanes, ranks, writer, .. } = &mut *self.buffers;
         let (key_and_rows, residuals) =
             (key_and_rows.first((1 + count) * stride), residuals.first(count * stride));
         let noises = Noise::of_rows(self.seed, self.rows_written);
         self.rows_written += count;
+        let lanes = lanes
+            .first(GROUP_ROWS * VECTOR)
+            .as_chunks_mut()
+            .0
+            .first_chunk_mut()
+            .expect("that is their number");
+        let adder = &mut Adder { kernels, lanes, count };
 
         // Choose each row's step.
-        let squares = saturate(&mut key_and_rows[stride..], stride);
+        let squares = saturate(adder, &mut key_and_rows[stride..], stride);
         let (mut shifts, mut steps) = ([0; GROUP_ROWS], [0.0; GROUP_ROWS]);
         for i in 0..GROUP_ROWS {
             shifts[i] = self.usual_step.shift_to(self.precisions[i].step((squares[i] / dim as f32).sqrt()));
@@ -128,51 +136,52 @@ impl BlockEncoder {
 
         // Predict it.
         let directions = directions.first(self.direction_count * stride);
-        let coefficients = take_directions(&key_and_rows[stride..], directions, residuals, stride);
-        let squares_left = if directions.is_empty() { squares } else { sums_of_squares(residuals, stride) };
+        let coefficients = take_directions(adder, &key_and_rows[stride..], directions, residuals, stride);
+        let squares_left =
+            if directions.is_empty() { squares } else { adder.sums_of_squares(residuals, stride) };
         let mut left = Residuals { floats: residuals, squares: squares_left, stride };
         let (predictions, least_steps) = if self.bounds_each_error {
             (left.follow_no_keys(&squares), MIN_BOUNDED_RESIDUAL_STEPS)
         } else {
-            (left.follow_keys(key_and_rows, &squares, &steps, &mut self.key_step), MIN_RESIDUAL_STEPS)
+            (left.follow_keys(adder, key_and_rows, &squares, &steps, &mut self.key_step), MIN_RESIDUAL_STEPS)
         };
 
         // Round what is left, if that is sent.
-        let (mut scales, mut is_sent) = ([0.0; GROUP_ROWS], [false; GROUP_ROWS]);
+        let (mut scales, mut is_sent) = ([0.0; GROUP_ROWS], [0; GROUP_ROWS]);
         for i in 0..GROUP_ROWS {
             let chance = (left.squares[i] / dim as f32).sqrt() * per_step[i] / least_steps;
-            (is_sent[i], scales[i]) = (noises[i].draw() < chance, per_step[i] / chance.min(1.0));
+            (is_sent[i], scales[i]) = (u16::from(noises[i].draw() < chance), per_step[i] / chance.min(1.0));
         }
-        let sent = RowList::of(count, |i| is_sent[i]);
+        let sent = kernels.rows_holding(&is_sent, 1, count);
         let (ranks, runs) = (room(ranks, sent.len() * stride), Runs { count: dim, stride });
-        for (ranks, i) in ranks.chunks_exact_mut(stride).zip(sent.iter()) {
-            round(ranks, &left.floats[i * stride..][..stride], scales[i], noises[i]);
+        for (ranks, i) in ranks.chunks_exact_mut(stride).zip(sent) {
+            kernels.round(ranks, &left.floats[i * stride..][..stride], scales[i], noises[i]);
         }
-        let (mut orders, mut orders_by_row) = ([0; GROUP_ROWS], [0; GROUP_ROWS]);
-        for ((order, ranks), i) in
-            one_by_one(orders.iter_mut().zip(ranks.chunks_exact(stride)).zip(sent.iter()))
-        {
+        let mut orders = [0; GROUP_ROWS];
+        for (order, ranks) in one_by_one(orders.iter_mut().zip(ranks.chunks_exact(stride))) {
             *order = runs.best_order(ranks);
-            orders_by_row[i] = *order + 1;
         }
+        let orders_by_row = kernels.place(sent, &vector(|i| orders[i] + 1));
 
         // Round the keys' coefficients.
         let is_key = |i: usize| (i < count) & (predictions[i] == prediction::DIRECTIONS);
-        let (keys, mut coefficient_ranks) = (RowList::of(count, is_key), [[0; GROUP_ROWS]; MAX_DIRECTIONS]);
+        let keys = kernels.rows_holding(&predictions, prediction::DIRECTIONS, count);
+        let mut coefficient_ranks = [[0; GROUP_ROWS]; MAX_DIRECTIONS];
         let coefficient_ranks = &mut coefficient_ranks[..self.direction_count];
         for (d, (ranks, coefficients)) in coefficient_ranks.iter_mut().zip(&coefficients).enumerate() {
-            *ranks = keys.pick(&vector(|i| noises[i].of_coefficient(d).rank(coefficients[i] * per_step[i])));
+            *ranks = kernels
+                .pick(keys, &vector(|i| noises[i].of_coefficient(d).rank(coefficients[i] * per_step[i])));
         }
-        let needs_step = |i: usize| is_sent[i] | is_key(i) & (self.direction_count > 0);
+        let needs_step = |i: usize| (is_sent[i] == 1) | is_key(i) & (self.direction_count > 0);
         let shifts = vector(|i| if needs_step(i) { zigzag(shifts[i]) } else { 0 });
 
         writer.start();
-        writer.put_with_orders(columns(count), [predictions, shifts, orders_by_row].as_flattened());
-        writer.put_with_orders(columns(keys.len()), coefficient_ranks.as_flattened());
-        writer.put(runs, ranks, &orders[..sent.len()]);
+        writer.put_with_orders(kernels, columns(count), [predictions, shifts, orders_by_row].as_flattened());
+        writer.put_with_orders(kernels, columns(keys.len()), coefficient_ranks.as_flattened());
+        writer.put(kernels, runs, ranks, &orders[..sent.len()]);
         let start = block.len();
         block.extend([0; 4]);
-        let header = Group::header(count, writer.finish(block));
+        let header = Group::header(count, writer.finish(kernels, block));
         block[start..][..4].copy_from_slice(&header);
     }
 }
@@ -180,18 +189,26 @@ impl BlockEncoder {
 /// Writes what the `directions` leave of the `rows`, and returns their coefficients.
 #[inline(always)]
 fn take_directions(
+    adder: &mut Adder<impl Kernels>,
     rows: &[f32],
     directions: &[f32],
     residuals: &mut [f32],
     stride: usize,
 ) -> [Column<f32>; MAX_DIRECTIONS] {
     let mut coefficients = [[0.0; GROUP_ROWS]; MAX_DIRECTIONS];
-    residuals.copy_from_slice(rows);
+    if directions.is_empty() {
+        residuals.copy_from_slice(rows);
+    }
     // They are nearly orthogonal, so each coefficient is that of the whole row.
-    for (coefficients, direction) in coefficients.iter_mut().zip(directions.chunks_exact(stride)) {
-        *coefficients = sums(rows.chunks_exact(stride).map(|row| (row, direction)), |x, y| x * y);
-        for (residual, &coefficient) in residuals.chunks_exact_mut(stride).zip(&*coefficients) {
-            update(residual, &direction[..stride], |x, along| x - coefficient * along);
+    for d in 0..directions.len() / stride {
+        let (direction, row) = (&directions[d * stride..][..stride], |i| &rows[i * stride..][..stride]);
+        coefficients[d] = adder.sums(|i| [row(i), direction], |x, y| x * y);
+        for i in 0..adder.count.min(GROUP_ROWS) {
+            let (residual, coefficient) = (&mut residuals[i * stride..][..stride], coefficients[d][i]);
+            match d {
+                0 => combine(residual, row(i), direction, |x, along| x - coefficient * along),
+                _ => update(residual, direction, |x, along| x - coefficient * along),
+            }
         }
     }
     coefficients
@@ -217,25 +234,25 @@ impl Residuals<'_> {
     #[inline(always)]
     fn follow_keys(
         &mut self,
+        adder: &mut Adder<impl Kernels>,
         key_and_rows: &mut [f32],
         squares: &Column<f32>,
         steps: &Column<f32>,
         key_step: &mut f32,
     ) -> Column<u16> {
         let (stride, mut predictions, mut key) = (self.stride, [prediction::DIRECTIONS; GROUP_ROWS], 0);
-        let rows = key_and_rows[stride..].chunks_exact(stride);
+        let slot = |i| &key_and_rows[i * stride..][..stride];
         // Mostly the key is the row before, and then no row need wait for that one's choice.
-        let from_previous = sums(rows.clone().zip(key_and_rows.chunks_exact(stride)), squared_difference);
-        for (i, (row, residual)) in (0..GROUP_ROWS).zip(rows.zip(self.floats.chunks_exact_mut(stride))) {
-            let key_row = &key_and_rows[key * stride..][..stride];
+        let from_previous = adder.sums(|i| [slot(i + 1), slot(i)], squared_difference);
+        for i in 0..adder.count.min(GROUP_ROWS) {
+            let (row, key_row) = (slot(i + 1), slot(key));
             let from_key =
                 if key == i { from_previous[i] } else { sum_of_pairs(row, key_row, squared_difference) };
             if squares[i] == 0.0 {
                 (predictions[i], self.squares[i], *key_step) = (prediction::NONE, 0.0, f32::INFINITY);
             } else if from_key <= FOLLOWING_SHARE * self.squares[i] && *key_step <= 1.5 * steps[i] {
                 (predictions[i], self.squares[i]) = (prediction::KEY, from_key);
-                residual.copy_from_slice(row);
-                update(residual, key_row, |x, key| x - key);
+                combine(&mut self.floats[i * stride..][..stride], row, key_row, |x, key| x - key);
             } else {
                 (key, *key_step) = (i + 1, steps[i]);
             }
@@ -247,53 +264,47 @@ impl Residuals<'_> {
 
 /// Brings the floats within [`MAX_FLOAT`], and returns each row's squares.
 #[inline(always)]
-fn saturate(rows: &mut [f32], stride: usize) -> Column<f32> {
-    let squares = sums_of_squares(rows, stride);
-    if squares.iter().all(|&squares| squares <= MAX_FLOAT * MAX_FLOAT) {
+fn saturate(adder: &mut Adder<impl Kernels>, rows: &mut [f32], stride: usize) -> Column<f32> {
+    let squares = adder.sums_of_squares(rows, stride);
+    if largest_of(&squares) <= MAX_FLOAT * MAX_FLOAT {
         return squares;
     }
     rows.iter_mut().for_each(|x| *x = x.clamp(-MAX_FLOAT, MAX_FLOAT));
-    sums_of_squares(rows, stride)
+    adder.sums_of_squares(rows, stride)
 }
 
-#[inline(always)]
-fn sums_of_squares(rows: &[f32], stride: usize) -> Column<f32> {
-    sums(rows.chunks_exact(stride).map(|row| (row, row)), |x, y| x * y)
+/// Adds up something over the floats of each row of a group.
+struct Adder<'a, K> {
+    kernels: K,
+    lanes: &'a mut Column<[f32; VECTOR]>,
+    count: usize,
 }
 
-/// The sum of `term` over the floats of each of these pairs of rows.
-#[inline(always)]
-fn sums<'a>(
-    pairs: impl ExactSizeIterator<Item = (&'a [f32], &'a [f32])>,
-    term: impl Fn(f32, f32) -> f32,
-) -> Column<f32> {
-    let (mut len, mut lanes) = (pairs.len() * VECTOR, [[0.0; VECTOR]; GROUP_ROWS]);
-    for (lanes, (a, b)) in one_by_one(lanes.iter_mut().zip(pairs)) {
-        let mut sums = [-0.0; VECTOR];
-        for (a, b) in vectors(a).zip(vectors(b)) {
-            sums = vector(|i| sums[i] + term(a[i], b[i]));
-        }
-        *lanes = sums;
+impl<K: Kernels> Adder<'_, K> {
+    #[inline(always)]
+    fn sums_of_squares(&mut self, rows: &[f32], stride: usize) -> Column<f32> {
+        self.sums(|i| [&rows[i * stride..][..stride]; 2], |x, y| x * y)
     }
-    // Adding up neighbours, over all rows at once, takes fewer shuffles than adding up each row's lanes.
-    for _ in 0..VECTOR.ilog2() {
-        len /= 2;
-        for half in one_by_one(0..len.div_ceil(VECTOR).min(GROUP_ROWS / 2)) {
-            let pairs = [lanes[2 * half], lanes[2 * half + 1]];
-            lanes[half] = vector(|i| pairs.as_flattened()[2 * i] + pairs.as_flattened()[2 * i + 1]);
+
+    /// The sum of `term` over the floats of the `pair` that belongs to each row.
+    #[inline(always)]
+    fn sums<'a>(
+        &mut self,
+        pair: impl Fn(usize) -> [&'a [f32]; 2],
+        term: impl Fn(f32, f32) -> f32,
+    ) -> Column<f32> {
+        for row in one_by_one(0..self.count.min(GROUP_ROWS)) {
+            let ([a, b], mut sums) = (pair(row), [-0.0; VECTOR]);
+            for (a, b) in vectors(a).zip(vectors(b)) {
+                sums = vector(|i| sums[i] + term(a[i], b[i]));
+            }
+            self.lanes[row] = sums;
         }
+        self.kernels.totals(self.lanes, self.count)
     }
-    vector(|i| if i < len { lanes.as_flattened()[i] } else { 0.0 })
 }
 
 #[inline(always)]
 fn squared_difference(x: f32, y: f32) -> f32 {
     (x - y) * (x - y)
-}
-
-#[inline(always)]
-fn round(ranks: &mut [u16], residual: &[f32], scale: f32, noise: Noise) {
-    for ((rank, x), dither) in ranks.iter_mut().zip(residual).zip(noise.of_columns(residual.len())) {
-        *rank = dither.rank(x * scale);
-    }
 }

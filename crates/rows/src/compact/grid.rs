@@ -16,6 +16,8 @@ const MAX_STEP: f32 = (1u64 << 50) as f32;
 /// The bits of an `f32` that a block's usual step leaves out, and those below one shift of a row's own step.
 const CUT_BITS: u32 = 15;
 const SHIFT_BITS: u32 = 22;
+/// A dither's lower 31 bits are its offset in this share of a step.
+pub(super) const OFFSET_UNIT: f32 = 1.0 / (1u64 << 32) as f32;
 
 /// How large an error [`crate::Format::Compact`] may give each float of a row, as a root mean square. The row gets the
 /// smaller of the two. The other formats have one precision.
@@ -120,6 +122,13 @@ impl Noise {
     pub fn of_columns(self, dim: usize) -> impl Iterator<Item = Dither> {
         MULTIPLIERS[..dim].iter().map(move |&multiplier| Dither((self.0 as u32).wrapping_mul(multiplier)))
     }
+
+    /// The row's bits and each column's multiplier, whose products are [`Self::of_columns`].
+    #[cfg(target_arch = "x86_64")]
+    #[inline(always)]
+    pub fn factors_of_columns(self) -> (u32, &'static [u32]) {
+        (self.0 as u32, &MULTIPLIERS[..MAX_WIDTH])
+    }
 }
 
 /// Moves a grid by up to half a step, one way or the other.
@@ -146,7 +155,7 @@ impl Dither {
     /// Uniform from 0 to 1/2.
     #[inline(always)]
     fn offset(self) -> f32 {
-        (self.0 & !(1 << 31)) as i32 as f32 / (1u64 << 32) as f32
+        (self.0 & !(1 << 31)) as i32 as f32 * OFFSET_UNIT
     }
 
     #[inline(always)]

@@ -1,5 +1,8 @@
 //! A group of rows: its header, and the columns that hold something about each row.
 
+use std::num::NonZero;
+use std::ops::BitAnd;
+
 use super::rice::Runs;
 use crate::simd::VECTOR;
 
@@ -68,39 +71,50 @@ impl<'a> Group<'a> {
     }
 }
 
-/// Some of a group's rows. It is made without a branch, since the processor could not foresee which they are.
-#[derive(Default)]
-pub(super) struct RowList {
-    rows: Column<u8>,
-    len: usize,
+/// Some of a group's rows, a bit for each. It iterates over them in order.
+#[derive(Clone, Copy)]
+pub(super) struct RowSet(pub u32);
+
+impl RowSet {
+    #[inline(always)]
+    pub fn first(count: usize) -> Self {
+        Self(((1u64 << count.min(GROUP_ROWS)) - 1) as u32)
+    }
+
+    /// The others among the first `count` rows.
+    #[inline(always)]
+    pub fn others(self, count: usize) -> Self {
+        Self(!self.0) & Self::first(count)
+    }
+
+    #[inline(always)]
+    pub fn len(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
+    /// One more than the last of these rows, or 0 if there is none.
+    #[inline(always)]
+    pub fn end(self) -> usize {
+        (u32::BITS - self.0.leading_zeros()) as usize
+    }
 }
 
-impl RowList {
-    #[inline(always)]
-    pub fn of(rows: usize, is_listed: impl Fn(usize) -> bool) -> Self {
-        let mut list = Self::default();
-        for row in 0..rows.min(GROUP_ROWS) {
-            list.rows[list.len % GROUP_ROWS] = row as u8;
-            list.len += usize::from(is_listed(row));
-        }
-        list
-    }
+impl BitAnd for RowSet {
+    type Output = Self;
 
     #[inline(always)]
-    pub fn len(&self) -> usize {
-        self.len
+    fn bitand(self, other: Self) -> Self {
+        Self(self.0 & other.0)
     }
+}
+
+impl Iterator for RowSet {
+    type Item = usize;
 
     #[inline(always)]
-    pub fn iter(&self) -> impl Iterator<Item = usize> {
-        self.rows[..self.len].iter().map(|&row| usize::from(row) % GROUP_ROWS)
-    }
-
-    /// The listed rows' entries of a `column`, and then zeros.
-    #[inline(always)]
-    pub fn pick<T: Copy + Default>(&self, column: &Column<T>) -> Column<T> {
-        let mut picked = [T::default(); GROUP_ROWS];
-        picked.iter_mut().zip(self.iter()).for_each(|(picked, row)| *picked = column[row]);
-        picked
+    fn next(&mut self) -> Option<usize> {
+        let row = NonZero::new(self.0)?.trailing_zeros();
+        self.0 &= self.0 - 1;
+        Some(row as usize)
     }
 }

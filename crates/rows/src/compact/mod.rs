@@ -17,16 +17,20 @@
 //! ```
 //!
 //! One row's work is a long chain in which each operation waits for the last. So both sides take a whole group through
-//! one stage after another. Each stage is a short loop that the compiler vectorises, and whose rows the processor overlaps.
+//! one stage after another. Each stage is a short loop whose rows the processor overlaps. The compiler vectorises
+//! most of them, and the others are [`kernels`], which are chosen for the processor at run time.
 //!
 //! Decoding cannot fail: any bytes give floats within [`MAX_DECODED`], and the same ones on every processor.
 
+#[cfg(target_arch = "x86_64")]
+mod avx512;
 mod basis;
 mod buffers;
 mod decode;
 mod encode;
 mod grid;
 mod group;
+mod kernels;
 mod rice;
 #[cfg(test)]
 mod tests;
@@ -36,6 +40,8 @@ use self::basis::direction_bytes;
 pub(crate) use self::decode::{BlockDecoder, count_rows};
 pub(crate) use self::encode::BlockEncoder;
 pub use self::grid::Precision;
+#[cfg(any(test, fuzzing))]
+pub use self::kernels::with_portable_codec;
 use crate::optimizer::MAX_PUSHED_GRADIENT;
 
 /// Wider rows are sent as `int8`.

@@ -56,6 +56,30 @@ fn round_trip(rows: &[Vec<f32>], basis: &Basis, precision: Precision, noise: u64
     (bytes, found)
 }
 
+/// Checks that the portable kernels find the same bits as this processor's own.
+fn decode_both_ways(bytes: &[u8], dim: usize) -> Rows {
+    let bits = |rows: &Rows| Vec::from_iter(rows.iter().flatten().map(|x| x.to_bits()));
+    let found = decode_all(bytes, dim);
+    assert!(bits(&found) == bits(&with_portable_codec(|| decode_all(bytes, dim))), "{dim} floats");
+    found
+}
+
+/// Checks that the portable kernels write the same bytes as this processor's own.
+fn encode_both_ways(rows: &Rows, precision: Precision, bounds_each_error: bool, noise: u64) -> Vec<u8> {
+    let basis = fit(rows);
+    let encode = || {
+        let mut builder = BlockBuilder::new(Format::Compact, rows[0].len(), 1000, &basis);
+        if bounds_each_error {
+            builder = builder.bounding_each_error();
+        }
+        rows.iter().for_each(|row| builder.add(row, precision, noise));
+        builder.finish()
+    };
+    let bytes = encode();
+    assert!(bytes == with_portable_codec(encode), "{} floats", rows[0].len());
+    bytes
+}
+
 fn decode_all(bytes: &[u8], dim: usize) -> Rows {
     let block = Block { format: Format::Compact, bytes };
     let mut reader = block.reader(dim);
@@ -234,8 +258,7 @@ fn zeros_stay_zeros_in_a_byte_and_are_no_key() {
 /// The digest pins the format: logs hold these bytes, and replicas on other processors must agree with it.
 #[test]
 fn the_bits_are_the_same_with_and_without_wide_vectors_and_never_change() {
-    for arch in crate::simd::all_widths() {
-        ARCH.set(arch);
+    let digest = || {
         let mut digest = 0;
         for dim in (1..=130).chain([256, 1000, 1024]) {
             let rows = related_rows(dim, 40);
@@ -246,11 +269,49 @@ fn the_bits_are_the_same_with_and_without_wide_vectors_and_never_change() {
                 digest = words.fold(digest, |digest, word| mix(digest ^ u64::from(word)));
             }
         }
-        assert_eq!(digest, 8_227_896_639_328_952_499, "{arch:?}");
+        digest
+    };
+    for arch in crate::simd::all_widths() {
+        ARCH.set(arch);
+        assert_eq!(with_portable_codec(digest), 8_227_896_639_328_952_499, "{arch:?}");
+    }
+    assert_eq!(digest(), 8_227_896_639_328_952_499, "this processor's own kernels");
+}
+
+#[test]
+fn at_every_width_all_kernels_agree_on_whole_blocks_and_on_damaged_ones() {
+    for dim in 1..=MAX_WIDTH {
+        let (rows, seed) = (related_rows(dim, 17 + mix(dim as u64) % 24), mix(dim as u64));
+        for (precision, bounds_each_error) in [(ABSOLUTE, false), (Precision::FINEST, true)] {
+            let mut bytes = encode_both_ways(&rows, precision, bounds_each_error, seed);
+            for damage in 0..4 {
+                decode_both_ways(&bytes, dim);
+                let at = mix(seed ^ damage) as usize % bytes.len();
+                bytes[at] = mix(seed ^ at as u64) as u8;
+            }
+        }
     }
 }
 
 proptest! {
+    /// Spikes make long unary parts, which each set of kernels gives up on in its own way.
+    #[test]
+    fn all_kernels_agree_on_rows_of_any_sizes_with_spikes(
+        dim in prop_oneof![1..=MAX_WIDTH, 1..=130usize, prop::sample::select(vec![8, 16, 32, 64, 128])],
+        scales in prop::collection::vec(prop::sample::select(vec![0.0, 1e-3, 1.0, 1.0, -1.0, 30.0, 1e16]), 1..70),
+        spikes in prop::collection::vec((any::<[prop::sample::Index; 2]>(), -3e3..3e3f32), 0..40),
+        precision in prop::sample::select(vec![ABSOLUTE, Precision::FINEST, Precision::relative(0.1)]),
+        bounds_each_error: bool,
+        noise: u64,
+    ) {
+        let mut rows = related_rows(dim, scales.len() as u64);
+        for ([row, column], spike) in spikes {
+            rows[row.index(scales.len())][column.index(dim)] = spike;
+        }
+        rows.iter_mut().zip(scales).for_each(|(row, scale)| row.iter_mut().for_each(|x| *x *= scale));
+        decode_both_ways(&encode_both_ways(&rows, precision, bounds_each_error, noise), dim);
+    }
+
     #[test]
     fn floats_at_the_ends_of_f32_decode_to_finite_ones(
         floats in prop::collection::vec(
@@ -264,6 +325,7 @@ proptest! {
     ) {
         let rows: Rows = scales.iter().map(|scale| floats.iter().map(|x| x * scale).collect()).collect();
         round_trip(&rows, &fit(&rows), Precision { absolute, relative }, noise);
+        encode_both_ways(&rows, Precision { absolute, relative }, false, noise);
     }
 
     #[test]
@@ -275,14 +337,14 @@ proptest! {
         for (i, (at, byte)) in damage.into_iter().enumerate() {
             let reach = if i % 2 == 0 { bytes.len() } else { 10 };
             bytes[at.index(reach)] = byte;
-            decode_all(&bytes, dim);
+            decode_both_ways(&bytes, dim);
         }
     }
 
     /// Damage mostly spoils a group's header or cuts its codes short, and then little is decoded.
     #[test]
     fn whole_groups_of_any_codes_decode_within_the_limit_whatever_was_decoded_before(
-        dim in prop_oneof![1..70usize, Just(128), Just(MAX_WIDTH)],
+        dim in prop_oneof![1..70usize, Just(128), Just(MAX_WIDTH), 1..=MAX_WIDTH],
         directions in 0..=MAX_DIRECTIONS,
         groups in prop::collection::vec((1..=32usize, 0..3u64), 1..4),
         seed: u64,
@@ -295,7 +357,7 @@ proptest! {
             let thin = |(byte, mask): (u8, u8)| [byte | mask, byte, byte & mask][sparseness as usize];
             bytes.extend(random(stream).zip(random(stream + 1)).map(thin).take(4096 + 8191));
         }
-        let found = decode_all(&bytes, dim);
+        let found = decode_both_ways(&bytes, dim);
         round_trip(&related_rows(200, 40), &Basis::default(), Precision::FINEST, seed);
         prop_assert_eq!(decode_all(&bytes, dim), found);
     }
