@@ -48,7 +48,9 @@ impl KeptGradient {
 
     /// Even if the bits are damaged, it is a number.
     fn scale(self) -> f32 {
-        f32::from_bits(((self.0 >> VALUES_BITS) as u32) << 16).abs().min(MAX_PUSHED_GRADIENT)
+        let scale = f32::from_bits(((self.0 >> VALUES_BITS) as u32) << 16).abs();
+        // On ARM, `min` does not pass over a signalling NaN.
+        if scale < MAX_PUSHED_GRADIENT { scale } else { MAX_PUSHED_GRADIENT }
     }
 }
 

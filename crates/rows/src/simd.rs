@@ -68,6 +68,7 @@ thread_local! {
 /// Every width of vectors that this processor has.
 #[cfg(test)]
 pub(crate) fn all_widths() -> Vec<pulp::Arch> {
+    #[allow(unused_mut, reason = "only x86-64 adds to them")]
     let mut archs = vec![pulp::Arch::Scalar, pulp::Arch::new()];
     #[cfg(target_arch = "x86_64")]
     archs.extend(pulp::x86::V3::try_new().map(pulp::Arch::V3));
