@@ -144,6 +144,9 @@ pub struct SavedShard {
     /// The same for [`RoundHistory::has_short_leases`].
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub short_leases: BTreeMap<u32, bool>,
+    /// The same for [`RoundHistory::rate_sum`]. In windows, each shard hears the rates of other steps.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub rate_sums: BTreeMap<u32, u64>,
 }
 
 impl SavedShard {
@@ -152,6 +155,7 @@ impl SavedShard {
         let (id, common) = (table.id.0, &table.round_history);
         self.rounds.extend((own.rounds != common.rounds).then_some((id, own.rounds)));
         self.peak_rates.extend((own.peak_rate != common.peak_rate).then_some((id, own.peak_rate)));
+        self.rate_sums.extend((own.rate_sum != common.rate_sum).then_some((id, own.rate_sum)));
         let are_short = own.has_short_leases;
         self.short_leases.extend((are_short != common.has_short_leases).then_some((id, are_short)));
     }
@@ -163,6 +167,7 @@ impl SavedShard {
             rounds: self.rounds.get(&id).copied().unwrap_or(common.rounds),
             peak_rate: self.peak_rates.get(&id).copied().unwrap_or(common.peak_rate),
             has_short_leases: self.short_leases.get(&id).copied().unwrap_or(common.has_short_leases),
+            rate_sum: self.rate_sums.get(&id).copied().unwrap_or(common.rate_sum),
             ..common.clone()
         }
     }
@@ -595,7 +600,7 @@ mod tests {
         let common = table.round_history.clone();
         for own in [
             common.clone(),
-            RoundHistory { rounds: 7, peak_rate: 0.3, has_short_leases: true, ..common.clone() },
+            RoundHistory { rounds: 7, peak_rate: 0.3, has_short_leases: true, rate_sum: 9, ..common.clone() },
         ] {
             let mut shard = SavedShard::default();
             shard.set_round_history(&table, &own);

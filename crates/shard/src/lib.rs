@@ -26,6 +26,7 @@ mod shard;
 mod table;
 mod tables;
 mod tier;
+mod windows;
 mod writers;
 
 pub use apply::earlier::EarlierRound;
@@ -52,6 +53,7 @@ pub use retention::sweep::{ExpiryBasis, Sweep, SweepState};
 pub use shard::Shard;
 pub use tier::fetching::FetchWait;
 pub use tier::mending::{Findings, Proofreading, WantedRows};
+pub use windows::WindowRound;
 pub use writers::authors::LastWrites;
 pub use writers::seats::Seat;
 pub use writers::{WriterState, is_repeated_push};

@@ -25,6 +25,7 @@ use crate::retention::pauses::Pauses;
 use crate::table::{ApplyContext, RowBatch};
 use crate::tables::Tables;
 use crate::tier::Tier;
+use crate::windows::hot_lists::HotLists;
 use crate::writers::seats::Seat;
 use crate::writers::trail::Trail;
 use crate::writers::{WriterState, Writers};
@@ -49,6 +50,7 @@ pub struct Shard {
     pub(crate) job_rounds: JobRounds,
     pub(crate) writers: Writers,
     pub(crate) overlaps: Overlaps,
+    pub(crate) hot_lists: HotLists,
     pub(crate) timeline: Timeline,
     pub(crate) lineage: Lineage,
     pub(crate) trail: Trail,
@@ -76,6 +78,7 @@ impl Shard {
             job_rounds: JobRounds::default(),
             writers: Writers::default(),
             overlaps: Overlaps::default(),
+            hot_lists: HotLists::default(),
             timeline: Timeline::default(),
             lineage: Lineage::default(),
             trail: Trail::default(),
@@ -130,9 +133,9 @@ impl Shard {
         self.writers.updates_abandoned
     }
 
-    /// How many updates an open writer's host held for this shard at its last push.
-    pub fn held_by(&self, id: WriterId) -> u64 {
-        self.writers.held.get(&id).copied().unwrap_or(0)
+    /// Whether an open writer's host held updates for this shard at its last push, or has gone on in windows since.
+    pub fn is_holding(&self, id: WriterId) -> bool {
+        self.writers.is_holding(id)
     }
 
     /// The hosts of synchronous jobs whose writers were closed while they held gradients, each with the tables that it had

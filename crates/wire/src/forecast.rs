@@ -99,6 +99,17 @@ impl RowList {
         self.0.count()
     }
 
+    /// Its size.
+    pub fn bytes(&self) -> usize {
+        self.0.bytes()
+    }
+
+    /// Each row. Stops early where malformed.
+    #[inline]
+    pub fn iter(&self) -> impl Iterator<Item = (TableId, RowId)> {
+        self.runs().flat_map(|run| run.ids().map(move |id| (run.table, id)))
+    }
+
     /// Whose they are.
     pub fn runs(&self) -> impl Iterator<Item = Run<'_>> {
         self.0.runs()

@@ -17,6 +17,7 @@ pub mod frame;
 mod generation;
 mod hello;
 mod histogram;
+mod hot_rows;
 mod legacy;
 mod limits;
 mod lineage;
@@ -53,6 +54,7 @@ pub use forecast::{Forecast, InForecast, Marks, Overlap, RowList, RowListBuilder
 pub use generation::{Claim, Fence, FenceStage, Generation, Moment};
 pub use hello::{Hello, Role, Secret, Welcome};
 pub use histogram::Histogram;
+pub use hot_rows::{HotRow, HotRows};
 pub use legacy::Retired;
 pub use limits::MAX_ROUND_BYTES;
 pub use lineage::{Landmark, Lineage, Mark};
@@ -75,7 +77,7 @@ pub use staleness::Staleness;
 pub use table_map::{TableMap, TableSet};
 pub use time::Time;
 pub use watermark::Progress;
-pub use window::{HotRow, HotRows, Nominees, Stride, TableAge, WindowAnswer, WindowPart};
+pub use window::{Nominees, Stride, TableAge, WindowAnswer, WindowPart};
 pub use worker::{
     News, OversizedStep, Read, ReadKind, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId, Rows,
     Sequence, Step, Subject, WriterId,

@@ -1,7 +1,10 @@
 //! How large a request can get on its way to the backup's log. Hosts, connections and shards all count by these, so
 //! that none accepts what the next would refuse.
 
+use embank_rows::{Format, RowId, TableId};
+
 use crate::push::{Push, Rates};
+use crate::window::Nominees;
 use crate::worker::{Request, RequestBody};
 
 /// The most that all hosts' parts of one step may come to on one shard, by [`Push::round_bytes`]. A round is one record
@@ -26,7 +29,7 @@ impl Push {
     pub fn max_bytes(&self) -> usize {
         self.tag.as_ref().map_or(ENVELOPE_BYTES, |tag| Self::max_empty_bytes(&tag.rates))
             + Self::max_rows_bytes(self.rows.count(), self.rows.bytes())
-            + self.forecast().map_or(0, |it| it.bytes())
+            + self.list_bytes()
     }
 
     /// What it counts for in a round: the same, or more if it has many narrow rows.
@@ -48,6 +51,19 @@ impl Push {
     #[inline]
     pub fn max_rows_bytes(rows: usize, bytes: usize) -> usize {
         bytes + rows * ADDED_ROW_BYTES
+    }
+}
+
+impl Nominees {
+    /// About the [`Push::round_bytes`] of a part that pushes them all, and nominates as many. Tables that have no
+    /// [`dim`](embank_rows::TableSpec::dim) do not count.
+    pub fn round_bytes(&self, dim_of: impl Fn(TableId) -> Option<usize>) -> usize {
+        let format = if self.is_compact { Format::Compact } else { Format::F32 };
+        let row_bytes = |dim| {
+            (Push::max_rows_bytes(1, format.corrected_row_bytes(dim)) + 2 * size_of::<RowId>())
+                .max(LEAST_ROW_BYTES)
+        };
+        self.rows.runs().map(|run| run.count() * dim_of(run.table).map_or(0, row_bytes)).sum()
     }
 }
 

@@ -13,6 +13,7 @@ use crate::cluster::{History, LogIndex};
 use crate::generation::{Generation, Moment};
 use crate::lineage::{Lineage, Mark};
 use crate::retention::RetentionCounts;
+use crate::window::TableAge;
 use crate::worker::Step;
 
 number! {
@@ -293,7 +294,7 @@ pub struct Origin {
 /// What a table remembers of its rounds. Leases and rates follow from it, so a job resumes exactly only with it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RoundHistory {
-    /// How many rounds have trained the table.
+    /// How many steps have trained the table in rounds. Only the round that ends a window counts for more than one.
     pub rounds: u64,
     /// The step after the latest of them.
     pub next_step: Step,
@@ -310,6 +311,28 @@ pub struct RoundHistory {
     /// How many of the `rounds` came before the latest reset of the optimizer's state.
     #[serde(default)]
     pub rounds_before_reset: u64,
+    /// The sum of the learning rates of the steps since that reset, in units of [`Self::RATE_UNIT`]. Steps that
+    /// were taken up to format 9 are not in it.
+    #[serde(default)]
+    pub rate_sum: u64,
+}
+
+impl RoundHistory {
+    /// Sums of whole units do not depend on how steps are grouped into rounds, and survive a manifest's JSON.
+    pub const RATE_UNIT: f64 = 1.0 / (1u64 << 32) as f64;
+
+    /// How far the table has been trained.
+    pub fn age(&self) -> TableAge {
+        let steps = self.rounds.saturating_sub(self.rounds_before_reset);
+        TableAge { steps, rate_sum: self.rate_sum as f64 * Self::RATE_UNIT }
+    }
+
+    /// Adds so many `steps` at this `rate` to [`Self::rate_sum`]. It rounds up, so that a table at a constant rate is never
+    /// younger than its steps.
+    pub fn add_rates(&mut self, rate: f32, steps: u32) {
+        let units = (f64::from(rate) / Self::RATE_UNIT).ceil() as u64;
+        self.rate_sum = self.rate_sum.saturating_add(units.saturating_mul(steps.into()));
+    }
 }
 
 /// What a restore gives one table on one shard, besides its rows.

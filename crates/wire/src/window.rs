@@ -6,11 +6,13 @@
 //! their *moves*. `docs/internals/windows.md` follows a window from end to end.
 
 use bytes::Bytes;
-use embank_rows::{Optimizer, RowId, ShardId, TableId, Version};
+use embank_rows::{Optimizer, RowId, ShardId, TableId};
 use serde::{Deserialize, Serialize};
 
-use crate::columns;
+use crate::columns::{self, ensure};
 use crate::forecast::RowList;
+use crate::hot_rows::HotRows;
+use crate::malformed::Malformed;
 use crate::staleness::Staleness;
 
 /// How many steps a window has: 2, 4, 8 or 16.
@@ -30,7 +32,7 @@ pub struct WindowPart {
     /// Whether this part has all of the host's gradients for those rows, and the moves have them too. Unless that holds
     /// for every host, the shard ignores the moves and applies the sums, so that each gradient counts once.
     pub has_all_sums: bool,
-    /// Of the host's own moves. Hosts that disagree about it no longer have the same hot rows.
+    /// Of what the host's own moves were made from. Hosts that disagree about it no longer step the hot rows alike.
     pub checksum: u64,
 }
 
@@ -52,26 +54,6 @@ pub struct WindowAnswer {
     pub hot: HotRows,
     /// Whether the round that ends window j + 2 might be too large for one log entry, so that the job must leave windows.
     pub is_too_large: bool,
-}
-
-/// Some rows' exact values, each followed by its optimizer's state. Or how those have changed.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct HotRows {
-    rows: Vec<(HotRow, u32)>,
-    floats: Vec<f32>,
-}
-
-/// One of [`HotRows`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct HotRow {
-    /// Whose row it is.
-    pub table: TableId,
-    /// Which row.
-    pub id: RowId,
-    /// Its version on the shard. A move has that of the answer from which its trainers began.
-    pub version: Version,
-    /// Whether it is hot in window j + 2. If not, it has just cooled.
-    pub is_hot: bool,
 }
 
 /// How far a table has been trained, which decides how long a stride it can bear.
@@ -132,9 +114,28 @@ impl Nominees {
         Self { rows, counts: bytes.into(), is_compact }
     }
 
+    /// Which rows they are.
+    pub fn rows(&self) -> &RowList {
+        &self.rows
+    }
+
+    /// How many there are.
+    pub fn count(&self) -> usize {
+        self.rows.count()
+    }
+
+    /// Each row with its count. Stops early where malformed.
+    #[inline]
+    pub fn iter(&self) -> impl Iterator<Item = (TableId, RowId, u32)> {
+        let mut counts = &self.counts[..];
+        self.rows
+            .iter()
+            .map_while(move |(table, id)| Some((table, id, columns::take(&mut counts)?.try_into().ok()?)))
+    }
+
     /// Their size.
     pub fn bytes(&self) -> usize {
-        self.rows.0.bytes() + self.counts.len()
+        self.rows.bytes() + self.counts.len()
     }
 }
 
@@ -143,28 +144,15 @@ impl WindowPart {
     pub fn bytes(&self) -> usize {
         self.nominees.bytes() + self.moves.bytes()
     }
-}
 
-impl HotRows {
-    /// Adds a row.
-    pub fn push(&mut self, row: HotRow, floats: &[f32]) {
-        self.rows.push((row, floats.len() as u32));
-        self.floats.extend_from_slice(floats);
-    }
-
-    /// Each row with its floats.
-    pub fn iter(&self) -> impl Iterator<Item = (HotRow, &[f32])> {
-        let mut floats = &self.floats[..];
-        self.rows.iter().map_while(move |&(row, width)| Some((row, floats.split_off(..width as usize)?)))
-    }
-
-    /// How many rows there are.
-    pub fn count(&self) -> usize {
-        self.rows.len()
-    }
-
-    /// About their size.
-    pub fn bytes(&self) -> usize {
-        size_of_val(&self.rows[..]) + size_of_val(&self.floats[..])
+    /// Refuses what no host sends after a window of this `stride`. Only a shard can check the moves' floats.
+    pub fn check(&self, stride: Stride) -> Result<(), Malformed> {
+        let Nominees { rows, counts, .. } = &self.nominees;
+        ensure(self.trained_steps <= stride.0, "more trained steps than a window has")?;
+        ensure(rows.count() <= Nominees::MAX_ROWS, "too many nominees")?;
+        let (listed, counted) = (rows.runs().map(|run| run.count()), counts.iter().filter(|&&it| it < 0x80));
+        let are_whole = listed.sum::<usize>() == rows.count() && counted.count() == rows.count();
+        ensure(are_whole, "the nominees are cut short")?;
+        ensure(self.moves.bytes() <= HotRows::MAX_LIST_BYTES, "too many moves")
     }
 }

@@ -225,7 +225,11 @@ pub struct Rows {
 impl Rows {
     /// The size of its rows, marks and news.
     pub fn row_bytes(&self) -> usize {
-        self.found.bytes() + self.peeked.bytes() + size_of_val(&self.changed[..])
+        let news_bytes = size_of_val(&self.changed[..]) + size_of_val(&self.ages[..]);
+        self.found.bytes()
+            + self.peeked.bytes()
+            + self.window.as_ref().map_or(0, |it| it.hot.bytes())
+            + news_bytes
     }
 }
 
@@ -253,7 +257,10 @@ impl RequestBody {
     pub fn awaits_round(&self) -> bool {
         match self {
             Self::Push(push, _) => push.tag.as_ref().is_some_and(|tag| tag.part != Part::Free),
-            Self::Read(read) => matches!(read.kind, ReadKind::Peek { .. } | ReadKind::Ahead { .. }),
+            Self::Read(read) => matches!(
+                read.kind,
+                ReadKind::Peek { .. } | ReadKind::Ahead { .. } | ReadKind::Window { is_ahead: true, .. }
+            ),
             Self::Open(_) | Self::Close(_) => false,
         }
     }
@@ -262,7 +269,9 @@ impl RequestBody {
     pub fn is_compact(&self) -> bool {
         match self {
             Self::Push(push, _) => {
-                push.forecast().is_some_and(|it| it.is_compact) || push.rows.compact_ids().is_some()
+                push.forecast().is_some_and(|it| it.is_compact)
+                    || push.window().is_some_and(|it| it.nominees.is_compact)
+                    || push.rows.compact_ids().is_some()
             }
             Self::Read(read) => read.rows.is_compact(),
             Self::Open(_) | Self::Close(_) => false,

@@ -306,6 +306,7 @@ mod tests {
             pushes: Vec::new(),
             is_exact: true,
             overlaps: Default::default(),
+            window: None,
             rules: Round::RULES,
         });
         primary.submit(round.clone()).unwrap();

@@ -3,6 +3,8 @@
 //! Whoever is about to replace a table's rows asks first, so that no such gradient lands on the new ones. Whoever is about
 //! to save or copy them asks too, so that none is missing.
 //!
+//! A host that is in windows takes steps between its parts, so it counts as a holder from the first of those until its drain.
+//!
 //! A host says in each request whether it may hold any. The parts of rounds that it has sent on the same connection are
 //! more recent than that, and so count instead. A host whose connection has closed is gone. A new primary cannot know
 //! that of the writers that it inherits, so it takes each for a holder of the tables that it has stepped, until it is
@@ -101,7 +103,8 @@ impl Holders {
     /// Notes a part of a round that has come on `connection`.
     pub fn note(&mut self, connection: ConnectionId, part: &Push, shard: &Shard) {
         let Some(tag) = part.tag.as_ref().filter(|tag| tag.part != Part::Free) else { return };
-        let (step, has_gradients) = (tag.step, !tag.rates.is_empty());
+        let is_in_windows = tag.part.stride().is_some();
+        let (step, has_gradients) = (tag.step, !tag.rates.is_empty() || is_in_windows);
         if !has_gradients && !self.heard.contains_key(&connection) {
             return;
         }
@@ -111,7 +114,7 @@ impl Holders {
             // A job's name can be used again, and its new hosts do not answer for the earlier ones.
             self.away.retain(|_, (it, _)| it.seat != holder.seat);
         }
-        if part.held > 0 || !part.rows.is_empty() {
+        if part.held > 0 || !part.rows.is_empty() || is_in_windows {
             holder.last_with_gradients = Some((part.sequence, step));
         }
         let end = Step(step.0.saturating_add(if has_gradients { tag.steps_to_drain.into() } else { 0 }));
@@ -121,6 +124,9 @@ impl Holders {
         }
         let Some(Steps { drained_at, latest, .. }) = &mut holder.steps else { return };
         *latest = step.max(*latest);
+        if is_in_windows {
+            *drained_at = drained_at.zip(drained_at, |_, _| Some(end));
+        }
         if !drained_at.covers(&tag.rates, |at, _| at >= end) {
             *drained_at =
                 drained_at.zip(&tag.rates, |at, rate| at.filter(|&at| at >= step).max(rate.map(|_| end)));
@@ -165,7 +171,7 @@ impl Holders {
         };
         let leased = Vec::from_iter(shard.catalog().tables.iter().filter(is_leased).map(|table| table.id));
         let holds_some =
-            |writer| shard.held_by(writer) > 0 && leased.iter().any(|&it| shard.may_have_stepped(writer, it));
+            |writer| shard.is_holding(writer) && leased.iter().any(|&it| shard.may_have_stepped(writer, it));
         let away = self.away.values().map(|(it, left_at)| (it, *left_at + TIME_TO_RETURN <= now));
         let heard = self.heard.values().map(|it| (it, false)).chain(away).filter_map(|(it, is_dead)| {
             let WriterState::Open { applied } = shard.writer(it.writer) else { return None };
@@ -196,7 +202,7 @@ impl Holders {
     /// Whether a writer that has yet to be heard may be such a host.
     pub fn may_be_unheard(&self, table: TableId, shard: &Shard, now: Time) -> bool {
         let is_awaited = |&writer: &WriterId| {
-            let time = if shard.held_by(writer) > 0 { TIME_TO_RETURN } else { TIME_TO_REDIAL };
+            let time = if shard.is_holding(writer) { TIME_TO_RETURN } else { TIME_TO_REDIAL };
             now < self.inherited_at + time
                 && matches!(shard.writer(writer), WriterState::Open { .. })
                 && shard.may_have_stepped(writer, table)

@@ -16,7 +16,7 @@
 //! - A writer's parts go when its connection ends, or when its plain push or its closing is logged.
 //! - While a synchronous host is slow, the round's writers do not expire, and each second the other hosts are told whom
 //!   it waits for. A host whose trainer has used half of its `timeout` repeats its first part, and is told at once.
-//! - If hosts disagree about the step, the learning rate, how many they are or which is which, the later part is
+//! - If hosts disagree about the step, the stride, the learning rate, how many they are or which is which, the later part is
 //!   refused with a message that names both.
 //! - While memory is short no new round is opened, but an open one takes all its parts. If its rows might not fit on
 //!   either holder, all of its hosts are refused together. If it is too large for one log entry, another entry closes

@@ -4,6 +4,8 @@
 //! step that passes the bound loses its rows at once, but its hosts are refused only when all have come. Otherwise a late
 //! one would hear nothing, and deliver its gradients as a step of their own.
 //!
+//! A job that is in windows has one part from each host, and nothing is peeked at.
+//!
 //! A free-running host sends one part in each step, and does not wait for its acknowledgement. Its round closes at as
 //! many whole parts as the job has hosts, when it is full, or after a short time.
 
@@ -13,8 +15,8 @@ use std::time::Duration;
 use embank_planted::planted;
 use embank_shard::{Admission, FetchWait, Growth, LogEntry, Preview, RoundRates, Shard};
 use embank_wire::{
-    Author, Claim, History, Landmark, LogIndex, OversizedStep, Part, PerTable, Push, Refusal, RoundTag,
-    Sequence, Step, Subject, Time, WriterId, frame,
+    Author, Claim, History, Landmark, LogIndex, Nominees, OversizedStep, Part, PerTable, Push, Refusal,
+    RoundTag, Sequence, Step, Stride, Subject, Time, WriterId, frame,
 };
 
 use crate::interface::{ConnectionId, ReplicaStats};
@@ -24,6 +26,9 @@ use crate::service::caller::Caller;
 
 /// A free-running round may close at any size, so it is full at this fraction of the bound. Any one more push then fits.
 const FREE_ROUND_PART: usize = 4;
+/// A job leaves windows when its nominees promise a round of this fraction of the bound. The rest is for rows of earlier
+/// windows whose leases end then.
+const WINDOW_ROUND_PART: usize = 2;
 /// A notice names at most so many of the hosts that a round waits for.
 const MAX_HOSTS_NAMED: usize = 4096;
 
@@ -191,11 +196,35 @@ impl OpenRound {
                  often, and drain() after the same step"
             ));
         }
+        if part.stride() != self.stride() {
+            let pace = |stride: Option<Stride>| match stride {
+                Some(stride) => format!("has a stride of {}", stride.steps()),
+                None => "has a round in every step".into(),
+            };
+            return Some(format!(
+                "host {host} {}, but host {other} of its job {}: all must declare the job alike, and call step() \
+                 equally often",
+                pace(part.stride()),
+                pace(self.stride())
+            ));
+        }
         if step != open_step {
             return Some(format!(
                 "host {host} is at step {step}, but host {other} of its job is at step {open_step}: \
                  all must call step() equally often, and each attempt needs a new name"
             ));
+        }
+        if part.stride().is_some() {
+            let checksum = push.window()?.checksum;
+            let (other, theirs) =
+                self.parts.iter().find_map(|it| Some((tag_of(&it.push).host, it.push.window()?.checksum)))?;
+            return (checksum != theirs).then(|| {
+                format!(
+                    "in the window that ends at step {step}, hosts {host} and {other} have stepped the hot rows \
+                     differently: all ranks must use the same learning rates, and the all-reduce must give each the \
+                     same bits"
+                )
+            });
         }
         let table = self.rates.conflict(rates)?;
         let mut tags = self.parts.iter().map(|part| tag_of(&part.push));
@@ -257,6 +286,9 @@ impl OpenRound {
         if self.is_set_aside {
             let tag = part.push.tag.as_mut().expect("a part has a tag");
             (part.push.rows, part.claims, tag.rates, tag.forecast, part.growth_bytes) = Default::default();
+            if let Some(window) = &mut tag.window {
+                (window.nominees, window.moves) = Default::default();
+            }
         }
         let (StagedPart { push, connection, growth_bytes, step_time, seen, heard, .. }, tag) =
             (&part, tag_of(&part.push));
@@ -355,6 +387,19 @@ impl OpenRound {
         self.parts.first().is_some_and(|part| tag_of(&part.push).part.is_drain())
     }
 
+    /// That of its job, if it ends a window.
+    fn stride(&self) -> Option<Stride> {
+        tag_of(&self.parts.first()?.push).part.stride()
+    }
+
+    /// Whether the round that pushes its nominees might pass the bound, or some host had too many to name.
+    fn is_outgrowing_windows(&self, shard: &Shard) -> bool {
+        let nominees = || self.parts.iter().filter_map(|part| part.push.window()).map(|it| &it.nominees);
+        let dim_of = |id| Some(shard.catalog().table(id)?.spec.dim);
+        nominees().any(|it| it.count() >= Nominees::MAX_ROWS)
+            || nominees().map(|it| it.round_bytes(dim_of)).sum::<usize>() > self.max_bytes / WINDOW_ROUND_PART
+    }
+
     /// The first step of a drain of which some member may have more to send.
     fn unfinished_step(&self) -> Option<Step> {
         self.members.values().map(|it| it.unfinished_step).min()
@@ -405,7 +450,7 @@ impl OpenRound {
         self.step.is_some() && self.members.len() == self.hosts as usize
     }
 
-    /// Whether it has both parts of every synchronous host, or as many as there are free-running hosts or as it has
+    /// Whether it has all parts of every synchronous host, or as many as there are free-running hosts or as it has
     /// room for. Of a drain, it is enough that every host has finished the earliest step.
     pub fn is_complete(&self) -> bool {
         let parts = self.whole_parts as u64;
@@ -413,6 +458,7 @@ impl OpenRound {
             Some(_) if self.is_drain() => {
                 self.has_all_first_parts() && self.step_bytes.keys().next().copied() < self.unfinished_step()
             }
+            Some(_) if self.stride().is_some() => parts >= self.hosts.into(),
             Some(_) => parts >= 2 * u64::from(self.hosts),
             None => parts >= self.hosts.into() || self.is_full(),
         }
@@ -459,11 +505,18 @@ impl OpenRound {
     /// Its entries in the log: one for each step.
     pub fn close(self, shard: &Shard) -> Vec<LogEntry> {
         assert!(!self.is_set_aside, "it has no rows to log");
+        let is_too_large = self.is_outgrowing_windows(shard);
         let mut steps = BTreeMap::<_, Vec<_>>::new();
         for StagedPart { push, .. } in self.parts {
             steps.entry(self.step.map(|_| tag_of(&push).step)).or_default().push(push);
         }
-        let round = |(step, pushes)| LogEntry::Round(shard.round_of(step, self.hosts, pushes));
+        let round = |(step, pushes)| {
+            let mut round = shard.round_of(step, self.hosts, pushes);
+            if let Some(window) = &mut round.window {
+                window.is_too_large = is_too_large;
+            }
+            LogEntry::Round(round)
+        };
         planted!(Bug::RoundInArrivalOrder, return steps.into_iter().map(round).collect());
         steps.values_mut().for_each(|pushes| pushes.sort_by_key(|push| (tag_of(push).host, push.sequence)));
         steps.into_iter().map(round).collect()

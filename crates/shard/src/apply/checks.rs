@@ -69,6 +69,7 @@ impl Shard {
             LogEntry::Push(push) => self.check_push(push),
             LogEntry::Round(round) => {
                 check_rates(&round.rates)?;
+                round.window.iter().try_for_each(|it| self.check_moves(&it.moves))?;
                 round.pushes.iter().try_for_each(|it| self.check_push(it))
             }
             LogEntry::Resume(tables) => tables.iter().try_for_each(|it| self.check_resumed(it)),
@@ -112,6 +113,18 @@ impl Shard {
         }
         if tag.is_continued && tag.part == Part::First {
             return Err(invalid("a first part is never continued"));
+        }
+        match (tag.part.stride(), &tag.window) {
+            (Some(_), _) if tag.is_skipped => return Err(invalid("a window is never skipped")),
+            (Some(stride), Some(window)) if !tag.is_continued => {
+                window.check(stride)?;
+                self.check_moves(&window.moves)?;
+            }
+            (Some(_), None) if tag.is_continued => {}
+            (None, None) => {}
+            _ => {
+                return Err(invalid("the final push of a window's part has its nominees, and no other does"));
+            }
         }
         check_rates(&tag.rates)
     }

@@ -132,7 +132,11 @@ impl LogEntry {
             }
             Self::Fence(Fence { tables, .. }) | Self::CountSteps { tables, .. } => size_of_val(&tables[..]),
             Self::RefuseRound { writers, .. } => size_of_val(&writers[..]),
-            Self::Round(round) => round.overlaps.bytes() + round.rates.max_bytes(),
+            Self::Round(round) => {
+                round.overlaps.bytes()
+                    + round.rates.max_bytes()
+                    + round.window.as_ref().map_or(0, |it| it.bytes())
+            }
             _ => 0,
         };
         ENVELOPE_BYTES + own + self.pushes().iter().map(Push::max_bytes).sum::<usize>()

@@ -5,7 +5,7 @@
 
 use embank_rows::TableId;
 use embank_wire::transfer::RoundHistory;
-use embank_wire::{Rates, Step};
+use embank_wire::{Rates, Step, Stride};
 
 use super::rates;
 
@@ -30,6 +30,10 @@ pub(crate) struct RoundTerms {
     pub is_exact: bool,
     /// See [`crate::Round::rules`].
     pub rules: u32,
+    /// If it ends a window.
+    pub stride: Option<Stride>,
+    /// For how many steps it counts in the tables that it has rates for.
+    pub trained_steps: u32,
 }
 
 impl Histories {
@@ -145,7 +149,11 @@ impl Stretch {
     fn note(&mut self, terms: RoundTerms, rate: Option<f32>, is_counted: bool) {
         let step = terms.step.unwrap_or(self.history.next_step);
         rates::record(&mut self.history, step, terms.hosts, rate, self.steps_kept);
-        self.history.rounds = self.history.rounds.saturating_add(is_counted.into());
+        let steps = if is_counted { terms.trained_steps } else { 0 };
+        self.history.rounds = self.history.rounds.saturating_add(steps.into());
+        if let Some(rate) = rate.filter(|_| terms.rules > 3) {
+            self.history.add_rates(rate, steps);
+        }
     }
 }
 
@@ -156,7 +164,8 @@ mod tests {
 
     use super::*;
 
-    const TERMS: RoundTerms = RoundTerms { step: None, hosts: 2, is_exact: false, rules: 2 };
+    const TERMS: RoundTerms =
+        RoundTerms { step: None, hosts: 2, is_exact: false, rules: 2, stride: None, trained_steps: 1 };
 
     #[test]
     fn tables_that_share_stretches_remember_what_each_would_by_itself() {

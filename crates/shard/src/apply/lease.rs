@@ -16,15 +16,19 @@
 //!
 //! With `adaptive=False` every row has the longest period, except that none is longer than the row's `past` if the
 //! table was created with a `max_rows`, or has ever exceeded one.
+//!
+//! In a job that is in windows, a row has the same usage, but its period is rounded to whole windows, and the number of
+//! the window takes the place of the step.
 
 use embank_planted::planted;
 use embank_rows::{KeptGradient, RowId, TableSpec};
 use embank_store::RowHeader;
 use embank_wire::transfer::RoundHistory;
-use embank_wire::{LogIndex, RowLease, Staleness, Step};
+use embank_wire::{LogIndex, RowLease, Staleness, Step, Stride};
 use zerocopy::{FromBytes, Immutable, IntoBytes, transmute};
 
 use crate::retention::ages::changed_at;
+use crate::windows::rule;
 
 /// A table whose first steps are shorter than this gets no longer leases for it. On data whose best rate is low,
 /// they cost up to 0.7% of log loss.
@@ -118,6 +122,8 @@ impl From<RowUsage> for [u8; 12] {
 pub(crate) struct Calendar {
     /// 0 if training is exact.
     longest: u32,
+    /// Of the steps that a window has, or 0 if every step has a round.
+    stride_log2: u32,
     is_adaptive: bool,
     /// Whether rows are evicted, by a rule which relies on no host holding more steps than a row has had occurrences.
     is_limited: bool,
@@ -126,18 +132,31 @@ pub(crate) struct Calendar {
     urgent_share: f32,
     /// What [`Self::damped`] multiplies by, besides what depends on the row and the rate.
     damping: f32,
+    root_of_dim: f32,
     /// A mature row's batch, over the root of its past.
     batch_scale: f32,
 }
 
 impl Calendar {
+    /// For a job that is in windows of this `stride`, if it has one.
     #[inline]
-    pub fn new(spec: &TableSpec, staleness: &Staleness, history: &RoundHistory) -> Self {
+    pub fn new(
+        spec: &TableSpec,
+        staleness: &Staleness,
+        history: &RoundHistory,
+        stride: Option<Stride>,
+    ) -> Self {
+        let longest = match (staleness.longest_lease(&spec.optimizer), stride) {
+            (1.., Some(stride)) => stride.longest_lease(staleness, &spec.optimizer) * u32::from(stride),
+            (longest, _) => longest,
+        };
         let (hosts, root_of_dim) = (history.hosts.max(1) as f32, (spec.dim as f32).sqrt());
         let first_step = (history.peak_rate * root_of_dim).max(LEAST_STEP);
         let is_damped = staleness.adaptive && spec.optimizer.is_adagrad();
         Self {
-            longest: staleness.longest_lease(&spec.optimizer),
+            longest,
+            stride_log2: stride.map_or(0, |it| it.steps().ilog2()),
+            root_of_dim,
             is_adaptive: staleness.adaptive,
             is_limited: history.has_short_leases,
             hosts,
@@ -165,16 +184,21 @@ impl Calendar {
         self.period(usage).min(usage.steps_since_move(step).unwrap_or(u32::MAX))
     }
 
-    /// The rate for a row's step on `occurrences` that hosts have held for so many `steps`.
+    /// The rate for a row's step in the round of `step`, on `occurrences` that hosts have held for so many `steps`.
     ///
     /// Had the row moved in each of those steps, its later gradients would have been smaller, since it would have been
     /// nearer to where they lead. Their plain sum overshoots, and the more so the further it moves the row. Under
     /// Adagrad one occurrence moves it by about `rate x sqrt(dim / past)`. A batch grows with the root of the hosts,
     /// and dividing by that keeps a large job's rows from learning more slowly than a small one's. Other
-    /// optimizers are not damped, because counts do not tell how far their rows move.
+    /// optimizers are not damped, because counts do not tell how far their rows move. Windows have a
+    /// [rule](rule::damped) of their own.
     #[inline]
-    pub fn damped(&self, rate: f32, usage: RowUsage, steps: u32, occurrences: u32) -> f32 {
-        if steps == 1 {
+    pub fn damped(&self, rate: f32, usage: RowUsage, step: Step, steps: u32, occurrences: u32) -> f32 {
+        if self.is_in_windows() && self.damping > 0.0 {
+            let has_just_moved = usage.steps_since_move(step) == Some(self.stride());
+            let previous = if has_just_moved { usage.pace * self.stride() as f32 } else { 0.0 };
+            return rule::damped(rate, self.root_of_dim, occurrences.max(1) as f32, previous, usage.past);
+        } else if steps == 1 {
             return rate;
         }
         let occurrences = occurrences.max(1) as f32;
@@ -190,20 +214,25 @@ impl Calendar {
         let (past, pace) = (usage.past + occurrences, occurrences / steps as f32);
         let expected_pace = pace.max(past / self.rounds);
         let earned = (((self.batch(past) - self.hosts) / expected_pace) as u32).max(1).ilog2();
-        let period_log2 = earned.min(usage.period_log2() + 1).min(self.longest.next_power_of_two().ilog2());
+        let doubled = usage.period_log2().max(self.stride_log2) + 1;
+        let period_log2 = earned.min(doubled).min(self.longest.next_power_of_two().ilog2());
+        // The next window's damping needs these occurrences back, however long the row had been idle before them.
+        let pace =
+            if self.is_in_windows() { occurrences / self.steps_held(usage, step) as f32 } else { pace };
         RowUsage { past, pace, moved_at_and_period: (step.0 as u32) << PERIOD_BITS | period_log2 }
     }
 
-    /// The lease of a copy that is for `step`, and lacks the rounds of so many `steps_lacked` before it.
+    /// The lease of a copy that is for `step`, and lacks the rounds of so many `steps_lacked` before it. In windows
+    /// that `step` is a turn, and both the rounds and the lease count windows.
     #[inline]
     pub fn lease(&self, id: RowId, usage: RowUsage, step: Step, steps_lacked: u32) -> RowLease {
         if self.longest == 0 {
             return RowLease::default();
         }
-        let period = self.period(usage);
+        let period = self.period(usage) >> self.stride_log2;
         let phase = id.salted(PHASE_SALT) >> 32;
         planted!(Bug::LeasesInPhase, let phase = 0);
-        let turn = step.0.wrapping_add(phase);
+        let turn = (step.0 >> self.stride_log2).wrapping_add(phase);
         // Most rows have a short period, and only the longest need not be a power of two.
         let since_due = if period.is_power_of_two() {
             turn as u32 & (period - 1)
@@ -217,7 +246,9 @@ impl Calendar {
             due_in: due_in as u16,
             is_lasting: since_earlier_due > steps_lacked,
             is_previewed: false,
-            is_urgent: self.is_adaptive && (usage.pace == 0.0 || usage.pace >= self.urgent_share * batch),
+            is_urgent: self.is_adaptive
+                && !self.is_in_windows()
+                && (usage.pace == 0.0 || usage.pace >= self.urgent_share * batch),
             max_occurrences: if due_in == 0 { 0 } else { batch as u32 },
         }
     }
@@ -226,7 +257,18 @@ impl Calendar {
     #[inline]
     pub fn samples_served(&self, usage: RowUsage, lease: RowLease) -> f32 {
         let steps = if lease.is_lasting { f32::from(lease.due_in) + 1.0 } else { 1.0 };
-        usage.pace * steps / self.hosts
+        usage.pace * steps * self.stride() as f32 / self.hosts
+    }
+
+    #[inline]
+    fn is_in_windows(&self) -> bool {
+        self.stride_log2 > 0
+    }
+
+    /// The steps from one round to the next.
+    #[inline]
+    fn stride(&self) -> u32 {
+        1 << self.stride_log2
     }
 
     #[inline]
@@ -236,7 +278,7 @@ impl Calendar {
             (false, true) => 1 << (usage.past as u32).max(1).ilog2(),
             (false, false) => u32::MAX,
         };
-        earned.min(self.longest.max(1))
+        earned.min(self.longest).max(self.stride())
     }
 
     /// How many occurrences a row of this `past` can take in one step without harm.

@@ -17,6 +17,8 @@ use crate::apply::sums::{Finisher, RowSum, SummedTable};
 use crate::persist::copy_on_write::CopyOnWrite;
 use crate::shard::Shard;
 use crate::table::{ApplyContext, RowBatch, ShardTable};
+use crate::windows::WindowRound;
+use crate::windows::moves::Moves;
 use crate::writers::WriterState;
 use crate::writers::seats::Seat;
 
@@ -40,14 +42,18 @@ pub struct Round {
     /// Nor are the rates bounded that all tables remember together, since its rows step at those.
     /// Under 1 fixed leases are short for just as long as the table has a `max_rows`.
     /// Under 2 it does not count among its author's rounds.
+    /// Under 3 it adds nothing to its tables' sums of rates.
     pub rules: u32,
+    /// If it ends a window of a job that has long rounds.
+    pub window: Option<Box<WindowRound>>,
 }
 
 impl Round {
     /// The [`Self::rules`] of this release.
-    pub const RULES: u32 = 3;
+    pub const RULES: u32 = 4;
 
-    /// The round of these tagged `pushes`, at the mean of the rates that they name. [`Shard::round_of`] is quicker.
+    /// The round of these tagged `pushes`, at the mean of the rates that they name. [`Shard::round_of`] is quicker,
+    /// and also elects a window's hot rows.
     pub fn new(step: Option<Step>, hosts: u32, pushes: Vec<Push>, catalog: &Catalog) -> Self {
         Self::with_salts(step, hosts, pushes, catalog, |id| catalog.table(id).map(TableInfo::shard_salt))
     }
@@ -67,12 +73,13 @@ impl Round {
         if forecasts.len() == hosts as usize {
             overlaps.hosts = Forecast::overlaps(&forecasts, |id| salt_of(id).unwrap_or(ShardSalt(0)));
         }
+        let window = WindowRound::of(&pushes).map(Box::new);
         let mut rates = RoundRates::new(step);
         for tag in pushes.iter_mut().filter_map(|push| push.tag.take()) {
             rates.add(&tag.rates);
             rates.bound_by(catalog);
         }
-        Self { step, hosts, rates: rates.means(), pushes, is_exact, overlaps, rules: Self::RULES }
+        Self { step, hosts, rates: rates.means(), pushes, is_exact, overlaps, rules: Self::RULES, window }
     }
 
     /// The hosts of a synchronous round, whose parts are in their order. Only the earlier steps of a drain may lack some
@@ -94,11 +101,15 @@ impl Round {
 }
 
 impl Shard {
-    /// As [`Round::new`], with this shard's tables.
+    /// As [`Round::new`], with this shard's tables. The rows of the `pushes` must have been [fetched](Self::fetch_pushes).
     pub fn round_of(&self, step: Option<Step>, hosts: u32, pushes: Vec<Push>) -> Round {
-        Round::with_salts(step, hosts, pushes, &self.catalog, |id| {
-            self.tables.get(&id).map(|table| table.salt)
-        })
+        let nominees = Vec::from_iter(pushes.iter().filter_map(Push::window).map(|it| it.nominees.clone()));
+        let salt_of = |id| self.tables.get(&id).map(|table| table.salt);
+        let mut round = Round::with_salts(step, hosts, pushes, &self.catalog, salt_of);
+        if let Some(window) = &mut round.window {
+            window.elected = self.elect(&nominees, &round.rates, window.stride);
+        }
+        round
     }
 
     /// An empty round, if restores have brought far more rates than any round leaves. A restore cannot bound them
@@ -109,6 +120,8 @@ impl Shard {
 
     pub(crate) fn take_round(&mut self, at: ApplyContext, round: &Round) {
         let pushes: Vec<_> = round.pushes.iter().filter(|push| self.writers.take(push)).collect();
+        let window = round.window.as_deref();
+        let moves = Moves::new(self.moves_that_count(round, &pushes), self.config.hash_seed);
         if round.step.is_some() {
             pushes.iter().for_each(|push| self.writers.note_step(push.writer, &round.rates, at.index));
             for (writer, seat) in round.seats() {
@@ -117,18 +130,21 @@ impl Shard {
                 }
             }
         }
+        self.writers.in_windows.extend(pushes.iter().filter(|_| window.is_some()).map(|push| push.writer));
         self.overlaps.replace(&round.overlaps);
+        self.hot_lists.note_round(round.overlaps.job, window);
         self.apply_verdicts(at, &pushes);
         let entry_name = self.entry_name();
         pushes.iter().for_each(|push| self.sums.count(&self.tables, push, entry_name));
 
         let Round { step, hosts, is_exact, rules, .. } = *round;
-        let terms = RoundTerms { step, hosts, is_exact, rules };
+        let (stride, trained_steps) = window.map_or((None, 1), |it| (Some(it.stride), it.trained_steps));
+        let terms = RoundTerms { step, hosts, is_exact, rules, stride, trained_steps };
         let default_rate = |it: &SummedTable| (it.id, self.tables.at(it.place).spec.optimizer.lr());
         self.histories.note_round(terms, &round.rates, self.sums.tables().iter().map(default_rate));
         self.count_round(at, round.author());
         self.count_training(at.index, &pushes);
-        self.step_rows(at, terms, &pushes);
+        self.step_rows(at, terms, &pushes, &moves);
         if let Some(most) = rates::most_kept(self.catalog.tables.len()).filter(|_| round.rules > 0) {
             self.histories.keep_latest_rates(most);
         }
@@ -150,7 +166,7 @@ impl Shard {
         }
     }
 
-    fn step_rows(&mut self, at: ApplyContext, terms: RoundTerms, pushes: &[&Push]) {
+    fn step_rows(&mut self, at: ApplyContext, terms: RoundTerms, pushes: &[&Push], moves: &Moves<'_>) {
         let Self { tables, sums, histories, snapshots, batch, .. } = self;
         let places = Vec::from_iter(sums.tables().iter().map(|it| it.place));
         places.iter().for_each(|&place| tables.at(place).prefetch());
@@ -163,7 +179,7 @@ impl Shard {
                 let (places, steppers, scratch) = (&places[..], &steppers[..], Vec::new());
                 sums.add_up(
                     pushes,
-                    &mut Steps { at, tables, places, steppers, guard, batch, taken: 0, scratch },
+                    &mut Steps { at, tables, places, steppers, moves, guard, batch, taken: 0, scratch },
                 );
             });
         });
@@ -177,6 +193,7 @@ struct Steps<'a, 'g> {
     /// These two are for each of the round's tables.
     places: &'a [usize],
     steppers: &'a [Stepper<'a>],
+    moves: &'a Moves<'a>,
     guard: &'a mut CopyOnWrite<'g>,
     batch: &'a mut RowBatch,
     /// How many of the batch's rows have had theirs.
@@ -200,10 +217,15 @@ impl Finisher for Steps<'_, '_> {
             return;
         }
         planted!(Bug::AcknowledgedButDropped if at.index.0.is_multiple_of(64), return);
+        let (stepper, own_move) = (&self.steppers[sum.table], self.moves.of(table.id, sum.id));
         table.change(at, row, 1, self.guard, |header, floats| {
             planted!(Bug::HalfAppliedPush if at.index.0.is_multiple_of(64), return Rounding::Nearest);
             let usage = RowUsage::of(header);
-            header.usage = self.steppers[sum.table].step(floats, usage, sum, &mut self.scratch).into();
+            header.usage = match own_move.is_some_and(|it| it.add_to(floats, header.version)) {
+                true => stepper.calendar.after_round(usage, stepper.step, sum.occurrences),
+                false => stepper.step(floats, usage, sum, &mut self.scratch),
+            }
+            .into();
             planted!(Bug::RoundsByLogPosition, return crate::planted_bugs::by_position(header.id, at.index));
             Rounding::Random(header.id, header.version)
         });
@@ -224,11 +246,12 @@ impl<'a> Stepper<'a> {
     /// The table's `history` must have the round in it.
     #[inline]
     pub fn new(table: &ShardTable, history: &'a RoundHistory, terms: RoundTerms) -> Self {
-        let calendar = match (Calendar::new(&table.spec, &table.staleness, history), terms.rules) {
-            (calendar, 0) => calendar.with_limit(false),
-            (calendar, 1) => calendar.with_limit(table.retention.max_rows.is_some()),
-            (calendar, _) => calendar,
-        };
+        let calendar =
+            match (Calendar::new(&table.spec, &table.staleness, history, terms.stride), terms.rules) {
+                (calendar, 0) => calendar.with_limit(false),
+                (calendar, 1) => calendar.with_limit(table.retention.max_rows.is_some()),
+                (calendar, _) => calendar,
+            };
         let step = Step(history.next_step.0.wrapping_sub(1));
         Self { optimizer: table.spec.optimizer, step, history, is_exact: terms.is_exact, calendar }
     }
@@ -244,7 +267,7 @@ impl<'a> Stepper<'a> {
     ) -> RowUsage {
         let steps = if self.is_exact { 1 } else { self.calendar.steps_held(usage, self.step) };
         let rate = sum.rate.unwrap_or_else(|| rates::mean_of_last(self.history, steps));
-        let rate = self.calendar.damped(rate, usage, steps, sum.occurrences);
+        let rate = self.calendar.damped(rate, usage, self.step, steps, sum.occurrences);
         planted!(Bug::RoundIgnoresSchedule, let rate = self.optimizer.lr());
         let gradient = self.optimizer.decayed(sum.gradient, floats, sum.uses, scratch);
         self.optimizer.step(floats, gradient, rate);

@@ -156,7 +156,7 @@ pub(super) fn without_rows(config: ShardConfig, head: ScanHeader) -> Result<Shar
     (shard.applied, shard.lineage, shard.trail) = (head.position, head.lineage, head.trail);
     shard.adopt(&head.catalog);
     (shard.writers, shard.overlaps, shard.timeline) = (head.writers, head.overlaps, head.timeline);
-    shard.job_rounds = head.job_rounds;
+    (shard.job_rounds, shard.hot_lists) = (head.job_rounds, head.hot_lists);
     shard.news.note(head.position);
     for (id, mut push_stats) in head.push_stats {
         let saved = push_stats.history.take().unwrap_or_default();

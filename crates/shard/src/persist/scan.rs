@@ -19,6 +19,7 @@ use crate::read::clocks::JobRounds;
 use crate::retention::ages::Timeline;
 use crate::shard::Shard;
 use crate::table::{PushStats, ShardTable, Tombstone};
+use crate::windows::hot_lists::HotLists;
 use crate::writers::Writers;
 use crate::writers::trail::Trail;
 
@@ -46,6 +47,7 @@ pub(crate) struct ScanHeader {
     pub job_rounds: JobRounds,
     /// Only in a manifest.
     pub removals: LatestRemovals,
+    pub hot_lists: HotLists,
 }
 
 /// The removals of which a manifest's extents do not tell, as of its `consistent_at`. Only a [salvage](super::salvager) needs it.
@@ -144,6 +146,7 @@ impl Shard {
             trail,
             job_rounds: self.job_rounds.clone(),
             removals: LatestRemovals::default(),
+            hot_lists: self.hot_lists.clone(),
         };
         Block::Header(header.into()).encode()
     }

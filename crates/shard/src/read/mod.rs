@@ -5,7 +5,8 @@ pub(crate) mod news;
 mod rows;
 mod with_state;
 
-use embank_wire::{InForecast, Marks, Overlap, Read, ReadKind, Refusal, Rows, Sequence};
+use embank_rows::TableId;
+use embank_wire::{InForecast, Marks, Overlap, Read, ReadKind, Refusal, Rows, Sequence, TableAge};
 
 use self::news::Listener;
 use crate::apply::preview::Preview;
@@ -48,8 +49,8 @@ impl Shard {
             rounds: self.job_rounds.of(read.author),
             changed: self.exceptions(listener, &read.unheard, read.author),
             may_lack_min_count: false,
-            window: None,
-            ages: Vec::new(),
+            window: self.hot_lists.asked_by(read).map(|lists| Box::new(self.window_answer(lists))),
+            ages: if read.kind == ReadKind::Ages { self.table_ages(listener) } else { Vec::new() },
             is_forecast_broken: is_forecast_broken || is_inexact,
         })
     }
@@ -59,7 +60,15 @@ impl Shard {
         let forecast = if let ReadKind::Ahead { forecast, .. } = read.kind { forecast } else { None };
         let marks_bytes =
             self.overlap_of(forecast.filter(|it| it.place == 0)).map_or(0, |it| it.pushes.bytes());
-        read.rows.max_answer_bytes().min(embank_wire::MAX_ROWS_BYTES) + marks_bytes
+        let hot_bytes = self.hot_lists.asked_by(read).map_or(0, |lists| self.max_window_answer_bytes(lists));
+        let ages = if read.kind == ReadKind::Ages { self.catalog.tables.len() } else { 0 };
+        let ages_bytes = ages * size_of::<(TableId, TableAge)>();
+        read.rows.max_answer_bytes().min(embank_wire::MAX_ROWS_BYTES) + marks_bytes + hot_bytes + ages_bytes
+    }
+
+    fn table_ages(&self, listener: &Listener) -> Vec<(TableId, TableAge)> {
+        let open = self.catalog.tables_in(&listener.tables.ids);
+        open.filter_map(|(table, ())| Some((table.id, self.histories.get(table.id)?.age()))).collect()
     }
 
     fn overlap_of(&self, forecast: Option<InForecast>) -> Option<&Overlap> {

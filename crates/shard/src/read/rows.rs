@@ -109,7 +109,8 @@ impl Shard {
     ) -> TableReader<'a> {
         let history = open.map_or(&self.histories, |open| open.histories).get(table.id);
         let leased_for = match kind {
-            ReadKind::Plain | ReadKind::Window { .. } | ReadKind::Ages => None,
+            ReadKind::Plain | ReadKind::Ages => None,
+            ReadKind::Window { turn, is_ahead, .. } => Some((turn, is_ahead.into())),
             ReadKind::Current { step } | ReadKind::Peek { step } => Some((step, 0)),
             ReadKind::Ahead { step, .. } => Some((step, 1)),
             ReadKind::Free { steps_ahead } => {
@@ -118,7 +119,9 @@ impl Shard {
                 Some((Step(next.wrapping_add(lacked.into())), lacked))
             }
         };
-        let calendar = Calendar::new(&table.spec, &table.staleness, history.expect("each table has one"));
+        let stride = if let ReadKind::Window { stride, .. } = kind { Some(stride) } else { None };
+        let calendar =
+            Calendar::new(&table.spec, &table.staleness, history.expect("each table has one"), stride);
         TableReader { table, kind, calendar, precision: PullPrecision::new(&table.spec), leased_for }
     }
 }

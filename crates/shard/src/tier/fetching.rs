@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use embank_planted::planted;
 use embank_rows::{RowId, TableId};
 use embank_store::{Address, BlockNumber, Fetch, Purpose, Span};
-use embank_wire::{Push, Read};
+use embank_wire::{Push, Read, RowList};
 
 use super::Tier;
 use super::hand::Hand;
@@ -114,19 +114,20 @@ impl Shard {
         }
     }
 
-    /// As [`Self::fetch`], for the rows of some `pushes`.
+    /// As [`Self::fetch`], for the rows of some `pushes`, and those that they nominate.
     pub fn fetch_pushes<'a>(&self, pushes: impl IntoIterator<Item = &'a Push>, wait: &mut FetchWait) -> bool {
-        self.fetch(
-            pushes.into_iter().flat_map(|push| push.rows.runs()).map(|run| (run.table, run.ids())),
-            wait,
-        )
+        let nominated = |push: &'a Push| push.window().into_iter().flat_map(|it| it.nominees.rows().runs());
+        let runs = pushes.into_iter().flat_map(|push| push.rows.runs().chain(nominated(push)));
+        self.fetch(runs.map(|run| (run.table, run.ids())), wait)
     }
 
-    /// As [`Self::fetch`], for the rows of a `read`. One that is going to be refused needs none.
+    /// As [`Self::fetch`], for the rows of a `read`, with any hot rows. One that is going to be refused needs none.
     pub fn fetch_read(&self, read: &Read, wait: &mut FetchWait) -> bool {
-        self.cold_rows() == 0
-            || read.rows.check().is_err()
-            || self.fetch(read.rows.runs().map(|run| (run.table, run.ids())), wait)
+        if self.cold_rows() == 0 || read.rows.check().is_err() {
+            return true;
+        }
+        let hot = self.hot_lists.asked_by(read).into_iter().flat_map(|it| it.both()).flat_map(RowList::runs);
+        self.fetch(read.rows.runs().chain(hot).map(|run| (run.table, run.ids())), wait)
     }
 
     /// Asks for any cold rows, until so many `bytes` are on their way.

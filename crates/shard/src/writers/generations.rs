@@ -111,8 +111,9 @@ impl Shard {
                 stats.state_reset_at = self.applied;
                 if *renews_usage {
                     stats.usage_reset_at = self.applied;
-                    self.histories
-                        .change(*id, |it| (it.rounds_before_reset, it.peak_rate) = (it.rounds, 0.0));
+                    self.histories.change(*id, |it| {
+                        (it.rounds_before_reset, it.peak_rate, it.rate_sum) = (it.rounds, 0.0, 0)
+                    });
                 }
             }
         }

@@ -13,7 +13,7 @@ pub(crate) mod generations;
 pub(crate) mod seats;
 pub(crate) mod trail;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use embank_planted::planted;
@@ -82,6 +82,8 @@ pub(crate) struct Writers {
     /// The step for which each writer was closed, if that was the reason. It goes with the tombstone.
     pub oversized: BTreeMap<WriterId, OversizedStep>,
     pub seats: Seats,
+    /// The open writers whose last push ended a window. Their hosts take further steps without a word to the shard.
+    pub in_windows: BTreeSet<WriterId>,
 }
 
 impl Writers {
@@ -103,6 +105,7 @@ impl Writers {
         let is_next = is_repeated_push(push.sequence, *applied) == Ok(false);
         if is_next {
             *applied = push.sequence.max(*applied);
+            self.in_windows.remove(&push.writer);
             match push.held {
                 0 => self.held.remove(&push.writer),
                 held => self.held.insert(push.writer, held),
@@ -118,6 +121,10 @@ impl Writers {
         if !stepped.covers(rates, |(), _| true) {
             *stepped = stepped.zip(rates, |known, rate| known.or(rate.map(drop)));
         }
+    }
+
+    pub fn is_holding(&self, id: WriterId) -> bool {
+        self.held.contains_key(&id) || self.in_windows.contains(&id)
     }
 
     pub fn may_have_stepped(&self, id: WriterId, table: TableId) -> bool {
@@ -187,7 +194,8 @@ impl Writers {
         self.latest_rounds.remove(&id);
         let (held, stepped) = (self.held.remove(&id).unwrap_or(0), self.stepped.remove(&id));
         self.updates_abandoned = self.updates_abandoned.saturating_add(held);
-        self.seats.leave(id, stepped.filter(|_| held > 0));
+        let was_in_windows = self.in_windows.remove(&id);
+        self.seats.leave(id, stepped.filter(|_| held > 0 || was_in_windows));
         self.tombstones.insert(id, applied);
         self.closing_order.push_back(id);
         let excess = self.closing_order.len().saturating_sub(max_tombstones.max(1));

@@ -58,6 +58,7 @@ fn entries() -> Vec<LogEntry> {
     block.add(&header, &1f32.to_le_bytes());
     let history = RoundHistory {
         rounds_before_reset: 0,
+        rate_sum: 0,
         rounds: 27,
         next_step: Step(28),
         hosts: 29,
@@ -133,7 +134,7 @@ fn flat_entries() -> Vec<LogEntry> {
         ..Catalog::default()
     };
     vec![
-        LogEntry::Round(Round::new(Some(Step(53)), 2, parts, &catalog)),
+        LogEntry::Round(Round { rules: 3, ..Round::new(Some(Step(53)), 2, parts, &catalog) }),
         LogEntry::Push(push),
         LogEntry::CatalogChange(CatalogChange::between(&before, &catalog)),
     ]
@@ -289,11 +290,9 @@ fn a_shards_header_keeps_its_bytes() {
     // Format 7 adds each author's own rises and rounds.
     for (author, step) in [(22, 23), (24, 25)] {
         let part = logged.part(writer, Some(0.25), vec![crate::block(crate::TABLE, 1, &[(1, 1.0)])]);
-        logged.apply(LogEntry::Round(crate::round(
-            Some(Step(step)),
-            26,
-            vec![Push { author: Author(author), held: 27, ..part }],
-        )));
+        let round =
+            crate::round(Some(Step(step)), 26, vec![Push { author: Author(author), held: 27, ..part }]);
+        logged.apply(LogEntry::Round(Round { rules: 3, ..round }));
     }
     let pinned = include_str!("header-7.hex").replace('\n', "");
     assert_eq!(header(&logged), pinned.replace("541c23", "5463080b13080110011464680373080b1010741c23"));

@@ -118,6 +118,11 @@ impl Part {
     pub fn is_drain(self) -> bool {
         matches!(self, Self::Drain { .. })
     }
+
+    /// That of a [`Self::Window`].
+    pub fn stride(self) -> Option<Stride> {
+        if let Self::Window { stride } = self { Some(stride) } else { None }
+    }
 }
 
 impl Push {
@@ -126,8 +131,17 @@ impl Push {
         self.tag.as_ref()?.forecast.as_ref()
     }
 
-    /// The size of its rows.
+    /// What its tag says of the window that it ends, if it ends one.
+    pub fn window(&self) -> Option<&WindowPart> {
+        self.tag.as_ref()?.window.as_deref()
+    }
+
+    /// The size of its rows, and of the lists in its tag.
     pub fn row_bytes(&self) -> usize {
-        self.rows.bytes() + self.forecast().map_or(0, Forecast::bytes)
+        self.rows.bytes() + self.list_bytes()
+    }
+
+    pub(crate) fn list_bytes(&self) -> usize {
+        self.forecast().map_or(0, Forecast::bytes) + self.window().map_or(0, WindowPart::bytes)
     }
 }

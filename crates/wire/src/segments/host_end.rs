@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use super::layout::{
     AboutHost, AboutPushes, AboutShard, Body, Columns, ForecastBody, PushBody, ReadBody, ReplySegment,
-    RequestSegment, ShortIds, if_new,
+    RequestSegment, ShortIds, WindowBody, if_new,
 };
 use crate::columns::{self, MAX_ROWS_BYTES};
 use crate::frame::{self, Outgoing};
@@ -13,6 +13,7 @@ use crate::push::{Attempt, Author, Push, RoundTag};
 use crate::read::WantedRows;
 use crate::short_ids::{IdShortener, Remember, RingSize};
 use crate::watermark::Progress;
+use crate::window::{Nominees, WindowPart};
 use crate::worker::{Read, ReadKind, Reply, Request, RequestBody, WriterId};
 
 /// A host's end of one connection. A new connection needs a new one, and after an error the connection must end.
@@ -129,7 +130,18 @@ impl HostEnd {
                 is_compact,
             }
         });
-        PushBody { sequence, held, rows, forecast, alone_since: alone_since.clone() }
+        let window = push.window().map(|window| Box::new(self.window(window, said)));
+        PushBody { sequence, held, rows, forecast, alone_since: alone_since.clone(), window }
+    }
+
+    /// The nominees enter the ring, so the read that follows and the push two windows later need only name them.
+    fn window<'a>(&mut self, window: &'a WindowPart, said: &mut Said<'a>) -> WindowBody {
+        let WindowPart { trained_steps, ref nominees, ref moves, has_all_sums, checksum } = *window;
+        let Nominees { ref rows, ref counts, is_compact } = *nominees;
+        said.forecast_reads = Some(&rows.0);
+        let nominees = self.columns(&rows.0.ids, &rows.0.blocks, is_compact.then_some(Remember::Yes));
+        let (counts, moves) = (counts.clone(), moves.clone());
+        WindowBody { trained_steps, nominees, counts, is_compact, moves, has_all_sums, checksum }
     }
 
     fn read_body(&mut self, read: &Read, said: &mut Said<'_>) -> ReadBody {
@@ -138,7 +150,9 @@ impl HostEnd {
         let is_as_forecast = said.forecast_reads.take_if(|forecast| *forecast == rows).is_some();
         let remember = match kind {
             // The connection has just carried these rows.
-            ReadKind::Peek { .. } | ReadKind::Ahead { forecast: Some(_), .. } => Remember::No,
+            ReadKind::Peek { .. }
+            | ReadKind::Ahead { forecast: Some(_), .. }
+            | ReadKind::Window { is_ahead: true, .. } => Remember::No,
             _ => Remember::Yes,
         };
         let rows = match is_as_forecast {

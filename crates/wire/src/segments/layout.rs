@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cluster::{ClusterId, History, LogIndex};
 use crate::generation::Claim;
+use crate::hot_rows::HotRows;
 use crate::lineage::Landmark;
 use crate::per_table::PerTable;
 use crate::push::{Author, RoundTag};
@@ -29,7 +30,7 @@ pub(super) struct RequestSegment {
 /// The short names of a frame's ids, in the order of their columns.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct ShortIds {
-    /// Those of reads. They enter the ring, before the others are looked up.
+    /// Those of reads and nominees. They enter the ring, before the others are looked up.
     #[serde(with = "crate::zero_copy")]
     pub new: Bytes,
     /// Those that the connection has carried lately, and in about this order.
@@ -53,7 +54,7 @@ pub(super) struct AboutHost {
 /// What is usually the same for a step's pushes to all shards.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct AboutPushes {
-    /// Without its forecast.
+    /// Without its forecast and its window.
     pub tag: Option<RoundTag>,
     pub claims: PerTable<Claim>,
     pub is_solo: bool,
@@ -87,6 +88,19 @@ pub(super) struct PushBody {
     pub rows: Columns,
     pub forecast: Option<ForecastBody>,
     pub alone_since: PerTable<LogIndex>,
+    pub window: Option<Box<WindowBody>>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct WindowBody {
+    pub trained_steps: u32,
+    pub nominees: Columns,
+    #[serde(with = "crate::zero_copy")]
+    pub counts: Bytes,
+    pub is_compact: bool,
+    pub moves: HotRows,
+    pub has_all_sums: bool,
+    pub checksum: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -102,7 +116,7 @@ pub(super) struct ReadBody {
     pub after: Sequence,
     pub confirm: bool,
     pub kind: ReadKind,
-    /// Whether its rows are the reads of the last forecast in the frame, and so left out.
+    /// Whether its rows are the last forecast's reads or the last nominees in the frame, and so left out.
     pub is_as_forecast: bool,
     pub rows: Columns,
     pub unheard: TableSet,

@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use super::layout::{
     AboutHost, AboutPushes, AboutShard, Body, Columns, ForecastBody, PushBody, ReadBody, ReplySegment,
-    RequestSegment, ShortIds, if_new,
+    RequestSegment, ShortIds, WindowBody, if_new,
 };
 use crate::columns::{MAX_REQUEST_FRAME_BYTES, ensure};
 use crate::forecast::{Forecast, RowList};
@@ -14,6 +14,7 @@ use crate::push::{Attempt, Push, PushedRows};
 use crate::read::WantedRows;
 use crate::short_ids::{IdExpander, Remember, RingSize};
 use crate::watermark::Progress;
+use crate::window::{Nominees, WindowPart};
 use crate::worker::{Read, Reply, Request, RequestBody};
 use crate::zero_copy::MIN_SHARED_BYTES;
 
@@ -65,8 +66,8 @@ impl ServerEnd {
         }
         if let Some(pushes) = pushes {
             ensure(
-                pushes.tag.as_ref().is_none_or(|tag| tag.forecast.is_none()),
-                "a forecast for several shards",
+                pushes.tag.as_ref().is_none_or(|tag| tag.forecast.is_none() && tag.window.is_none()),
+                "a forecast or a window for several shards",
             )?;
             requests.pushes = pushes;
         }
@@ -135,7 +136,7 @@ impl<'a> Requests<'a> {
 
     fn push(
         &mut self,
-        PushBody { sequence, held, mut rows, forecast, alone_since }: PushBody,
+        PushBody { sequence, held, mut rows, forecast, alone_since, window }: PushBody,
     ) -> Result<RequestBody, Malformed> {
         let rows = PushedRows { ids: self.ids(&mut rows)?, blocks: rows.blocks, verdicts: None };
         let AboutPushes { mut tag, claims, is_solo } = self.pushes.clone();
@@ -144,9 +145,21 @@ impl<'a> Requests<'a> {
             self.forecast_reads = Some(reads.clone());
             tag.forecast = Some(Forecast { pushes: RowList(pushes), reads: RowList(reads), is_compact });
         }
+        if let (Some(window), Some(tag)) = (window, &mut tag) {
+            tag.window = Some(Box::new(self.window(*window)?));
+        }
         let (writer, author) = (self.shard.writer.unwrap_or_default(), self.host.author);
         let push = Push { writer, sequence, tag, rows, author, is_solo, held };
         Ok(RequestBody::Push(push, Attempt { claims, alone_since, progress: self.progress() }))
+    }
+
+    fn window(&mut self, window: WindowBody) -> Result<WindowPart, Malformed> {
+        let WindowBody { trained_steps, nominees, counts, is_compact, moves, has_all_sums, checksum } =
+            window;
+        let rows = self.wanted(nominees)?;
+        self.forecast_reads = Some(rows.clone());
+        let nominees = Nominees { rows: RowList(rows), counts, is_compact };
+        Ok(WindowPart { trained_steps, nominees, moves, has_all_sums, checksum })
     }
 
     fn read(&mut self, read: ReadBody) -> Result<RequestBody, Malformed> {

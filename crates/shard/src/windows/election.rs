@@ -1,0 +1,104 @@
+//! The election of a window's hot rows, from all hosts' nominees and each row's past.
+//!
+//! The result depends on neither the ids of tables, nor the order of nominees, nor the hash seed, so it is the same in
+//! every run. Its caller has [fetched](Shard::fetch_pushes) the nominees, so it does not depend on what was on disk.
+
+use embank_rows::{RowId, TableId};
+use embank_wire::{HotRows, Nominees, Rates, RowList, Stride};
+use hashbrown::HashTable;
+use hashbrown::hash_table::Entry;
+
+use super::{moves, rule};
+use crate::apply::sums::hash_of_row;
+use crate::shard::Shard;
+use crate::table::{RowBatch, ShardTable, fetch_headers};
+
+/// A row, and its occurrences on all hosts.
+type Votes = (TableId, RowId, u32);
+
+/// A row that would be hot if it were new.
+struct Contender<'a> {
+    table: &'a ShardTable,
+    id: RowId,
+    occurrences: f32,
+    reach: f32,
+}
+
+impl Shard {
+    /// The hot rows among the `nominees` of a round with these `rates`, in order of their tables' salts and their ids.
+    pub(crate) fn elect(&self, nominees: &[Nominees], rates: &Rates, stride: Stride) -> RowList {
+        let contenders = self.contenders(nominees, rates, stride);
+        let batches = contenders.chunks(RowBatch::BEST_IDS);
+        let headers = batches.flat_map(|rows| fetch_headers(rows.iter().map(|it| (it.table, it.id))));
+        let mut hot = Vec::from_iter(contenders.iter().zip(headers).filter_map(|(row, header)| {
+            let past = match header {
+                Some(header) => row.table.usage(header).occurrences(),
+                // The shard may not apply its gradients, so hosts must not either.
+                None if row.table.retention.has_admission() => return None,
+                None => 0.0,
+            };
+            Some((rule::heat(row.occurrences, past, row.reach, stride)?, row))
+        }));
+
+        let name = |row: &Contender<'_>| self.catalog.table(row.table.id).map(|it| &it.name);
+        let in_order = |a: &Contender<'_>, b: &Contender<'_>| {
+            (a.table.salt.0, a.id).cmp(&(b.table.salt.0, b.id)).then_with(|| name(a).cmp(&name(b)))
+        };
+        hot.sort_unstable_by(|a, b| b.0.total_cmp(&a.0).then_with(|| in_order(a.1, b.1)));
+        let shards = self.config.shards as usize;
+        let mut rows_left = rule::MAX_HOT_ROWS.div_ceil(shards);
+        let mut bytes_left = (rule::MAX_HOT_BYTES / shards).min(HotRows::MAX_LIST_BYTES);
+        hot.retain(|(_, row)| {
+            let bytes = HotRows::row_bytes(row.table.spec.row_floats());
+            let fits = rows_left > 0 && bytes <= bytes_left;
+            if fits {
+                (rows_left, bytes_left) = (rows_left - 1, bytes_left - bytes);
+            }
+            fits
+        });
+        hot.sort_unstable_by(|a, b| in_order(a.1, b.1));
+        hot.iter().map(|(_, row)| (row.table.id, row.id)).collect()
+    }
+
+    /// Most nominees are too rare to be hot whatever their past, and so their rows need not be looked at.
+    fn contenders(&self, nominees: &[Nominees], rates: &Rates, stride: Stride) -> Vec<Contender<'_>> {
+        let mut last_table = None;
+        let contender = |(table_id, id, occurrences): Votes| {
+            last_table.take_if(|&mut (last, _)| last != table_id);
+            let (table, reach) =
+                last_table.get_or_insert_with(|| (table_id, self.table_and_reach(table_id, rates))).1?;
+            let occurrences = occurrences as f32;
+            rule::heat(occurrences, 0.0, reach, stride).map(|_| Contender { table, id, occurrences, reach })
+        };
+        count_votes(nominees, self.config.hash_seed).into_iter().filter_map(contender).collect()
+    }
+
+    /// A table whose rows may be hot, and its [`rule::reach`] at its latest rate.
+    fn table_and_reach(&self, id: TableId, rates: &Rates) -> Option<(&ShardTable, f32)> {
+        let table = self.table(id).ok().filter(|it| moves::add_up_under(&it.spec.optimizer))?;
+        let earlier = || Some(self.histories.get(id)?.rates.last()?.1);
+        let rate = rates.get(id).or_else(earlier).unwrap_or(table.spec.optimizer.lr());
+        Some((table, rule::reach(rate, table.spec.dim)))
+    }
+}
+
+/// In order of first mention.
+fn count_votes(nominees: &[Nominees], hash_seed: u64) -> Vec<Votes> {
+    let most = nominees.iter().map(|it| it.count()).sum();
+    let (mut votes, mut numbers) = (Vec::<Votes>::with_capacity(most), HashTable::with_capacity(most));
+    for (table, id, count) in nominees.iter().flat_map(|it| it.iter()) {
+        let row = |&number: &u32| (votes[number as usize].0, votes[number as usize].1);
+        let rehash = |number: &u32| hash_of_row(hash_seed, row(number).0, row(number).1);
+        match numbers.entry(hash_of_row(hash_seed, table, id), |it| row(it) == (table, id), rehash) {
+            Entry::Occupied(entry) => {
+                let total = &mut votes[*entry.get() as usize].2;
+                *total = total.saturating_add(count);
+            }
+            Entry::Vacant(entry) => {
+                entry.insert(votes.len() as u32);
+                votes.push((table, id, count));
+            }
+        }
+    }
+    votes
+}

@@ -1,0 +1,105 @@
+//! Each job's last two lists of hot rows, for the reads that follow its latest round.
+//!
+//! They are kept by job, since a host may have a new writer by the time that it asks again. Only the job's own rounds
+//! change them.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use embank_rows::{RowId, TableId};
+use embank_wire::{HotRow, HotRows, JobId, Read, ReadKind, RowList, WindowAnswer};
+use serde::{Deserialize, Serialize};
+
+use super::WindowRound;
+use crate::shard::Shard;
+use crate::table::{RowBatch, current_floats};
+
+/// A job that dies leaves its lists behind, so the oldest go at this size. One job's take about 260 kB on all shards
+/// together.
+const MAX_BYTES: usize = 4 << 20;
+const MAX_JOBS: usize = 1024;
+
+/// Oldest first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct HotLists(VecDeque<JobLists>);
+
+/// As the round that ends window j has left them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct JobLists {
+    job: JobId,
+    /// The rows that are hot in window j + 2.
+    hot: RowList,
+    /// The others that are hot in window j + 1.
+    cooled: RowList,
+    is_too_large: bool,
+}
+
+impl HotLists {
+    /// Notes a round of a `job`. One that ends no `window` shows that the job has left windows.
+    pub fn note_round(&mut self, job: JobId, window: Option<&WindowRound>) {
+        let earlier = self.0.iter().rposition(|it| it.job == job).and_then(|at| self.0.remove(at));
+        let Some(&WindowRound { ref elected, is_too_large, .. }) = window else { return };
+        let hot = BTreeSet::from_iter(elected.iter());
+        let cooled = earlier.iter().flat_map(|it| it.hot.iter()).filter(|row| !hot.contains(row)).collect();
+        // A copy keeps no log entry in memory.
+        let latest = JobLists { job, hot: elected.iter().collect(), cooled, is_too_large };
+        let mut bytes = latest.bytes() + self.0.iter().map(JobLists::bytes).sum::<usize>();
+        while (bytes > MAX_BYTES || self.0.len() >= MAX_JOBS)
+            && let Some(oldest) = self.0.pop_front()
+        {
+            bytes -= oldest.bytes();
+        }
+        self.0.push_back(latest);
+    }
+
+    /// Those that a `read` asks for.
+    pub fn asked_by(&self, read: &Read) -> Option<&JobLists> {
+        let ReadKind::Window { hot_of: Some(job), .. } = read.kind else { return None };
+        self.0.iter().rfind(|it| it.job == job)
+    }
+}
+
+impl JobLists {
+    pub fn both(&self) -> [&RowList; 2] {
+        [&self.hot, &self.cooled]
+    }
+
+    fn bytes(&self) -> usize {
+        self.hot.bytes() + self.cooled.bytes()
+    }
+
+    /// Each row, and whether it is still hot.
+    fn rows(&self) -> impl Iterator<Item = ((TableId, RowId), bool)> {
+        self.hot.iter().map(|row| (row, true)).chain(self.cooled.iter().map(|row| (row, false)))
+    }
+}
+
+impl Shard {
+    /// The rows of a job's `lists` as they are now, but for those of tables that have gone.
+    pub(crate) fn window_answer(&self, lists: &JobLists) -> WindowAnswer {
+        let in_use = |((table, id), is_hot)| Some((self.table(table).ok()?, id, is_hot));
+        let rows = Vec::from_iter(lists.rows().filter_map(in_use));
+        let (mut hot, mut batch, mut scratch) = (HotRows::default(), RowBatch::default(), Vec::new());
+        batch.for_reading(rows.iter().map(|&(table, id, _)| (table, id)));
+        for (i, &(table, id, is_hot)) in rows.iter().enumerate() {
+            let (spec, stats) = (&table.spec, &table.push_stats);
+            let (version, floats) = match table.find(batch.at(i, id)) {
+                Some((_, row)) => {
+                    (row.header.version, current_floats(spec, stats.state_reset_at, row, &mut scratch))
+                }
+                None => {
+                    scratch.resize(spec.row_floats(), 0.0);
+                    spec.create(id, &mut scratch);
+                    (stats.first_version, &scratch[..])
+                }
+            };
+            hot.push(HotRow { table: table.id, id, version, is_hot }, floats);
+        }
+        WindowAnswer { hot, is_too_large: lists.is_too_large }
+    }
+
+    /// The most that [`Self::window_answer`] takes.
+    pub(crate) fn max_window_answer_bytes(&self, lists: &JobLists) -> usize {
+        let row_bytes = |id| self.tables.get(&id).map_or(0, |it| HotRows::row_bytes(it.spec.row_floats()));
+        lists.both().into_iter().flat_map(RowList::runs).map(|run| run.count() * row_bytes(run.table)).sum()
+    }
+}

@@ -1,0 +1,101 @@
+//! The moves of hot rows. Trainers have stepped their own copies of those, and a shard adds the change to its row.
+//!
+//! A move is added, and never stored as a whole row, since a row that has just turned hot has had a round that its
+//! copies have not seen. It takes the place of its row's sums, which still bring the row's counts and its version.
+
+use embank_rows::{Optimizer, RowId, TableId, Version, accumulate};
+use embank_wire::{HotRows, Push, Refusal};
+use hashbrown::HashTable;
+
+use crate::apply::checks::invalid;
+use crate::apply::round::Round;
+use crate::apply::sums::hash_of_row;
+use crate::shard::Shard;
+
+/// A sum of `f32` stops growing at 2^25 times its largest term, so moves up to this size can overflow no row.
+const MAX_MOVE: f32 = 1e29;
+
+/// One round's moves, by row.
+pub(crate) struct Moves<'a> {
+    hash_seed: u64,
+    rows: HashTable<(TableId, RowId, Move<'a>)>,
+}
+
+/// The change of one row's values and state.
+#[derive(Clone, Copy)]
+pub(crate) struct Move<'a> {
+    /// The row's version when the shard told it to the trainers.
+    from: Version,
+    floats: &'a [f32],
+}
+
+impl<'a> Moves<'a> {
+    pub fn new(moves: Option<&'a HotRows>, hash_seed: u64) -> Self {
+        let hash = |it: &(TableId, RowId, Move<'_>)| hash_of_row(hash_seed, it.0, it.1);
+        let mut rows = HashTable::with_capacity(moves.map_or(0, HotRows::count));
+        for (row, floats) in moves.into_iter().flat_map(HotRows::iter) {
+            let new = (row.table, row.id, Move { from: row.version, floats });
+            rows.entry(hash(&new), |it| (it.0, it.1) == (row.table, row.id), hash).or_insert(new);
+        }
+        Self { hash_seed, rows }
+    }
+
+    #[inline]
+    pub fn of(&self, table: TableId, id: RowId) -> Option<Move<'a>> {
+        if self.rows.is_empty() {
+            return None;
+        }
+        self.rows
+            .find(hash_of_row(self.hash_seed, table, id), |it| (it.0, it.1) == (table, id))
+            .map(|it| it.2)
+    }
+}
+
+impl Move<'_> {
+    /// Adds it to a row's `floats`, unless the row's `version` shows that it has been removed since the move began.
+    /// Returns whether it did. A move from the table's initialiser suits a new row of any era.
+    #[inline]
+    pub fn add_to(self, floats: &mut [f32], version: Version) -> bool {
+        let is_same_row = self.from.era() == version.era() || self.from.age() == 0;
+        let fits = is_same_row && self.floats.len() == floats.len();
+        if fits {
+            accumulate(floats, self.floats, 1.0);
+        }
+        fits
+    }
+}
+
+/// Whether two moves of a row may be added under this `optimizer`. Its state must be a plain sum for that.
+pub(crate) fn add_up_under(optimizer: &Optimizer) -> bool {
+    optimizer.is_adagrad() || optimizer.is_linear()
+}
+
+impl Shard {
+    /// The moves of a `round` that is being applied, if the pushes that were `taken` of it have all the gradients in them.
+    ///
+    /// Each host says so itself. But a host that has left its job sends a part's pushes again as plain ones, and a late
+    /// copy of the final push may then still close the round, after the others have counted.
+    pub(crate) fn moves_that_count<'a>(&self, round: &'a Round, taken: &[&Push]) -> Option<&'a HotRows> {
+        let moves = &round.window.as_ref()?.moves;
+        let follows_round = |push: &&Push| self.writers.latest_rounds.contains_key(&push.writer);
+        (taken.len() == round.pushes.len() && taken.iter().all(follows_round)).then_some(moves)
+    }
+
+    /// Refuses moves that no steps can have made. One of a table that is not in use has no sums, and so does nothing.
+    pub(crate) fn check_moves(&self, moves: &HotRows) -> Result<(), Refusal> {
+        for (row, floats) in moves.iter() {
+            let Ok(spec) = self.table(row.table).map(|it| &it.spec) else { continue };
+            if !add_up_under(&spec.optimizer) || floats.len() != spec.row_floats() {
+                return Err(invalid(format_args!("the move of row {} does not fit its table", row.id)));
+            }
+            let is_small = floats.iter().fold(true, |all, x| all & (x.abs() <= MAX_MOVE));
+            if !is_small || !spec.optimizer.is_sound_state(&floats[spec.dim..]) {
+                return Err(invalid(format_args!(
+                    "the move of row {} is not finite, is above {MAX_MOVE:e}, or lowers a sum of squares",
+                    row.id
+                )));
+            }
+        }
+        Ok(())
+    }
+}

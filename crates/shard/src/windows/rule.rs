@@ -1,0 +1,45 @@
+//! The rule for long rounds: which rows are hot, and how much a cold row's step is shortened.
+//!
+//! Below, `n` is a row's occurrences on all hosts in one window, and `past` those that its shard has applied. Under
+//! Adagrad one occurrence moves a row by about `rate x sqrt(dim / past)`. `journal/design/long-rounds-on-the-shard.md`
+//! says where the numbers come from. The damping decides the bits to which a log is replayed, so once it has been
+//! released, a change of it needs a new [`crate::Round::RULES`].
+
+use embank_wire::Stride;
+
+/// A row is hot if its [`heat`] is above this, times the steps of a window.
+const HEAT_FOR_A_STEP: f32 = 1.0 / 64.0;
+/// A job has at most so many hot rows in a window. Each shard has an equal share.
+pub const MAX_HOT_ROWS: usize = 16_384;
+/// The same for their values and optimizer's state.
+pub const MAX_HOT_BYTES: usize = 16 << 20;
+/// A table whose first steps are shorter than this gets no fewer hot rows for it.
+const LEAST_REACH: f32 = 0.16;
+/// Any row may miss so many occurrences, as long as each moves it by no more than [`MOST_SPARED_REACH`].
+const SPARED_OCCURRENCES: f32 = 2.0;
+const MOST_SPARED_REACH: f32 = 0.3;
+/// See [`damped`].
+const DAMPING: f32 = 1.0;
+
+/// How far its first occurrence moves a row.
+#[inline]
+pub fn reach(rate: f32, dim: usize) -> f32 {
+    (rate * (dim as f32).sqrt()).max(LEAST_REACH)
+}
+
+/// About how far a row would move in a window beyond what it may miss, if that makes it hot. It falls as `past` rises.
+#[inline]
+pub fn heat(n: f32, past: f32, reach: f32, stride: Stride) -> Option<f32> {
+    let heat = (n * reach - SPARED_OCCURRENCES * reach.min(MOST_SPARED_REACH)) / (past + n).sqrt();
+    (heat > HEAT_FOR_A_STEP * stride.steps() as f32).then_some(heat)
+}
+
+/// The rate for a cold row's step on `n` occurrences.
+///
+/// Their gradients have seen neither each other nor the `previous` ones, which the round before has applied. So they all
+/// push towards a place that the row has partly reached, and their plain sum overshoots.
+#[inline]
+pub fn damped(rate: f32, root_of_dim: f32, n: f32, previous: f32, past: f32) -> f32 {
+    let unseen = previous + (n - 1.0) / 2.0;
+    rate / (1.0 + DAMPING * unseen * rate * root_of_dim / (past + n).sqrt())
+}
