@@ -38,7 +38,7 @@ All ranges overlap. In the last run of the new code the machine waited 21 s for 
 
 - **One host, and free-running jobs, have no rounds to stop.** There the push now waits for `step()`, so they lose the overlap. We did not time that. The refusals stay, so that a loop fails on a laptop as it would on a cluster.
 - **Nothing can be read between `backward()` and `step()`** on several hosts, since a read follows the open round. A module's lookup and a drain raise at once. `Table.read` and `flush` raise at their timeout, with the same remedy. Other threads just wait.
-- **A withdrawal ends the job.** `step()` withdraws after a clearing or a change of rate, and so does a trainer that leaves. The host leaves its rounds without a verdict, which the simulator has long exercised.
+- **A withdrawal ends the job.** `step()` withdraws after a clearing or a change of rate, and so does a trainer that leaves. The host leaves its rounds without a verdict, which the simulator has long exercised. Its mode `tentative` confirms steps through faults, and withdraws only by leaving.
   Turning it into an objection would keep the job, but another host may have confirmed and sent its last part by then, so the outcome would depend on a race.
   If only some hosts withdraw, the others' gradients, which their loops did ask for, are delivered when they close.
 - TorchRec's tables, and those from `apply_optimizer_in_backward`, still step in the backward pass, as their originals do.

@@ -84,6 +84,8 @@ pub enum Mode {
     ThreeCopies,
     /// The same with an archive as the third holder. At the end each archive is loaded, and compared with the primary.
     Archives,
+    /// As `objections`, with steps that count only once their trainers have confirmed them.
+    Tentative,
 }
 
 impl Mode {
@@ -180,6 +182,7 @@ impl Mode {
                 let has_verdicts = matches!(plan.training, Synchronous | OneHostJobs);
                 Plan { objections: if has_verdicts { Objections::Raised } else { Objections::Never }, ..plan }
             }
+            Self::Tentative => Plan { has_tentative_steps: true, ..Self::Objections.draw(seed) },
             Self::Admission => {
                 let retention = Retention { min_count: Some(2 << (mix(seed) % 4)), ..Retention::default() };
                 Plan { retention, ..Plan::draw_scripted(seed, Synchronous) }

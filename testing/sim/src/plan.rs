@@ -78,6 +78,8 @@ pub struct Plan {
     pub drains_step_by_step: bool,
     /// Whether they object to steps.
     pub objections: Objections,
+    /// Whether a step whose trainer asks for its verdict is tentative until then.
+    pub has_tentative_steps: bool,
     /// Whether a launcher changes the members of their synchronous job, where it would otherwise start it again.
     pub has_launcher: bool,
     /// How long its hosts then wait for one that is silent.
@@ -146,6 +148,7 @@ impl Plan {
             script: None,
             drains_step_by_step: false,
             objections: Objections::Never,
+            has_tentative_steps: false,
             has_launcher: false,
             keeps_former_rows: false,
             host_timeout: None,

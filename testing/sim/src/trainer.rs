@@ -264,11 +264,16 @@ impl Trainer {
         };
         self.trace(format_args!("begins {:?}", Summary(&self.actions[0])), attempt, env);
         self.waits_since.get_or_insert(env.now);
+        let is_tentative = env.plan.has_tentative_steps
+            && self.objection.0 == Objection::Possible
+            && matches!(self.actions.get(1), Some(Action::Verdict(_)))
+            && attempt.cache.group.steps_to_drain().is_some();
+        env.count("tentative steps", is_tentative.into());
         let may_leave_now = matches!(call, Call::Control(Control::Leave));
         Some(Calling {
             is_first_update: matches!(call, Call::Step(_)) && !attempt.has_taken_generations(self.rank),
             pending: PendingCall::new(now, self.rank, call)
-                .with_objection(self.objection.0)
+                .with_objection(if is_tentative { Objection::Tentative } else { self.objection.0 })
                 .with_versions(self.rank.0 % 2 == 1),
             began: env.now,
             batches,

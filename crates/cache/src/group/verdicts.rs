@@ -123,7 +123,11 @@ impl Group {
         if self.verdicts.undecided.remove(&rank) {
             (self.verdicts.tentative, self.verdicts.is_withdrawn) = (None, true);
             let step = self.steps.current(rank) - 1;
-            self.end_job(now, format!("trainer {rank} withdrew step {step} after its backward pass"));
+            let why = format!(
+                "trainer {rank} withdrew step {step}, which in_backward had handed over. Call step() right after \
+                 backward(), or turn in_backward off"
+            );
+            self.end_job(now, why);
             self.out.send(Order::LeaveNow);
             // The rows that were gathered for the next step show this one.
             self.tables.handles().into_iter().for_each(|table| self.abandon_fetches(table));

@@ -63,6 +63,12 @@ fn a_step_that_is_objected_to_gives_the_bits_of_one_that_all_skip_through_any_fa
 }
 
 #[test]
+fn tentative_steps_give_the_bits_of_plain_ones_through_any_fault() {
+    let counters = run_seeds(Mode::Tentative, 50);
+    assert!(counters["runs compared with a calm one to the end"] > 20 && counters["tentative steps"] > 2000);
+}
+
+#[test]
 fn weight_decay_and_ftrl_are_as_exact_and_repeatable_as_other_training() {
     let counters = run_seeds(Mode::Penalties, 200);
     assert!(counters["runs compared with a calm one to the end"] > 50);
