@@ -101,6 +101,13 @@ pub(crate) fn push_plainly(lane: &mut Common, shard: &mut Shard, summands: Summa
     }
 }
 
+/// Sends a plain push without rows, which only tells the shard how many updates the host holds.
+pub(crate) fn push_nothing(lane: &mut Common, shard: &mut Shard) {
+    let (push, taken) = encode(lane, shard, Summands::default(), &mut Vec::new());
+    taken.release(lane, shard);
+    shard.stream.pushes.add(push);
+}
+
 /// Sends what these rows hold, outside any round.
 pub(crate) fn push_held(lane: &mut Common, shard: &mut Shard, slots: impl IntoIterator<Item = Slot>) {
     let dirty = slots.into_iter().filter(|&slot| lane.directory[slot].held.exists());

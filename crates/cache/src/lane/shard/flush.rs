@@ -22,6 +22,8 @@ const LEAST_WAVE_ROWS: usize = 1024;
 pub(crate) struct Flushes {
     /// Tickets that are done once so many pushes have met their fate, or else once the writer is closed.
     awaited: Vec<(Ticket, Option<u64>)>,
+    /// Every flush waits for so many pushes, whatever its tables.
+    least_awaited: u64,
     /// The flush that has rows left to send.
     unsent: Option<Unsent>,
     /// When the host last asked for news because it holds updates.
@@ -39,6 +41,11 @@ impl Flushes {
     /// Has a `ticket` done once so many `pushes` have met their fate, or with `None` once the writer is closed.
     pub fn add(&mut self, ticket: Ticket, pushes: Option<u64>) {
         self.awaited.push((ticket, pushes));
+    }
+
+    /// Has all later flushes wait for the first so many `pushes`.
+    pub(super) fn always_await(&mut self, pushes: u64) {
+        self.least_awaited = pushes;
     }
 
     pub(super) fn cancel(&mut self, ticket: Ticket) {
@@ -95,7 +102,8 @@ impl Shard {
                 || push.receipt.runs.iter().any(|run| flush.tables.binary_search(&run.handle).is_ok())
         };
         let awaited = self.stream.pushes.pending().rposition(is_awaited).map_or(0, |last| last as u64 + 1);
-        self.flushes.add(flush.ticket, Some(self.stream.pushes.settled() + awaited));
+        self.flushes
+            .add(flush.ticket, Some(self.flushes.least_awaited.max(self.stream.pushes.settled() + awaited)));
     }
 
     /// When the timer that keeps `flush_interval` must next run, if there is anything for it to do.

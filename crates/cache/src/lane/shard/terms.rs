@@ -26,7 +26,13 @@ impl Shard {
         let tables = Vec::from_iter(lane.tables.handles());
         let abrupt = if is_in_round { tables.clone() } else { self.dirty_tables(lane, &tables) };
         abrupt.into_iter().for_each(|table| self.count_unrepeatable(lane, table));
+        let earlier_pushes = self.stream.pushes.count();
         writing::drop_copies(lane, self, &tables);
+        // A shard must assume that a host in windows holds gradients, until a push outside them says otherwise.
+        if self.windows.is_some() && self.stream.pushes.count() == earlier_pushes {
+            writing::push_nothing(lane, self);
+            self.flushes.always_await(self.stream.pushes.count());
+        }
         std::mem::take(&mut self.expected).release(lane, &mut self.share);
         leased::end_leases(lane, self);
         self.stream.pushes.leave_rounds();
