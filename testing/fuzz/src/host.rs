@@ -34,8 +34,15 @@ impl Host {
         let cache =
             CacheConfig { bytes: [1 << 20, 1024, 0][usize::from(kind / 16 % 3)], wire, ..Default::default() };
         let timeout = Duration::from_millis(100);
-        let config =
-            HostConfig { cache, job, shards, leave_timeout: timeout, full_timeout: timeout, push_bytes: embank_wire::MAX_ROWS_BYTES, seed: 0 };
+        let config = HostConfig {
+            cache,
+            job,
+            shards,
+            leave_timeout: timeout,
+            full_timeout: timeout,
+            push_bytes: embank_wire::MAX_ROWS_BYTES,
+            seed: 0,
+        };
         let mut lane = Lane::new(&config, ClusterId(0), (0..shards).map(ShardId));
         (0..shards).for_each(|shard| lane.handle_link(ShardId(shard), true));
         Self { group: Group::new(config), lane, now: Time(0), requests: Vec::new() }

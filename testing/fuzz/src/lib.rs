@@ -79,7 +79,7 @@ pub fn catalog() -> Catalog {
         heartbeats: 0,
         imported_over: None,
         is_operators: None,
-num_embeddings: None,
+        num_embeddings: None,
         padding: None,
     });
     Catalog { revision: 1, last_table: TableId(4), tables: tables.collect(), ..Catalog::default() }

@@ -79,7 +79,10 @@ fn write_seeds() {
         );
     }
     let part = Part { table: Handle(0), rows: 7, payload: Payload::Versions };
-    let requests = [call(Operation::Read, vec![part]), call(Operation::Close(embank_client::Departure::Orderly), Vec::new())];
+    let requests = [
+        call(Operation::Read, vec![part]),
+        call(Operation::Close(embank_client::Departure::Orderly), Vec::new()),
+    ];
     seed("agent", "whole-requests", &[1], requests.map(|it| Input::Request(0, it)));
 }
 

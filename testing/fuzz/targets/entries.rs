@@ -5,8 +5,8 @@ use embank_fuzz::{Row, catalog, push, round, rows_of, seed, settings, values};
 use embank_rows::{Format, Precision, RowId, RowUpdate, TableId};
 use embank_shard::{Admission, Listener, Loader, LogEntry, Preview, RowBlock, Shard, SweepState};
 use embank_wire::{
-    Contents, Forecast, InForecast, JobId, LogIndex, OpenTables, Part, Push, PushedRow, Read, ReadKind,
-    RoundTag, RowListBuilder, Shape, WantedRowsBuilder,
+    Contents, Forecast, HotRow, HotRows, InForecast, JobId, LogIndex, Nominees, OpenTables, Part, Push,
+    PushedRow, Read, ReadKind, RoundTag, RowListBuilder, Shape, Stride, WantedRowsBuilder, WindowPart,
 };
 
 /// Raw bytes almost never make whole rows, so most of the steps help them along.
@@ -25,6 +25,8 @@ enum Step {
     Forecasts(Vec<Forecast>, (u8, u8), Row),
     /// A lone writer's row, with this value and this in all of its state.
     WholeRow(Row, f32, f32),
+    /// A round of parts that end a window with these, and a read of its hot rows.
+    Window(Stride, Vec<WindowPart>, Row),
 }
 
 fn write(shard: &mut Shard, entry: &LogEntry) {
@@ -36,11 +38,10 @@ fn write(shard: &mut Shard, entry: &LogEntry) {
     }
 }
 
-fn read_ahead(shard: &Shard, forecast: InForecast) {
+fn read_ahead(shard: &Shard, kind: ReadKind) {
     let mut rows = WantedRowsBuilder::default();
     rows.begin_block(Shape::of(Format::F32, &shard.catalog().tables[0].spec));
     (0..16).for_each(|id| rows.add_id(TableId(0), RowId(id)));
-    let kind = ReadKind::Ahead { step: embank_wire::Step(2), forecast: Some(forecast) };
     let (read, listener) = (Read { kind, rows: rows.finish(), ..Read::default() }, Listener::default());
     assert!(shard.read(&read, &listener, None).unwrap().row_bytes() <= shard.max_reply_bytes(&read));
 }
@@ -61,6 +62,16 @@ fn write_seeds() {
         rows.add_id(TableId(table.into()), RowId(1));
         let step = embank_wire::Step(1);
         let peek = Read { kind: ReadKind::Peek { step }, rows: rows.finish(), ..Read::default() };
+        let (mut moves, floats) =
+            (HotRows::default(), catalog().tables[usize::from(table)].spec.row_floats());
+        moves.push(
+            HotRow { table: TableId(table.into()), id: RowId(1), ..HotRow::default() },
+            &vec![0.5; floats],
+        );
+        let nominees = Nominees::new(list([1, 2]), [9, 300].into_iter(), false);
+        let window = WindowPart { trained_steps: 1, nominees, moves, has_all_sums: true, checksum: 0 };
+        let windows = [0, 1].map(|_| Step::Window(Stride::ALL[1], vec![window.clone(); 2], row(table)));
+        seed("entries", &format!("windows-{table}"), &[], windows);
         let steps = [
             Step::Write(LogEntry::Push(push(&embank_fuzz::shard(), 0, row(table), 1.0, 0.1))),
             Step::Round(Some(embank_wire::Step(0)), vec![(row(table), 1.0); 2], 0.1),
@@ -114,7 +125,21 @@ libfuzzer_sys::fuzz_target!(init: write_seeds(), |data: &[u8]| {
                 });
                 let entry = round(Some(step), parts.collect(), 0.1);
                 write(&mut shard, &entry);
-                read_ahead(&shard, InForecast { job, host: host.into(), place: place.into() });
+                let forecast = Some(InForecast { job, host: host.into(), place: place.into() });
+                read_ahead(&shard, ReadKind::Ahead { step: embank_wire::Step(2), forecast });
+            }
+            Step::Window(stride, windows, row) => {
+                let (turn, hosts) = (embank_wire::Step(shard.applied().0), windows.len() as u32);
+                let parts = Vec::from_iter((0..4).zip(windows).map(|(host, window): (u8, _)| {
+                    let (part, window) = (Part::Window { stride }, Some(Box::new(window)));
+                    let tag = RoundTag { step: turn, host: host.into(), hosts, part, window, ..RoundTag::default() };
+                    Push { tag: Some(tag), ..push(&shard, host, row, 1.0, 0.1) }
+                }));
+                if parts.iter().all(|part| shard.check_push(part).is_ok()) {
+                    let entry = LogEntry::Round(shard.round_of(Some(turn), hosts, parts));
+                    write(&mut shard, &entry);
+                }
+                read_ahead(&shard, ReadKind::Window { turn, stride, is_ahead: true, hot_of: Some(JobId(0)) });
             }
             Step::WholeRow(row @ (table, id, updates, occurrences), value, state) => {
                 let mut whole = push(&shard, 0, row, 0.0, 0.1);

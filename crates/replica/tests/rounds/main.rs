@@ -14,6 +14,7 @@ mod stalled;
 mod synchronous;
 mod turns;
 mod watermarks;
+mod windows;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

@@ -13,6 +13,7 @@ mod retention;
 mod rounds;
 mod scans;
 mod tier;
+mod windows;
 
 use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec};
 use embank_shard::{Admission, Listener, LogEntry, Preview, Round, Shard, ShardConfig, WriterState};

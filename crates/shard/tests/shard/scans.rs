@@ -83,7 +83,7 @@ fn so_they_do_while_tables_are_loaded() {
     });
 }
 
-fn copy_under(churn: Churn) {
+pub fn copy_under(churn: Churn) {
     for seed in 0..300 {
         let mut rng = SmallRng::seed_from_u64(seed);
         let mut logged = Logged::new(config(), ADAGRAD, staleness());

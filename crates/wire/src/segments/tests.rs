@@ -294,3 +294,70 @@ fn an_answer_that_a_trainer_needs_waits_for_none_that_is_less_urgent() {
     gatherer.end_frame();
     assert_eq!(sent(&mut gatherer, [1, 2, 3, 0].map(|shard| answer(shard, 5))), [0, 2, 1, 1]);
 }
+
+/// A host's part at a `turn` of stride 2, with so many `rows` that it has nominated two windows before, and its read of
+/// every `nth` nominee.
+fn window_and_read(turn: u64, rows: u64, nth: usize, moves: HotRows) -> [Request; 2] {
+    let mut requests = last_part_and_read(0, turn, rows, Format::Compact, &every_other_table(1));
+    let [RequestBody::Push(push, _), RequestBody::Read(read)] = requests.each_mut().map(|it| &mut it.body)
+    else {
+        unreachable!()
+    };
+    let (stride, coming) = (Stride::ALL[0], || ids(0, turn + 4, rows));
+    read.rows = wanted(Format::Compact, coming().step_by(nth));
+    read.kind = ReadKind::Window { turn: Step(turn + 4), stride, is_ahead: true, hot_of: Some(JobId(!0)) };
+    let nominees = Nominees::new(coming().collect(), coming().map(|_| 3), true);
+    let window = WindowPart { trained_steps: 2, nominees, moves, has_all_sums: true, checksum: !0 };
+    let tag = push.tag.as_mut().unwrap();
+    (tag.part, tag.forecast, tag.window) = (Part::Window { stride }, None, Some(Box::new(window)));
+    requests
+}
+
+fn hot_rows(count: u64) -> HotRows {
+    let mut rows = HotRows::default();
+    for (i, (table, id)) in (0..).zip(ids(0, 0, count)) {
+        let row = HotRow { table, id, version: embank_rows::Version(mix(i) >> i), is_hot: i % 2 == 0 };
+        rows.push(row, &vec![-0.5; i as usize % 5]);
+    }
+    rows
+}
+
+#[test]
+fn in_windows_an_id_travels_in_full_only_as_a_nominee() {
+    let bytes = |rows, nth| {
+        let mut connection = Connection::new();
+        let turns =
+            (0..4).map(|it| connection.ask(&window_and_read(2 * it, rows, nth, HotRows::default()))[0]);
+        turns.last().unwrap()
+    };
+    let RequestBody::Push(push, _) = &window_and_read(0, 500, 1, HotRows::default())[0].body else {
+        unreachable!()
+    };
+    // Each row has a table of its own, which takes a byte in each list.
+    for nth in [1, 2] {
+        let lists = bytes(500, nth) - bytes(0, nth) - push.rows.blocks.len();
+        assert!(lists as f64 / 500.0 < 12.5, "{lists}");
+    }
+}
+
+#[test]
+fn moves_and_hot_rows_arrive_exactly_and_within_their_bounds() {
+    let (mut connection, requests) = (Connection::new(), window_and_read(0, 0, 1, hot_rows(60)));
+    assert!(connection.ask(&requests[..1])[0] <= requests[0].max_bytes());
+    let window = Some(Box::new(WindowAnswer { hot: hot_rows(60), is_too_large: true }));
+    let ages = vec![(TableId(1), TableAge { steps: 2, rate_sum: 0.3 })];
+    connection.reply(vec![Reply::new(ShardId(0), ReplyBody::Rows(Rows { window, ages, ..Rows::default() }))]);
+}
+
+proptest! {
+    #[test]
+    fn hot_rows_that_decode_have_exactly_their_floats(at: prop::sample::Index, byte: u8) {
+        let mut bytes = Vec::new();
+        frame::serialize(&hot_rows(9), &mut bytes);
+        *at.get_mut(&mut bytes) = byte;
+        if let Ok(rows) = frame::deserialize::<HotRows>(&bytes) {
+            let listed = rows.iter().map(|(_, floats)| HotRows::row_bytes(floats.len()));
+            prop_assert_eq!((rows.iter().count(), listed.sum::<usize>()), (rows.count(), rows.bytes()));
+        }
+    }
+}
