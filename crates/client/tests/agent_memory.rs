@@ -36,8 +36,14 @@ fn a_call_beyond_the_shared_memory_is_refused_and_takes_none() {
     let service = Service::new(OnlyOpens, Loans::new(arena(), arena()));
     let call = |operation, parts, floats| {
         let transfer = Transfer { lent: vec![(1, 0..floats)], returned: Vec::new() };
-        let request =
-            Request::Call { operation, parts, ids: Place::default(), transfer, timeout: Duration::ZERO };
+        let request = Request::Call {
+            operation,
+            parts,
+            ids: Place::default(),
+            moves: Vec::new(),
+            transfer,
+            timeout: Duration::ZERO,
+        };
         service.serve(&request).unwrap().answer
     };
     let spec = TableSpec::new(1, Optimizer::sgd(0.1), Init::Zeros);

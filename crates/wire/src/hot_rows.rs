@@ -50,6 +50,11 @@ impl HotRows {
         size_of::<(HotRow, u32)>() + floats * size_of::<f32>()
     }
 
+    /// Makes room for so many more `floats`.
+    pub fn reserve(&mut self, floats: usize) {
+        self.floats.reserve(floats);
+    }
+
     /// Adds a row.
     pub fn push(&mut self, row: HotRow, floats: &[f32]) {
         self.rows.push((row, floats.len() as u32));

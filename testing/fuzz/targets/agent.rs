@@ -55,7 +55,7 @@ fn shared_memory() -> (MmapMut, Arena) {
 /// Its ids lie at the start of the trainer's memory, all of which it lends.
 fn call(operation: Operation, parts: Vec<Part>) -> Request {
     let transfer = Transfer { lent: vec![(0, 0..MEMORY_BYTES / 4)], returned: (0..64).collect() };
-    Request::Call { operation, parts, ids: Place::default(), transfer, timeout: Duration::ZERO }
+    Request::Call { operation, parts, ids: Place::default(), moves: Vec::new(), transfer, timeout: Duration::ZERO }
 }
 
 fn write_seeds() {

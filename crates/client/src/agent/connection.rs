@@ -82,6 +82,7 @@ impl Connection {
             rows: Vec::new(),
             versions: Place::default(),
             looked_up: None,
+            hot_rows: Vec::new(),
             transfer: Transfer::default(),
         })
     }
@@ -147,6 +148,7 @@ mod tests {
             operation: Operation::Step(Default::default(), None),
             parts,
             ids,
+            moves: Vec::new(),
             transfer,
             timeout: Duration::MAX,
         };

@@ -12,6 +12,8 @@ mod channel;
 mod connection;
 #[cfg(target_os = "linux")]
 mod discovery;
+#[cfg(target_os = "linux")]
+mod hot_rows;
 pub mod loans;
 #[cfg(target_os = "linux")]
 mod memory;

@@ -7,6 +7,7 @@ use embank_cache::{Buffer, Values};
 use embank_rows::{RowId, Version};
 use zerocopy::IntoBytes;
 
+use super::hot_rows::{lend_moves, take_hot_rows};
 use super::loans::{Borrowed, Loans, Offered, Place};
 use super::protocol::{FLOATS_FOR_AN_ID, Part, Payload, Reply, Request};
 use super::service::{no_room, take_array};
@@ -36,12 +37,13 @@ pub(super) fn request(
         Some(Part { table: *table, rows: batch.distinct().len() as u32, payload })
     });
     let parts = parts.collect::<Option<_>>().ok_or_else(no_room)?;
-    Ok(Request::Call { operation: operation.clone(), parts, ids, transfer: loans.lend(offered), timeout })
+    let (operation, moves) = lend_moves(operation, loans, &mut offered).ok_or_else(no_room)?;
+    Ok(Request::Call { operation, parts, ids, moves, transfer: loans.lend(offered), timeout })
 }
 
 /// Gives the operands, whose rows have so many floats, what was found for them.
 pub(super) fn answer(
-    reply: Reply,
+    mut reply: Reply,
     operands: &mut [Operand],
     dims: &[usize],
     loans: &Loans,
@@ -50,6 +52,9 @@ pub(super) fn answer(
     let borrowed = loans.receive(&reply.transfer).ok_or(ErrorKind::InvalidData)?;
     if !reply.rows.is_empty() {
         take_rows(&reply, &borrowed, operands, dims, must_copy).ok_or(ErrorKind::InvalidData)?;
+    }
+    if let Ok(answer) = &mut reply.answer {
+        take_hot_rows(answer, &reply.hot_rows, &borrowed).ok_or(ErrorKind::InvalidData)?;
     }
     Ok(reply.answer)
 }

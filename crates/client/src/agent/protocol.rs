@@ -13,6 +13,7 @@ use embank_wire::{ClusterId, History};
 use serde::{Deserialize, Serialize};
 
 use super::Credentials;
+pub use super::hot_rows::LentRows;
 use super::loans::{Place, Transfer};
 use crate::error::Result;
 use crate::session::{Answer, Operation};
@@ -84,6 +85,7 @@ pub enum Payload {
 /// From a trainer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the others are the arguments of `Session::call`")]
+#[allow(clippy::large_enum_variant, reason = "nearly every request is a call")]
 pub enum Request {
     /// Ends the wait of the call before it, if that is still under way. It gets no answer.
     Cancel,
@@ -92,6 +94,8 @@ pub enum Request {
         parts: Vec<Part>,
         /// The ids of all parts, and then their counts.
         ids: Place,
+        /// Those of a step in windows.
+        moves: Vec<LentRows>,
         transfer: Transfer,
         timeout: Duration,
     },
@@ -110,5 +114,7 @@ pub struct Reply {
     pub(super) versions: Place,
     /// The date of a lookup.
     pub(super) looked_up: Option<Stamp>,
+    /// Those of an [`Answer::HotRows`].
+    pub(super) hot_rows: Vec<LentRows>,
     pub(super) transfer: Transfer,
 }

@@ -12,6 +12,7 @@ use hashbrown::HashMap;
 use parking_lot::Mutex;
 use zerocopy::{FromBytes, IntoBytes};
 
+use super::hot_rows::{LentRows, lend_hot_rows, take_moves};
 use super::loans::{Borrowed, Loans, Offered, Place};
 use super::protocol::{FLOATS_FOR_AN_ID, MAX_MEMORY_BYTES, Part, Payload, Reply, Request};
 use crate::error::{Error, Result};
@@ -31,6 +32,7 @@ struct Found {
     rows: Vec<Place>,
     versions: Place,
     looked_up: Option<Stamp>,
+    hot_rows: Vec<LentRows>,
     buffers: Offered,
 }
 
@@ -42,18 +44,21 @@ impl<C: Calls> Service<C> {
 
     /// Carries out a request, and returns the reply if it gets one.
     pub fn serve(&self, request: &Request) -> Option<Reply> {
-        let Request::Call { operation, parts, ids, transfer, timeout } = request else { return None };
-        let given =
-            self.loans.receive(transfer).ok_or_else(malformed).and_then(|it| self.take(parts, *ids, &it));
-        let (answer, found) = match given.and_then(|given| self.call(operation, parts, given, *timeout)) {
-            Ok((answer, found)) => (Ok(answer), found),
-            Err(error) => (Err(error), Found::default()),
-        };
+        let Request::Call { operation, parts, ids, moves, transfer, timeout } = request else { return None };
+        let given = self.loans.receive(transfer).ok_or_else(malformed).and_then(|it| {
+            Ok((take_moves(operation, moves, &it).ok_or_else(malformed)?, self.take(parts, *ids, &it)?))
+        });
+        let (answer, found) =
+            match given.and_then(|(operation, given)| self.call(&operation, parts, given, *timeout)) {
+                Ok((answer, found)) => (Ok(answer), found),
+                Err(error) => (Err(error), Found::default()),
+            };
         Some(Reply {
             answer,
             rows: found.rows,
             versions: found.versions,
             looked_up: found.looked_up,
+            hot_rows: found.hot_rows,
             transfer: self.loans.lend(found.buffers),
         })
     }
@@ -103,13 +108,15 @@ impl<C: Calls> Service<C> {
             _ if given.gradients.is_empty() => {}
             _ => return Err(malformed()),
         }
-        let (answer, rows) = self.calls.make(operation, given, timeout)?;
+        let (mut answer, rows) = self.calls.make(operation, given, timeout)?;
         if let (Operation::Control(Control::Open { table, .. }), Answer::Opened(handle)) =
             (operation, &answer)
         {
             self.dims.lock().entry(*handle).or_insert(table.spec.dim);
         }
-        Ok((answer, self.offer(parts, &rows).ok_or_else(no_room)?))
+        let mut found = self.offer(parts, &rows).ok_or_else(no_room)?;
+        found.hot_rows = lend_hot_rows(&mut answer, &self.loans, &mut found.buffers).ok_or_else(no_room)?;
+        Ok((answer, found))
     }
 
     fn offer(&self, parts: &[Part], fetched: &[FetchedRows]) -> Option<Found> {
