@@ -1,0 +1,259 @@
+"""A job in windows follows the documented rule, repeats its bits, and counts each update once."""
+
+import os
+import signal
+from contextlib import ExitStack, suppress
+
+import numpy as np
+import pytest
+from windows import ALL_IDS, LEASED, PLAIN, STRIDE, Team, Trainer, batch, reference
+
+import embank
+from embank import _packed
+from harness import Cluster
+
+pytestmark = pytest.mark.filterwarnings("error::embank.StalenessWarning")
+
+
+def assert_follows_the_rule(team, first_rows, entry, void=()):
+    ranks, steps = len(team.trainers), team.trainers[0].step
+    team.each(Trainer.drain)
+    for table, first, rows in zip(team.job.tables, first_rows, team.rows(), strict=True):
+        np.testing.assert_allclose(
+            rows, reference(table, first, 4, ranks, steps, entry, void), atol=1e-5, rtol=0
+        )
+
+
+def enter(team):
+    """Returns the rows before training, and the number of the first step in windows."""
+    first_rows = team.rows()
+    team.train(1)
+    assert team.job.stats().stride == STRIDE
+    return first_rows, team.job.next_step
+
+
+def assert_counted_once(team, steps):
+    """Each of the trainers has had gradients in so many `steps`."""
+    ranks = len(team.trainers)
+    made = sum(len(np.unique(batch(rank, ranks, it))) for rank in range(ranks) for it in range(steps[rank]))
+    for table in team.job.tables:
+        assert table.client.table_stats(table.name)[1] == made
+
+
+@pytest.mark.parametrize("sizes", [[1, 1, 1], [8, 2]], ids=["in-process", "agents"])
+def test_rows_follow_the_rule_and_each_update_counts_once(connect, name, sizes):
+    team = Team(connect, name, sizes, PLAIN)
+    first_rows, entry = enter(team)
+    team.train(22)
+    stats = team.job.stats()
+    assert (stats.steps_in_windows, stats.entries, team.job.next_step) == (22, 1, entry + 22)
+    assert 0 < stats.hot_rows <= 2 * 48
+    assert_follows_the_rule(team, first_rows, entry)
+    assert_counted_once(team, [23] * sum(sizes))
+
+
+def test_a_void_step_moves_no_row(connect, name):
+    def step(trainer, objector):
+        updates = trainer.job._prepare(trainer.updates(), None)
+        trainer.job._step.hand_over(updates, trainer.rank == objector)
+        trainer.step += 1
+        return _packed.verdict(trainer.job)
+
+    team, objectors = Team(connect, name, [2, 1], PLAIN), {1: 0, 6: 2, 7: 1}
+    first_rows, entry = enter(team)
+    for number in range(1, 12):
+        assert team.each(lambda it: step(it, objectors.get(it.step))) == [number in objectors] * 3
+    assert_follows_the_rule(team, first_rows, entry, void=objectors)
+
+
+def test_evaluation_and_an_all_reduce_that_fails_change_no_step(connect, name):
+    def time_out(floats):
+        floats[:] = np.nan
+        raise TimeoutError("no sum yet")
+
+    team = Team(connect, name, [1, 2], PLAIN)
+    first_rows, entry = enter(team)
+    team.train(6)
+    alone = team.trainers[2]
+    # It evaluates on rows that it has announced, since others would be read early, and then be kept.
+    alone.job.tables[0].lookup(batch(2, 3, alone.step))
+    working, alone.all_reduce, updates = alone.all_reduce, time_out, alone.updates()
+    with pytest.raises(TimeoutError, match="no sum yet"):
+        alone.job.step(updates)
+    for misuse in (alone.job.drain, lambda: alone.job.step(updates[:1])):
+        with pytest.raises(ValueError, match="repeat it with the same gradients"):
+            misuse()
+    alone.all_reduce = lambda floats: None
+    with pytest.raises(ValueError, match="not with their mean"):
+        alone.job.step(updates)
+    alone.all_reduce = working
+    assert alone.job.next_step == entry + 6
+    team.train(6)
+    assert_follows_the_rule(team, first_rows, entry)
+
+
+@pytest.mark.parametrize("wire", ["f32", "compact"])
+def test_a_killed_and_a_paused_server_change_no_bit(tmp_path, wire):
+    def run(cluster, has_faults):
+        with ExitStack() as stack:
+            cache = embank.CacheConfig(wire=wire, max_read_delay=600)
+            team = Team(
+                lambda: stack.enter_context(embank.connect(cluster.address, cache=cache)), "t", [2, 1]
+            )
+            team.train(12)
+            victim = cluster.holders()[0]
+            if has_faults:
+                victim.pause()
+            team.train(STRIDE - 1)
+            if has_faults:
+                victim.resume()
+            team.train(6)
+            if has_faults:
+                cluster.wait_until_redundant()
+                cluster.holders()[0].kill()
+            team.train(12)
+            assert team.job.stats().steps_in_windows == 32
+            bits = team.finish()
+            assert_counted_once(team, [33] * 3)
+            return bits
+
+    with Cluster(tmp_path, servers=3, shards=4) as cluster:
+        calm = run(cluster, False)
+        with embank.connect(cluster.address) as client:
+            for table in client.tables():
+                client.drop_table(table.name)
+        assert run(cluster, True) == calm
+
+
+def test_a_job_that_resumes_after_a_drain_equals_one_that_went_on(connect, name):
+    def run(resumes):
+        team = Team(connect, name, [2, 1], job_name=f"{name}-{resumes}")
+        team.train(14)
+        team.each(Trainer.drain)
+        assert team.job.stats().stride == 0
+        if resumes:
+            earlier = team
+            earlier.each(lambda it: it.job.close())
+            team = Team(connect, name, [2, 1], job_name=f"{name}-resumed", first_step=earlier.job.next_step)
+            for trainer, before in zip(team.trainers, earlier.trainers, strict=True):
+                trainer.step, trainer.served = before.step, before.served
+        team.train(14)
+        assert team.job.stats().stride == STRIDE
+        bits = team.finish()
+        for table in team.job.tables:
+            table.client.drop_table(table.name)
+        return bits, team.job.next_step
+
+    assert run(resumes=True) == run(resumes=False)
+
+
+def test_one_trainers_late_announcement_takes_all_out_of_windows_until_the_next_vote(connect, name):
+    team = Team(connect, name, [1, 2])
+    team.train(3)
+    team.trainers[1].announced += 1  # It leaves out the batch of step 11.
+    team.train(8)
+    assert team.job.stats().stride == STRIDE
+    team.train(1)
+    assert {(it.job.stats().stride, it.job.next_step) for it in team.trainers} == {(0, team.job.next_step)}
+    assert "has not announced" in team.job.stats().why_out
+    team.train(6)
+    stats = team.job.stats()
+    assert (stats.stride, stats.entries, stats.steps_in_windows) == (STRIDE, 2, 16)
+    team.finish()
+    assert_counted_once(team, [18] * 3)
+
+
+def test_a_table_must_be_old_enough_for_windows_and_a_rise_in_its_rate_makes_it_young(connect, name):
+    def train(trainer, steps, lr):
+        table, strides = trainer.job.tables[0], {}
+        for _ in range(steps):
+            table.prefetch([trainer.rank], 2 * STRIDE)
+            trainer.job.step([(table, [trainer.rank], np.ones((1, table.dim), np.float32))], lr=[lr])
+            trainer.step += 1
+            strides.setdefault(trainer.job.stats().stride, trainer.step)
+        return strides
+
+    team = Team(connect, name, [1, 1], skip_ramp=False)
+    assert team.each(lambda it: train(it, 512, 0.05)) == [{0: 1, 2: 512}] * 2
+    assert team.each(lambda it: train(it, 1, 0.1)) == [{0: 513}] * 2
+    assert "too few steps" in team.job.stats().why_out
+
+
+@pytest.mark.parametrize("end", ["flush", "close", "regroup"])
+def test_without_a_drain_each_hot_gradient_counts_once(connect, name, end):
+    """Only one step has gradients that are not zero, so a row's move and its sum are the same step."""
+
+    def train(trainer, steps):
+        for _ in range(steps):
+            scale = float(trainer.step == 9)
+            trainer.job.step([(table, ids, np.full_like(it, scale)) for table, ids, it in trainer.updates()])
+            trainer.step += 1
+
+    team = Team(connect, name, [1, 1])
+    table, first_rows = team.job.tables[1], team.rows()[1]
+    team.each(lambda it: train(it, 10))
+    assert team.job.stats().hot_rows > 0
+    if end == "flush":
+        team.job.tables[0].client.flush()
+        team.each(lambda it: train(it, 8))
+        team.finish()
+    elif end == "close":
+        team.each(lambda it: it.job.close())
+    else:
+        team.each(lambda it: it.job.regroup(term=1, host=it.rank, hosts=2, first_step=100))
+        team.each(lambda it: train(it, 8))
+        assert (team.job.stats().stride, team.job.next_step) == (0, 108)
+        team.finish()
+    assert_counted_once(team, [10 if end == "close" else 18] * 2)
+    counts = np.array([np.bincount(batch(rank, 2, 9), minlength=len(ALL_IDS)) for rank in range(2)])
+    # A row that only one host has used takes one step on that gradient, which may be damped, and no more.
+    used, moved = counts.sum(axis=0), (first_rows - table.read(ALL_IDS)[0])[:, 0]
+    is_single = (counts.min(axis=0) == 0) & (used > 0)
+    assert (moved[used == 0] == 0).all()
+    assert ((moved[is_single] > 0) & (moved[is_single] < table.optimizer.lr + 1e-6)).all()
+
+
+def test_survivors_regroup_after_a_hosts_death_and_lose_none_of_their_updates(connect, name):
+    def fail(floats):
+        raise ConnectionError("a peer has gone")
+
+    team = Team(connect, name, [1, 1, 2])
+    team.train(11)
+    *survivors, _, _ = team.trainers
+    for trainer in team.trainers[2:]:
+        trainer.job.tables[0].client.flush()  # Otherwise the test could not know what the host has lost.
+    os.kill(team.trainers[2].job.tables[0].stats().agent.pid, signal.SIGKILL)
+    for trainer in team.trainers[2:]:
+        with suppress(embank.Error):
+            trainer.job.close()
+
+    def go_on(trainer):
+        if trainer in survivors:
+            trainer.all_reduce = fail
+            for update in trainer.updates():
+                update[0].update(*update[1:])
+            with pytest.raises(ConnectionError):
+                trainer.job.step()
+            trainer.job.regroup(term=1, host=trainer.rank, hosts=2, first_step=500)
+            trainer.step += 1
+            trainer.train(5)
+            trainer.drain()
+
+    team.each(go_on)
+    assert_counted_once(team, [17, 17, 11, 11])
+
+
+@pytest.mark.parametrize(
+    ("staleness", "options", "why"),
+    [
+        (embank.Staleness(), {}, "sets no stride"),
+        (embank.Staleness(stride=STRIDE, slack=0), {}, "no slack"),
+        (LEASED, {"synchronous": False}, "not a synchronous one"),
+    ],
+)
+def test_a_job_that_stays_out_says_why(connect, name, staleness, options, why):
+    team = Team(connect, name, [1, 1], staleness, **options)
+    team.train(3)
+    assert (team.job.next_step, team.job.stats().steps_in_windows) == (3, 0)
+    assert why in team.job.stats().why_out
+    team.finish()
