@@ -15,6 +15,7 @@ from harness import Cluster, embank_command, free_port, run_embank, wait_until
 from known_issues import expect, known_issue
 
 SMALL = "--servers 2 --workers 3 --batch 64 --dim 8 --heldout 1k"
+IN_WINDOWS = "--barrier --stride 4 --no-ramp"
 
 
 def run(flags, **environment):
@@ -112,6 +113,25 @@ def test_a_killed_server_does_not_change_a_synchronous_job_s_bits():
     assert disturbed["digest"] == calm["digest"]
 
 
+def test_a_job_in_windows_ends_with_the_same_bits_through_a_killed_server():
+    flags = f"--workload shop {SMALL} --servers 3 --shards 6 --hosts 2 --steps 200 --step-ms 2 {IN_WINDOWS}"
+    calm, disturbed = report(flags), report(f"{flags} --kill-server")
+    assert calm["setting"]["no_ramp"] and calm["steps_in_windows"] == 199
+    assert calm["hot_rows"] > 10
+    # Two hosts together send each float twice, in two bytes.
+    assert calm["all_reduce_bytes"] == pytest.approx(199 * calm["hot_rows"] * 8 * 4, rel=0.1)
+    assert disturbed["server_killed_at_s"] > 0
+    assert disturbed["digest"] == calm["digest"]
+
+
+@pytest.mark.parametrize("meeting", ["--barrier", IN_WINDOWS])
+def test_free_rows_need_no_server_and_keep_the_barrier(meeting):
+    pause = "--pause-workers 0.5 --pause-seconds 1"
+    figures = report(f"--workload shop {SMALL} --hosts 2 --steps 20 --free-rows {pause} {meeting}")
+    assert (figures["samples"], figures["setting"]["servers"], figures["server_cpu_s"]) == (20 * 3 * 64, 0, 0)
+    assert figures["wait_ms"]["max"] > 500
+
+
 def test_frames_and_bytes_leave_out_the_drain():
     flags = f"--workload clicks {SMALL} --hosts 2 --barrier --steps 6 --no-adaptive --link-mbit 10000"
     short, long = (report(f"{flags} --write-bound {it} --read-bound {it}") for it in (34, 514))
@@ -135,14 +155,14 @@ def test_more_slack_moves_fewer_rows():
     assert 1 < default["saving"] < 0.9 * loose["saving"]
 
 
-@pytest.mark.parametrize("meeting", ["", "--barrier"])
+@pytest.mark.parametrize("meeting", ["", "--barrier", IN_WINDOWS])
 def test_workers_that_share_a_cache_agree_on_the_end_of_a_timed_run(meeting):
     figures = report(f"--workload shop {SMALL} --workers 4 --hosts 2 --seconds 1 {meeting}")
     assert figures["samples"] % (4 * 64 if meeting else 2 * 64) == 0
     assert figures["handover_ms"]["p50"] > 0
 
 
-@pytest.mark.parametrize("meeting", ["", "--barrier"])
+@pytest.mark.parametrize("meeting", ["", "--barrier", IN_WINDOWS])
 def test_a_worker_with_a_short_trace_does_not_hold_up_the_others(tmp_path, meeting):
     write_trace(tmp_path, workers=3, samples=1000)
     for path in tmp_path.glob("worker-00001.*"):

@@ -1,5 +1,6 @@
 //! Gathers a run's workers, starts them together, paces them if asked, and records what they report.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -83,9 +84,18 @@ impl<'a> Collector<'a> {
     pub(crate) async fn prepare(&mut self) -> Result<()> {
         let filling = self.job.table.fill.then(|| self.job.workload.row_count()).transpose()?;
         let bar = filling.map_or_else(ProgressBar::hidden, |rows| bar("filling the table", rows));
-        let mut ready = 0;
+        let (mut ready, mut addresses) = (0, BTreeMap::new());
         while ready < self.workers.len() {
             match self.next_message().await? {
+                (index, FromWorker::Listening(address)) => {
+                    addresses.insert(index, address);
+                    if addresses.len() == self.workers.len() {
+                        let peers = ToWorker::Peers(addresses.values().copied().collect());
+                        for worker in &mut self.workers {
+                            worker.sender.send(&peers).await?;
+                        }
+                    }
+                }
                 (_, FromWorker::Filled(rows)) => bar.inc(rows),
                 (index, FromWorker::Ready { steps }) => {
                     (self.workers[index].steps, ready) = (steps, ready + 1)

@@ -8,6 +8,14 @@ use embank_rows::Batch;
 
 use crate::protocol::{Counters, RowsMoved};
 
+/// The windows that a step is in.
+pub struct Window {
+    /// Their length in steps.
+    pub stride: u32,
+    /// The rows that workers step themselves.
+    pub hot_rows: u64,
+}
+
 /// A parameter server as a worker uses it. Values and gradients hold the distinct rows, in order.
 pub trait Store {
     /// Starts fetching the rows of a step that is so far ahead of the current one.
@@ -27,6 +35,10 @@ pub trait Store {
     /// Ends a step in which this worker has no samples, though others do.
     fn skip_step(&mut self) -> Result<()> {
         Ok(())
+    }
+    /// If the present step is in windows. Its update then waits for all other workers, in their all-reduce.
+    fn window(&self) -> Option<Window> {
+        None
     }
     /// Returns once every update is acknowledged.
     fn drain(&mut self) -> Result<()>;

@@ -25,7 +25,7 @@ pub struct Job {
     /// Where the servers are.
     pub address: String,
     /// New for each run.
-    name: String,
+    pub(crate) name: String,
     pub(crate) table_name: String,
     pub(crate) workload: Workload,
     pub(crate) training: TrainingArgs,
@@ -73,7 +73,10 @@ impl Job {
             table: options.table.clone(),
             peer: options.servers.peer,
             lr: options.table.lr.unwrap_or_else(|| default_rate(options, width)),
-            cache: options.cache.clone(),
+            cache: CacheArgs {
+                prefetch: options.cache.prefetch.max(2 * options.table.stride.unwrap_or(0) as usize),
+                ..options.cache.clone()
+            },
             faults: options.faults.clone(),
             meets_by_host: options.machines.listen.is_some()
                 && options.training.barrier
@@ -167,6 +170,18 @@ impl Job {
         self.meets_by_host
             .then(|| HostBarrier::new(&name, self.speaks_at_barrier(worker), workers.len()))
             .transpose()
+    }
+
+    /// Whether the workers are joined by an all-reduce, which a job needs to train in windows.
+    pub(crate) fn has_all_reduce(&self) -> bool {
+        self.table.stride.is_some_and(|stride| stride > 0)
+    }
+
+    /// The workers of each cache.
+    pub(crate) fn workers_by_cache(&self) -> Vec<Range<u32>> {
+        let mut caches = Vec::from_iter((0..self.training.workers).map(|worker| self.cache_of(worker).1));
+        caches.dedup();
+        caches
     }
 
     /// What a worker declares to its client.

@@ -4,9 +4,11 @@
 //! [`Job`] to every worker that joins, records what they report, and checks the table's count of updates at the
 //! end. Workers are the same command with `--join`, on this machine or on others.
 
+mod all_reduce;
 mod cluster;
 mod collector;
 mod collector_link;
+mod free_rows;
 mod handover;
 mod host_barrier;
 mod interface;
@@ -33,7 +35,7 @@ mod wire;
 mod worker;
 pub mod workload;
 
-pub use interface::Store;
+pub use interface::{Store, Window};
 pub use job::Job;
 pub use local_table::LocalTable;
 pub use model::{Input, Model};

@@ -4,7 +4,7 @@ use std::ffi::OsString;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use clap::{Args, Parser, ValueEnum, value_parser};
+use clap::{ArgGroup, Args, Parser, ValueEnum, value_parser};
 use embank_cli::LogArgs;
 use embank_client::CacheConfig;
 use embank_link::SecurityArgs;
@@ -30,6 +30,7 @@ On many machines, against a running cluster:
 #[derive(Parser)]
 #[command(name = "embank bench", bin_name = "embank bench", max_term_width = 110, args_override_self = true)]
 #[command(about = "Measure speed, traffic and model quality with real servers and workers", after_help = EXAMPLES)]
+#[command(group = ArgGroup::new("rows_from").multiple(true))]
 pub(crate) struct Options {
     // Off by default, since text is for people. Turn it on for scripts. Gain not measured. No journal entry.
     /// Print one JSON object in place of the summary
@@ -93,6 +94,11 @@ pub(crate) struct TrainingArgs {
     /// and train as one synchronous job. Without it the hosts run freely
     #[arg(long)]
     pub barrier: bool,
+    // Off by default, since it is a control and gains nothing. Turn it on to see what the model and the barrier alone
+    // take. Journal: journal/design/long-rounds-gate.md.
+    /// Use no servers: rows cost nothing and updates are dropped. The barrier is the same, with no hot rows
+    #[arg(long, conflicts_with_all = ["peer", "fill", "kill_server"], group = "rows_from")]
+    pub free_rows: bool,
     /// Samples to score a labelled workload on [default: 1M, fewer if they are wide, or all of a trace's]
     #[arg(long, value_name = "N", value_parser = units::count)]
     pub heldout: Option<u64>,
@@ -202,6 +208,16 @@ pub(crate) struct TableArgs {
     /// Give every row the longest lease that R and S allow, from the start
     #[arg(long)]
     pub no_adaptive: bool,
+    // Off by default: see `Staleness::stride` in crates/wire/src/staleness.rs.
+    /// Train in windows of up to so many steps, as the table's age allows: 2, 4, 8 or 16, or 0 for none. Batches are
+    /// then announced at least 2N steps ahead
+    #[arg(long, value_name = "N", requires = "barrier", conflicts_with = "peer")]
+    pub stride: Option<u32>,
+    // Off by default, since a young table loses quality in windows. Turn it on to time windows in a short run.
+    // Journal: journal/design/long-rounds-gate.md.
+    /// Take the full stride at once, however young the table. This is for timing only, and spoils the loss
+    #[arg(long, requires = "stride")]
+    pub no_ramp: bool,
     // `int16` is off by default: see `Storage` in crates/rows/src/storage.rs.
     /// How the servers keep the values: f32 or int16. The synchronous reference keeps f32
     #[arg(long, value_name = "TYPE", default_value_t, conflicts_with = "peer")]
@@ -253,8 +269,8 @@ impl TableArgs {
     }
 
     pub(crate) fn staleness(&self) -> Staleness {
-        let Self { slack, read_bound, write_bound, .. } = *self;
-        Staleness { slack, read_bound, write_bound, adaptive: !self.no_adaptive, stride: None }
+        let Self { slack, read_bound, write_bound, stride, .. } = *self;
+        Staleness { slack, read_bound, write_bound, adaptive: !self.no_adaptive, stride }
     }
 
     pub(crate) fn retention(&self) -> Retention {
@@ -337,10 +353,10 @@ pub(crate) struct FaultArgs {
 #[command(next_help_heading = "Many machines")]
 pub(crate) struct MachineArgs {
     /// Use a new table in this running cluster, and start no servers
-    #[arg(long, value_name = "ADDRESS", conflicts_with_all = ["count", "shards", "threads", "durability", "data", "link_mbit", "kill_server"])]
+    #[arg(long, value_name = "ADDRESS", group = "rows_from", conflicts_with_all = ["count", "shards", "threads", "durability", "data", "link_mbit", "kill_server"])]
     pub cluster: Option<String>,
     /// Start no workers, but wait here for --workers of them to join
-    #[arg(long, value_name = "HOST:PORT", requires = "cluster")]
+    #[arg(long, value_name = "HOST:PORT", requires = "rows_from")]
     pub listen: Option<String>,
     /// Start --workers workers for the run that listens there, which decides all their settings
     #[arg(long, value_name = "HOST:PORT", conflicts_with_all = ["kind", "trace", "cluster"])]

@@ -39,6 +39,8 @@ pub(crate) enum ToWorker {
         job: Box<Job>,
         index: u32,
     },
+    /// Answers [`FromWorker::Listening`], with the address of every worker.
+    Peers(Vec<SocketAddr>),
     /// Answers [`FromWorker::Ready`], with the most steps that any worker takes which this one is in step with.
     Start {
         steps: Option<u64>,
@@ -60,6 +62,8 @@ pub(crate) enum FromWorker {
     Joined {
         host: String,
     },
+    /// Where the worker waits for its peers in the all-reduce, if the job has one.
+    Listening(SocketAddr),
     /// So many more rows of the table have been written.
     Filled(u64),
     /// With the number of steps for which the worker has samples, unless the clock decides.

@@ -37,6 +37,12 @@ pub(crate) struct Report {
     pub rows_flushed: u64,
     /// The urgent rows that were requested while the workers waited.
     pub rows_peeked: u64,
+    /// Of each worker's measured steps, those that it took in windows.
+    pub steps_in_windows: u64,
+    /// The rows that workers stepped themselves, as the mean of those steps.
+    pub hot_rows: Option<f64>,
+    /// What hosts sent each other to sum those rows' gradients, without headers. `bytes_per_sample` includes it.
+    pub all_reduce_bytes: u64,
     /// Twice `host_rows`, over the rows pulled and pushed.
     pub saving: Option<f64>,
     pub bytes_per_sample: Option<f64>,
@@ -56,6 +62,7 @@ pub(crate) struct Report {
     pub verified: bool,
     pub check: Check,
     /// A hash of the final rows: all of a small table's, and of a large one a sample that depends on the ids alone.
+    /// It is empty with `--free-rows`.
     pub digest: String,
     /// With `--barrier`, the same flags give the same digest if this is 0.
     pub unrepeatable_events: u64,
@@ -89,6 +96,9 @@ pub(crate) struct Setting {
     pub lr: f32,
     pub slack: Option<f32>,
     pub barrier: bool,
+    pub stride: Option<u32>,
+    /// A run without the ramp is for timing only, and says nothing about the loss.
+    pub no_ramp: bool,
     pub filled: bool,
     pub cache_bytes: u64,
     pub wire: String,
@@ -158,6 +168,9 @@ impl Report {
             rows_flushed: count("rows_flushed"),
             host_rows: count("host_rows"),
             rows_peeked: count("rows_peeked"),
+            hot_rows: (count("steps_in_windows") > 0)
+                .then(|| count("hot_row_steps") as f64 / count("steps_in_windows") as f64),
+            all_reduce_bytes: count("all_reduce_bytes"),
             saving: (moved > 0).then(|| 2.0 * count("host_rows") as f64 / moved as f64),
             unrepeatable_events: count(UNREPEATABLE_EVENTS),
             bytes_per_sample: per_sample(|bytes| bytes.all),
@@ -193,7 +206,9 @@ impl Report {
             let scale = self.samples_per_s * 8.0 / (f64::from(setting.servers) * f64::from(mbit) * 1e6);
             Directions { inward: bytes.inward * scale, outward: bytes.outward * scale }
         });
-        Self { setting, server_bytes_per_sample, server_link_use, ..self }
+        let steps_in_windows =
+            self.counters.get("steps_in_windows").map_or(0, |all| all / u64::from(setting.workers));
+        Self { setting, steps_in_windows, server_bytes_per_sample, server_link_use, ..self }
     }
 }
 
@@ -222,6 +237,16 @@ impl fmt::Display for Report {
                 "saving",
                 format_args!(
                     "{saving:.2} times over each host's distinct rows, of which {peeked:.1}% were peeked"
+                ),
+            )?;
+        }
+        if self.setting.stride.is_some() {
+            let (steps, hot_rows) = (HumanCount(self.steps_in_windows), self.hot_rows.unwrap_or(0.0));
+            let bytes = self.all_reduce_bytes as f64 / self.samples as f64;
+            line(
+                "windows",
+                format_args!(
+                    "{steps} steps, with {hot_rows:.0} hot rows and {bytes:.0} bytes a sample in the all-reduce"
                 ),
             )?;
         }
@@ -255,6 +280,9 @@ impl fmt::Display for Report {
                 format_args!("log loss {log_loss:.5}, AUC {auc:.5}, calibration {calibration:.4}"),
             )?;
         }
+        if self.digest.is_empty() {
+            return Ok(());
+        }
         match self.unrepeatable_events {
             0 => line("digest", format_args!("{}", self.digest))?,
             events => line("digest", format_args!("{}, after {events} unrepeatable events", self.digest))?,
@@ -273,6 +301,10 @@ impl fmt::Display for Setting {
         )?;
         write!(f, "{}, ", if self.barrier { "a barrier" } else { "no barrier" })?;
         self.slack.map_or(Ok(()), |slack| write!(f, "slack {slack}, "))?;
+        self.stride.map_or(Ok(()), |stride| write!(f, "stride {stride}, "))?;
+        if self.no_ramp {
+            write!(f, "NO RAMP (for timing only), ")?;
+        }
         write!(f, "{} table, {wire}, ", if self.filled { "filled" } else { "new" })?;
         match self.cache_bytes {
             0 => write!(f, "no cache")?,

@@ -75,7 +75,11 @@ fn measure(options: &Options, launcher: &Launcher) -> Result<()> {
     let mut setting = setting(options, &job);
     let report = match (options.servers.peer, &options.machines.cluster) {
         (Some(Peer::Synchronous), _) => synchronous::run(&job)?,
-        (_, Some(address)) => {
+        _ if options.training.free_rows && options.machines.listen.is_some() => {
+            let worker = |collector: &str| launcher.worker(collector, options);
+            Report::of(collect(&job, None, options, &security, &worker)?, Check::default())
+        }
+        (_, Some(address)) if !options.training.free_rows => {
             job.address.clone_from(address);
             let mut table = EmbankStore::create(&mut job, &security)?;
             let record =
@@ -86,7 +90,7 @@ fn measure(options: &Options, launcher: &Launcher) -> Result<()> {
             setting.servers = cleaned_up?;
             report
         }
-        (_, None) => run_here(job, options, launcher, &security)?,
+        _ => run_here(job, options, launcher, &security)?,
     };
 
     let report = report.with_setting(setting);
@@ -105,8 +109,8 @@ fn join(collector: &str, options: &Options, launcher: &Launcher, security: &Secu
         let embank_link::SecurityArgs { token_file, tls_ca, .. } = options.security.clone();
         let credentials = Credentials { token: None, token_file, tls_ca };
         let agent = AgentCommand { command: options.embank.clone(), credentials };
-        return worker::work(collector, security, |job, index| {
-            EmbankStore::join(job, index, &agent, security)
+        return worker::work_with_all_reduce(collector, security, |job, index, all_reduce| {
+            EmbankStore::join(job, index, all_reduce, &agent, security)
         });
     }
     let mut workers = Processes::default();
@@ -123,13 +127,14 @@ fn join(collector: &str, options: &Options, launcher: &Launcher, security: &Secu
 /// Starts servers and workers on this machine.
 fn run_here(mut job: Job, options: &Options, launcher: &Launcher, security: &Security) -> Result<Report> {
     let servers = &options.servers;
-    if !servers.no_memory_check && servers.peer.is_none() {
+    if !servers.no_memory_check && servers.peer.is_none() && !job.training.free_rows {
         memory::check(&job, servers)?;
     }
     network::isolate(launcher.bench.command().args(&launcher.arguments))?;
     let network = Network::build(servers, job.training.hosts)?;
     let mut cluster = Cluster::new(servers, network, &launcher.embank, &options.security)?;
     match servers.peer {
+        None if job.training.free_rows => {}
         None => cluster.start_embank(servers, &options.security)?,
         Some(_) => cluster.start_torch_rpc(servers, job.training.workers, &launcher.python())?,
     }
@@ -148,6 +153,8 @@ fn run_here(mut job: Job, options: &Options, launcher: &Launcher, security: &Sec
         let report = if let Some(Examination { updates_applied, digest, score }) = record.examination.take() {
             let check = Check::of_totals(&record, updates_applied);
             Report { digest, score, ..Report::of(record, check) }
+        } else if job.training.free_rows {
+            Report::of(record, Check::default())
         } else {
             examine(&job, record, &mut EmbankStore::open(&job, security)?)?
         };
@@ -211,10 +218,16 @@ fn examine(job: &Job, record: Record, table: &mut EmbankStore) -> Result<Report>
 fn setting(options: &Options, job: &Job) -> Setting {
     let Options { workload, training, servers, table, cache, .. } = options;
     Setting {
-        system: servers.peer.map_or("embank".to_owned(), units::name_of),
+        system: servers
+            .peer
+            .map_or(if training.free_rows { "free rows" } else { "embank" }.to_owned(), units::name_of),
         workload: workload.name(),
         seed: workload.seed,
-        servers: if servers.peer == Some(Peer::Synchronous) { 0 } else { servers.count },
+        servers: if servers.peer == Some(Peer::Synchronous) || training.free_rows {
+            0
+        } else {
+            servers.count
+        },
         workers: training.workers,
         hosts: training.hosts,
         caches: job.caches(),
@@ -224,6 +237,8 @@ fn setting(options: &Options, job: &Job) -> Setting {
         lr: job.spec().optimizer.lr(),
         slack: servers.peer.is_none().then(|| table.staleness().slack_under(&job.spec().optimizer)),
         barrier: training.barrier || servers.peer == Some(Peer::Synchronous),
+        stride: table.stride,
+        no_ramp: table.no_ramp,
         filled: table.fill,
         cache_bytes: if servers.peer.is_none() { cache.settings().bytes } else { 0 },
         wire: if servers.peer == Some(Peer::Synchronous) { Wire::F32 } else { job.wire() }.to_string(),

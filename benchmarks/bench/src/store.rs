@@ -5,13 +5,16 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use embank_admin::Operator;
 use embank_client::agent::AgentCommand;
-use embank_client::{Buffer, Client, Counts, Fetch, Options, Table, Update, Values, fetch_many};
+use embank_client::{
+    Buffer, Client, Counts, Error, Fetch, Options, Table, Update, Values, WindowOptions, fetch_many,
+};
 use embank_link::Security;
 use embank_rows::{Batch, Version};
 use embank_wire::transfer::TableStats;
 use serde_json::Value;
 
-use crate::interface::Store;
+use crate::all_reduce::SharedAllReduce;
+use crate::interface::{Store, Window};
 use crate::job::Job;
 use crate::protocol::{Counters, RowsMoved};
 
@@ -57,10 +60,25 @@ impl EmbankStore {
     }
 
     /// Opens the table and takes a worker's part in the job.
-    pub(crate) fn join(job: &Job, worker: u32, agent: &AgentCommand, security: &Security) -> Result<Self> {
+    pub(crate) fn join(
+        job: &Job,
+        worker: u32,
+        all_reduce: Option<SharedAllReduce>,
+        agent: &AgentCommand,
+        security: &Security,
+    ) -> Result<Self> {
         let (store, (spec, rank)) = (Self::open(job, security)?, job.declaration(worker));
-        let training = Some(store.client.job(spec, rank, &[&store.table], agent)?);
-        Ok(Self { training, is_first_on_host: rank.0 == 0, ..store })
+        let training = match all_reduce {
+            None => store.client.job(spec, rank, &[&store.table], agent)?,
+            Some(all_reduce) => {
+                let sum = move |floats: &mut [f32]| {
+                    all_reduce.lock().sum(floats).map_err(|error| Error::Invalid(format!("{error:#}")))
+                };
+                let options = WindowOptions { skips_ramp: job.table.no_ramp };
+                store.client.job_in_windows(spec, rank, &[&store.table], agent, Box::new(sum), options)?
+            }
+        };
+        Ok(Self { training: Some(training), is_first_on_host: rank.0 == 0, ..store })
     }
 
     /// Makes a table in somebody else's cluster, under the job's name for it or the next one that is free.
@@ -142,6 +160,11 @@ impl Store for EmbankStore {
 
     fn skip_step(&mut self) -> Result<()> {
         Ok(self.training()?.step(&[])?)
+    }
+
+    fn window(&self) -> Option<Window> {
+        let stats = self.training.as_ref()?.window_stats();
+        stats.stride.map(|stride| Window { stride: stride.into(), hot_rows: stats.hot_rows })
     }
 
     fn drain(&mut self) -> Result<()> {

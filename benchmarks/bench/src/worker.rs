@@ -12,10 +12,12 @@ use embank_rows::{Batch, RowId};
 use hashbrown::HashMap;
 use rustix::process::{Signal, getpid, kill_process};
 
+use crate::all_reduce::{Listening, SharedAllReduce};
 use crate::collector_link::CollectorLink;
+use crate::free_rows::FreeRows;
 use crate::handover::{Handover, machine_time};
 use crate::host_barrier::HostBarrier;
-use crate::interface::Store;
+use crate::interface::{Store, Window};
 use crate::job::{Job, Schedule, WorkerFault};
 use crate::model::{Input, Model};
 use crate::protocol::{
@@ -37,15 +39,30 @@ pub fn work<S: Store>(
     security: &Security,
     open: impl Fn(&Job, u32) -> Result<S>,
 ) -> Result<()> {
+    work_with_all_reduce(address, security, |job, index, _| open(job, index))
+}
+
+/// The same for a store that takes the job's all-reduce, if that has one.
+pub(crate) fn work_with_all_reduce<S: Store>(
+    address: &str,
+    security: &Security,
+    open: impl Fn(&Job, u32, Option<SharedAllReduce>) -> Result<S>,
+) -> Result<()> {
     processes::end_with_parent();
     let mut link = CollectorLink::connect(address, security)?;
     link.send(&FromWorker::Joined { host: processes::host_name() })?;
     let ToWorker::Assign { job, index } = link.receive()? else { bail!("the collector assigned no job") };
-    let result = Worker::new(&job, index, &mut link).and_then(|mut worker| {
-        if job.table.fill {
-            worker.fill(&mut open(&job.for_filling(index), 0)?)?;
+    // This outlives the report of a failure. Otherwise a peer could report first, and say only that this one has gone.
+    let all_reduce =
+        job.has_all_reduce().then(|| join_all_reduce(&job, index, address, &mut link)).transpose()?;
+    let result = Worker::new(&job, index, &mut link, all_reduce.clone()).and_then(|mut worker| {
+        if job.training.free_rows {
+            return worker.train(&mut FreeRows::new(&job, all_reduce.clone()));
         }
-        let mut store = open(&job, index)?;
+        if job.table.fill {
+            worker.fill(&mut open(&job.for_filling(index), 0, None)?)?;
+        }
+        let mut store = open(&job, index, all_reduce.clone())?;
         worker.train(&mut store)?;
         if job.is_examiner(index) {
             worker.examine(&mut store)?;
@@ -56,12 +73,25 @@ pub fn work<S: Store>(
     result.or_else(|error| link.send(&FromWorker::Failed(format!("{error:#}"))).map_err(|_| error))
 }
 
+fn join_all_reduce(
+    job: &Job,
+    index: u32,
+    collector: &str,
+    link: &mut CollectorLink,
+) -> Result<SharedAllReduce> {
+    let listening = Listening::new(&job.name, index, collector)?;
+    let answer = link.ask(&FromWorker::Listening(listening.address()?))?;
+    let ToWorker::Peers(addresses) = answer else { bail!("the collector said {answer:?}") };
+    Ok(Arc::new(listening.connect(&job.workers_by_cache(), &addresses)?.into()))
+}
+
 struct Worker<'a> {
     job: &'a Job,
     index: u32,
     schedule: Schedule,
     link: &'a mut CollectorLink,
     host_barrier: Option<HostBarrier>,
+    all_reduce: Option<SharedAllReduce>,
     stream: Box<dyn Stream>,
     model: Model,
     /// The step under way, and those that have been prefetched.
@@ -79,7 +109,12 @@ struct Worker<'a> {
 }
 
 impl<'a> Worker<'a> {
-    fn new(job: &'a Job, index: u32, link: &'a mut CollectorLink) -> Result<Self> {
+    fn new(
+        job: &'a Job,
+        index: u32,
+        link: &'a mut CollectorLink,
+        all_reduce: Option<SharedAllReduce>,
+    ) -> Result<Self> {
         let stream = job.workload.open(Reader::Worker(index))?;
         Ok(Self {
             job,
@@ -87,6 +122,7 @@ impl<'a> Worker<'a> {
             schedule: job.schedule(index, stream.length()),
             link,
             host_barrier: job.host_barrier(index)?,
+            all_reduce,
             stream,
             model: Model::new(job.table.dim, index.into()),
             queue: VecDeque::new(),
@@ -206,7 +242,6 @@ impl<'a> Worker<'a> {
             timed(&mut wait, || store.prefetch(ahead, cache.prefetch as u32))?;
         }
         let (samples, batch) = self.queue.pop_front().context("a step has no batch")?;
-        self.count_lookup(&samples, &batch);
         let mut lookup = Duration::ZERO;
         let mut gradients = store.buffer(batch.distinct().len() * self.job.table.dim)?;
         let values = timed(&mut lookup, || store.lookup(&batch))?;
@@ -237,12 +272,19 @@ impl<'a> Worker<'a> {
             None => embank_rows::copy_gradients(self.model.noise(batch.distinct().len()), &mut gradients)?,
         }
         std::thread::sleep(training.step_ms);
-        if self.job.meets_others(self.index) || self.schedule.fault == WorkerFault::Slow {
+        let window = store.window();
+        self.count_step(&samples, &batch, window.as_ref());
+        // Where the clock ends the run, only the collector can say which step is the last.
+        let meets_in_store = window.is_some() && training.seconds.is_none();
+        if (self.job.meets_others(self.index) && !meets_in_store) || self.schedule.fault == WorkerFault::Slow
+        {
             timed(&mut wait, || self.meet_others(share_done))?;
         }
         self.handed_over_at = Some(machine_time());
         timed(&mut wait, || store.update_in_place(&batch, gradients, lr))?;
-        self.count_updates(&batch, self.counters["steps"] as u32);
+        if !training.free_rows {
+            self.count_updates(&batch, self.counters["steps"] as u32);
+        }
 
         let microseconds = |time: Duration| u32::try_from(time.as_micros()).unwrap_or(u32::MAX);
         Ok(Step {
@@ -283,11 +325,15 @@ impl<'a> Worker<'a> {
         Ok(Some(batch))
     }
 
-    fn count_lookup(&mut self, samples: &Samples, batch: &Batch) {
-        for (name, count) in
-            [("steps", 1), ("lookups", samples.ids.len()), ("distinct_rows", batch.distinct().len())]
-        {
-            *self.counters.entry(name.to_owned()).or_default() += count as u64;
+    fn count_step(&mut self, samples: &Samples, batch: &Batch, window: Option<&Window>) {
+        let mut add = |name: &str, count| *self.counters.entry(name.to_owned()).or_default() += count;
+        add("steps", 1);
+        add("lookups", samples.ids.len() as u64);
+        add("distinct_rows", batch.distinct().len() as u64);
+        if let Some(&Window { stride, hot_rows }) = window {
+            add("steps_in_windows", 1);
+            add(&format!("steps_at_stride_{stride}"), 1);
+            add("hot_row_steps", hot_rows);
         }
     }
 
@@ -297,7 +343,9 @@ impl<'a> Worker<'a> {
     }
 
     fn counters(&self, store: &impl Store) -> Result<Counters> {
-        Ok(store.counters()?.into_iter().chain(self.counters.clone()).collect())
+        let all_reduce =
+            self.all_reduce.as_ref().map(|it| ("all_reduce_bytes".to_owned(), it.lock().bytes_sent()));
+        Ok(store.counters()?.into_iter().chain(self.counters.clone()).chain(all_reduce).collect())
     }
 
     fn report(&mut self, store: &impl Store, at_warmup: Option<&Counters>, flushed: bool) -> Result<()> {
