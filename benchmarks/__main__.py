@@ -21,6 +21,9 @@ CASES = {
     "torchrec_moves": {"moves": "One rank and four import TorchRec's checkpoint, and write one again"},
     "on_gpu": {"gpu": "A step on a GPU: a model of 43 ms, DLRM and DCNv2, beside tables in its memory"},
     "step_cost": {"cost": "A step's CPU with up to 480 shards, 800 tables or 250 hosts"},
+    "delays": {
+        "delay": "What distance, pauses, a killed server and many servers cost a step, in windows or not"
+    },
     "speed": {
         "native": "64 native workers on capped links, against PyTorch RPC and with each part turned off",
         "host": "The wait between two steps, and the CPU of a host, a lone worker and the servers",
