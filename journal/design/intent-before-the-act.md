@@ -61,4 +61,10 @@ A model that had not written it found three faults, and each has a test that fai
 
 Comparing numbers would not do for the second: a save that has taken its number may cut the rows only after a pause.
 
-From reading, nothing asks if both the woken job and its successor have moved to another cluster and neither had saved there, since a program announces nothing until it has.
+## On another cluster
+
+A program on another cluster used to announce nothing until it had saved there. So nothing asked if a woken job and its successor had both moved. That was reproduced, whichever of the two had rolled back.
+The exception is gone: every program announces its first step, and names its cluster. Only saves of that cluster and epoch are questioned, so an experiment elsewhere still raises no question.
+
+The price is that such an experiment leaves one small file, until the folder's epoch has risen. The live job cannot remove it sooner, since it cannot tell an experiment from a job that has moved and is paused.
+Announcing only where the program has not rolled back would miss a standby that rolled back first.

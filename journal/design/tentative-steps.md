@@ -55,6 +55,6 @@ A model that had not written it ran three ranks on two hosts, with leased rows t
 - All ranks cleared or left after 2 or 17 steps, also with one rank half a second late. The rows had exactly the confirmed steps, the held ones included.
 - If only one rank cleared, the other host either delivered its share of that step, or raised `HostMissing` and delivered none.
 - One server was paused and another killed between `backward()` and `step()`. All 30 steps counted once.
-- A roll-back, a save and a load in between left the right counts. `resume` without a roll-back raises there only at the client's timeout, with the remedy.
+- A roll-back, a save and a load in between left the right counts. `resume` without a roll-back raised there only at the client's timeout, since its flush waited for the caller's own `step()`. It is now refused at once, as a lookup is.
 
 Three changed tests now mark their tables as fused, since no other table is pushed early on one host. They assert what they did. A late gradient and a failed push have no test in a tentative step.

@@ -75,6 +75,8 @@ class Trainer(NamedTuple):
     description: str
     untouched: Sequence[int] = ()
     """The numbers of later saves than `seen` that were complete before its first step."""
+    cluster: int | None = None
+    """The one whose rows it trains. `None` stands for any."""
 
     def may_have_replaced(self, save: Entry) -> bool:
         """Whether it began after the program of that save had resumed or connected, and is no colleague.
@@ -88,6 +90,7 @@ class Trainer(NamedTuple):
         number, time = save.about["came_after"]
         return (
             self.epoch == save.rank.epoch
+            and self.cluster in (None, save.about["cluster"])
             and self.program != save.about["program"]
             and self.began > [self.began[0] if number is None else number, time]
             and not _share_a_term(self.seats, save.about.get("seats", []))

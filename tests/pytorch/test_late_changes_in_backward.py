@@ -122,6 +122,24 @@ def test_on_several_hosts(make_table, tmp_path):
     on_ranks(len(HOST_OF_RANK), refuse_all_on_several_hosts, make_table(), tmp_path)
 
 
+def resume_before_the_step(folder, table, rank):
+    with connect(table, rank) as client:
+        loop = Loop(client, f"{table.name}-resumed")
+        embank.torch.save(folder, state := {"model": loop.model})
+        loop.train()
+        loop.optimizer.zero_grad()
+        loop.backward()
+        for tables in "keep going", "skip ahead":
+            with pytest.raises(WeightError, match=r"Call step\(\) first"):
+                embank.torch.resume(folder, state, tables=tables)
+        loop.optimizer.step()
+        assert embank.torch.resume(folder, state, tables="keep going").steps_ahead == 4
+
+
+def test_a_resume_that_keeps_the_rows_is_refused_at_once_and_the_step_goes_on(make_table, tmp_path):
+    on_ranks(len(HOST_OF_RANK), partial(resume_before_the_step, tmp_path / "run"), make_table(), tmp_path)
+
+
 def train_both_ways(has_frozen_table, table, rank):
     found = []
     for in_backward in False, True:

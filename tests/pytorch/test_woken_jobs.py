@@ -41,8 +41,8 @@ class Job:
 
 @pytest.fixture
 def start(client, tmp_path):
-    def start(cluster=client, names="a", frozen=()):
-        return Job(stack.enter_context(program(cluster, *names, frozen=frozen)), tmp_path)
+    def start(cluster=client, names="a", frozen=(), within=None):
+        return Job((within or stack).enter_context(program(cluster, *names, frozen=frozen)), tmp_path)
 
     with ExitStack() as stack:
         yield start
@@ -87,6 +87,28 @@ def test_also_if_the_successor_is_a_standby_that_resumed_first(start):
     old.train(2).save()
     with pytest.raises(embank.Conflict, match="Choose"):
         start().resume("roll back")
+
+
+@pytest.mark.parametrize("rolls_back", ["the old job", "the successor"])
+def test_also_if_both_have_moved_to_another_cluster_and_not_saved_there(other, start, tmp_path, rolls_back):
+    start().resume().train().save()
+    first, second = start(other).resume("roll back"), start(other).resume()
+    old, new = (first, second) if rolls_back == "the old job" else (second, first)
+    old.train()
+    new.train(5)
+    old.train().save()
+    with pytest.raises(embank.Conflict, match="Choose"):
+        start(other).resume("roll back")
+    assert start(other).resume("roll back", embank.saves(tmp_path)[0]).steps_and_rows() == (1, 1)
+
+
+def test_an_experiment_on_a_third_cluster_raises_no_question_about_a_job_that_moves(other, start):
+    start().resume().train().save()
+    moved = start(other).resume("roll back")
+    with embank.local() as third, ExitStack() as stack:
+        start(third, within=stack).resume("roll back").train(5)
+    moved.train().save()
+    assert start(other).resume("roll back").steps_and_rows() == (2, 2)
 
 
 def test_restarts_that_die_before_they_save_raise_no_question_and_leave_no_files(start, tmp_path):
@@ -136,9 +158,10 @@ def test_nor_does_a_program_that_only_reads_the_saved_tables(start):
 
 def test_nor_does_one_on_another_cluster(other, start, tmp_path):
     live = start().resume().train().save()
-    names = sorted(tmp_path.iterdir())
+    names = set(tmp_path.iterdir())
     start(other).resume("roll back").train(5)
-    assert sorted(tmp_path.iterdir()) == names
+    [added] = set(tmp_path.iterdir()) ^ names
+    assert added.match("*.trainer-*")
     live.train().save()
     assert start().resume("roll back").steps_and_rows() == (2, 2)
 

@@ -23,13 +23,10 @@ _OPEN: WeakKeyDictionary[Client, dict[str, _Announcement]] = WeakKeyDictionary()
 
 
 def announce_at_first_step(
-    client: Client, saver: Saver, listing: Listing, tables: Collection[str] | None
+    client: Client, saver: Saver, cluster: int | None, listing: Listing, tables: Collection[str] | None
 ) -> None:
     """``tables`` are those of the save that the program has resumed from, if the ``listing`` had one."""
-    announcements = _OPEN.setdefault(client, {})
-    announcements.pop(saver.url, None)
-    if not saver.unmoved:  # What it trains on another cluster cannot reach the rows of the folder's job.
-        announcements[saver.url] = _Announcement(saver, listing, frozenset(tables or ()))
+    _OPEN.setdefault(client, {})[saver.url] = _Announcement(saver, cluster, listing, frozenset(tables or ()))
 
 
 def announce_step(client: Client, tables: Sequence[Table]) -> None:
@@ -45,8 +42,8 @@ def announce_step(client: Client, tables: Sequence[Table]) -> None:
 
 
 class _Announcement:
-    def __init__(self, saver: Saver, listing: Listing, saved: frozenset[str]) -> None:
-        self._saver, self._saved = saver, saved
+    def __init__(self, saver: Saver, cluster: int | None, listing: Listing, saved: frozenset[str]) -> None:
+        self._saver, self._cluster, self._saved = saver, cluster, saved
         self._seen = max((it.number for it in listing.complete), default=0)
         self._began: list[float] = []
         self._untouched: list[int] = []
@@ -73,7 +70,14 @@ class _Announcement:
             self._untouched = [it.number for it in listing.complete if it.number > self._seen]
         description = f"one that took its first step at {time.ctime(self._began[1])}"
         trainer = Trainer(
-            saver.id, saver.epoch, self._seen, self._began, seats_of(client), description, self._untouched
+            saver.id,
+            saver.epoch,
+            self._seen,
+            self._began,
+            seats_of(client),
+            description,
+            self._untouched,
+            self._cluster,
         )
         name = file_name(last, f"trainer-{uuid.uuid4().hex}")
         files.publish(name, json.dumps(trainer._asdict()).encode())

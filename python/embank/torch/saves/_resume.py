@@ -188,13 +188,13 @@ class _Source:
         return (self._save.number, contents) if self._save else None
 
     def note_empty_folder(self, client: embank.Client) -> None:
-        announce_at_first_step(client, self._saver(client, 0), self._listing, None)
+        announce_at_first_step(client, self._saver(client, 0), None, self._listing, None)
 
     def note_going_on(self, client: embank.Client, names: Collection[str], steps_ahead: int) -> None:
         assert self._save is not None
         cluster, saver = client._transfers(False).cluster(), self._saver(client, steps_ahead)
         SaveFolder(self._url).note_move(self._listing, self._save, cluster, saver)
-        announce_at_first_step(client, saver, self._listing, names)
+        announce_at_first_step(client, saver, cluster, self._listing, names)
 
     def note_roll_back(
         self, client: embank.Client, names: Collection[str], has_tables: bool, elsewhere: int | None
@@ -204,7 +204,7 @@ class _Source:
         SaveFolder(self._url).note_roll_back(
             self._save, cluster, saver, has_tables=has_tables, elsewhere=elsewhere
         )
-        announce_at_first_step(client, saver, self._listing, names)
+        announce_at_first_step(client, saver, cluster, self._listing, names)
 
     def _saver(self, client: embank.Client, steps_ahead: int) -> Saver:
         return Saver.after_resume(client, self._url, self._listing, self._save, steps_ahead)
@@ -308,6 +308,8 @@ class _Resuming:
 
     def _deliver_held_steps(self) -> None:
         """If this very process has trained since the save, its steps reach the rows too, and must count."""
+        for trainer in filter(None, (it.trainer for it in self._banks())):
+            trainer.refuse_before_step("resume without a roll-back")
         tables = [table for bank in self._banks() for table in bank.tables]
         tables += [it for job in open_jobs_of(self._saved.get("families", ())) for it in job.tables]
         if held := [it for it in dict.fromkeys(tables) if it.stats().updates_pending]:

@@ -134,7 +134,7 @@ class SaveFolder:
         The tables are back already. So no save of theirs that begins after this listing can finish.
 
         On another cluster the job that made the saves may be alive, and this program a mere experiment. So
-        it writes nothing until its first save. The same goes for one that has rolled back no table.
+        it moves no save until it makes one. The same goes for one that has rolled back no table.
 
         ``elsewhere`` is as for :meth:`read_gaps`.
         """

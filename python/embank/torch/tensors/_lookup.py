@@ -66,7 +66,7 @@ def fetch(banks: list[Any], packs: Sequence[Packed], for_training: bool) -> list
     """In one native call, and one exchange with each server."""
     with profiled("embank::wait_for_rows"):
         if trainer := banks[0].trainer:
-            trainer.refuse_lookup_before_step()
+            trainer.refuse_before_step("look rows up")
         if trainer and trainer.members:
             rows: list[Values] = trainer.members.look_up(partial(_fetch, banks, packs), for_training)
             return rows

@@ -139,11 +139,11 @@ class Trainer:
         """Whether the ranks push before they can know of another's NaN, and so any may void the step."""
         return self.in_backward and self.exchange is not None
 
-    def refuse_lookup_before_step(self) -> None:
-        """The cache serves a lookup after the step that was handed over, which this thread has to confirm."""
+    def refuse_before_step(self, action: str) -> None:
+        """Lookups and flushes wait for the step that was handed over, which this thread has to confirm."""
         if self.is_step_tentative and self.stepping_thread == threading.get_ident():
             raise WeightError(
-                "under in_backward=True a job of several hosts cannot look rows up between backward() and "
+                f"under in_backward=True a job of several hosts cannot {action} between backward() and "
                 "step(). Call step() first. To accumulate gradients, turn in_backward off."
             )
 
