@@ -86,7 +86,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [cleared-gradients](cleared-gradients.md): why a loop that clears only its dense gradients is refused, and not interpreted.
 - [evaluation-on-several-hosts](evaluation-on-several-hosts.md): three fixes that failed, and why it is a limit of the design.
 - [one-gate-for-saves](one-gate-for-saves.md): every save or copy asks the shards whether its job's hosts still hold gradients.
-- [state-dicts-amid-rounds](state-dicts-amid-rounds.md): an optimizer's state dict is judged by the steps that were handed over, and not by those that have landed.
+- [state-dicts-amid-rounds](state-dicts-amid-rounds.md): a table whose job has undrained steps is at no moment, so its state dict loads only with a checkpoint of that step.
 - [a-load-ends-in-a-new-generation](a-load-ends-in-a-new-generation.md): why a first step amid a load counted on only some shards.
 - [read-only-gradients](read-only-gradients.md): why every step clears its gradients, and why a second optimizer says what to do with the rows' state.
 - [evaluation-on-several-hosts](evaluation-on-several-hosts.md): three fixes that failed, and the one that is left.

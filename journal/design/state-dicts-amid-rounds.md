@@ -1,5 +1,7 @@
 # An optimizer's state dict amid a job's rounds
 
+Today's rule is in [the last section](#what-replaced-it-provisional-moments).
+
 ## The problem
 
 `test_nor_after_any_other_training[a job of its name]` failed once in CI: a stale optimizer state dict loaded, and the next step did not raise.
@@ -57,3 +59,29 @@ A model that had not written it tried these on real servers.
 - **Left, from reading:** a checkpoint lists the bare moment of an undrained state dict too, so one from the step before that can pass. Checkpoints of 0.4 list nothing else.
 
 No test had been changed. The new ones passed 8 times each with their threads held back at random.
+
+## What replaced it: provisional moments
+
+Everything above describes the mechanism up to commit `0bfd1cd0`, which had been patched three times. Its four leftovers were then reproduced, in `tests/pytorch/test_undrained_state_dicts.py`.
+
+| A stale state dict loaded in silence after | Optimizer | Copy of a large table |
+|---|---|---|
+| A job of the same name followed one whose steps had no gradients | Yes | Not tried |
+| The same, in another client | Yes | Not tried |
+| A restore of the checkpoint from before a step for which only the other host had gradients | Yes | Yes |
+| A restore of the next step's checkpoint, which listed the bare moment of an undrained state dict | Yes | Yes |
+
+The model's state dict had never been part of the patches. All of them tried to work out, from counts, what the moment would be once the gradients had landed. No trainer can know that.
+
+**The rule: a table whose job has undrained steps is at no moment.** It gets a provisional one, with a random name, which equals no other. That holds for whoever asks, so for models and optimizers, and at the save and at the load.
+A state dict with such a moment loads only with a checkpoint that lists it, as one does that the job takes before its next step. That is Lightning's order. Otherwise the error says to drain.
+The rule counts no rounds and no steps, so it will hold when a shard logs one round for several steps. The names of steps, the call before a job's first step, the wait in `load_state_dict` and the label `ahead` are gone.
+
+- After a close there is no drain to ask for, so the shards say whether a living host of that job still holds gradients, as they do for [saves](one-gate-for-saves.md).
+- A table that has been frozen under every optimizer, and that the job has not updated, has no steps to lack. So a loop that keeps its best dense weights needs no drain.
+- A step forgets the listed names of all its optimizer's tables. It used to forget only those for which this rank had gradients.
+
+**The price** is two refusals of right programs, each with its remedy. An undrained state dict no longer loads in the same process without a checkpoint, and a drained one needs another drain after steps on the job's other tables.
+In 0.4 the first passed only if no gradient happened to land in between. Keeping it would need the shards' record of other writers again, which is where two of the four faults were.
+
+With `members` nothing changes: those jobs never come to rest, and heal without the tables' state. A worker outside the job can still write between a state dict and the checkpoint that lists it, as it can during any save.

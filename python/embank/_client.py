@@ -128,7 +128,6 @@ class Client:
         self._replacements: Counter[str] = Counter()  # How often it has restored or imported each table.
         self._listings: dict[int, _native.Listing] = {}  # By thread.
         self._last_write = object()  # A new one after each write outside a job's steps.
-        self._last_steps: dict[str, str] = {}  # Of closed jobs, by table, until an update without a job.
         self._last_reopening = object()  # A new one whenever a handle moves to another table.
 
     @property
@@ -728,7 +727,6 @@ class Client:
             receipts.extend(map(_native.update, [updates]))
         finally:
             self._last_write = object()
-            self._last_steps.clear()
 
     def _transfers(self, progress: bool, *, saves_model: bool = False) -> _native.Transfers:
         return _native.Transfers(

@@ -98,8 +98,6 @@ class Job:
                     f"{_MOST_FREE_RUNNING_HOSTS}. Make it synchronous, or let more trainers share a host",
                 )
         self._client, self._connection, self._is_closed = client, client._connected(), False
-        self._steps_before: dict[str, int] | None = None
-        """The shards' count of each table's steps, from just before an optimizer's first step in this job."""
         self._first_step = first_step  # Of its present term.
         self._drained_at: int | None = first_step
         self._flushed_at: int | None = None
@@ -308,12 +306,6 @@ class Job:
                 )
         return self._client._prepare(tables, lambda: _native.Updates(updates, lr))
 
-    def _last_step(self) -> str | None:
-        """Names the latest `step()`, if there has been one. Trainers agree on it, and a drain keeps it."""
-        steps = self._native.handovers()
-        beginning = sum(self._steps_before.values()) if self._steps_before else ""
-        return f"{self._native.ids()[1]:x}.{beginning}.{steps}" if steps else None
-
     def _check_open(self) -> None:
         if self.closed:
             raise Error(f"the job {self.name!r} is closed")
@@ -326,8 +318,6 @@ class Job:
             self._client._forget(self)
             if was_open and not self._connection.native.is_forked():
                 _holders.note_left(self)
-                if last_step := self._last_step():
-                    self._client._last_steps |= {table.name: last_step for table in self.tables}
 
 
 def _check_number(name: str, value: int, *, bits: int) -> None:

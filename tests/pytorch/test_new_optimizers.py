@@ -532,7 +532,7 @@ def test_a_dense_optimizers_state_does_not_pass_for_the_rows(client, restarts, i
 @pytest.mark.parametrize(
     ("steps_before", "between"), [(0, None), (1, None), (1, "step"), (1, "reset"), (1, "overwrite")]
 )
-def test_a_state_dict_from_before_the_other_hosts_half_of_a_step_loads(client, steps_before, between):
+def test_a_state_dict_from_before_the_other_hosts_half_of_a_step_is_refused(client, steps_before, between):
     is_named = Event()
 
     def host(number, model):
@@ -558,10 +558,12 @@ def test_a_state_dict_from_before_the_other_hosts_half_of_a_step_loads(client, s
         elif between == "overwrite":
             models[0][0].table.overwrite([0], torch.ones(1, 4).numpy())
         optimizer.load_state_dict(state)
-        if between:
-            with pytest.raises(RowsMismatch, match="does not hold"):
-                train(models[0], optimizer, steps=1)
-        else:
+        with pytest.raises(RowsMismatch, match="does not hold"):
+            train(models[0], optimizer, steps=1)
+        if not between:
+            list(pool.map(Optimizer.drain, (optimizer, other)))
+            with embank.torch.accept_current_rows():
+                optimizer.load_state_dict(state)
             list(pool.map(partial(train, steps=1), models, (optimizer, other)))
             list(pool.map(Optimizer.drain, (optimizer, other)))
         list(pool.map(lambda it: it[0].table.job.close(), models))

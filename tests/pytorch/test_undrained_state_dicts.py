@@ -1,9 +1,10 @@
-"""An optimizer's state dict fits its table until the job's next step, though held gradients land later."""
+"""A state dict from amid a job's undrained steps loads only with a checkpoint of the same step."""
 
 import io
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from threading import Barrier, Event
@@ -14,7 +15,9 @@ from ranks import on_ranks
 from torch import nn
 
 import embank
-from embank.torch import Optimizer, RowsMismatch, convert, restore_tables, save, save_tables
+from embank.torch import Optimizer, RowsMismatch, convert, restore_tables, resume, save, save_tables
+
+pytestmark = pytest.mark.filterwarnings("ignore:the table .* is too large")
 
 IDS, SLOPES = torch.arange(4), (1.0, -0.2, -0.3, 0.5)
 
@@ -38,7 +41,7 @@ def through_a_file(state):
 
 @pytest.mark.parametrize("steps", [1, 2])
 @pytest.mark.parametrize("into", ["itself", "another optimizer", "the next job", "a later step"])
-def test_one_from_before_the_other_hosts_half_of_a_step_loads_on_both_after_a_drain(client, steps, into):
+def test_one_from_before_a_drain_is_refused_on_both_hosts_and_one_from_after_it_loads(client, steps, into):
     is_named, both, states = Event(), Barrier(2, timeout=120), []
 
     def host(number):
@@ -51,14 +54,21 @@ def test_one_from_before_the_other_hosts_half_of_a_step_loads_on_both_after_a_dr
                 states.append(through_a_file(optimizer.state_dict()))
                 is_named.set()
             if into == "a later step":
+                optimizer.drain()
+                drained = optimizer.state_dict()
                 step(model, optimizer, steps)
             optimizer.drain()
+            if into != "a later step":
+                drained = optimizer.state_dict()
             if into == "the next job":
                 job.close()
                 own.job("next", model[0].tables, host=number, hosts=2)
             if into in ("another optimizer", "the next job"):
                 optimizer = Optimizer(model)
             optimizer.load_state_dict(states[0])
+            with pytest.raises(RowsMismatch, match=r"call drain\(\) on every rank"):
+                step(model, optimizer, steps)
+            optimizer.load_state_dict(drained)
             both.wait()
             if into == "a later step":
                 with pytest.raises(RowsMismatch, match="does not hold"):
@@ -84,15 +94,15 @@ def load_after_a_save(folder, table, _rank):
         state = through_a_file(optimizer.state_dict())
         torch.distributed.barrier()
         save(folder, {"model": model})
+        refuse(model, optimizer, state)
+        resume(folder, {"model": model}, tables="roll back")
         optimizer.load_state_dict(state)
         step(model, optimizer, 3)
         optimizer.drain()
-        optimizer.load_state_dict(state)
-        with pytest.raises(RowsMismatch, match="does not hold"):
-            step(model, optimizer, 3)
+        refuse(model, optimizer, state)
 
 
-def test_one_that_lacks_held_gradients_loads_after_a_save_and_not_after_a_step(client, tmp_path):
+def test_one_that_lacks_held_gradients_loads_only_with_the_save_of_its_step(client, tmp_path):
     table = client.table("ads", 1, optimizer=embank.Adagrad(0.1), staleness=embank.Staleness(adaptive=False))
     on_ranks(2, partial(load_after_a_save, tmp_path / "run"), table, tmp_path)
 
@@ -139,25 +149,10 @@ def test_nor_after_any_other_training(client, since):
             step(model, optimizer, 1)
 
 
-def refuse(model, optimizer, state):
-    optimizer.load_state_dict(state)
+def refuse(model, optimizer, state, into=None):
     with pytest.raises(RowsMismatch, match="does not hold"):
+        (optimizer if into is None else into).load_state_dict(state)
         step(model, optimizer, 1)
-
-
-class RoundThatLandsOnlyIfAwaited:
-    """Stands in for a job's native part. The other host takes its step once this one waits for the round."""
-
-    def __init__(self, native, peer):
-        self._native, self._steps = native, [peer.step]
-
-    def __getattr__(self, name):
-        return getattr(self._native, name)
-
-    def settle(self):
-        while self._steps:
-            self._steps.pop()()
-        self._native.settle()
 
 
 @pytest.mark.parametrize("taken", ["untrained", "drained", "undrained", "in a job of its name"])
@@ -179,11 +174,10 @@ def test_nor_after_a_step_whose_round_has_yet_to_land(client, taken):
             job = own.job("run", model[0].tables, host=0, hosts=2)
             peer = other.job("run", [other.table("0")], host=1, hosts=2)
         step(model, optimizer, 0)
-        job._native = late = RoundThatLandsOnlyIfAwaited(job._native, peer)
-        try:
-            refuse(model, optimizer, state)
-        finally:
-            late.settle()
+        optimizer.load_state_dict(state)
+        peer.step()
+        with pytest.raises(RowsMismatch, match="does not hold"):
+            step(model, optimizer, 1)
 
 
 def drain(*jobs):
@@ -221,7 +215,7 @@ def test_nor_after_a_step_whose_gradients_another_host_still_holds(client, job_i
         refuse(model, optimizer, state)
 
 
-def test_a_drained_one_loads_after_steps_that_trained_only_other_tables(client):
+def test_a_drained_one_loads_after_steps_on_other_tables_once_those_are_drained(client):
     with embank.connect(client.address) as own, embank.connect(client.address) as other:
         optimizer = Optimizer(model := make(own, optimizer=embank.Adam(0.1)))
         second = own.table("second", 1, optimizer=embank.Adam(0.1))
@@ -233,7 +227,8 @@ def test_a_drained_one_loads_after_steps_that_trained_only_other_tables(client):
         state = optimizer.state_dict()
         job.step([(second, IDS, torch.ones(4, 1))])
         peer.step()
-        optimizer.load_state_dict(state)
+        refuse(model, optimizer, state)
+        drain(job, peer)
         step(model, optimizer, 1)
         peer.step()
         drain(job, peer)
@@ -316,3 +311,105 @@ def restore_and_load(folder, table, _rank):
 def test_the_first_ranks_loads_on_all_with_the_tables_that_were_saved_after_it(client, tmp_path):
     table = client.table("ads", 1, optimizer=embank.Adagrad(0.1), staleness=embank.Staleness(adaptive=False))
     on_ranks(2, partial(restore_and_load, tmp_path / "run"), table, tmp_path)
+
+
+def step_without_gradients(optimizer):
+    optimizer.zero_grad()
+    optimizer.step()
+
+
+@contextmanager
+def two_hosts(own, other, model):
+    peer = other.job("run", [other.table("0")], host=1, hosts=2)
+    with own.job("run", model[0].tables, host=0, hosts=2) as job, peer:
+        yield job, peer
+
+
+@pytest.mark.parametrize("by", ["this client", "another client"])
+def test_nor_after_a_job_of_its_name_that_follows_steps_without_gradients(client, tmp_path, by):
+    with embank.connect(client.address) as own, embank.connect(client.address) as other:
+        optimizer = Optimizer(model := make(own, optimizer=embank.Adam(0.1)))
+        with two_hosts(own, other, model) as (_, peer):
+            step_without_gradients(optimizer)
+            peer.step()
+            state = optimizer.state_dict()
+        if by == "this client":
+            drain(*step_in_a_job(own, other, model, optimizer))
+        else:
+            step_once_in_a_job(client.address, tmp_path / "unused.pt")
+        refuse(model, optimizer, state)
+
+
+@pytest.mark.parametrize("of", ["the optimizer", "the model"])
+def test_nor_a_checkpoint_from_before_a_step_that_only_the_other_host_had_gradients_for(client, tmp_path, of):
+    with embank.connect(client.address) as own, embank.connect(client.address) as other:
+        optimizer = Optimizer(model := make(own, optimizer=embank.Adam(0.1), small_table_bytes=0))
+        step(model, optimizer, 0)
+        saved = save_tables(model, tmp_path / "run")
+        with two_hosts(own, other, model) as (_, peer):
+            step_without_gradients(optimizer)
+            state = through_a_file((model if of == "the model" else optimizer).state_dict())
+            peer.step([(peer.tables[0], IDS, torch.ones(4, 1))])
+        restore_tables(model, saved)
+        refuse(model, optimizer, state, into=model if of == "the model" else optimizer)
+
+
+@pytest.mark.parametrize("of", ["the optimizer", "the model"])
+@pytest.mark.parametrize("last_step_has", ["gradients on this host", "gradients only on the other"])
+def test_a_checkpoint_takes_the_one_of_its_own_step_and_not_of_the_step_before(
+    client, tmp_path, of, last_step_has
+):
+    with embank.connect(client.address) as own, embank.connect(client.address) as other:
+        optimizer = Optimizer(model := make(own, optimizer=embank.Adam(0.1), small_table_bytes=0))
+        source = model if of == "the model" else optimizer
+        step(model, optimizer, 0)
+        earlier = through_a_file(source.state_dict())
+        with two_hosts(own, other, model) as (_, peer):
+            if last_step_has == "gradients on this host":
+                step(model, optimizer, 1)
+            else:
+                step_without_gradients(optimizer)
+            latest = through_a_file(source.state_dict())
+            peer.step([(peer.tables[0], IDS, torch.ones(4, 1))])
+        saved = save_tables(model, tmp_path / "run")
+        restore_tables(model, saved)
+        source.load_state_dict(latest)
+        step(model, optimizer, 2)
+        restore_tables(model, saved)
+        refuse(model, optimizer, earlier, into=source)
+
+
+def test_a_model_loads_with_its_checkpoint_while_a_host_of_the_closed_job_still_holds_gradients(
+    client, tmp_path
+):
+    options = {"optimizer": embank.Adagrad(0.1), "staleness": embank.Staleness(adaptive=False)}
+    with embank.connect(client.address) as own, embank.connect(client.address) as other:
+        optimizer = Optimizer(model := make(own, small_table_bytes=0, **options))
+        saved, table = save_tables(model, tmp_path / "run"), other.table("0")
+        states = through_a_file([model.state_dict(), optimizer.state_dict()])
+        peer = other.job("run", [table], host=1, hosts=2)
+        with own.job("run", model[0].tables, host=0, hosts=2):
+            for _ in range(30):
+                table.lookup(IDS)
+                peer.step([(table, IDS, torch.ones(4, 1))])
+                step(model, optimizer, 0)
+        assert table.stats().updates_pending
+        restore_tables(model, saved)
+        model.load_state_dict(states[0])
+        optimizer.load_state_dict(states[1])
+        step(model, optimizer, 0)
+        own.flush()
+        assert client.moments(["0"])[0].steps == 1
+        with suppress(embank.UpdatesLost, embank.HistoryChanged):
+            peer.close()
+
+
+def test_a_frozen_table_needs_no_drain(client):
+    with embank.connect(client.address) as own, embank.connect(client.address) as other:
+        model = make(own, optimizer=embank.Adam(0.1), small_table_bytes=0).requires_grad_(False)
+        optimizer = Optimizer(model)
+        with two_hosts(own, other, model) as (_, peer):
+            step_without_gradients(optimizer)
+            state = through_a_file(model.state_dict())
+            peer.step()
+            assert not any(model.load_state_dict(state))

@@ -9,7 +9,7 @@ use embank_wire::control::{
     AcceptedLoss, Answer, Call, GradientHolder, ServerAnswer, ServerCall, TableStats,
 };
 use embank_wire::status::Status;
-use embank_wire::{ClusterId, JobId, ServerId, TableInfo, ThirdRole};
+use embank_wire::{ClusterId, ServerId, TableInfo, ThirdRole};
 
 use crate::Result;
 use crate::transfers::{Transfers, read_catalog, totals, unexpected};
@@ -110,17 +110,6 @@ impl Operator {
             all.extend(holders);
         }
         Ok(all.into_iter().collect())
-    }
-
-    /// A number for each of these `tables` that rises whenever anyone writes it but the job with this name's id.
-    pub fn outside_writes(&self, tables: &[TableId], job: JobId) -> Result<Vec<u64>> {
-        let ask = |cluster, shard| ServerCall::OutsideWrites { cluster, shard, tables: tables.into(), job };
-        let mut sums = vec![0_u64; tables.len()];
-        for answer in self.ask_all_shards(ask)? {
-            let ServerAnswer::OutsideWrites(positions) = answer else { return Err(unexpected(answer)) };
-            sums.iter_mut().zip(positions).for_each(|(sum, it)| *sum = sum.wrapping_add(it.0));
-        }
-        Ok(sums)
     }
 
     /// Whether the table called `name` has had any update but those that set rows. A restore brings its updates along.

@@ -182,11 +182,6 @@ impl Client {
             .collect())
     }
 
-    fn outside_writes(&self, py: Python<'_>, tables: Vec<u32>, job: u64) -> PyResult<Vec<u64>> {
-        let tables = Vec::from_iter(tables.into_iter().map(embank_rows::TableId));
-        self.operate(py, |operator| operator.outside_writes(&tables, embank_wire::JobId(job)))
-    }
-
     fn is_trained(&self, py: Python<'_>, name: &str) -> PyResult<bool> {
         self.operate(py, |operator| operator.is_trained(name))
     }

@@ -67,10 +67,7 @@ impl ServerCall {
     /// What this call needs.
     pub fn access(&self) -> Access {
         match self {
-            Self::TableStats { .. }
-            | Self::IsHeld { .. }
-            | Self::Holders { .. }
-            | Self::OutsideWrites { .. } => Access::Reader,
+            Self::TableStats { .. } | Self::IsHeld { .. } | Self::Holders { .. } => Access::Reader,
             Self::Fence { .. } | Self::Draw { .. } | Self::IsTrained { .. } | Self::CountSteps { .. } => {
                 Access::Worker
             }

@@ -218,8 +218,6 @@ pub enum ServerCall {
     Tables { cluster: ClusterId },
     /// For the hosts that hold gradients of any of these `tables` for one shard: [`ServerAnswer::Holders`].
     Holders { cluster: ClusterId, shard: ShardId, tables: Vec<TableId> },
-    /// For when anyone but this `job` last wrote each of these `tables` on one shard: [`ServerAnswer::OutsideWrites`].
-    OutsideWrites { cluster: ClusterId, shard: ShardId, tables: Vec<TableId>, job: JobId },
 }
 
 impl ServerCall {
@@ -278,8 +276,6 @@ pub enum ServerAnswer {
     Tables(CatalogOutline),
     /// One for each such host.
     Holders(Vec<GradientHolder>),
-    /// A position in the shard's log for each table, which is 0 if nobody else has written it.
-    OutsideWrites(Vec<LogIndex>),
 }
 
 /// A host of a synchronous job that has accepted gradients which a shard has yet to apply.

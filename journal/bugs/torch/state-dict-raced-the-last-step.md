@@ -14,7 +14,7 @@
 
 A model that tested this fix found that it also let a drained state dict pass after another worker had trained the table. A label from after a drain now gets no such favour: `test_a_drained_state_dict_does_not_fit_...` failed before. An undrained one still passes another worker's updates until the job's next step, which 0.3 refused.
 
-**Test.** `test_a_state_dict_from_before_the_other_hosts_half_of_a_step_loads` in `tests/pytorch/test_new_optimizers.py`, seen failing without the fix.
+**Test.** `test_a_state_dict_from_before_the_other_hosts_half_of_a_step_is_refused` in `tests/pytorch/test_new_optimizers.py`, seen failing without the fix. [A later rule](../../design/state-dicts-amid-rounds.md) has replaced this fix.
 
 Another found that this also refuses an undrained state dict after a drain that takes no step, as 0.3 does. That was part of the known issue.
 

@@ -25,7 +25,6 @@ from embank.torch.ranks._job import membership_of
 from embank.torch.ranks._members import members_of
 from embank.torch.ranks._ranks import Ranks, awaiting_other_ranks
 from embank.torch.state import _migration
-from embank.torch.state._runs import has_been_updated
 from embank.torch.state._state_dict import Entry, snapshot
 from embank.torch.state._together import (
     change_in_declared_job,
@@ -36,7 +35,15 @@ from embank.torch.state._together import (
 from embank.torch.tensors._bank import UNBOUNDED, Bank, BankModule
 from embank.torch.tensors._hollow import Hollow
 from embank.torch.tensors._moment_tensor import MomentTensor, moment_tensor
-from embank.torch.tensors._moments import REPLACED, describe, is_at, is_untrained, moments_of, record_of
+from embank.torch.tensors._moments import (
+    REPLACED,
+    describe,
+    has_been_updated,
+    is_at,
+    is_untrained,
+    moments_of,
+    record_of,
+)
 from embank.torch.tensors._visit import current_visit
 from embank.torch.tensors._weight import Weight
 

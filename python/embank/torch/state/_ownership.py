@@ -11,9 +11,9 @@ from embank import Checkpoint, Client, Moment
 from embank.torch._errors import RowsMismatch, is_accepting
 from embank.torch.ranks._ranks import Ranks
 from embank.torch.state import _migration
-from embank.torch.state._runs import has_been_updated, join_run, note_save, noted_tables, run_at, run_on
+from embank.torch.state._runs import join_run, note_save, noted_tables, run_at, run_on
 from embank.torch.tensors._bank import Bank
-from embank.torch.tensors._moments import UNKNOWN, is_untrained, record_of
+from embank.torch.tensors._moments import UNKNOWN, has_been_updated, is_untrained, record_of
 
 _NOTES = "; notes "
 

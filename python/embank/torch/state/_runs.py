@@ -23,7 +23,7 @@ import numpy as np
 import embank
 from embank import Client, Table, _native
 from embank.torch.ranks._ranks import Ranks
-from embank.torch.tensors._moments import TableRecord, record_of
+from embank.torch.tensors._moments import TableRecord, has_been_updated, record_of
 
 if TYPE_CHECKING:
     from embank.torch.tensors._bank import Bank
@@ -119,11 +119,6 @@ def noted_tables(url: str, run_id: str) -> set[str]:
 
 def run_of_note(file_name: str) -> str | None:
     return found[1] if (found := re.fullmatch(r"trains-([0-9a-f]{32})-[0-9a-f]{16}", file_name)) else None
-
-
-def has_been_updated(table: Table) -> bool:
-    """By any call of this client, or by any host of its synchronous job, since the last load."""
-    return table._opened is not None and table._opened.generation() is not None
 
 
 class Claims:

@@ -15,6 +15,7 @@ from weakref import WeakKeyDictionary
 from embank import Client, HistoryChanged, Moment, StalenessChanged, Table, TableDropped, TableNotFound
 from embank.torch.ranks._job import flush_before_read
 from embank.torch.tensors import _fingerprints
+from embank.torch.tensors._undrained import has_undrained_steps, is_provisional, provisional
 
 UNKNOWN = "unknown"
 """Of a table that could not be asked. No table is ever at it."""
@@ -38,6 +39,8 @@ class TableRecord:
     """By the last load of this program that changed its rows."""
     is_spared: bool = False
     """Whether a roll-back was told that the table is another job's. Loads then leave it alone too."""
+    is_only_read: bool | None = None
+    """Whether it has been frozen under every optimizer of this program. ``None`` if it has had none."""
     named: set[str] = field(default_factory=set)
     """The moments that state dicts have named since the last step. A drain may have come between them."""
     resumed: frozenset[str] = frozenset()
@@ -71,7 +74,11 @@ def record_by_name(client: Client, name: str) -> TableRecord:
 
 
 def moments_of(tables: Sequence[Table]) -> list[str]:
-    """As evaluation would find them. It goes by their names, so it works right after a restore too."""
+    """As evaluation would find them. It goes by their names, so it works right after a restore too.
+
+    A table that lacks steps of its job gets a provisional one: see ``_undrained``.
+    """
+    lagging = set(filter(_may_lack_steps, tables))  # Before the moments, which then have all that has landed.
     found: dict[Table, Moment] = {}
     for client in {it.client for it in tables if not it.client.closed}:
         its = [it for it in tables if it.client is client]
@@ -79,12 +86,24 @@ def moments_of(tables: Sequence[Table]) -> list[str]:
             flush_before_read(its)
         with suppress(TableNotFound):
             found.update(zip(its, client.moments([it.name for it in its]), strict=True))
-    return [str(found.get(it, UNKNOWN)) for it in tables]
+    texts = {table: provisional(str(it)) if table in lagging else str(it) for table, it in found.items()}
+    return [texts.get(it, UNKNOWN) for it in tables]
+
+
+def _may_lack_steps(table: Table) -> bool:
+    if table.client.closed or (record_of(table).is_only_read and not has_been_updated(table)):
+        return False
+    return has_undrained_steps(table)
+
+
+def has_been_updated(table: Table) -> bool:
+    """By any call of this client, or by any host of its synchronous job, since the last load."""
+    return table._opened is not None and table._opened.generation() is not None
 
 
 def is_at(table: Table, saved: str, now: str) -> bool:
     """Whether the table, which is at ``now``, has the rows and state of ``saved``, apart from rounding."""
-    if UNKNOWN in (saved, now):
+    if UNKNOWN in (saved, now) or is_provisional(now):
         return False
     record, is_old = record_of(table), _fingerprints.is_old(saved)
     fitting = set() if is_old else {Moment.parse(saved)}
@@ -104,7 +123,9 @@ def is_trained_on(table: Table, saved: str) -> bool:
 
 def is_untrained(client: Client, name: str, now: str) -> bool:
     """Whether no row has taken a step. Those from before the table counted its steps count too."""
-    if now == UNKNOWN or _fingerprints.is_old(now) or (moment := Moment.parse(now)).steps:
+    if now == UNKNOWN or is_provisional(now) or _fingerprints.is_old(now):
+        return False
+    if (moment := Moment.parse(now)).steps:
         return False
     return not (moment.updates and client._connect().is_trained(name))
 
@@ -114,4 +135,6 @@ def describe(moment: str) -> str:
         return "rows that could not be read"
     if _fingerprints.is_old(moment):
         return "the rows that an earlier release saved"
+    if is_provisional(moment):
+        return "rows that lack steps which their job had not drained (call drain() on every rank first)"
     return f"the rows after {Moment.parse(moment).updates:,} updates (moment {moment[:8]})"

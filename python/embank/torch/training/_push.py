@@ -20,7 +20,6 @@ from embank.torch.modules._table_module import TableModule, identity
 from embank.torch.ranks._fsdp import is_fsdp_in_use
 from embank.torch.saves import _gaps
 from embank.torch.state._runs import Claims
-from embank.torch.state._undrained import note_beginning
 from embank.torch.tensors._bank import Bank
 from embank.torch.tensors._gradient import Sparse, Stage, add_up_terms, gradient_of, largest_of, total
 from embank.torch.tensors._trainer import Trainer
@@ -178,8 +177,6 @@ class Pusher:
 
         self.before_push([it.bank for it in sources if it.has_rows])
         self._claims.before_push(merged)
-        if not (self._trainer.membership or self._trainer.members):  # Those name their jobs themselves.
-            note_beginning(self.job_on(self.client))
         self._count_step(merged)
         if not is_tentative:  # Otherwise the rest of the backward pass may yet repeat a lookup.
             self._forget_calls()

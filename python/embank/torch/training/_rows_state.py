@@ -17,7 +17,7 @@ from weakref import WeakSet
 
 import torch
 
-from embank import HostMissing, Job, Sgd, Table
+from embank import Job, Sgd, Table
 from embank.torch._errors import RowsMismatch, is_accepting
 from embank.torch.ranks._members import members_of
 from embank.torch.state import _migration
@@ -27,12 +27,6 @@ from embank.torch.state._together import (
     change_on_ranks,
     has_others,
     pool_stale_states,
-)
-from embank.torch.state._undrained import (
-    await_last_rounds,
-    has_held_steps,
-    has_only_caught_up,
-    steps_on_their_way,
 )
 from embank.torch.tensors._bank import Bank
 from embank.torch.tensors._moments import (
@@ -52,10 +46,8 @@ from embank.torch.training._groups import first_table_in
 if TYPE_CHECKING:
     from embank.torch.training._optimizer import Optimizer
 
-# A table's label in a state dict is its name, one of these words and its moment. If a job's
-# gradients were still on their way to that moment, "@" and a mark of the job's last step follow the word.
+# A table's label in a state dict is its name, one of these words and its moment.
 _TRAINED, _UNTRAINED, _TO_BE_RESET = "trained", "untrained", "reset"
-_AHEAD = "ahead"  # This host had gradients that the moment may lack, so the moment alone is not its state.
 _UNDECIDED = "undecided"  # A step would have asked whether to keep the state or to reset it.
 
 NO_RESET_WITH_MEMBERS = (
@@ -72,6 +64,7 @@ class RowsState:
         self._banks, self._membership, self._dense = optimizer._banks, optimizer._membership, optimizer.dense
         self._records = {bank: [record_of(it) for it in bank.tables] for bank in self._banks}
         self._noted_at: dict[Bank, int] = {}
+        self._unnamed_at = -1
         self._choice = choice or ("keep" if is_accepting() else None)
         self._choices = {table.name: self._choice for it in self._banks for table in it.tables}
         """What each table's first step is to do with its state. A load replaces that by what was saved."""
@@ -124,6 +117,10 @@ class RowsState:
                 for record in self._records[bank]:
                     record.forget_moments()
                 self._noted_at[bank] = TableRecord.visits
+        if self._unnamed_at != TableRecord.visits:  # Another rank may have gradients for the other banks.
+            self._unnamed_at = TableRecord.visits
+            for record in (it for its in self._records.values() for it in its):
+                record.named.clear()
 
     def before_dense_step(self, dense: torch.optim.Optimizer, banks: Sequence[Bank]) -> None:
         """Raises what the rows' step would, before a separate optimizer that holds them moves its weights."""
@@ -204,11 +201,6 @@ class RowsState:
         """With a key of their own, ``torch.distributed.checkpoint`` would refuse earlier files."""
         is_emptied = self._dense is not None and self._is_emptied(self._dense)
         labels, undecided = [], {it.name for it in self._undecided(self._banks)}
-        # With `members`, other replica groups take steps without this one.
-        stateful = (it for it in tables if not isinstance(it.optimizer, Sgd))
-        marks = steps_on_their_way([it for it in stateful if not (members_of(it.job) or current_visit())])
-        # These are counted before the moments are read, which may lack them.
-        ahead = {it for it in marks if it.stats().updates_pending}
         for table, moment in zip(tables, moments_to_save(tables), strict=True):
             if self._choices[table.name] == "reset":
                 kind = _TO_BE_RESET
@@ -218,10 +210,7 @@ class RowsState:
                 kind, moment = self._awaited[table]
             else:
                 is_blank = isinstance(table.optimizer, Sgd) or is_untrained(table.client, table.name, moment)
-                kind = _AHEAD if table in ahead else _UNTRAINED if is_blank else _TRAINED
-                if table in marks:
-                    kind += f"@{marks[table]}"
-                record_of(table).named.add(_name_in_saves(kind, moment))
+                kind = _UNTRAINED if is_blank else _TRAINED
             labels.append(f"{table.name} {kind} {moment}")
         return labels
 
@@ -232,10 +221,9 @@ class RowsState:
 
     def _await(self, labels: dict[Table, str]) -> None:
         self._forget_claims()
-        self._has_loaded, fresh = True, set()
+        self._has_loaded = True
         for table, label in labels.items():
             kind, _, moment = (_migration.upgrade_label(label) or label).partition(" ")[2].partition(" ")
-            kind, _, step = (marked := kind).partition("@")
             self._choices[table.name] = "keep"
             if is_accepting():
                 continue
@@ -244,20 +232,14 @@ class RowsState:
             elif kind == _UNDECIDED:
                 self._choices[table.name] = self._choice or _UNDECIDED
             elif not isinstance(table.optimizer, Sgd):
-                self._awaited[table] = marked if kind == _AHEAD else kind, moment
-                if step and has_only_caught_up(table, moment, step):
-                    fresh.add(table)
+                self._awaited[table] = kind, moment
         # It has a trained state as if it had stepped, so a later optimizer is asked what to do with that.
         for bank in (it for it in self._banks if it.weight().requires_grad):
             if any(self._awaited[it][0] != _UNTRAINED for it in bank.tables if it in self._awaited):
                 self._choices |= {name: self._choices[name] or "keep" for name in bank.names}
                 bank.saved.state = bank.saved.state or object()
         # Other workers may step before this one does, so what fits now is not asked about again.
-        asked = [it for it in self._awaited if it not in fresh]
-        try:
-            misfits = set(self._misfits(asked))
-        except HostMissing:  # A restore may follow, so the next step decides.
-            misfits = set(asked)
+        misfits = self._misfits(self._awaited).keys()
         self._found = {it: record_of(it).resumed for it in self._awaited.keys() - misfits}
 
     def _refuse_earlier_runs_rows(self) -> None:
@@ -268,12 +250,11 @@ class RowsState:
         trained = {name for it in self._banks if it.weight().requires_grad for name in it.names}
         tables = [it for it in self._awaited if it.name in trained]
         for table, now in self._misfits(tables).items():
-            kind, saved = self._awaited[table]
-            undrained = " and the gradients that no drain() had delivered yet" if _is_ahead(kind) else ""
+            _, saved = self._awaited[table]
             raise RowsMismatch(
                 f"the optimizer's state dict does not hold the {_rule(table)} state of the table "
                 f"{table.name!r}, which is on the cluster. It belongs with "
-                f"{describe(saved)}{undrained}, but the table has {describe(now)}, so training would "
+                f"{describe(saved)}, but the table has {describe(now)}, so training would "
                 "not go on from where it was saved. Resume with embank.torch.save and resume, with this "
                 "table's model in `state`, or with save_tables and restore_tables, which Lightning takes in "
                 "on_save_checkpoint and on_load_checkpoint. To go on with the state that the rows have now, "
@@ -294,20 +275,19 @@ class RowsState:
                 return True
             if may_be_ahead:
                 return is_trained_on(table, saved)
-            return not _is_ahead(kind) and is_at(table, saved, now) and not has_held_steps(table, saved, now)
+            return is_at(table, saved, now)
 
         # `resume` answers for the tables that it knows.
         resumed = {(it.client, name) for it in (visit.banks if visit else ()) for name in it.names}
         pending = {it: UNKNOWN for it in unsure if (it.client, it.name) in resumed}
         asked = [it for it in unsure if it not in pending]
-        await_last_rounds([] if may_be_ahead else asked)
         return pending | {
             it: now for it, now in zip(asked, moments_of(asked), strict=True) if not fits(it, now)
         }
 
     def _is_known_to_fit(self, table: Table) -> bool:
-        record, name = record_of(table), _name_in_saves(*self._awaited[table])
-        return self._found.get(table) is record.resumed or record.has_resumed(name)
+        record, (_, moment) = record_of(table), self._awaited[table]
+        return self._found.get(table) is record.resumed or record.has_resumed(moment)
 
     def _begin_training(self) -> None:
         """A new optimizer trains on from whatever rows the tables have, even after another's load."""
@@ -317,6 +297,8 @@ class RowsState:
                     table._rejoin()
                 else:
                     table._open().set_generation(None)
+            for record in self._records[bank]:
+                record.is_only_read = record.is_only_read is not False and not bank.weight().requires_grad
             if bank.weight().requires_grad:
                 bank.saved.was_trainable = True
                 _enforce_load(bank)
@@ -338,6 +320,8 @@ class RowsState:
             self._choices |= dict.fromkeys(bank.names, "keep")
             self._states[bank] = bank.saved.state = bank.saved.state or object()
             bank.saved.has_stale_state = False
+            for record in self._records[bank]:
+                record.is_only_read = False
         self._unclaimed = [it for it in self._unclaimed if it not in self._states]
 
     def _joint_job(self) -> Job | None:
@@ -464,12 +448,3 @@ def _has_state(dense: torch.optim.Optimizer | None) -> bool:
 
 def _has_entries(dense: torch.optim.Optimizer) -> bool:
     return any(isinstance(it, dict) and it for it in getattr(dense, "state", {}).values())
-
-
-def _is_ahead(kind: str) -> bool:
-    return kind.partition("@")[0] == _AHEAD
-
-
-def _name_in_saves(kind: str, moment: str) -> str:
-    """What a checkpoint of the same step lists. One from before that step may have the bare moment."""
-    return f"{kind} {moment}" if _is_ahead(kind) else moment

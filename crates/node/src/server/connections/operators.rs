@@ -79,9 +79,6 @@ pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<
                 is_held(server, cluster, shard, table, job).await
             }
             ServerCall::Holders { cluster, shard, tables } => holders(server, cluster, shard, &tables).await,
-            ServerCall::OutsideWrites { cluster, shard, tables, job } => {
-                outside_writes(server, cluster, shard, &tables, job).await
-            }
             ServerCall::IsTrained { cluster, shard, table } => {
                 is_trained(server, cluster, shard, table).await
             }
@@ -215,20 +212,6 @@ async fn holders(
     hosted.confirm().await?;
     let holders = hosted.drive(|replica, _| replica.gradient_holders(tables)).flatten();
     holders.map(ServerAnswer::Holders).ok_or(Refusal::NotPrimary)
-}
-
-async fn outside_writes(
-    server: &Server,
-    cluster: ClusterId,
-    shard: ShardId,
-    tables: &[TableId],
-    job: embank_wire::JobId,
-) -> Result<ServerAnswer, Refusal> {
-    let (hosted, author) = (proven_primary(server, cluster, shard).await?, embank_wire::Author(job.0));
-    let found = hosted.drive(|replica, _| {
-        replica.shard().map(|shard| tables.iter().map(|&it| shard.outside_write(it, author)).collect())
-    });
-    found.flatten().map(ServerAnswer::OutsideWrites).ok_or(Refusal::Busy)
 }
 
 async fn is_trained(
