@@ -48,9 +48,9 @@ impl KeptGradient {
 
     /// Even if the bits are damaged, it is a number.
     fn scale(self) -> f32 {
-        let scale = f32::from_bits(((self.0 >> VALUES_BITS) as u32) << 16).abs();
-        // On ARM, `min` does not pass over a signalling NaN.
-        if scale < MAX_PUSHED_GRADIENT { scale } else { MAX_PUSHED_GRADIENT }
+        // Without their signs, floats sort as their bits do. ARM's `min` of floats would let a signalling NaN through.
+        let bits = ((self.0 >> VALUES_BITS) as u32) << 16 & i32::MAX.cast_unsigned();
+        f32::from_bits(bits.min(MAX_PUSHED_GRADIENT.to_bits()))
     }
 }
 
