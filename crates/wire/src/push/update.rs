@@ -99,6 +99,24 @@ impl UpdateAt {
     /// Reads the counts of row `id`. What they do not say stays as it is, which must be a plain gradient's.
     #[inline(always)]
     pub(super) fn take_counts(&mut self, id: RowId, counts: &mut &[u8]) -> Option<PushedRow> {
+        // Nearly all rows have one byte, or three if they are several trainers' gradients: occurrences, updates and one
+        // step. Which of the two cannot be predicted, so both take the same instructions.
+        if let Some(&bytes) = counts.first_chunk() {
+            let word = u32::from_le_bytes(bytes);
+            let (is_long, updates) = (word & IS_LONG as u32, word >> 8 & 0xff);
+            // The first two bytes end their numbers, no other flag is set, the steps are 1 and the updates at least 1.
+            let unusual_if_long =
+                (word ^ 1 << 16) & 0xff_8000 | word & (HAS_LR | HAS_STATE) as u32 | u32::from(updates == 0);
+            if word & 0x80 | unusual_if_long & is_long.wrapping_neg() == 0 {
+                *counts = &counts[1 + 2 * is_long as usize..];
+                let occurrences = (word & 0x7f) >> (1 + (FLAG_BITS - 1) * is_long);
+                return Some(PushedRow {
+                    id,
+                    updates: std::hint::select_unpredictable(is_long == 1, updates, 1),
+                    occurrences,
+                });
+            }
+        }
         let flags = columns::take(counts)?;
         if flags & IS_LONG == 0 {
             return Some(PushedRow { id, updates: 1, occurrences: (flags >> 1).try_into().ok()? });
@@ -134,7 +152,7 @@ impl UpdateReader<'_> {
     }
 
     /// The gradient with this [number](UpdateAt::number). It goes to `scratch` unless the decoder has the floats anyway.
-    #[inline]
+    #[inline(always)]
     pub fn gradient<'a>(&'a mut self, number: u32, scratch: &'a mut [f32]) -> &'a [f32] {
         self.gradients.row(number as usize, scratch)
     }
@@ -154,5 +172,25 @@ impl UpdateReader<'_> {
     #[inline]
     fn state_of(&self, at: UpdateAt) -> &[u8] {
         &self.states[at.state_offset as usize..][..self.shape.state_bytes()]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// With fewer than four bytes left, counts are read one number at a time.
+    #[test]
+    fn any_three_bytes_of_counts_mean_the_same_whether_or_not_more_follow() {
+        let read = |bytes: &[u8]| {
+            let (table, uses, mut rest) = (TableId(0), Uses::NOW, bytes);
+            let mut at =
+                UpdateAt { table, lr: 0.5, state_offset: 0, row: 0, steps: 1, has_state: false, uses };
+            let row = at.take_counts(RowId(0), &mut rest)?;
+            Some((row, at, bytes.len() - rest.len())).filter(|it| it.2 <= 3)
+        };
+        for bytes in (0..1 << 24).map(u32::to_le_bytes) {
+            assert_eq!(read(&bytes), read(&bytes[..3]), "{bytes:?}");
+        }
     }
 }
