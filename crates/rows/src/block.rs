@@ -143,7 +143,7 @@ enum Reader<'a> {
 
 impl BlockReader<'_> {
     /// As [`Self::decode`], but it writes to `scratch` only if it does not have the floats anyway.
-    #[inline]
+    #[inline(always)]
     pub fn row<'a>(&'a mut self, number: usize, scratch: &'a mut [f32]) -> &'a [f32] {
         match self {
             Self(Reader::Compact(decoder)) => decoder.row(number),

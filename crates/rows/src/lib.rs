@@ -5,6 +5,7 @@
 //!
 //! A *row* is `dim` values followed by its optimizer's state: [`TableSpec::row_floats`] in all.
 
+mod aligned;
 mod batch;
 mod block;
 mod compact;
@@ -17,12 +18,14 @@ mod init;
 mod invalid;
 mod kept;
 mod local_steps;
+mod many_steps;
 mod optimizer;
 mod precision;
 mod simd;
 mod storage;
 mod table;
 
+pub use aligned::{AlignedFloats, room};
 pub use batch::Batch;
 pub use block::{Block, BlockBuilder, BlockReader};
 #[cfg(fuzzing)]
@@ -36,13 +39,14 @@ pub use init::Init;
 pub use invalid::Invalid;
 pub use kept::KeptGradient;
 pub use local_steps::{HeldSteps, RowUpdate, mean_rate};
+pub use many_steps::{ROWS_AT_ONCE, StepColumns, SteppedRows};
 pub use optimizer::{
     MAX_GRADIENT, MAX_LR, MAX_PUSHED_GRADIENT, MAX_SQUARE, Optimizer, check_gradients, check_lr,
     copy_gradients, sum_gradients, sum_scaled_gradients,
 };
 pub use precision::{PullPrecision, TypicalGradient};
 pub use simd::{
-    accumulate, accumulate_within, lanes_holding, largest_magnitude, mean_square, prefetch, prefetch_at,
+    accumulate, add_within, dispatch, lanes_holding, largest_magnitude, mean_square, prefetch, prefetch_at,
 };
 pub use storage::{Rounding, Storage, round_to_bits};
 pub use table::{MAX_DIM, TableSpec};

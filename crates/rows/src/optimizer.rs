@@ -436,9 +436,15 @@ fn ftrl_step(values: &mut [f32], state: &mut [f32], gradient: &[f32], lr: f32, [
 pub(crate) fn rowwise_step(values: &mut [f32], sum: &mut f32, gradient: &[f32], lr: f32, eps: f32) -> f32 {
     let squares = mean_of(gradient, square);
     *sum = add_squares(*sum, squares, values[0]);
-    let scale = lr / (sum.sqrt() + eps);
+    let scale = rowwise_scale(*sum, lr, eps);
     update(values, gradient, |value, g| value - scale * g);
     squares
+}
+
+/// What row-wise Adagrad multiplies a gradient by, once its squares are in the `sum`.
+#[inline(always)]
+pub(crate) fn rowwise_scale(sum: f32, lr: f32, eps: f32) -> f32 {
+    lr / (sum.sqrt() + eps)
 }
 
 /// Adds `squares` to one of Adagrad's sums, in such a way that the sum never stops growing.

@@ -1,11 +1,14 @@
 //! Loops that the compiler can vectorise without changing their result.
 
+use std::cell::Cell;
+
 /// Runs a block compiled for the widest vectors that this processor has.
 ///
 /// Rust never fuses or reorders floating-point operations, so every width gives the same bits.
+#[macro_export]
 macro_rules! vectorised {
     ($body:block) => {
-        $crate::simd::dispatch(
+        $crate::dispatch(
             #[inline(always)]
             || $body,
         )
@@ -17,9 +20,10 @@ pub(crate) use vectorised;
 ///
 /// A row is only a few vectors long, so a loop over it is mostly overhead. The block is therefore compiled once more
 /// for each of the usual widths, in which `$width` is a constant. It should cut its slices to that length.
+#[macro_export]
 macro_rules! vectorised_row {
     ($dim:expr, |$width:ident| $body:block) => {
-        $crate::simd::for_width!($dim, |$width| $crate::simd::vectorised!({
+        $crate::for_width!($dim, |$width| $crate::vectorised!({
             let $width = $width();
             $body
         }))
@@ -29,9 +33,11 @@ pub(crate) use vectorised_row;
 
 /// Repeats `$work` for each usual width and once for all others. `$width` is a closure that returns `$dim`, so that a
 /// usual width is still a constant inside a function that is not inlined.
+#[doc(hidden)]
+#[macro_export]
 macro_rules! for_width {
     ($dim:expr, |$width:ident| $work:expr) => {
-        $crate::simd::for_width!($dim, |$width| $work, 8, 16, 32, 64, 128)
+        $crate::for_width!($dim, |$width| $work, 8, 16, 32, 64, 128)
     };
     ($dim:expr, |$width:ident| $work:expr, $($usual:literal),+) => {
         match $dim {
@@ -46,12 +52,12 @@ macro_rules! for_width {
         }
     };
 }
-pub(crate) use for_width;
 
 /// The bound makes the closure a plain `FnOnce`. Any other kind is called through a shim, and a large one is then
 /// not inlined, and so is compiled without the wide vectors.
+#[doc(hidden)]
 #[inline(always)]
-pub(crate) fn dispatch<T>(body: impl FnOnce() -> T) -> T {
+pub fn dispatch<T>(body: impl FnOnce() -> T) -> T {
     #[cfg(test)]
     let arch = ARCH.get();
     #[cfg(not(test))]
@@ -62,7 +68,7 @@ pub(crate) fn dispatch<T>(body: impl FnOnce() -> T) -> T {
 #[cfg(test)]
 thread_local! {
     /// Lets a test use narrower vectors than its processor has.
-    pub(crate) static ARCH: std::cell::Cell<pulp::Arch> = pulp::Arch::new().into();
+    pub(crate) static ARCH: Cell<pulp::Arch> = pulp::Arch::new().into();
 }
 
 /// Every width of vectors that this processor has.
@@ -137,7 +143,8 @@ pub(crate) fn combine(out: &mut [f32], a: &[f32], b: &[f32], new: impl Fn(f32, f
 /// Adding this to a small float rounds it to an integer, which is then the low bits of the sum.
 pub(crate) const ROUNDER: f32 = 1.5 * (1 << 23) as f32;
 
-const LANES: usize = 8;
+/// Sums over a row's floats are kept in so many lanes, whatever the processor has.
+pub(crate) const LANES: usize = 8;
 const CACHE_LINE_BYTES: usize = 64;
 
 /// `sum += scale * addend`.
@@ -146,10 +153,27 @@ pub fn accumulate(sum: &mut [f32], addend: &[f32], scale: f32) {
     vectorised_row!(sum.len(), |dim| { add_scaled(&mut sum[..dim], &addend[..dim], scale) })
 }
 
-/// `sum += addend`, but no further from zero than `limit`.
-#[inline]
-pub fn accumulate_within(sum: &mut [f32], addend: &[f32], limit: f32) {
-    vectorised_row!(sum.len(), |dim| { update(&mut sum[..dim], addend, |x, y| (x + y).clamp(-limit, limit)) })
+/// `to = from + addend`, but no further from zero than `limit`. `to` may be `from`, and both are as long as `addend`.
+/// Call it in [`vectorised`] code.
+#[inline(always)]
+pub fn add_within(to: &[Cell<f32>], from: &[Cell<f32>], addend: &[f32], limit: f32) {
+    #[inline(always)]
+    fn add<const N: usize>(to: &[Cell<f32>], from: &[Cell<f32>], addend: &[f32], limit: f32) {
+        let (to, from, addend) = (to.as_chunks::<N>().0, from.as_chunks::<N>().0, addend.as_chunks::<N>().0);
+        for i in 0..addend.len() {
+            // As in `one_by_one`, which would keep the loop from being unrolled.
+            std::hint::black_box(());
+            let sums: [f32; N] = vector(|lane| (from[i][lane].get() + addend[i][lane]).clamp(-limit, limit));
+            for lane in 0..N {
+                to[i][lane].set(sums[lane]);
+            }
+        }
+    }
+    let (to, from, len) = (&to[..addend.len()], &from[..addend.len()], addend.len());
+    let (whole, halves) = (len / VECTOR * VECTOR, len / LANES * LANES);
+    add::<VECTOR>(to, from, addend, limit);
+    add::<LANES>(&to[whole..], &from[whole..], &addend[whole..], limit);
+    add::<1>(&to[halves..], &from[halves..], &addend[halves..], limit);
 }
 
 /// The largest absolute value: NaN if there is one, and 0 for no floats.
@@ -227,15 +251,21 @@ fn prefetch_lines<const TO_FIRST_LEVEL: bool>(start: *const u8, bytes: usize) {
 
 /// The mean of `term` over the floats, summed in an order that is the same on every processor.
 #[inline(always)]
-pub(crate) fn mean_of(floats: &[f32], term: impl Fn(f32) -> f32) -> f32 {
-    let (groups, rest) = floats.as_chunks::<LANES>();
-    let mut sums = [0.0; LANES];
-    for group in groups {
-        sums = vector(|i| sums[i] + term(group[i]));
-    }
+pub(crate) fn mean_of(floats: &[f32], term: impl Fn(f32) -> f32 + Copy) -> f32 {
+    let (sums, rest) = (sums_by_lane(floats, term), floats.as_chunks::<LANES>().1);
     // As in `sum_of_pairs`.
     std::hint::black_box(&sums).iter().copied().chain(rest.iter().map(|&x| term(x))).sum::<f32>()
         / floats.len() as f32
+}
+
+/// The sum of `term` in each lane, over the floats that fill all lanes.
+#[inline(always)]
+pub(crate) fn sums_by_lane(floats: &[f32], term: impl Fn(f32) -> f32) -> [f32; LANES] {
+    let mut sums = [0.0; LANES];
+    for group in floats.as_chunks::<LANES>().0 {
+        sums = vector(|i| sums[i] + term(group[i]));
+    }
+    sums
 }
 
 /// The sum of the floats' products. Call it in [`vectorised`] code.

@@ -3,20 +3,19 @@
 use std::cell::Cell;
 use std::ops::{Deref, DerefMut};
 
-use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
-
+use super::group::stride;
 use super::rice::{RiceReader, RiceWriter};
-use crate::simd::VECTOR;
+use crate::aligned::AlignedFloats;
 
 /// No result depends on what an earlier block has left in them. They take at most about 300 kB.
 #[derive(Debug, Default)]
 pub(super) struct Buffers {
     /// The last key before the current group, and then that group's rows.
-    pub key_and_rows: Floats,
-    pub directions: Floats,
-    pub residuals: Floats,
+    pub key_and_rows: AlignedFloats,
+    pub directions: AlignedFloats,
+    pub residuals: AlignedFloats,
     /// A vector for each row of a group, whose lanes are then added up.
-    pub lanes: Floats,
+    pub lanes: AlignedFloats,
     pub ranks: Vec<u16>,
     pub writer: RiceWriter,
     pub reader: RiceReader,
@@ -31,10 +30,15 @@ thread_local! {
 pub(super) struct Borrowed(Option<Box<Buffers>>);
 
 impl Borrowed {
-    pub fn new() -> Self {
+    /// For rows of `dim` floats. The key is zeros, and so is whatever pads a row or a direction.
+    pub fn new(dim: usize) -> Self {
         let mut buffers = SPARE.take().unwrap_or_default();
-        buffers.key_and_rows.0.clear();
-        buffers.directions.0.clear();
+        if dim == stride(dim) {
+            buffers.key_and_rows.first(dim).fill(0.0);
+        } else {
+            buffers.key_and_rows.clear();
+            buffers.directions.clear();
+        }
         Self(Some(buffers))
     }
 }
@@ -59,34 +63,4 @@ impl DerefMut for Borrowed {
     fn deref_mut(&mut self) -> &mut Buffers {
         self.0.as_mut().expect("they go back only when dropped")
     }
-}
-
-/// Rows of whole vectors, aligned so that none straddles two cache lines.
-#[derive(Debug, Default)]
-pub(super) struct Floats(Vec<Vector>);
-
-#[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]
-#[repr(C, align(64))]
-struct Vector([f32; VECTOR]);
-
-impl Floats {
-    /// The first so many floats. Those that it did not have yet are 0.
-    #[inline(always)]
-    pub fn first(&mut self, floats: usize) -> &mut [f32] {
-        let vectors = room(&mut self.0, floats / VECTOR).as_mut_bytes();
-        &mut <[f32]>::mut_from_bytes(vectors).expect("vectors are floats")[..floats]
-    }
-}
-
-/// The first so many items of a buffer that only grows.
-#[inline(always)]
-pub(super) fn room<T: Copy + Default>(buffer: &mut Vec<T>, len: usize) -> &mut [T] {
-    #[cold]
-    fn grow<T: Copy + Default>(buffer: &mut Vec<T>, len: usize) {
-        buffer.resize(len, T::default());
-    }
-    if buffer.len() < len {
-        grow(buffer, len);
-    }
-    &mut buffer[..len]
 }

@@ -3,12 +3,13 @@
 use std::ops::Range;
 
 use super::basis::{direction_bytes, scale};
-use super::buffers::{Borrowed, Buffers, room};
+use super::buffers::{Borrowed, Buffers};
 use super::grid::{Noise, Step, unzigzag};
 use super::group::{Column, GROUP_ROWS, Group, RowSet, columns, prediction, stride};
 use super::kernels::{Kernels, with_kernels};
 use super::rice::Runs;
 use super::{FIXED_HEADER_BYTES, MAX_DECODED, MAX_DIRECTIONS};
+use crate::aligned::room;
 use crate::simd::{largest_of, update, vector};
 
 /// With no larger steps, no codes bring a row near [`MAX_DECODED`], or change a key that is there.
@@ -55,7 +56,7 @@ pub(crate) struct BlockDecoder<'a> {
 impl<'a> BlockDecoder<'a> {
     pub fn new(block: &'a [u8], dim: usize) -> Self {
         let ((header, groups_left), mut buffers) =
-            (Header::split(block, dim).unwrap_or_default(), Borrowed::new());
+            (Header::split(block, dim).unwrap_or_default(), Borrowed::new(dim));
         let (encoded, stride) = (header.directions.chunks_exact(direction_bytes(dim)), stride(dim));
         for (floats, bytes) in
             buffers.directions.first(encoded.len() * stride).chunks_mut(stride).zip(encoded)
@@ -66,14 +67,14 @@ impl<'a> BlockDecoder<'a> {
     }
 
     /// The row with this `number`, which [`count_rows`] must have counted. No earlier one can be read afterwards.
-    #[inline]
+    #[inline(always)]
     pub fn row(&mut self, number: usize) -> &[f32] {
         while number >= self.numbers.end {
             self.next_group();
         }
         let place = number.checked_sub(self.numbers.start).expect("rows are read in order");
-        let (start, stride) = ((1 + place) * stride(self.dim), stride(self.dim));
-        &self.buffers.key_and_rows.first(start + stride)[start..][..self.dim]
+        let start = (1 + place) * stride(self.dim);
+        &self.buffers.key_and_rows.all()[start..][..self.dim]
     }
 
     #[inline(never)]

@@ -1,12 +1,13 @@
 //! Writing a compact block.
 
 use super::basis::Basis;
-use super::buffers::{Borrowed, Buffers, room};
+use super::buffers::{Borrowed, Buffers};
 use super::grid::{Noise, Precision, Step, zigzag};
 use super::group::{Column, GROUP_ROWS, Group, columns, most_rows, prediction, stride};
 use super::kernels::{Kernels, with_kernels};
 use super::rice::Runs;
 use super::{MAX_DIRECTIONS, MAX_FLOAT, max_row_bytes};
+use crate::aligned::room;
 use crate::simd::{
     VECTOR, combine, largest_magnitude, largest_of, one_by_one, sum_of_pairs, update, vector, vectors,
 };
@@ -44,7 +45,7 @@ pub(crate) struct BlockEncoder {
 impl BlockEncoder {
     /// For a block of about so many `rows`.
     pub fn new(dim: usize, rows: usize, basis: &Basis) -> Self {
-        let (chosen, stride, mut buffers) = (basis.worth_sending(rows), stride(dim), Borrowed::new());
+        let (chosen, stride, mut buffers) = (basis.worth_sending(rows), stride(dim), Borrowed::new(dim));
         for (padded, direction) in
             buffers.directions.first(chosen.len() * stride).chunks_mut(stride).zip(chosen)
         {

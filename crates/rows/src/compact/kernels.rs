@@ -15,7 +15,7 @@ macro_rules! with_kernels {
         'chosen: {
             #[cfg(target_arch = "x86_64")]
             if let Some($kernels) = $crate::compact::avx512::Avx512::detect() {
-                break 'chosen $crate::simd::for_width!($dim, |$width| $kernels.run(
+                break 'chosen $crate::for_width!($dim, |$width| $kernels.run(
                     #[inline(always)]
                     || {
                         let $width = $width();
@@ -24,7 +24,7 @@ macro_rules! with_kernels {
                 ));
             }
             let $kernels = $crate::compact::kernels::Portable;
-            break 'chosen $crate::simd::vectorised_row!($dim, |$width| $body);
+            break 'chosen $crate::vectorised_row!($dim, |$width| $body);
         }
     };
 }

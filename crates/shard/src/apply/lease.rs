@@ -102,7 +102,7 @@ impl RowUsage {
     }
 
     /// How long before `step` the row last moved, unless it never has, or did so in a job that had counted further.
-    #[inline]
+    #[inline(always)]
     fn steps_since_move(self, step: Step) -> Option<u32> {
         let moved_at = self.moved_at_and_period >> PERIOD_BITS;
         let steps = ((step.0 as u32).wrapping_sub(moved_at) << PERIOD_BITS) as i32 >> PERIOD_BITS;
@@ -118,10 +118,12 @@ impl From<RowUsage> for [u8; 12] {
 }
 
 /// The rule for one table, as its rounds so far have set it.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Calendar {
     /// 0 if training is exact.
     longest: u32,
+    /// Rounded up.
+    longest_log2: u32,
     /// Of the steps that a window has, or 0 if every step has a round.
     stride_log2: u32,
     is_adaptive: bool,
@@ -155,6 +157,7 @@ impl Calendar {
         let is_damped = staleness.adaptive && spec.optimizer.is_adagrad();
         Self {
             longest,
+            longest_log2: longest.next_power_of_two().ilog2(),
             stride_log2: stride.map_or(0, |it| it.steps().ilog2()),
             root_of_dim,
             is_adaptive: staleness.adaptive,
@@ -179,7 +182,7 @@ impl Calendar {
     }
 
     /// How many steps' gradients a row may be bringing to the round of `step`.
-    #[inline]
+    #[inline(always)]
     pub fn steps_held(&self, usage: RowUsage, step: Step) -> u32 {
         self.period(usage).min(usage.steps_since_move(step).unwrap_or(u32::MAX))
     }
@@ -192,7 +195,7 @@ impl Calendar {
     /// and dividing by that keeps a large job's rows from learning more slowly than a small one's. Other
     /// optimizers are not damped, because counts do not tell how far their rows move. Windows have a
     /// [rule](rule::damped) of their own.
-    #[inline]
+    #[inline(always)]
     pub fn damped(&self, rate: f32, usage: RowUsage, step: Step, steps: u32, occurrences: u32) -> f32 {
         if self.is_in_windows() && self.damping > 0.0 {
             let has_just_moved = usage.steps_since_move(step) == Some(self.stride());
@@ -207,15 +210,15 @@ impl Calendar {
     }
 
     /// A row's usage once the round of `step` has brought it so many `occurrences`.
-    #[inline]
+    #[inline(always)]
     pub fn after_round(&self, usage: RowUsage, step: Step, occurrences: u32) -> RowUsage {
         let occurrences = occurrences.max(1) as f32;
         let steps = usage.steps_since_move(step).unwrap_or(self.period(usage));
         let (past, pace) = (usage.past + occurrences, occurrences / steps as f32);
         let expected_pace = pace.max(past / self.rounds);
-        let earned = (((self.batch(past) - self.hosts) / expected_pace) as u32).max(1).ilog2();
+        let earned = whole_log2((self.batch(past) - self.hosts) / expected_pace);
         let doubled = usage.period_log2().max(self.stride_log2) + 1;
-        let period_log2 = earned.min(doubled).min(self.longest.next_power_of_two().ilog2());
+        let period_log2 = earned.min(doubled).min(self.longest_log2);
         // The next window's damping needs these occurrences back, however long the row had been idle before them.
         let pace =
             if self.is_in_windows() { occurrences / self.steps_held(usage, step) as f32 } else { pace };
@@ -271,19 +274,25 @@ impl Calendar {
         1 << self.stride_log2
     }
 
-    #[inline]
+    #[inline(always)]
     fn period(&self, usage: RowUsage) -> u32 {
         let earned = match (self.is_adaptive, self.is_limited) {
             (true, _) => 1 << usage.period_log2(),
-            (false, true) => 1 << (usage.past as u32).max(1).ilog2(),
+            (false, true) => 1 << whole_log2(usage.past),
             (false, false) => u32::MAX,
         };
         earned.min(self.longest).max(self.stride())
     }
 
     /// How many occurrences a row of this `past` can take in one step without harm.
-    #[inline]
+    #[inline(always)]
     fn batch(&self, past: f32) -> f32 {
         past.min(self.batch_scale * past.sqrt())
     }
+}
+
+/// `(x as u32).max(1).ilog2()`, in a form that the compiler vectorises.
+#[inline(always)]
+fn whole_log2(x: f32) -> u32 {
+    ((if x > 1.0 { x } else { 1.0 }.to_bits() >> 23) - 127).min(31)
 }

@@ -8,7 +8,8 @@ use embank_wire::{LogIndex, Push, Rates, Step};
 use crate::apply::histories::{Histories, RoundTerms};
 use crate::apply::lease::RowUsage;
 use crate::apply::rates::RoundRates;
-use crate::apply::round::{Round, Stepper};
+use crate::apply::round::Round;
+use crate::apply::steps::Stepper;
 use crate::apply::sums::Sums;
 use crate::shard::Shard;
 use crate::table::{ShardTable, current_floats};
@@ -64,7 +65,7 @@ impl Preview {
             self.is_forecast_broken |= tag.breaks_forecast;
         }
         let sums = self.sums.get_or_insert_with(|| Sums::borrow(shard.config.hash_seed));
-        sums.count(&shard.tables, push, 0);
+        sums.mentions.count(&shard.tables, push, 0);
         sums.add_and_keep(push);
         self.stepped = None;
     }
@@ -76,7 +77,7 @@ impl Preview {
 
     /// Whether the round has rows or a rate for `table`.
     pub fn trains(&self, table: TableId) -> bool {
-        self.rates.contains(table) || self.sums.as_ref().is_some_and(|sums| sums.has_table(table))
+        self.rates.contains(table) || self.sums.as_ref().is_some_and(|sums| sums.mentions.has_table(table))
     }
 
     pub(crate) fn open(&mut self, shard: &Shard) -> Option<OpenRows<'_>> {
@@ -88,12 +89,12 @@ impl Preview {
             histories.note_round(
                 self.terms,
                 &self.rates,
-                sums.tables().iter().filter_map(|it| default_rate(it.id)),
+                sums.mentions.tables().iter().filter_map(|it| default_rate(it.id)),
             );
             SteppedRows {
                 applied: shard.applied,
                 histories,
-                rows: vec![None; sums.len()],
+                rows: vec![None; sums.mentions.distinct_rows()],
                 floats: Vec::new(),
             }
         });
@@ -121,7 +122,7 @@ impl OpenRows<'_> {
         id: RowId,
         stored: Option<Row<'_>>,
     ) -> Option<(&[f32], RowUsage)> {
-        let (number, sum) = self.sums.find(table.id, id, table.spec.dim)?;
+        let (number, sum, gradient) = self.sums.find(table.id, id, table.spec.dim)?;
         let (floats, width) = (&mut *self.floats, table.spec.row_floats());
         let (start, usage) = *self.rows[number].get_or_insert_with(|| {
             let start = floats.len();
@@ -138,7 +139,7 @@ impl OpenRows<'_> {
             let usage = stored.map_or(RowUsage::default(), |row| table.usage(row.header));
             let history = self.histories.get(table.id).expect("each table has one");
             let (stepper, floats) = (Stepper::new(table, history, self.terms), &mut floats[start..]);
-            let usage = stepper.step(floats, usage, sum, &mut self.scratch);
+            let usage = stepper.step(floats, usage, sum, gradient, &mut self.scratch);
             planted!(Bug::PeekIsNotRounded, return (start, usage));
             let version = stored.map_or(table.push_stats.first_version, |row| row.header.version);
             table.spec.round(floats, Rounding::Random(id, Version(version.0.saturating_add(1))));

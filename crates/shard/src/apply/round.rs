@@ -3,20 +3,17 @@
 //! The sum of floats depends on their order, so a round's pushes are logged in the order of their hosts, and never in
 //! that of their arrival. A [`crate::Preview`] shows readers the step before it is logged, with the same arithmetic.
 
-use embank_planted::planted;
-use embank_rows::{Optimizer, Rounding, RowId, ShardSalt, TableId};
-use embank_wire::transfer::RoundHistory;
+use embank_rows::{ShardSalt, TableId};
 use embank_wire::{Author, Catalog, Forecast, JobId, Push, Rates, Step, TableInfo, WriterId};
 use serde::{Deserialize, Serialize};
 
 use crate::apply::histories::RoundTerms;
-use crate::apply::lease::{Calendar, RowUsage};
+use crate::apply::mentions::SummedTable;
 use crate::apply::overlaps::JobOverlaps;
 use crate::apply::rates::{self, RoundRates};
-use crate::apply::sums::{Finisher, RowSum, SummedTable};
-use crate::persist::copy_on_write::CopyOnWrite;
+use crate::apply::steps::{SteppedTable, Stepper, Steps};
 use crate::shard::Shard;
-use crate::table::{ApplyContext, RowBatch, ShardTable};
+use crate::table::ApplyContext;
 use crate::windows::WindowRound;
 use crate::windows::moves::Moves;
 use crate::writers::WriterState;
@@ -135,13 +132,13 @@ impl Shard {
         self.hot_lists.note_round(round.overlaps.job, window);
         self.apply_verdicts(at, &pushes);
         let entry_name = self.entry_name();
-        pushes.iter().for_each(|push| self.sums.count(&self.tables, push, entry_name));
+        pushes.iter().for_each(|push| self.sums.mentions.count(&self.tables, push, entry_name));
 
         let Round { step, hosts, is_exact, rules, .. } = *round;
         let (stride, trained_steps) = window.map_or((None, 1), |it| (Some(it.stride), it.trained_steps));
         let terms = RoundTerms { step, hosts, is_exact, rules, stride, trained_steps };
         let default_rate = |it: &SummedTable| (it.id, self.tables.at(it.place).spec.optimizer.lr());
-        self.histories.note_round(terms, &round.rates, self.sums.tables().iter().map(default_rate));
+        self.histories.note_round(terms, &round.rates, self.sums.mentions.tables().iter().map(default_rate));
         self.count_round(at, round.author());
         self.count_training(at.index, &pushes);
         self.step_rows(at, terms, &pushes, &moves);
@@ -154,7 +151,7 @@ impl Shard {
     fn count_round(&mut self, at: ApplyContext, author: Option<Author>) {
         self.news.note_write(author, at.index);
         author.inspect(|&author| self.job_rounds.add(author, at.index));
-        for summed in self.sums.tables() {
+        for summed in self.sums.mentions.tables() {
             let stats = self.tables.stats_at(summed.place);
             stats.note_writes(summed.writes, at.index);
             stats.trained_at = at.index;
@@ -168,109 +165,23 @@ impl Shard {
 
     fn step_rows(&mut self, at: ApplyContext, terms: RoundTerms, pushes: &[&Push], moves: &Moves<'_>) {
         let Self { tables, sums, histories, snapshots, batch, .. } = self;
-        let places = Vec::from_iter(sums.tables().iter().map(|it| it.place));
+        let places = Vec::from_iter(sums.mentions.tables().iter().map(|it| it.place));
         places.iter().for_each(|&place| tables.at(place).prefetch());
         let stepper = |it: &SummedTable| {
-            Stepper::new(tables.at(it.place), histories.get(it.id).expect("each table has one"), terms)
+            (
+                it.place,
+                Stepper::new(tables.at(it.place), histories.get(it.id).expect("each table has one"), terms),
+            )
         };
-        let steppers = Vec::from_iter(sums.tables().iter().map(stepper));
+        let stepped = &SteppedTable::all(sums.mentions.tables().iter().map(stepper));
         tables.change(&places, |tables| {
             snapshots.guard(|guard| {
-                let (places, steppers, scratch) = (&places[..], &steppers[..], Vec::new());
+                let (waiting, scratch) = Default::default();
                 sums.add_up(
                     pushes,
-                    &mut Steps { at, tables, places, steppers, moves, guard, batch, taken: 0, scratch },
+                    &mut Steps { at, tables, stepped, moves, guard, batch, taken: 0, waiting, scratch },
                 );
             });
         });
-    }
-}
-
-/// Takes a round's steps on a shard's rows.
-struct Steps<'a, 'g> {
-    at: ApplyContext,
-    tables: &'a mut [ShardTable],
-    /// These two are for each of the round's tables.
-    places: &'a [usize],
-    steppers: &'a [Stepper<'a>],
-    moves: &'a Moves<'a>,
-    guard: &'a mut CopyOnWrite<'g>,
-    batch: &'a mut RowBatch,
-    /// How many of the batch's rows have had theirs.
-    taken: usize,
-    scratch: Vec<f32>,
-}
-
-impl Finisher for Steps<'_, '_> {
-    #[inline(never)]
-    fn expect(&mut self, rows: &[(usize, RowId)]) {
-        self.batch.for_changing(rows.iter().map(|&(table, id)| (&self.tables[self.places[table]], id)));
-        self.taken = 0;
-    }
-
-    #[inline(always)]
-    fn finish(&mut self, sum: RowSum<'_>) {
-        let (at, table) = (self.at, &mut self.tables[self.places[sum.table]]);
-        let row = self.batch.at(self.taken, sum.id);
-        self.taken += 1;
-        if table.has_applied(at, row) {
-            return;
-        }
-        planted!(Bug::AcknowledgedButDropped if at.index.0.is_multiple_of(64), return);
-        let (stepper, own_move) = (&self.steppers[sum.table], self.moves.of(table.id, sum.id));
-        table.change(at, row, 1, self.guard, |header, floats| {
-            planted!(Bug::HalfAppliedPush if at.index.0.is_multiple_of(64), return Rounding::Nearest);
-            let usage = RowUsage::of(header);
-            header.usage = match own_move.is_some_and(|it| it.add_to(floats, header.version)) {
-                true => stepper.calendar.after_round(usage, stepper.step, sum.occurrences),
-                false => stepper.step(floats, usage, sum, &mut self.scratch),
-            }
-            .into();
-            planted!(Bug::RoundsByLogPosition, return crate::planted_bugs::by_position(header.id, at.index));
-            Rounding::Random(header.id, header.version)
-        });
-    }
-}
-
-/// Takes one round's steps on one table's rows, or on copies of them.
-pub(crate) struct Stepper<'a> {
-    optimizer: Optimizer,
-    step: Step,
-    history: &'a RoundHistory,
-    is_exact: bool,
-    /// As it is after the round.
-    calendar: Calendar,
-}
-
-impl<'a> Stepper<'a> {
-    /// The table's `history` must have the round in it.
-    #[inline]
-    pub fn new(table: &ShardTable, history: &'a RoundHistory, terms: RoundTerms) -> Self {
-        let calendar =
-            match (Calendar::new(&table.spec, &table.staleness, history, terms.stride), terms.rules) {
-                (calendar, 0) => calendar.with_limit(false),
-                (calendar, 1) => calendar.with_limit(table.retention.max_rows.is_some()),
-                (calendar, _) => calendar,
-            };
-        let step = Step(history.next_step.0.wrapping_sub(1));
-        Self { optimizer: table.spec.optimizer, step, history, is_exact: terms.is_exact, calendar }
-    }
-
-    /// Changes a row's `floats`, and returns its new usage.
-    #[inline]
-    pub fn step(
-        &self,
-        floats: &mut [f32],
-        usage: RowUsage,
-        sum: RowSum<'_>,
-        scratch: &mut Vec<f32>,
-    ) -> RowUsage {
-        let steps = if self.is_exact { 1 } else { self.calendar.steps_held(usage, self.step) };
-        let rate = sum.rate.unwrap_or_else(|| rates::mean_of_last(self.history, steps));
-        let rate = self.calendar.damped(rate, usage, self.step, steps, sum.occurrences);
-        planted!(Bug::RoundIgnoresSchedule, let rate = self.optimizer.lr());
-        let gradient = self.optimizer.decayed(sum.gradient, floats, sum.uses, scratch);
-        self.optimizer.step(floats, gradient, rate);
-        self.calendar.after_round(usage, self.step, sum.occurrences)
     }
 }

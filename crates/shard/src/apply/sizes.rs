@@ -9,7 +9,7 @@ use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 
 use crate::apply::entry::LogEntry;
-use crate::apply::sums::hash_of_row;
+use crate::apply::mentions::hash_of_row;
 use crate::retention::admission::{Admission, CANDIDATE_BYTES, counts_as, sighting_bytes};
 use crate::shard::Shard;
 use crate::table::RowBatch;

@@ -12,7 +12,7 @@ mod stored;
 use std::collections::VecDeque;
 
 use embank_rows::{KeptGradient, Rounding, RowId, ShardSalt, Storage, TableId, TableSpec, Version, mix};
-use embank_store::{Place, Row, RowHeader, RowMut, RowStore};
+use embank_store::{Place, Row, RowHeader, RowMut, RowStore, Slot};
 use embank_wire::{LogIndex, Retention, Staleness};
 use zerocopy::{IntoBytes, transmute_mut, transmute_ref};
 
@@ -151,7 +151,7 @@ impl ShardTable {
     }
 
     /// Finds or makes a row, shows it to the `guard`, and counts so many `steps` for it. `edit` takes them on its
-    /// header and floats, and says how those are to be rounded.
+    /// header and floats, and says how those are to be rounded. Returns where the row is.
     #[inline(always)]
     pub fn change(
         &mut self,
@@ -160,7 +160,7 @@ impl ShardTable {
         steps: u16,
         guard: &mut CopyOnWrite<'_>,
         edit: impl FnOnce(&mut RowHeader, &mut [f32]) -> Rounding,
-    ) {
+    ) -> Slot {
         let (slot, is_new) = self.rows.find_or_insert(probe, number, id);
         if !is_new {
             guard.before_change(self.id, slot, || self.rows.row(slot));
@@ -189,6 +189,16 @@ impl ShardTable {
         if is_encoded {
             self.spec.encode(&self.decoded, rounding, words);
         }
+        slot
+    }
+
+    /// The header and floats of a row that the current entry has [changed](Self::change), so that it can go on with
+    /// that. The table must store its floats as such.
+    #[inline(always)]
+    pub fn changed_row(&mut self, slot: Slot) -> (&mut RowHeader, &mut [f32]) {
+        debug_assert_eq!(self.spec.storage, Storage::F32);
+        let RowMut { header, words } = self.rows.row_mut(slot);
+        (header, transmute_mut!(words))
     }
 
     /// What one of its rows' calendar follows from.

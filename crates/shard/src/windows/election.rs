@@ -9,7 +9,7 @@ use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 
 use super::{moves, rule};
-use crate::apply::sums::hash_of_row;
+use crate::apply::mentions::hash_of_row;
 use crate::shard::Shard;
 use crate::table::{RowBatch, ShardTable, fetch_headers};
 

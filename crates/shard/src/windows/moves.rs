@@ -8,8 +8,8 @@ use embank_wire::{HotRows, Push, Refusal};
 use hashbrown::HashTable;
 
 use crate::apply::checks::invalid;
+use crate::apply::mentions::hash_of_row;
 use crate::apply::round::Round;
-use crate::apply::sums::hash_of_row;
 use crate::shard::Shard;
 
 /// A sum of `f32` stops growing at 2^25 times its largest term, so moves up to this size can overflow no row.

@@ -1,6 +1,7 @@
 //! A shard, driven through its log as a replica would drive it.
 
 mod changes;
+mod columns;
 mod extents;
 mod forecasts;
 mod formats;

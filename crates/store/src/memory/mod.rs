@@ -47,7 +47,7 @@ use crate::ExtentId;
 /// How many pages are asked for at once.
 const BURST: usize = 64;
 /// How many ids ahead whole rows are prefetched.
-const ROWS_AHEAD: usize = 8;
+const ROWS_AHEAD: usize = 16;
 /// How many slots ahead of a new row they are.
 const NEW_ROWS_AHEAD: usize = 4;
 /// The processor streams the rest of a wider row by itself.
@@ -55,7 +55,7 @@ const MAX_PREFETCH_BYTES: usize = 640;
 
 /// Where a row lies in its table. It says nothing else about the row, and is valid only until the
 /// row is removed or forgotten, or the table shrinks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Slot(u32);
 
 /// Where a row lies, until it next moves.

@@ -11,8 +11,8 @@ use std::ops::Range;
 
 use zerocopy::IntoBytes;
 
-use super::buffers::room;
 use super::kernels::{Kernels, UnaryWords};
+use crate::aligned::room;
 use crate::simd::one_by_one;
 
 /// Eight numbers' low bits must fit in a word.

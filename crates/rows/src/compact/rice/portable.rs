@@ -3,7 +3,7 @@
 use zerocopy::{IntoBytes, transmute};
 
 use super::{MAX_ORDER, Runs, unary_part};
-use crate::compact::buffers::room;
+use crate::aligned::room;
 use crate::compact::kernels::UnaryWords;
 use crate::simd::{one_by_one, vector, vectors, vectors_mut};
 
