@@ -1,6 +1,7 @@
-//! What a step of many hosts costs one shard: `cargo bench -p embank-shard --bench fan_in [HOSTS [TABLES [ROWS]]]`.
+//! What a step of many hosts costs one shard: `cargo bench -p embank-shard --bench fan_in [HOSTS [TABLES [ROWS [STRIDE]]]]`.
 //!
-//! Each host pushes and reads so many compact rows of tables of four widths, whose ids follow Zipf's law.
+//! Each host pushes and reads so many compact rows of tables of four widths, whose ids follow Zipf's law. With a
+//! stride, each round ends a window, and its hosts nominate their next rows.
 
 use std::hint::black_box;
 use std::time::Instant;
@@ -8,8 +9,8 @@ use std::time::Instant;
 use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, mix};
 use embank_shard::{LogEntry, Shard, ShardConfig};
 use embank_wire::{
-    Catalog, Contents, Push, PushedRow, PushedRowsBuilder, Rates, Read, ReadKind, RoundTag, Sequence, Shape,
-    Step, TableInfo, WantedRowsBuilder, WriterId,
+    Catalog, Contents, Nominees, Part, Push, PushedRow, PushedRowsBuilder, Rates, Read, ReadKind, RoundTag,
+    Sequence, Shape, Step, Stride, TableInfo, WantedRowsBuilder, WindowPart, WriterId,
 };
 
 const WIDTHS: [usize; 4] = [16, 32, 64, 128];
@@ -18,6 +19,7 @@ const STEPS: u64 = 200;
 fn main() {
     let mut given = std::env::args().filter_map(|arg| arg.parse().ok());
     let [hosts, tables, rows]: [u64; 3] = [250, 800, 48].map(|usual| given.next().unwrap_or(usual));
+    let stride = given.next().map(|steps| Stride::try_from(steps as u32).expect("it is 2, 4, 8 or 16"));
     let mut shard = shard_of(tables);
     let first_writer = shard.applied().0 + 1;
     (0..hosts).for_each(|_| _ = shard.apply(shard.applied().next(), &LogEntry::Open));
@@ -38,8 +40,15 @@ fn main() {
                 }
             });
             let (writer, sequence) = (WriterId(first_writer + host), Sequence(step + 1));
-            let tag = Some(RoundTag { hosts: hosts as u32, rates: Rates::all(0.02), ..RoundTag::default() });
-            Push { writer, sequence, tag, rows: pushed.finish(), ..Push::default() }
+            let mut tag = RoundTag { hosts: hosts as u32, rates: Rates::all(0.02), ..RoundTag::default() };
+            if let Some(stride) = stride {
+                let coming = draw((step + 2) * hosts + host, tables, rows);
+                let list = coming.iter().map(|&(_, table, id)| (table, id)).collect();
+                let nominees = Nominees::new(list, coming.iter().map(|_| 1), true);
+                let window = WindowPart { trained_steps: stride.into(), nominees, ..WindowPart::default() };
+                (tag.part, tag.window) = (Part::Window { stride }, Some(Box::new(window)));
+            }
+            Push { writer, sequence, tag: Some(tag), rows: pushed.finish(), ..Push::default() }
         };
         let pushes = Vec::from_iter(keys.iter().zip(0..).map(push));
         let read = |keys: &Vec<_>| {
