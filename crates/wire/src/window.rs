@@ -124,13 +124,16 @@ impl Nominees {
         self.rows.count()
     }
 
-    /// Each row with its count. Stops early where malformed.
+    /// Visits each row with its count. Stops early where malformed.
     #[inline]
-    pub fn iter(&self) -> impl Iterator<Item = (TableId, RowId, u32)> {
+    pub fn for_each(&self, mut visit: impl FnMut(TableId, RowId, u32)) {
         let mut counts = &self.counts[..];
-        self.rows
-            .iter()
-            .map_while(move |(table, id)| Some((table, id, columns::take(&mut counts)?.try_into().ok()?)))
+        for run in self.rows.runs() {
+            for id in run.ids() {
+                let Some(count) = columns::take(&mut counts) else { return };
+                visit(run.table, id, count.try_into().unwrap_or(u32::MAX));
+            }
+        }
     }
 
     /// Their size.

@@ -3,10 +3,10 @@
 //! The result depends on neither the ids of tables, nor the order of nominees, nor the hash seed, so it is the same in
 //! every run. Its caller has [fetched](Shard::fetch_pushes) the nominees, so it does not depend on what was on disk.
 
+use std::hint::select_unpredictable;
+
 use embank_rows::{RowId, TableId};
 use embank_wire::{HotRows, Nominees, Rates, RowList, Stride};
-use hashbrown::HashTable;
-use hashbrown::hash_table::Entry;
 
 use super::{moves, rule};
 use crate::apply::mentions::hash_of_row;
@@ -83,22 +83,31 @@ impl Shard {
 }
 
 /// In order of first mention.
+///
+/// Whether a mention is its row's first cannot be predicted, and a general hash table branches on that. This one takes
+/// both cases alike, and is so sparse that it seldom has to probe further.
 fn count_votes(nominees: &[Nominees], hash_seed: u64) -> Vec<Votes> {
-    let most = nominees.iter().map(|it| it.count()).sum();
-    let (mut votes, mut numbers) = (Vec::<Votes>::with_capacity(most), HashTable::with_capacity(most));
-    for (table, id, count) in nominees.iter().flat_map(|it| it.iter()) {
-        let row = |&number: &u32| (votes[number as usize].0, votes[number as usize].1);
-        let rehash = |number: &u32| hash_of_row(hash_seed, row(number).0, row(number).1);
-        match numbers.entry(hash_of_row(hash_seed, table, id), |it| row(it) == (table, id), rehash) {
-            Entry::Occupied(entry) => {
-                let total = &mut votes[*entry.get() as usize].2;
-                *total = total.saturating_add(count);
+    const SLOTS_FOR_A_MENTION: usize = 2;
+    const EMPTY: u32 = u32::MAX;
+    let mentions = nominees.iter().map(Nominees::count).sum::<usize>();
+    let mut numbers = vec![EMPTY; (mentions * SLOTS_FOR_A_MENTION).next_power_of_two()];
+    let (mut votes, mut rows, last_slot) = (vec![Votes::default(); mentions], 0, numbers.len() - 1);
+    for nominees in nominees {
+        nominees.for_each(|table, id, count| {
+            votes[rows as usize] = (table, id, 0);
+            let mut slot = hash_of_row(hash_seed, table, id) as usize & last_slot;
+            loop {
+                let number = select_unpredictable(numbers[slot] == EMPTY, rows, numbers[slot]);
+                let row = &mut votes[number as usize];
+                if (row.0, row.1) == (table, id) {
+                    (row.2, numbers[slot]) = (row.2.saturating_add(count), number);
+                    rows += u32::from(number == rows);
+                    break;
+                }
+                slot = (slot + 1) & last_slot;
             }
-            Entry::Vacant(entry) => {
-                entry.insert(votes.len() as u32);
-                votes.push((table, id, count));
-            }
-        }
+        });
     }
+    votes.truncate(rows as usize);
     votes
 }

@@ -99,17 +99,23 @@ impl Job {
 
 #[test]
 fn a_row_is_hot_by_all_hosts_counts_together_and_by_its_past() {
-    let mut job = Job::new();
-    job.train(500, 3);
-    job.train(500, 4);
-    // At a reach of 0.16, a new row is hot from 3 occurrences, and one with a past of 1,000 from 15.
-    let [a, b] = [[(1, 1), (2, 2), (3, 7), (4, 7)], [(4, 8), (3, 7), (2, 1), (1, 1)]]
-        .map(|rows| nominating(&rows.map(|(id, count)| (TABLE, id, count))));
-    job.end_window(1, &[], [a, b]);
-    assert_eq!(job.hot(), [(2, true), (4, true)]);
-    let rows = told(&job.logged.shard).unwrap();
-    assert_eq!((rows[0].0.version, &rows[0].1[..]), (Version(0), &[0.0; 3][..]));
-    assert_eq!((rows[1].0.version.0, rows[1].1.clone()), job.row(4));
+    // Rows 1 to 99 are new, and rows 101 to 199 have a past. Each occurs as often as its last two digits say.
+    let elect = |share: fn(u32) -> u32| {
+        let mut job = Job::new();
+        job.end_window(500, &Vec::from_iter((101..200).map(|id| (id, 1.0))), [quiet(), quiet()]);
+        let counts = (1..200).map(|id| (id, id as u32 % 100));
+        let a = Vec::from_iter(counts.clone().map(|(id, count)| (TABLE, id, share(count))));
+        let b = Vec::from_iter(counts.rev().map(|(id, count)| (TABLE, id, count - share(count))));
+        job.end_window(1, &[], [nominating(&a), nominating(&b)]);
+        let rows = told(&job.logged.shard).unwrap();
+        assert!(rows.iter().all(|(row, floats)| (row.version.0, floats.clone()) == job.row(row.id.0)));
+        Vec::from_iter(rows.iter().map(|(row, _)| row.id.0))
+    };
+    let hot = elect(|count| count / 2);
+    let (least_new, least_old) = (hot[0], hot.iter().find(|&&id| id > 100).unwrap() - 100);
+    assert!(1 < least_new && least_new < least_old);
+    assert_eq!(hot, Vec::from_iter((least_new..100).chain(100 + least_old..200)));
+    assert_eq!(hot, elect(|count| count));
 }
 
 #[test]
@@ -182,7 +188,7 @@ fn a_move_is_added_in_place_of_the_sums_which_still_count() {
     let [mut moved, mut summed] = [Job::new(), Job::new()];
     for (job, window) in [(&mut moved, moving(7, 0, &[0.5, -2.0, 3.0])), (&mut summed, quiet())] {
         job.train(1, 7);
-        job.end_window(400, &[(7, 1.0), (8, 1.0)], [quiet(), window]);
+        job.end_window(40_000, &[(7, 1.0), (8, 1.0)], [quiet(), window]);
     }
     let mut once = Job::new();
     once.train(1, 7);
