@@ -178,4 +178,5 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [short-steps-at-scale](short-steps-at-scale.md): 500 workers with a step of 50 ms on real machines, the PyTorch job on 256 ranks, and lost machines.
 - [whose-rows](whose-rows.md): what proves that a table or a checkpoint is a job's own to destroy.
 - [placement-by-memory](placement-by-memory.md): spreading rebuilds, copies in proportion to memory, and dead servers that leave the map.
+- [long-rounds-on-the-shard](long-rounds-on-the-shard.md): the election of hot rows, when a move counts, leases in windows, and what nominees cost.
 - [long-rounds](long-rounds.md): how windows were fitted into the cache's entries and calendar, and what their design had missed.

@@ -136,6 +136,8 @@ bugs! {
     LookupOvertakesStep = "lookup-overtakes-step",
     /// A table keeps its moment when its rows change.
     MomentOutlivesWrite = "moment-outlives-write",
+    /// A shard stores a hot row's move as the whole row.
+    MoveReplacesRow = "move-replaces-row",
     /// A new primary does not wait for a writer until it has heard from it.
     NewPrimaryForgetsWriters = "new-primary-forgets-writers",
     /// A push that is sent again is applied again.
@@ -218,6 +220,8 @@ bugs! {
     StaleAfterReadDelay = "stale-after-read-delay",
     /// A host adds up its trainers' gradients in the order in which their batches came.
     StepInArrivalOrder = "step-in-arrival-order",
+    /// A shard applies a hot row's sums as well as its move.
+    SumsBesideMove = "sums-beside-move",
     /// A sweep takes all rows on disk for young.
     SweepSkipsColdRows = "sweep-skips-cold-rows",
     /// Only the first row with an id's tag is fetched, and is taken to settle whether that id has a row.

@@ -1,5 +1,6 @@
 //! The rounds of a job that is in windows: one part from each host, and the hot rows in the answer.
 
+use embank_planted::Bug;
 use embank_replica::MemoryShare;
 use embank_rows::Version;
 use embank_wire::{HotRow, HotRows, Nominees, Stride, WindowAnswer, WindowPart};
@@ -105,6 +106,20 @@ fn hosts_that_disagree_about_the_stride_the_path_or_the_hot_rows_are_told_so() {
         assert!(matches!(&told[..], [Refusal::Invalid(why)] if why.contains(expected)), "{told:?}");
         assert_eq!(cluster.updates(), 0);
     }
+}
+
+#[test]
+fn a_move_is_added_to_its_row_in_place_of_the_sums() {
+    let row = || {
+        let mut cluster = Cluster::new();
+        let hosts = cluster.job(1);
+        cluster.end_window(hosts, 1, quiet());
+        cluster.end_window(hosts, 2, WindowPart { moves: row_7(0, 10.0), ..quiet() });
+        cluster.row()
+    };
+    assert_eq!(row(), (2, 8.0));
+    let wrong = [Bug::MoveReplacesRow, Bug::SumsBesideMove].map(|bug| embank_planted::with(bug, row).1);
+    assert_eq!(wrong, [10.0, 6.0]);
 }
 
 #[test]

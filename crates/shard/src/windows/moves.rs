@@ -3,6 +3,7 @@
 //! A move is added, and never stored as a whole row, since a row that has just turned hot has had a round that its
 //! copies have not seen. It takes the place of its row's sums, which still bring the row's counts and its version.
 
+use embank_planted::planted;
 use embank_rows::{Optimizer, RowId, TableId, Version, accumulate};
 use embank_wire::{HotRows, Push, Refusal};
 use hashbrown::HashTable;
@@ -59,8 +60,10 @@ impl Move<'_> {
         let is_same_row = self.from.era() == version.era() || self.from.age() == 0;
         let fits = is_same_row && self.floats.len() == floats.len();
         if fits {
+            planted!(Bug::MoveReplacesRow, floats.fill(0.0));
             accumulate(floats, self.floats, 1.0);
         }
+        planted!(Bug::SumsBesideMove, return false);
         fits
     }
 }
