@@ -2,15 +2,17 @@
 
 import os
 import signal
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 
 import numpy as np
 import pytest
+from trainers import agent_of
 from windows import ALL_IDS, LEASED, PLAIN, STRIDE, Team, Trainer, batch, reference
 
 import embank
 from embank import _packed
-from harness import Cluster
+from harness import Cluster, wait_until
+from harness.process import is_running
 
 pytestmark = pytest.mark.filterwarnings("error::embank.StalenessWarning")
 
@@ -75,7 +77,7 @@ def test_evaluation_and_an_all_reduce_that_fails_change_no_step(connect, name):
     first_rows, entry = enter(team)
     team.train(6)
     alone = team.trainers[2]
-    # It evaluates on rows that it has announced, since others would be read early, and then be kept.
+    alone.job.tables[0].read(ALL_IDS)
     alone.job.tables[0].lookup(batch(2, 3, alone.step))
     working, alone.all_reduce, updates = alone.all_reduce, time_out, alone.updates()
     with pytest.raises(TimeoutError, match="no sum yet"):
@@ -222,10 +224,14 @@ def test_survivors_regroup_after_a_hosts_death_and_lose_none_of_their_updates(co
     *survivors, _, _ = team.trainers
     for trainer in team.trainers[2:]:
         trainer.job.tables[0].client.flush()  # Otherwise the test could not know what the host has lost.
-    os.kill(team.trainers[2].job.tables[0].stats().agent.pid, signal.SIGKILL)
+    agent = agent_of(team.trainers[2].job.tables[0])
+    os.kill(agent, signal.SIGKILL)
+    wait_until(lambda: not is_running(agent), "the agent dies")
     for trainer in team.trainers[2:]:
-        with suppress(embank.Error):
-            trainer.job.close()
+        with pytest.raises(embank.UpdatesLost) as lost:
+            trainer.job.step([(trainer.job.tables[0], [1, 2], np.ones((2, 8), np.float32))])
+        assert (lost.value.refused, lost.value.unknown) == (0, 2)
+        trainer.job.close()
 
     def go_on(trainer):
         if trainer in survivors:

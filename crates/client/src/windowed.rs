@@ -119,21 +119,28 @@ impl Windowed {
     /// Once the cache has accepted the gradients, the step has succeeded. If the job then cannot finish entering or
     /// leaving windows, the trainer's next call goes on with that.
     fn step(&self, objection: Objection, operands: &mut [Operand], timeout: Duration) -> Result<Answer> {
-        let (mut driver, mut windows) = (self.driver(timeout)?, self.windows.lock());
-        let earlier = windows.steps_taken();
-        windows.begin_step(Given::of(operands)?.gradients, objection)?;
-        drop(windows);
-        match self.drive(&mut driver, Purpose::Step, operands, timeout) {
-            Err(error) if self.windows.lock().steps_taken() == earlier => return Err(error),
-            Ok(()) if self.windows.lock().steps_taken() == earlier => {
-                return Err(Error::Invalid("the job has left its rounds in the middle of a step".into()));
+        let mut driver = self.driver(timeout)?;
+        let untold = self.untold.lock().take();
+        let prepared = untold.map_or_else(|| self.drive(&mut driver, Purpose::Lookup, &mut [], timeout), Err);
+        let earlier = self.windows.lock().steps_taken();
+        let stepped = prepared.map_err(|error| with_updates_of(operands, error)).and_then(|()| {
+            self.windows.lock().begin_step(Given::of(operands)?.gradients, objection)?;
+            self.drive(&mut driver, Purpose::Step, operands, timeout)
+        });
+        let is_accepted = self.windows.lock().steps_taken() > earlier;
+        match stepped {
+            Err(told_once @ (Error::UpdatesLost(_) | Error::HistoryChanged)) if is_accepted => {
+                *self.untold.lock() = Some(told_once);
+                Ok(Answer::Done)
             }
-            Err(told_once @ (Error::UpdatesLost(_) | Error::HistoryChanged)) => {
-                *self.untold.lock() = Some(told_once)
+            _ if is_accepted => Ok(Answer::Done),
+            // A question that finds the agent gone leaves it to the hand-over to count the updates in doubt.
+            Err(Error::Refused(Cause::AgentLost { .. })) => {
+                self.cache.call(&Operation::Step(objection, None), operands, timeout)
             }
-            Ok(()) | Err(_) => {}
+            Err(error) => Err(error),
+            Ok(()) => Err(Error::Invalid("the job has left its rounds in the middle of a step".into())),
         }
-        Ok(Answer::Done)
     }
 
     fn drain(&self, timeout: Duration) -> Result<Answer> {
@@ -223,6 +230,9 @@ impl Windowed {
 
 impl Session for Windowed {
     fn call(&self, operation: &Operation, operands: &mut [Operand], timeout: Duration) -> Result<Answer> {
+        if let Operation::Step(objection, _) = *operation {
+            return self.step(objection, operands, timeout);
+        }
         let untold = self.untold.lock().take_if(|_| operation.reports_losses());
         match (operation, untold) {
             (Operation::Close(_), Some(untold)) => {
@@ -231,7 +241,6 @@ impl Session for Windowed {
             (_, Some(untold)) => Err(untold),
             (&Operation::Prefetch { steps_ahead }, _) => self.announce(steps_ahead, operands, timeout),
             (Operation::Lookup, _) => self.look_up(operands, timeout),
-            (&Operation::Step(objection, _), _) => self.step(objection, operands, timeout),
             (Operation::Drain, _) => self.drain(timeout),
             (Operation::Control(control), _) => {
                 let verdict = self.windows.lock().verdict();
@@ -271,4 +280,14 @@ impl Drop for Driver<'_> {
     fn drop(&mut self) {
         self.guard.set(self.all_reduce.take());
     }
+}
+
+/// A step that reports the loss of its agent counts its own updates among those in doubt, and its caller relies on that.
+fn with_updates_of(step: &[Operand], mut error: Error) -> Error {
+    if let Error::UpdatesLost(lost) = &mut error
+        && matches!(*lost.reason, Error::Refused(Cause::AgentLost { .. }))
+    {
+        lost.unknown += step.iter().map(|it| it.batch.distinct().len() as u64).sum::<u64>();
+    }
+    error
 }

@@ -8,6 +8,7 @@ mod exactness;
 mod expiry;
 mod free_running;
 mod hostile_network;
+mod hot_rows;
 mod large_steps;
 mod loads;
 mod memory;

@@ -35,7 +35,7 @@ impl StepClocks {
             Operation::Prefetch { .. }
                 | Operation::Lookup
                 | Operation::Step(..)
-                | Operation::Control(Control::Verdict)
+                | Operation::Control(Control::Verdict | Control::HotRows { .. } | Control::Ages)
         )
     }
 
