@@ -7,11 +7,13 @@
 //! has just ended. The shard computes that very sum when it gets the move, so a copy cannot drift from its row.
 
 use embank_rows::{
-    Batch, MAX_PUSHED_GRADIENT, RowId, ShardId, Version, largest_magnitude, mix, sum_scaled_gradients,
+    Batch, MAX_PUSHED_GRADIENT, RowId, ShardId, ShardSalt, Version, largest_magnitude, mix, prefetch,
+    sum_scaled_gradients,
 };
 use embank_wire::{HotRow, HotRows};
 
 use super::tables::JobTables;
+use crate::ahead::ahead;
 use crate::call::Gradients;
 
 /// The copies of all shards' hot rows.
@@ -28,6 +30,8 @@ struct ShardCopies {
     rows: Vec<RowCopy>,
     /// A hash table of places in `rows`, with open addressing.
     index: Vec<u32>,
+    /// A bit for each hash that some row has.
+    filter: Vec<u64>,
     /// Each row's values and optimizer's state.
     floats: Vec<f32>,
     /// The same as they were before the window's first step, for the rows that have moved.
@@ -55,6 +59,8 @@ struct RowCopy {
 }
 
 const NO_ROW: u32 = u32::MAX;
+/// How many rows ahead a loop asks memory for them.
+const ROWS_AHEAD: usize = 8;
 
 impl HotCopies {
     /// It has no rows yet, so every shard's are [due](Self::due).
@@ -106,7 +112,12 @@ impl HotCopies {
         versions: &mut [Version],
     ) {
         let dim = tables[table].info.spec.dim;
-        for (position, copies, row) in self.find(tables, table, batch) {
+        let found = self.find(tables, table, batch);
+        for (i, &Found { position, copies, row }) in found.iter().enumerate() {
+            for later in ahead(&found, i, ROWS_AHEAD) {
+                prefetch(&values[later.position * dim..][..dim]);
+                prefetch(&later.copies.floats[later.row.at as usize..][..dim]);
+            }
             if versions[position] <= row.version {
                 versions[position] = row.version;
                 values[position * dim..][..dim].copy_from_slice(&copies.floats[row.at as usize..][..dim]);
@@ -117,12 +128,16 @@ impl HotCopies {
     /// Writes this trainer's gradients of one table's hot rows into a buffer of zeros.
     pub fn fill(&self, tables: &JobTables, table: usize, gradients: &Gradients, buffer: &mut [f32]) {
         let (dim, values) = (tables[table].info.spec.dim, gradients.values.get());
-        for (position, copies, row) in self.find(tables, table, &gradients.batch) {
-            if let Some(sum_at) = row.sum_at {
-                let gradient = (&values[position * dim..][..dim], gradients.scale);
-                let sum = &mut buffer[copies.first_sum + sum_at as usize..][..dim];
-                sum_scaled_gradients(sum, None, std::iter::once(gradient));
+        let starts =
+            |it: &Found<'_>| Some((it.position * dim, it.copies.first_sum + it.row.sum_at? as usize));
+        let hot = Vec::from_iter(self.find(tables, table, &gradients.batch).iter().filter_map(starts));
+        for (i, &(from, to)) in hot.iter().enumerate() {
+            for &(from, to) in ahead(&hot, i, ROWS_AHEAD) {
+                prefetch(&values[from..][..dim]);
+                prefetch(&buffer[to..][..dim]);
             }
+            let gradient = (&values[from..][..dim], gradients.scale);
+            sum_scaled_gradients(&mut buffer[to..][..dim], None, std::iter::once(gradient));
         }
     }
 
@@ -166,19 +181,38 @@ impl HotCopies {
         self.shards[shard.0 as usize].is_current = false;
     }
 
-    /// The rows of a batch that have copies, each with its position in the batch.
-    fn find<'a>(
-        &'a self,
-        tables: &JobTables,
-        table: usize,
-        batch: &'a Batch,
-    ) -> impl Iterator<Item = (usize, &'a ShardCopies, &'a RowCopy)> + use<'a> {
-        let (salt, shards) = (tables[table].salt, self.shards.len() as u32);
-        batch.distinct().iter().enumerate().filter_map(move |(position, &id)| {
-            let copies = &self.shards[id.shard(salt, shards).0 as usize];
-            Some((position, copies, copies.find(table as u32, id)?))
-        })
+    /// The rows of a batch that have copies.
+    fn find(&self, tables: &JobTables, table: usize, batch: &Batch) -> Vec<Found<'_>> {
+        let (salt, shards, ids) = (tables[table].salt, self.shards.len() as u32, batch.distinct());
+        let copies_of = |id: RowId| &self.shards[id.shard(salt, shards).0 as usize];
+        // Whether a row is hot cannot be predicted, so most that are not are sorted out without a branch.
+        let (mut likely, mut count) = (vec![0; ids.len() + 1], 0);
+        for (position, &id) in (0..).zip(ids) {
+            likely[count] = position;
+            count += usize::from(copies_of(id).may_have(hash(id, salt)));
+        }
+        let mut found = Vec::with_capacity(count);
+        found.extend(likely[..count].iter().filter_map(|&position: &u32| {
+            let (position, id) = (position as usize, ids[position as usize]);
+            let copies = copies_of(id);
+            Some(Found { position, copies, row: copies.find(table as u32, id, hash(id, salt))? })
+        }));
+        found
     }
+}
+
+/// A row of a batch, and its copy.
+#[derive(Clone, Copy)]
+struct Found<'a> {
+    position: usize,
+    copies: &'a ShardCopies,
+    row: &'a RowCopy,
+}
+
+/// A row's shard follows from the upper half of the same hash.
+#[inline]
+fn hash(id: RowId, salt: ShardSalt) -> usize {
+    mix(id.0 ^ salt.0) as u32 as usize
 }
 
 impl ShardCopies {
@@ -188,18 +222,21 @@ impl ShardCopies {
         self.floats.clear();
         self.index.clear();
         self.index.resize((4 * told.count()).next_power_of_two(), NO_ROW);
+        self.filter.clear();
+        self.filter.resize(self.index.len().div_ceil(8), 0);
         (self.hot_rows, self.sums, self.checksum, self.is_current) = (0, 0, 0, true);
         for (HotRow { table, id, version, is_hot }, floats) in told.iter() {
             let fits = |&place: &usize| tables[place].info.spec.row_floats() == floats.len();
             let Some(place) = tables.place_of_id(table).filter(fits) else { continue };
-            let (table, at) = (place as u32, self.floats.len() as u32);
-            match last.find(table, id).filter(|it| it.has_moved) {
+            let (table, at, hash) = (place as u32, self.floats.len() as u32, hash(id, tables[place].salt));
+            match last.find(table, id, hash).filter(|it| it.has_moved) {
                 Some(row) => {
                     self.floats.extend(floats.iter().zip(last.move_of(row, floats.len())).map(|(a, b)| a + b))
                 }
                 None => self.floats.extend_from_slice(floats),
             }
-            let slot = self.slot_of(table, id);
+            let (slot, word) = (self.slot_of(table, id, hash), (hash / 64) & (self.filter.len() - 1));
+            self.filter[word] |= 1 << (hash % 64);
             self.index[slot] = self.rows.len() as u32;
             let sum_at = is_hot.then_some(self.sums as u32);
             self.rows.push(RowCopy { id, version, table, at, sum_at, has_moved: false });
@@ -243,18 +280,24 @@ impl ShardCopies {
     }
 
     #[inline]
-    fn find(&self, table: u32, id: RowId) -> Option<&RowCopy> {
+    fn may_have(&self, hash: usize) -> bool {
+        let word = self.filter.get((hash / 64) & self.filter.len().wrapping_sub(1));
+        word.is_some_and(|it| it >> (hash % 64) & 1 == 1)
+    }
+
+    #[inline]
+    fn find(&self, table: u32, id: RowId, hash: usize) -> Option<&RowCopy> {
         if self.rows.is_empty() {
             return None;
         }
-        self.rows.get(self.index[self.slot_of(table, id)] as usize)
+        self.rows.get(self.index[self.slot_of(table, id, hash)] as usize)
     }
 
     /// The slot of the index that has a row, or else the free one where it belongs.
     #[inline]
-    fn slot_of(&self, table: u32, id: RowId) -> usize {
+    fn slot_of(&self, table: u32, id: RowId, hash: usize) -> usize {
         let mask = self.index.len() - 1;
-        let mut slot = mix(id.0 ^ u64::from(table) << 48) as usize & mask;
+        let mut slot = hash & mask;
         while self.rows.get(self.index[slot] as usize).is_some_and(|it| (it.id, it.table) != (id, table)) {
             slot = (slot + 1) & mask;
         }
