@@ -101,7 +101,7 @@ impl Windowed {
         }
         operands.iter_mut().for_each(|it| it.floats = Floats::Wanted { versions: true });
         let answer = self.cache.call(&Operation::Lookup, operands, timeout)?;
-        let windows = self.windows.lock();
+        let mut windows = self.windows.lock();
         for Operand { table, batch, floats } in operands {
             if let Floats::Found(rows) = floats {
                 #[allow(

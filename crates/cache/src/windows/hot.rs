@@ -6,9 +6,11 @@
 //! A copy is *anchored* at the start of each window, at the value that its shard has told plus its move in the window that
 //! has just ended. The shard computes that very sum when it gets the move, so a copy cannot drift from its row.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use embank_rows::{
-    Batch, MAX_PUSHED_GRADIENT, RowId, ShardId, ShardSalt, Version, largest_magnitude, mix, prefetch,
-    sum_scaled_gradients,
+    Batch, MAX_PUSHED_GRADIENT, RowId, ShardId, ShardSalt, Version, mix, prefetch, sum_scaled_gradients,
 };
 use embank_wire::{HotRow, HotRows};
 
@@ -22,6 +24,8 @@ pub(super) struct HotCopies {
     shards: Vec<ShardCopies>,
     /// The memory of the copies that were replaced last.
     spare: ShardCopies,
+    /// By table, the last batch that was looked up since any copies were replaced. Its gradients usually come next.
+    looked_up: BTreeMap<usize, (Arc<Batch>, Vec<Found>)>,
 }
 
 /// One shard's rows that are hot in its present window, or were in the window before.
@@ -89,6 +93,7 @@ impl HotCopies {
 
     /// Begins the next window of each of these shards, with the rows that it has told.
     pub fn anchor<'a>(&mut self, told: impl Iterator<Item = (ShardId, &'a HotRows)>, tables: &JobTables) {
+        self.looked_up.clear();
         for (shard, rows) in told {
             let copies = &mut self.shards[shard.0 as usize];
             self.spare.fill(rows, copies, tables);
@@ -104,40 +109,51 @@ impl HotCopies {
     /// Writes the copies over the rows that the cache has given for a batch. Where the cache has a higher version, somebody
     /// has written to the row since its shard told it, so the cache's stays.
     pub fn patch(
-        &self,
+        &mut self,
         tables: &JobTables,
         table: usize,
-        batch: &Batch,
+        batch: &Arc<Batch>,
         values: &mut [f32],
         versions: &mut [Version],
     ) {
         let dim = tables[table].info.spec.dim;
         let found = self.find(tables, table, batch);
-        for (i, &Found { position, copies, row }) in found.iter().enumerate() {
+        let copy = |it: &Found| &self.shards[it.shard as usize].floats[it.at as usize..][..dim];
+        for (i, row) in found.iter().enumerate() {
             for later in ahead(&found, i, ROWS_AHEAD) {
-                prefetch(&values[later.position * dim..][..dim]);
-                prefetch(&later.copies.floats[later.row.at as usize..][..dim]);
+                prefetch(&values[later.position as usize * dim..][..dim]);
+                prefetch(copy(later));
             }
+            let position = row.position as usize;
             if versions[position] <= row.version {
                 versions[position] = row.version;
-                values[position * dim..][..dim].copy_from_slice(&copies.floats[row.at as usize..][..dim]);
+                values[position * dim..][..dim].copy_from_slice(copy(row));
             }
         }
+        self.looked_up.insert(table, (batch.clone(), found));
     }
 
     /// Writes this trainer's gradients of one table's hot rows into a buffer of zeros.
     pub fn fill(&self, tables: &JobTables, table: usize, gradients: &Gradients, buffer: &mut [f32]) {
-        let (dim, values) = (tables[table].info.spec.dim, gradients.values.get());
-        let starts =
-            |it: &Found<'_>| Some((it.position * dim, it.copies.first_sum + it.row.sum_at? as usize));
-        let hot = Vec::from_iter(self.find(tables, table, &gradients.batch).iter().filter_map(starts));
-        for (i, &(from, to)) in hot.iter().enumerate() {
-            for &(from, to) in ahead(&hot, i, ROWS_AHEAD) {
+        let (dim, values, batch) = (tables[table].info.spec.dim, gradients.values.get(), &gradients.batch);
+        let found = match self.looked_up.get(&table) {
+            Some((known, found)) if Arc::ptr_eq(known, batch) || known.distinct() == batch.distinct() => {
+                found
+            }
+            _ => &self.find(tables, table, batch),
+        };
+        let starts = |it: &Found| {
+            Some((it.position as usize * dim, self.shards[it.shard as usize].first_sum + it.sum_at? as usize))
+        };
+        for (i, row) in found.iter().enumerate() {
+            for (from, to) in ahead(found, i, ROWS_AHEAD).filter_map(starts) {
                 prefetch(&values[from..][..dim]);
                 prefetch(&buffer[to..][..dim]);
             }
-            let gradient = (&values[from..][..dim], gradients.scale);
-            sum_scaled_gradients(&mut buffer[to..][..dim], None, std::iter::once(gradient));
+            if let Some((from, to)) = starts(row) {
+                let gradient = (&values[from..][..dim], gradients.scale);
+                sum_scaled_gradients(&mut buffer[to..][..dim], None, std::iter::once(gradient));
+            }
         }
     }
 
@@ -182,31 +198,58 @@ impl HotCopies {
     }
 
     /// The rows of a batch that have copies.
-    fn find(&self, tables: &JobTables, table: usize, batch: &Batch) -> Vec<Found<'_>> {
+    fn find(&self, tables: &JobTables, table: usize, batch: &Batch) -> Vec<Found> {
         let (salt, shards, ids) = (tables[table].salt, self.shards.len() as u32, batch.distinct());
         let copies_of = |id: RowId| &self.shards[id.shard(salt, shards).0 as usize];
         // Whether a row is hot cannot be predicted, so most that are not are sorted out without a branch.
-        let (mut likely, mut count) = (vec![0; ids.len() + 1], 0);
+        let (mut likely, mut count) = (vec![0u32; ids.len() + 1], 0);
         for (position, &id) in (0..).zip(ids) {
             likely[count] = position;
             count += usize::from(copies_of(id).may_have(hash(id, salt)));
         }
         let mut found = Vec::with_capacity(count);
-        found.extend(likely[..count].iter().filter_map(|&position: &u32| {
-            let (position, id) = (position as usize, ids[position as usize]);
-            let copies = copies_of(id);
-            Some(Found { position, copies, row: copies.find(table as u32, id, hash(id, salt))? })
-        }));
+        for &position in &likely[..count] {
+            let id = ids[position as usize];
+            if let Some(&RowCopy { version, at, sum_at, .. }) =
+                copies_of(id).find(table as u32, id, hash(id, salt))
+            {
+                found.push(Found { position, shard: id.shard(salt, shards).0, at, sum_at, version });
+            }
+        }
         found
     }
 }
 
-/// A row of a batch, and its copy.
-#[derive(Clone, Copy)]
-struct Found<'a> {
-    position: usize,
-    copies: &'a ShardCopies,
-    row: &'a RowCopy,
+/// A row's position in a batch, and what its [`RowCopy`] says.
+struct Found {
+    position: u32,
+    shard: u32,
+    at: u32,
+    sum_at: Option<u32>,
+    version: Version,
+}
+
+/// What one pass over a row's sum tells.
+struct Summary {
+    is_zero: bool,
+    /// Whether all floats are finite, and no larger than a shard would take.
+    is_sound: bool,
+    checksum: u32,
+}
+
+impl Summary {
+    /// Without their signs, floats sort as their bits do. So integers can do it all, in any processor's vectors.
+    #[inline]
+    fn of(sum: &[f32]) -> Self {
+        const SIGN: u32 = 1 << 31;
+        let (mut any, mut excess, mut checksum) = (0, 0, 0u32);
+        for bits in sum.iter().map(|it| it.to_bits()) {
+            any |= bits;
+            excess |= MAX_PUSHED_GRADIENT.to_bits().wrapping_sub(bits & !SIGN);
+            checksum = checksum.wrapping_add(bits);
+        }
+        Self { is_zero: any & !SIGN == 0, is_sound: excess & SIGN == 0, checksum }
+    }
 }
 
 /// A row's shard follows from the upper half of the same hash.
@@ -254,18 +297,17 @@ impl ShardCopies {
             let Some(sum_at) = row.sum_at else { continue };
             let spec = &tables[row.table as usize].info.spec;
             let sum = &mut buffer[sum_at as usize..][..spec.dim];
-            let largest = largest_magnitude(sum);
+            let Summary { is_zero, is_sound, checksum } = Summary::of(sum);
             match rates[row.table as usize] {
                 // Under Adagrad a gradient of zero changes nothing, so the buffer need not say which rows were used.
-                _ if largest == 0.0 => {}
-                Some(lr) if largest <= MAX_PUSHED_GRADIENT => {
+                _ if is_zero => {}
+                Some(lr) if is_sound => {
                     let place = row.at as usize..row.at as usize + spec.row_floats();
                     if !std::mem::replace(&mut row.has_moved, true) {
                         self.anchors[place.clone()].copy_from_slice(&self.floats[place.clone()]);
                     }
                     spec.optimizer.step(&mut self.floats[place], sum, lr);
-                    let bits = sum.iter().fold(0u32, |all, it| all.wrapping_add(it.to_bits()));
-                    self.checksum = self.checksum.wrapping_add(mix(row.id.0 ^ u64::from(bits) << 32));
+                    self.checksum = self.checksum.wrapping_add(mix(row.id.0 ^ u64::from(checksum) << 32));
                 }
                 _ => is_complete = false,
             }

@@ -221,7 +221,7 @@ impl Windows {
     }
 
     /// Writes the trainer's copies of hot rows over those that a lookup has returned.
-    pub fn patch(&self, table: Handle, batch: &Batch, values: &mut [f32], versions: &mut [Version]) {
+    pub fn patch(&mut self, table: Handle, batch: &Arc<Batch>, values: &mut [f32], versions: &mut [Version]) {
         let is_served = |&place: &usize| self.has_hot_rows() && !self.tables[place].is_evicted;
         if let Some(place) = self.tables.place_of(table).filter(is_served) {
             self.hot.patch(&self.tables, place, batch, values, versions);
