@@ -296,6 +296,13 @@ impl ShardCopies {
         for row in &mut self.rows {
             let Some(sum_at) = row.sum_at else { continue };
             let spec = &tables[row.table as usize].info.spec;
+            // The processor would stop reading ahead at the end of each page.
+            let later = |all: &[f32], at: u32, len| all.get(at as usize + ROWS_AHEAD * len..).and_then(|it| it.get(..len)).into_iter().for_each(prefetch);
+            later(buffer, sum_at, spec.dim);
+            later(&self.floats, row.at, spec.row_floats());
+            if !row.has_moved {
+                later(&self.anchors, row.at, spec.row_floats());
+            }
             let sum = &mut buffer[sum_at as usize..][..spec.dim];
             let Summary { is_zero, is_sound, checksum } = Summary::of(sum);
             match rates[row.table as usize] {
