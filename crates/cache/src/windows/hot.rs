@@ -10,7 +10,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use embank_rows::{
-    Batch, MAX_PUSHED_GRADIENT, RowId, ShardId, ShardSalt, Version, mix, prefetch, sum_scaled_gradients,
+    Batch, MAX_PUSHED_GRADIENT, RowId, ShardId, ShardSalt, Version, largest_magnitude, mix, prefetch,
+    sum_scaled_gradients,
 };
 use embank_wire::{HotRow, HotRows};
 
@@ -229,29 +230,6 @@ struct Found {
     version: Version,
 }
 
-/// What one pass over a row's sum tells.
-struct Summary {
-    is_zero: bool,
-    /// Whether all floats are finite, and no larger than a shard would take.
-    is_sound: bool,
-    checksum: u32,
-}
-
-impl Summary {
-    /// Without their signs, floats sort as their bits do. So integers can do it all, in any processor's vectors.
-    #[inline]
-    fn of(sum: &[f32]) -> Self {
-        const SIGN: u32 = 1 << 31;
-        let (mut any, mut excess, mut checksum) = (0, 0, 0u32);
-        for bits in sum.iter().map(|it| it.to_bits()) {
-            any |= bits;
-            excess |= MAX_PUSHED_GRADIENT.to_bits().wrapping_sub(bits & !SIGN);
-            checksum = checksum.wrapping_add(bits);
-        }
-        Self { is_zero: any & !SIGN == 0, is_sound: excess & SIGN == 0, checksum }
-    }
-}
-
 /// A row's shard follows from the upper half of the same hash.
 #[inline]
 fn hash(id: RowId, salt: ShardSalt) -> usize {
@@ -296,25 +274,19 @@ impl ShardCopies {
         for row in &mut self.rows {
             let Some(sum_at) = row.sum_at else { continue };
             let spec = &tables[row.table as usize].info.spec;
-            // The processor would stop reading ahead at the end of each page.
-            let later = |all: &[f32], at: u32, len| all.get(at as usize + ROWS_AHEAD * len..).and_then(|it| it.get(..len)).into_iter().for_each(prefetch);
-            later(buffer, sum_at, spec.dim);
-            later(&self.floats, row.at, spec.row_floats());
-            if !row.has_moved {
-                later(&self.anchors, row.at, spec.row_floats());
-            }
             let sum = &mut buffer[sum_at as usize..][..spec.dim];
-            let Summary { is_zero, is_sound, checksum } = Summary::of(sum);
+            let largest = largest_magnitude(sum);
             match rates[row.table as usize] {
                 // Under Adagrad a gradient of zero changes nothing, so the buffer need not say which rows were used.
-                _ if is_zero => {}
-                Some(lr) if is_sound => {
+                _ if largest == 0.0 => {}
+                Some(lr) if largest <= MAX_PUSHED_GRADIENT => {
                     let place = row.at as usize..row.at as usize + spec.row_floats();
                     if !std::mem::replace(&mut row.has_moved, true) {
                         self.anchors[place.clone()].copy_from_slice(&self.floats[place.clone()]);
                     }
                     spec.optimizer.step(&mut self.floats[place], sum, lr);
-                    self.checksum = self.checksum.wrapping_add(mix(row.id.0 ^ u64::from(checksum) << 32));
+                    let bits = sum.iter().fold(0u32, |all, it| all.wrapping_add(it.to_bits()));
+                    self.checksum = self.checksum.wrapping_add(mix(row.id.0 ^ u64::from(bits) << 32));
                 }
                 _ => is_complete = false,
             }
