@@ -21,8 +21,8 @@ TABLES = [(8, embank.RowwiseAdagrad(lr=0.05)), (3, embank.Adagrad(lr=0.1))]
 
 
 def batch(rank: int, ranks: int, step: int) -> np.ndarray:
-    """A row occurs at most twice in a window, and is cold, or else at least 64 times, and is hot."""
-    rare = np.arange(ROWS).reshape(3, -1)[step % 3][rank::ranks]
+    """A row occurs once in a window, and is cold, or else at least 64 times, and is hot."""
+    rare = np.arange(ROWS).reshape(STRIDE, -1)[step % STRIDE][rank::ranks]
     busy = np.random.default_rng(step // 5).choice(ROWS, 24)[(rank + step) % 2 :: 2]
     return np.concatenate([rare, busy.repeat(64)])
 
@@ -163,7 +163,7 @@ def reference(
         return sums
 
     def are_busy(steps: range) -> np.ndarray:
-        return sum(np.bincount(ids_of(step), minlength=ROWS) for step in steps if step > 0) > 2
+        return sum(np.bincount(ids_of(step), minlength=ROWS) for step in steps if step > 0) > 1
 
     on_shards = np.hstack([first_rows, np.full((ROWS, dim), optimizer.initial_accumulator)])
     on_shards = stepped(on_shards, sums_of(on_shards, 0))
