@@ -33,8 +33,10 @@ use crate::batch::{Pack, PackRow, Section};
 const LEAST_FLOATS: usize = 16;
 /// One of this size or more starts on a page, and so shares none with another.
 const PAGE_FLOATS: usize = 1024;
-/// A larger buffer gives its pages back after each use, since it is probably for one large read.
+/// A larger buffer gives its pages back after each use, since it may be for one large read.
 const MOST_KEPT_FLOATS: usize = 64 << 20;
+/// Once so many of a size have been taken, it is that of a job's steps, and further buffers keep their pages too.
+const USES_BEFORE_KEPT: usize = 8;
 
 /// A lane reads or writes only a row or two on each small page of a buffer, and finding the page then takes longer than
 /// that. So a buffer of at least this size gets huge pages.
@@ -58,6 +60,8 @@ struct Free {
     /// For each size, which is a power of two, the buffers that were given back.
     by_size: BTreeMap<usize, Vec<usize>>,
     never_used: usize,
+    /// How often each size above [`MOST_KEPT_FLOATS`] has been taken.
+    uses: BTreeMap<usize, usize>,
     /// The numbers of a shared mapping's huge pages that have been asked for.
     huge_pages: BTreeSet<usize>,
 }
@@ -65,9 +69,16 @@ struct Free {
 impl Free {
     /// Only once all the `floats` have been used does it cut up a larger buffer, since that is never whole again.
     fn take(&mut self, size: usize, floats: usize) -> Option<usize> {
-        let fresh = self.never_used.next_multiple_of(size.min(PAGE_FLOATS));
-        if let Some(offset) = self.by_size.get_mut(&size).and_then(Vec::pop) {
-            return Some(offset);
+        let (mut fresh, mut is_kept) = (self.never_used.next_multiple_of(size.min(PAGE_FLOATS)), true);
+        if size > MOST_KEPT_FLOATS {
+            let uses = self.uses.entry(size).or_default();
+            *uses += 1;
+            is_kept = *uses > USES_BEFORE_KEPT;
+            fresh = fresh.next_multiple_of(HUGE_PAGE_FLOATS) + if is_kept { 0 } else { PAGE_FLOATS };
+        }
+        let given_back = self.by_size.entry(size).or_default();
+        if let Some(latest) = given_back.iter().rposition(|&it| keeps_pages(it, size) == is_kept) {
+            return Some(given_back.remove(latest));
         } else if size <= floats.saturating_sub(fresh) {
             self.never_used = fresh + size;
             return Some(fresh);
@@ -109,7 +120,7 @@ impl Arena {
     pub fn take_mapped(self: &Arc<Self>, len: usize) -> Option<Buffer> {
         let (map, mut free) = (self.map.as_ref()?, self.free.lock().expect("it is held for no other code"));
         let offset = free.take(size_for(len), map.len() / size_of::<f32>())?;
-        if self.is_shared && (LEAST_HUGE_FLOATS..=MOST_KEPT_FLOATS).contains(&len) {
+        if self.is_shared && len >= LEAST_HUGE_FLOATS && keeps_pages(offset, size_for(len)) {
             let pages = offset / HUGE_PAGE_FLOATS..=(offset + len - 1) / HUGE_PAGE_FLOATS;
             pages.filter(|&page| free.huge_pages.insert(page)).for_each(|page| make_huge(map, page));
         }
@@ -146,7 +157,7 @@ impl Arena {
     }
 
     fn give_back(&self, offset: usize, size: usize) {
-        if let Some(map) = self.map.as_ref().filter(|_| size > MOST_KEPT_FLOATS) {
+        if let Some(map) = self.map.as_ref().filter(|_| !keeps_pages(offset, size)) {
             let advice = match self.is_shared {
                 #[cfg(target_os = "linux")]
                 true => UncheckedAdvice::Remove,
@@ -178,6 +189,11 @@ fn make_huge(map: &MmapRaw, page: usize) {
 
 #[cfg(not(target_os = "linux"))]
 fn make_huge(_: &MmapRaw, _: usize) {}
+
+/// It follows from a buffer's place alone, so that a borrower knows it too. A GPU must pin no pages that may go.
+fn keeps_pages(offset: usize, size: usize) -> bool {
+    size <= MOST_KEPT_FLOATS || offset.is_multiple_of(HUGE_PAGE_FLOATS)
+}
 
 fn size_for(len: usize) -> usize {
     len.max(LEAST_FLOATS).next_power_of_two()
@@ -222,7 +238,8 @@ impl Buffer {
     pub fn pages(&self) -> Option<(Arc<Arena>, Range<usize>)> {
         let (Home::Arena(arena, _) | Home::Borrowed(arena, _)) = &self.home else { return None };
         let (start, size) = (self.start.addr().get(), size_for(self.len));
-        let is_stable = (PAGE_FLOATS..=MOST_KEPT_FLOATS).contains(&size);
+        let offset = (start - arena.map.as_ref()?.as_ptr().addr()) / size_of::<f32>();
+        let is_stable = size >= PAGE_FLOATS && keeps_pages(offset, size);
         is_stable.then(|| (arena.clone(), start..start + size * size_of::<f32>()))
     }
 
@@ -530,5 +547,18 @@ mod tests {
         let again = arena.take(2 * MOST_KEPT_FLOATS);
         assert_eq!((again.place(), before[99], after[0]), (place, 1.0, 3.0));
         assert!(again[MOST_KEPT_FLOATS] == 0.0 || cfg!(not(target_os = "linux")));
+    }
+
+    #[test]
+    fn a_huge_size_that_recurs_keeps_its_pages_and_only_then_may_anybody_pin_it() {
+        let (arena, len) = (Arc::new(Arena::private()), MOST_KEPT_FLOATS + 1);
+        for uses in 1..=USES_BEFORE_KEPT + 3 {
+            let mut buffer = arena.take(len);
+            let borrowed = arena.borrow(0, buffer.place().unwrap()).unwrap();
+            let may_be_pinned = [&buffer, &borrowed].map(|it| it.pages().is_some());
+            assert_eq!(may_be_pinned, [uses > USES_BEFORE_KEPT; 2]);
+            let was_kept = std::mem::replace(&mut buffer[len / 2], 1.0) == 1.0;
+            assert!(was_kept == (uses > USES_BEFORE_KEPT + 1) || cfg!(not(target_os = "linux")));
+        }
     }
 }
