@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING, Any
 
 from embank import _native
 from embank._batch import Values
-from embank._native import Packed, Slot, add_up, merge, pack, slot_of
+from embank._native import Packed, Slot, add_up, adjoin, merge, pack, slot_of, stack_indices
 from embank._native import pool as gather
 from embank._native import sum_rows as sum_by_row
 from embank._table import Table
@@ -27,6 +27,7 @@ __all__ = [
     "Slot",
     "Tables",
     "add_up",
+    "adjoin",
     "announce",
     "buffer",
     "fetch",
@@ -35,6 +36,7 @@ __all__ = [
     "pack",
     "push",
     "slot_of",
+    "stack_indices",
     "sum_by_row",
     "verdict",
 ]

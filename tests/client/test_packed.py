@@ -155,3 +155,26 @@ def test_merged_packs_have_each_row_once_with_all_its_occurrences(new_table):
     assert first.matches(np.asfortranarray(first_ids), ends)
     assert not first.matches(second_ids, ends)
     assert not first.matches(first_ids, np.array([41, 80, 120]))
+
+
+def test_stacked_indices_lead_to_each_ids_row_and_the_paddings_beyond_all(bank):
+    tables, _ = bank(4)
+    ends = np.array([2, 2, 4])
+    wanted = ([5, 5, PADDING, 6], PADDING), ([PADDING] * 4, PADDING), ([PADDING, 7, 7, 7], None)
+    packs = _packed.pack([(tables, np.array(ids), ends, padding) for ids, padding in wanted])
+    indices, sizes, has_padding = _packed.stack_indices(packs)
+    assert (indices.tolist(), sizes, has_padding) == ([0, 0, 5, 1, 5, 5, 5, 5, 2, 3, 4, 4], [2, 0, 3], True)
+    unused_padding = _packed.pack([(tables, np.array([5, 6, 7, 8]), ends, PADDING)])
+    assert not _packed.stack_indices([packs[2], *unused_padding])[2]
+
+
+def test_only_neighbours_in_one_buffer_are_adjoined(bank):
+    tables, _ = bank(4)
+    one, other = (_packed.buffer(tables, 32).reshape(8, 4) for _ in range(2))
+    one[:], other[:] = np.arange(64).reshape(2, 8, 4)
+    parts = [one[:2], one[:0], one[2:3], one[4:], other[:4], other[4:6].copy(), other[6:]]
+    runs = _packed.adjoin(parts, 4)
+    assert [len(it) for it in runs] == [3, 4, 4, 2, 2]
+    assert (np.concatenate(runs) == np.concatenate(parts)).all() and np.shares_memory(runs[0], one)
+    with pytest.raises(ValueError, match="one width"):
+        _packed.adjoin(parts, 2)

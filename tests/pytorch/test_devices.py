@@ -177,7 +177,7 @@ def test_many_rows_go_straight_from_a_few_pinned_buffers_of_the_cache(client, de
             optimizer.step()
     assert_same_weights(model, plain)
     if has_copies(device):
-        assert copies == ["_send"] * 4 + ["_receive"], "one for each table, and one for all indices"
+        assert copies == ["_send"] * 3 + ["_receive"], "one for each width, and one for all indices"
         assert 0 < len(pinned) < 24 and all(pinned) == (device.type == "cuda")
 
 

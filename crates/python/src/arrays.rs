@@ -217,6 +217,32 @@ pub(crate) fn find(floats: &[f32]) -> Option<Values> {
     (start + floats.len() <= range.end).then(|| Values(buffer.clone(), start..start + floats.len()))
 }
 
+/// The same rows in as few matrices as need no copy: neighbours in one buffer become one. All must have `dim` columns.
+#[pyfunction]
+pub(crate) fn adjoin<'py>(matrices: Vec<Bound<'py, PyAny>>, dim: usize) -> PyResult<Vec<Bound<'py, PyAny>>> {
+    let mut runs = Vec::<(Bound<'py, PyAny>, Option<Values>)>::new();
+    for matrix in matrices {
+        let array =
+            Array::<f32>::exactly(&matrix).filter(|it| matches!(it.shape[..], [_, width] if width == dim));
+        let array = array.ok_or_else(|| PyValueError::new_err("rows must be matrices of one width"))?;
+        match (runs.last_mut().and_then(|it| it.1.as_mut()), find(array.get())) {
+            _ if array.span() == 0 => {}
+            (Some(run), Some(next)) if Arc::ptr_eq(&run.0, &next.0) && run.1.end == next.1.start => {
+                run.1.end = next.1.end;
+            }
+            (_, values) => runs.push((matrix, values)),
+        }
+    }
+    let as_matrix = |(first, values): (Bound<'py, PyAny>, Option<Values>)| match values {
+        Some(values) => {
+            let rows = values.1.len() / dim;
+            Ok(show(first.py(), values, &[rows, dim])?.into_any())
+        }
+        None => Ok(first),
+    };
+    runs.into_iter().map(as_matrix).collect()
+}
+
 /// Whole pages that later arrays will lie in too. They stay mapped for as long as this lives.
 #[pyclass(frozen, module = "embank._native")]
 pub(crate) struct Slot {

@@ -53,7 +53,7 @@ mod _native {
 
     #[pymodule_export]
     use crate::{
-        arrays::{Slot, slot_of},
+        arrays::{Slot, adjoin, slot_of},
         bags::{pool, sum_rows},
         batch::{Batch, start_numpy},
         checkpoints::{
@@ -66,7 +66,9 @@ mod _native {
         inputs::{bag_lengths, fingerprint},
         job::Job,
         named::{fetch, prefetch},
-        packed::{OpenTables, Packed, add_up, announce, fetch_packed, merge, pack, packed_updates},
+        packed::{
+            OpenTables, Packed, add_up, announce, fetch_packed, merge, pack, packed_updates, stack_indices,
+        },
         run_command,
         saves::{Files, absolute_url, agent_may_hold_steps, remove_checkpoints, tagged_checkpoints},
         serving::Reader,

@@ -188,6 +188,32 @@ pub(crate) fn merge<'py>(py: Python<'py>, all: Vec<Py<Packed>>) -> PyResult<(Pac
     ))
 }
 
+type Stacked<'py> = (Bound<'py, PyArray1<i32>>, Vec<usize>, bool);
+
+/// For one matrix of all these packs' rows: each id's row, and for padding the matrix's height. Also how many rows each
+/// pack has, and whether any id is padding.
+#[pyfunction]
+pub(crate) fn stack_indices(py: Python<'_>, all: Vec<Py<Packed>>) -> PyResult<Stacked<'_>> {
+    let packs =
+        all.iter().map(|it| Ok(it.get().deduplicated(py)?.distinct())).collect::<PyResult<Vec<_>>>()?;
+    let sizes = Vec::from_iter(packs.iter().map(|it| it.rows));
+    let ids = packs.iter().map(|it| it.indices.len()).sum::<usize>();
+    let height = i32::try_from(sizes.iter().sum::<usize>()).ok().filter(|_| ids < i32::MAX as usize);
+    let height =
+        height.ok_or_else(|| PyValueError::new_err("a GPU takes under 2**31 ids of one width at a time"))?;
+    let (mut indices, mut first) = (Vec::with_capacity(ids), 0);
+    for pack in packs {
+        let rows = pack.rows as i32;
+        indices.extend(
+            pack.indices.iter().map(|&it| if it as i32 == rows { height } else { first + it as i32 }),
+        );
+        first += rows;
+    }
+    let may_have_padding = all.iter().any(|it| it.get().pack.get().is_ok_and(Pack::has_padding));
+    let has_padding = may_have_padding && indices.contains(&height);
+    Ok((PyArray1::from_vec(py, indices), sizes, has_padding))
+}
+
 type Added<'py> = (Vec<(Packed, Bound<'py, PyArrayDyn<f32>>)>, Bound<'py, PyArray1<f32>>);
 
 /// For each list of packs of the same tables with their gradients, the [`merge`] and the sum, in a buffer that the cache

@@ -203,7 +203,7 @@ class EmbeddingBag(_OneTable):
         if (
             weights is not None
         ):  # A copy, since the caller may fill its tensor again before the backward pass.
-            form = replace(form, weights=weights.to(torch.float32, copy=True).contiguous())
+            form = replace(form, weights=weights.to(torch.float32, copy=True).contiguous(), is_regular=False)
         return self._pull(asked, [form], may_recur=weights is None)[0]  # type: ignore[no-any-return]
 
     def _traceable_forward(self, input: Tensor, offsets: Tensor | None, weights: Tensor | None) -> Tensor:

@@ -48,13 +48,16 @@ class Form:
     are each feature's first columns there."""
     offsets: bytes | None = None
     """Those that the module was given, if the ``lengths`` come from there."""
+    is_regular: bool = False
+    """Whether it comes from ``regular_form``, and so may recur in every step."""
 
 
 @lru_cache(4096)
 def regular_form(shape: tuple[int, ...], dim: int, length: int = 1, mean: bool = False) -> Form:
     """For bags of one ``length``. Equal forms are the same object."""
     bags = math.prod(shape)
-    return Form((*shape, dim), bags * length, None if length == 1 else np.full(bags, length), mean)
+    lengths = None if length == 1 else np.full(bags, length)
+    return Form((*shape, dim), bags * length, lengths, mean, is_regular=True)
 
 
 class Wanted(NamedTuple):
@@ -148,43 +151,30 @@ class _Joint:
     indices: Any = None
 
     def __init__(self, wanted: dict[int, Wanted]) -> None:
-        self._wanted, self._forms = wanted, [it.form for it in wanted.values()]
-        self._sizes, self._dim = (
-            [len(it.packed) for it in wanted.values()],
-            next(iter(wanted.values())).bank.shape[1],
-        )
-        self._bags = [it.ids if it.lengths is None else len(it.lengths) for it in self._forms]
-        self._is_pooled = any(it.lengths is not None or it.weights is not None for it in self._forms)
-        self._has_padding = False
+        self._wanted, self._forms = wanted, tuple(it.form for it in wanted.values())
+        self._dim = next(iter(wanted.values())).bank.shape[1]
+        is_regular = all(it.is_regular for it in self._forms)
+        self._layout = (_regular_layout if is_regular else _layout_of)(self._forms)
+        self._bags, self._is_pooled = self._layout.bags, self._layout.offsets is not None
 
     def arrays(self, with_rows: bool) -> list[list[NDArray[Any]]]:
         """What the device needs: the rows, each id's row, and the bags' ends, factors and columns."""
-        indices, lengths, factors, first = [], [], [], 0
-        for it, size, bags in zip(self._wanted.values(), self._sizes, self._bags, strict=True):
-            own = it.packed.indices()
-            is_padding = own == size if it.bank.may_have_padding() else None
-            indices.append(own + first if first else own)
-            if is_padding is not None and is_padding.any():
-                self._has_padding, indices[-1] = True, np.where(is_padding, sum(self._sizes), indices[-1])
-            first += size
-            if self._is_pooled:
-                lengths.append(np.ones(bags, np.int64) if it.form.lengths is None else it.form.lengths)
-                factors.append(_factors(lengths[-1], it.form.mean, is_padding))
-        columns = self._forms[0].columns
-        self._has_factors = any(np.any(it.mean) for it in self._forms) and self._is_pooled
-        return [
-            *[[it.rows for it in self._wanted.values()]] * with_rows,
-            indices,
-            *([[np.cumsum(np.concatenate([[0], *lengths]))]] if self._is_pooled else ()),
-            *[factors] * self._has_factors,
-            *([] if columns is None else [[(columns[:, None] + np.arange(self._dim)).reshape(-1)]]),
-        ]
+        _, packs, rows, _ = zip(*self._wanted.values(), strict=True)
+        indices, self._sizes, self._has_padding = _packed.stack_indices(packs)
+        _, offsets, is_mean, factors = self._layout
+        if factors is not None and self._has_padding:
+            real_ids = np.concatenate([[0], np.cumsum(indices != sum(self._sizes))])
+            factors = _factors(np.diff(real_ids[offsets]), is_mean)
+        if (columns := self._forms[0].columns) is not None:
+            columns = (columns[:, None] + np.arange(self._dim)).reshape(-1)
+        matrices = [_packed.adjoin(rows, self._dim) or [rows[0]]] if with_rows else []
+        return matrices + [[it] for it in (indices, offsets, factors, columns) if it is not None]
 
     def receive(self, sent: Iterator[Tensor], with_rows: bool) -> None:
         self._rows: Any = next(sent) if with_rows else None
         self.indices = next(sent)
         self._offsets: Any = next(sent) if self._is_pooled else None
-        self._factors = next(sent).unsqueeze(1) if self._has_factors else None
+        self._factors = None if self._layout.factors is None else next(sent).unsqueeze(1)
         self._columns: Any = None if self._forms[0].columns is None else next(sent)
         self._weights = self._forms[0].weights  # Lookups that are gathered together have none.
 
@@ -198,28 +188,34 @@ class _Joint:
         return sums if self._factors is None else sums.mul_(self._factors)
 
     def outputs(self) -> dict[int, Tensor]:
-        parts = zip(self._wanted, self._vectors().split_with_sizes(self._bags), self._forms, strict=True)
-        # `data` makes each a tensor of its own, which its model may change in place.
-        return {place: part.view(form.shape).data for place, part, form in parts}
+        # Neither this split nor `data` makes views, so the model may change each output in place.
+        vectors = self._vectors().unsafe_split_with_sizes(self._bags)
+        parts = zip(self._wanted, vectors, self._forms, strict=True)
+        return {at: part if len(it.shape) == 2 else part.view(it.shape).data for at, part, it in parts}
 
     def write_columns(self, output: Tensor) -> None:
         features, samples = len(self._columns) // self._dim, len(output)
         by_sample = self._vectors().view(features, samples, self._dim).transpose(0, 1)
         output.index_copy_(1, self._columns, by_sample.reshape(samples, len(self._columns)))
 
+    @torch.no_grad()
     def backward(self, gradients: dict[int, Tensor]) -> dict[int, Tensor]:
         given = [gradients.get(it) for it in self._wanted]
         if (some := next((it for it in given if it is not None), None)) is None:
             return {}
         if self._columns is None:
             parts = [
-                some.new_zeros(bags, self._dim) if it is None else it.detach().reshape(bags, self._dim)
+                some.new_zeros(bags, self._dim)
+                if it is None
+                else it
+                if it.ndim == 2
+                else it.reshape(bags, self._dim)
                 for it, bags in zip(given, self._bags, strict=True)
             ]
             of_bags = parts[0] if len(parts) == 1 else torch.cat(parts)
         else:
             shape = len(some), len(self._columns) // self._dim, self._dim
-            of_bags = some.detach().index_select(1, self._columns).view(shape).transpose(0, 1).flatten(0, 1)
+            of_bags = some.index_select(1, self._columns).view(shape).transpose(0, 1).flatten(0, 1)
         sums = self._sum_by_row(of_bags if self._factors is None else of_bags * self._factors)
         return dict(zip(self._wanted, sums.split_with_sizes(self._sizes), strict=True))
 
@@ -230,8 +226,8 @@ class _Joint:
             return of_bags.new_empty(0, self._dim)
         in_order, order = self.indices.sort(stable=True)
         # The padding's terms come last, and make a row that is dropped.
-        starts = torch.searchsorted(in_order, torch.arange(rows + 2, device=device))
-        bags = torch.searchsorted(self._offsets, order, right=True).sub_(1) if self._is_pooled else order
+        starts = torch.searchsorted(in_order, torch.arange(rows + 2, dtype=torch.int32, device=device))
+        bags = torch.searchsorted(self._offsets[1:], order.int(), right=True) if self._is_pooled else order
         chunks = torch.cat([starts, torch.arange(0, len(order), _CHUNK, device=device)]).sort().values
         of_chunks = _sum_bags(of_bags, bags, chunks, None if self._weights is None else self._weights[order])
         firsts = torch.searchsorted(chunks, starts)
@@ -251,11 +247,33 @@ def _sum_bags(vectors: Tensor, indices: Tensor, offsets: Tensor, weights: Tensor
     )
 
 
-def _factors(lengths: Ids, mean: Any, is_padding: NDArray[np.bool_] | None) -> Values:
-    """What each bag's sum is multiplied by."""
-    if not np.any(mean):
-        return np.ones(len(lengths), np.float32)
-    if is_padding is not None:
-        lengths = np.diff(np.concatenate([[0], np.cumsum(~is_padding)])[np.cumsum(lengths)], prepend=0)
-    is_mean = np.repeat(mean, len(lengths) // np.size(mean))
+class _Layout(NamedTuple):
+    """The bags of several forms, one form's after another."""
+
+    bags: list[int]
+    """How many each form has."""
+    offsets: Any
+    """Where each bag starts and where the last one ends, unless each is one id as it is."""
+    is_mean: Any
+    factors: Values | None
+    """What each bag's sum is multiplied by if no id is padding, unless none is a mean."""
+
+
+def _layout_of(forms: tuple[Form, ...]) -> _Layout:
+    bags = [it.ids if it.lengths is None else len(it.lengths) for it in forms]
+    if all(it.lengths is None and it.weights is None for it in forms):
+        return _Layout(bags, None, None, None)
+    pairs = list(zip(forms, bags, strict=True))
+    lengths = np.concatenate([np.ones(n, np.int64) if it.lengths is None else it.lengths for it, n in pairs])
+    offsets = np.concatenate([[0], lengths]).cumsum(dtype=np.int32)
+    if not any(it.mean is not False and np.any(it.mean) for it in forms):
+        return _Layout(bags, offsets, None, None)
+    is_mean = np.concatenate([np.repeat(it.mean, n // np.size(it.mean)) for it, n in pairs])
+    return _Layout(bags, offsets, is_mean, _factors(lengths, is_mean))
+
+
+_regular_layout = lru_cache(16)(_layout_of)
+
+
+def _factors(lengths: Ids, is_mean: NDArray[np.bool_]) -> Values:
     return (1 / np.where(is_mean, np.maximum(lengths, 1), 1)).astype(np.float32)
