@@ -122,7 +122,7 @@ def _signals(sums: Sequence[Any], largest: Any) -> Sequence[Tensor]:
     if largest is not None:
         return list(map(torch.from_numpy, largest.reshape(-1, 1) * SIGNAL_SCALE))
     sizes = torch.stack(largest_of(sums)).mul_(SIGNAL_SCALE)
-    return torch.ops.aten.unbind_copy(sizes.view(-1, 1))  # type: ignore[no-any-return]
+    return sizes.unsafe_split(1)
 
 
 class _Final(torch.autograd.Function):

@@ -164,16 +164,19 @@ def _follow_signal(banks: Iterable[Any], signal: Any) -> None:
 @torch.compiler.disable  # type: ignore[untyped-decorator]
 def _note_reduction(banks: Iterable[Any], scaled: dict[Any, float]) -> None:
     """From here on every rank has a gradient for each table that any has used, and it is the joint one."""
+    told = {}
     for bank in banks:
         if bank.trainer and bank.trainer.has_stepped and not bank.trainer.in_backward:
             bank.trainer.begin_batch()  # This rank's pass has used no table.
         if bank in scaled and bank.signal.grad is None and type(unused := bank.weight().grad) is Rows:
             unused.source.values /= scaled[bank]  # DDP leaves a gradient alone that no rank has added to.
             unused.source.reduction = Reduction(bank.reducer.roll_call)
-        if bank.signal is None or bank.signal.grad is None or (weight := bank.weight()) is None:
-            continue
-        largest: Tensor = bank.signal.grad.detach()[0] / SIGNAL_SCALE
-        bank.signal.grad = None
+        if bank.signal is not None and (mean := bank.signal.grad) is not None and bank.weight() is not None:
+            told[bank], bank.signal.grad = mean.detach()[0], None
+    # On a GPU this is one kernel for all.
+    sizes = torch._foreach_div(list(told.values()), SIGNAL_SCALE) if told else ()
+    for bank, largest in zip(told, sizes, strict=True):
+        weight = bank.weight()
         if weight.grad is None and weight.requires_grad:
             weight.grad = Rows.constant(weight)
             weight.grad.source.is_placeholder = True

@@ -10,6 +10,7 @@ from torch import Tensor
 from torch.nn import functional
 
 from embank._native import bag_lengths
+from embank.torch._device import to_device
 from embank.torch.tensors._kernels import Form, regular_form
 from embank.torch.tensors._lookup import Ids, host_ids
 
@@ -52,7 +53,7 @@ def pool(
         return functional.embedding_bag(
             indices.view(shape),
             vectors,
-            None if offsets is None else offsets.to(rows.device, torch.int64),
+            None if offsets is None else to_device(offsets, rows.device).long(),
             mode=mode,
             per_sample_weights=None if weights is None else weights.float().view(shape),
             include_last_offset=include_last_offset,
