@@ -231,17 +231,15 @@ class Calls(threading.local):
 
 def new_calls(requests: Sequence[Request]) -> list[Call]:
     """It returns at once. Another thread removes the duplicates."""
-    paddings = [it[0]._padding() for it in requests]
-    wanted = [
-        (bank.packer, ids, ends, padding)
-        for (module, asked, _), padding in zip(requests, paddings, strict=True)
-        for bank, (ids, ends) in zip(module._banks, asked, strict=True)
-    ]
-    # The garbage collector soon forgets a tuple of these. Lists would bring a full collection nearer.
-    packs, calls, end = tuple(_packed.pack(wanted)), [], 0
-    for (module, asked, offsets), padding in zip(requests, paddings, strict=True):
-        first, end = end, end + len(asked)
-        calls.append(call := Call(packs[first:end], padding))
+    calls = []
+    for module, asked, offsets in requests:
+        padding, banks = module._padding(), module._banks
+        if len(banks) == 1:
+            wanted = [(banks[0].packer, *asked[0], padding)]
+        else:
+            wanted = [(bank.packer, *its, padding) for bank, its in zip(banks, asked, strict=True)]
+        # The garbage collector soon forgets a tuple of these. Lists would bring a full collection nearer.
+        calls.append(call := Call(tuple(_packed.pack(wanted)), padding))
         if offsets is not None:
             try:  # noqa: SIM105 (that takes a microsecond)
                 call.form = form_of_offsets(module, len(asked[0][0]), offsets)

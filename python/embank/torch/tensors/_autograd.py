@@ -22,9 +22,6 @@ from embank.torch.tensors._kernels import kernels_for
 from embank.torch.tensors._trainer import note_gradient
 
 
-_st = Tensor.grad.__set__
-
-
 def attach(wanted: Sequence[Wanted], calls: Sequence[object], device: Any) -> Sequence[Tensor]:
     """The outputs on ``device``, in the autograd graph. That keeps each one's call until backward."""
     with profiled("embank::lookup"):
@@ -93,8 +90,7 @@ class _Lookup(torch.autograd.Function):
             sizes = [None] * len(sums) if largest is None else largest.tolist()
             for place, values, size in zip(given, sums, sizes, strict=True):
                 source = Sparse(wanted[place].bank, wanted[place].packed, values, own_largest=size)
-                g = new_gradient(source)
-                _st(source.bank.weight(), g)
+                results[1 + place] = new_gradient(source)
             for place in given if torch.is_grad_enabled() else ():
                 results[1 + place] = _Final.apply([results[1 + place]], given[place])
             if len(needs) > 1 + len(wanted):

@@ -164,11 +164,11 @@ class Weight(Hollow):
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _set_grad(self, value: Tensor | None) -> None:
         """``.grad`` is always ``Rows``, so that whatever is done to it comes to the dispatcher."""
-        own, old = self.source.bank, self.grad
-        if own.reducer and old is not None and old is not value and own.weight() is self:
-            own.before_gradient_changes(getattr(old, "source", None))
+        own = self.source.bank
+        if own.reducer and own.weight() is self and self.grad is not None and self.grad is not value:
+            own.before_gradient_changes(getattr(self.grad, "source", None))
         if value is not None and isinstance(value, Tensor) and value.shape == self.shape:
-            if type(old) is Rows and old is not value and old.source.awaits_early_push():
+            if type(old := self.grad) is Rows and old is not value and old.source.awaits_early_push():
                 raise old.source.too_late()
             bank = value.source.bank if type(value) is Rows else self.source.bank
             if bank is not self.source.bank and getattr(bank.weight(), "grad", None) is value:
@@ -179,7 +179,7 @@ class Weight(Hollow):
             if value is not given and not given.is_inference():
                 value.source.origin = ref(given if given._base is None else given._base), given._version
         if value is None and own.weight() is self:
-            note_clearing(own, old.source if type(old) is Rows else None)
+            note_clearing(own, self.grad.source if type(self.grad) is Rows else None)
         _store_gradient(self, value)
 
     grad = property(Tensor.grad.__get__, _set_grad, lambda self: self._set_grad(None))  # type: ignore[union-attr]

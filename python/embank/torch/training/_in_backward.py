@@ -5,9 +5,8 @@ from __future__ import annotations
 import math
 import threading
 from collections.abc import Callable, Sequence
-from functools import partial
 from typing import Any, ClassVar
-from weakref import WeakMethod, WeakSet, ref
+from weakref import WeakMethod, WeakSet
 
 import torch
 from torch import nn
@@ -86,8 +85,8 @@ class EarlyPush:
         self._nodes = [torch.autograd.graph.get_gradient_edge(it).node for it in weights]
         for weight in frozen:
             weight.requires_grad_(False)
-        hook = partial(_on_accumulated, ref(self))
-        self._hooks = [it.register_hook(hook) for it in self._nodes]
+        hook = WeakMethod(self._on_accumulated)
+        self._hooks = [it.register_hook(lambda *_: (found := hook()) and found()) for it in self._nodes]
 
     def stop(self) -> None:
         """A later optimizer has taken over."""
@@ -177,7 +176,14 @@ class EarlyPush:
         sums = [it.sum(dtype=torch.float32) for it in gradients]
         return not math.isfinite(torch.stack([it.to(sums[0].device) for it in sums]).sum().tolist())  # type: ignore[arg-type]
 
-    def _end_pass(self) -> None:
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def _on_accumulated(self) -> None:
+        """Autograd has stored one table's gradient. The last one that this pass reaches sets off the push."""
+        if self._pass != (now := torch._C._current_graph_task_id()):
+            self._pass, self._awaited = now, sum(map(torch._C._will_engine_execute_node, self._nodes))
+        self._awaited -= 1
+        if self._awaited:
+            return
         if self._has_pushed:
             raise RuntimeError(
                 "under in_backward=True every backward pass is a step for the rows, but this is the second "
@@ -208,15 +214,3 @@ class EarlyPush:
         except (Error, ValueError, RuntimeError) as error:
             self._error = error
             self.on_error(error)
-
-
-@torch.compiler.disable  # type: ignore[untyped-decorator]
-def _on_accumulated(owner: ref[EarlyPush], _inputs: object, _outputs: object) -> None:
-    """Autograd has stored one table's gradient. The last one that this pass reaches sets off the push."""
-    if (early := owner()) is None:
-        return
-    if early._pass != (now := torch._C._current_graph_task_id()):
-        early._pass, early._awaited = now, sum(map(torch._C._will_engine_execute_node, early._nodes))
-    early._awaited -= 1
-    if not early._awaited:
-        early._end_pass()
