@@ -63,6 +63,7 @@ def test_a_bad_update_accepts_none_of_its_rows(client, new_table, arguments, err
         ({"init": 0}, TypeError, "embank.Zeros"),
         ({"staleness": embank.Staleness(read_bound=-1)}, ValueError, "read_bound"),
         ({"staleness": embank.Staleness(write_bound=0)}, ValueError, "write_bound"),
+        ({"staleness": embank.Staleness(stride=3)}, ValueError, "stride must be 0, 2, 4, 8 or 16"),
         ({"staleness": embank.Staleness(slack=-0.1)}, ValueError, "slack"),
         ({"staleness": embank.Staleness(slack=float("nan"))}, ValueError, "slack"),
         ({"staleness": embank.Staleness(slack="some")}, TypeError, "slack"),
