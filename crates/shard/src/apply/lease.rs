@@ -154,7 +154,8 @@ impl Calendar {
         };
         let (hosts, root_of_dim) = (history.hosts.max(1) as f32, (spec.dim as f32).sqrt());
         let first_step = (history.peak_rate * root_of_dim).max(LEAST_STEP);
-        let is_damped = staleness.adaptive && spec.optimizer.is_adagrad();
+        // An exact table can be in the round of a window too, since a job leaves windows only after its first step on one.
+        let is_damped = longest > 0 && staleness.adaptive && spec.optimizer.is_adagrad();
         Self {
             longest,
             longest_log2: longest.next_power_of_two().ilog2(),
