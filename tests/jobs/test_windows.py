@@ -3,6 +3,7 @@
 import os
 import signal
 from contextlib import ExitStack
+from functools import partial
 
 import numpy as np
 import pytest
@@ -263,3 +264,50 @@ def test_a_job_that_stays_out_says_why(connect, name, staleness, options, why):
     assert (team.job.next_step, team.job.stats().steps_in_windows) == (3, 0)
     assert why in team.job.stats().why_out
     team.finish()
+
+
+def test_rows_that_were_read_before_the_job_entered_windows_fall_due_at_turns(connect, name):
+    """Some batches are announced for steps beyond the entering drain, and so are read ahead during it."""
+    team = Team(connect, name, [1, 1], embank.Staleness(stride=STRIDE, adaptive=False))
+    for trainer in team.trainers:
+        for steps_ahead in range(1, 80):
+            for table in trainer.job.tables:
+                table.prefetch(batch(trainer.rank, 2, steps_ahead), steps_ahead)
+        trainer.announced = 79
+    team.train(100)
+    assert team.job.stats().steps_in_windows == 99
+    team.finish()
+    assert_counted_once(team, [100] * 2)
+
+
+def test_an_exact_table_that_is_first_trained_in_windows_takes_its_exact_step(connect, name):
+    def train(trainer):
+        for _ in range(5):
+            trainer.job.step(trainer.updates()[:1])
+            trainer.step += 1
+        assert trainer.job.stats().stride == STRIDE
+        exact = trainer.job.tables[1]
+        trainer.job.step([(exact, [0] * 8, np.ones((8, exact.dim), np.float32))])
+        trainer.drain()
+
+    team = Team(connect, name, [1, 1], LEASED, last_staleness=embank.Staleness(slack=0))
+    first_rows = team.rows()[1]
+    team.each(train)
+    np.testing.assert_allclose(first_rows[0] - team.rows()[1][0], team.job.tables[1].optimizer.lr, rtol=1e-5)
+
+
+def test_a_sum_that_is_too_large_for_a_move_counts_on_the_shard(connect, name):
+    """It stands for the largest gradients that are allowed, from a thousand trainers."""
+
+    def exaggerate(floats, rank):
+        team.sum(rank, floats)
+        floats[0] = 1e15
+
+    team = Team(connect, name, [1, 1])
+    team.train(6)
+    for trainer in team.trainers:
+        trainer.all_reduce = partial(exaggerate, rank=trainer.rank)
+    team.train(1)
+    assert "overflowed" in team.job.stats().why_out
+    team.finish()
+    assert_counted_once(team, [7] * 2)

@@ -84,10 +84,17 @@ class Trainer:
 
 
 class Team:
-    """All trainers of a job whose hosts have these `sizes`."""
+    """All trainers of a job whose hosts have these `sizes`. Its last table may have other bounds."""
 
     def __init__(
-        self, connect, name: str, sizes: Sequence[int], staleness=LEASED, job_name="", **options
+        self,
+        connect,
+        name: str,
+        sizes: Sequence[int],
+        staleness=LEASED,
+        job_name="",
+        last_staleness=None,
+        **options,
     ) -> None:
         places = [(host, trainer) for host, size in enumerate(sizes) for trainer in range(size)]
         self.sum, self.trainers = Sum(len(places)), []
@@ -95,9 +102,9 @@ class Team:
             client = connect()
             tables = [
                 client.table(
-                    f"{name}-{dim}", dim, optimizer=it, init=embank.Normal(std=0.1), staleness=staleness
+                    f"{name}-{dim}", dim, optimizer=it, init=embank.Normal(std=0.1), staleness=bounds
                 )
-                for dim, it in TABLES
+                for (dim, it), bounds in zip(TABLES, [staleness, last_staleness or staleness], strict=True)
             ]
             job = client.job(
                 job_name or name,

@@ -44,6 +44,10 @@ struct Packed {
 impl HotRows {
     /// The most [bytes](Self::bytes) of one shard's hot rows in one window, and so of their moves. An answer has two such lists.
     pub const MAX_LIST_BYTES: usize = 4 << 20;
+    /// A sum of `f32` stops growing at 2^25 times its largest term, so moves up to this size can overflow no row.
+    pub const MAX_MOVE: f32 = 1e29;
+    /// The largest gradient on which a hot row takes a step. The squares of a window's 16 stay within [`Self::MAX_MOVE`].
+    pub const MAX_GRADIENT: f32 = 5e13;
 
     /// What a row of so many `floats` adds to [`Self::bytes`].
     pub fn row_bytes(floats: usize) -> usize {

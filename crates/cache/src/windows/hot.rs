@@ -10,8 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use embank_rows::{
-    Batch, MAX_PUSHED_GRADIENT, RowId, ShardId, ShardSalt, Version, largest_magnitude, mix, prefetch,
-    sum_scaled_gradients,
+    Batch, RowId, ShardId, ShardSalt, Version, largest_magnitude, mix, prefetch, sum_scaled_gradients,
 };
 use embank_wire::{HotRow, HotRows};
 
@@ -160,7 +159,7 @@ impl HotCopies {
 
     /// Steps the hot rows on the summed `buffer`, and leaves zeros there. `rates` has each table's, if all trainers know it.
     ///
-    /// Returns whether every row has taken its step. One cannot if its rate is unknown, or its sum has overflowed.
+    /// Returns whether every row has taken its step. One cannot if its rate is unknown, or its sum is too large for a move.
     pub fn step(&mut self, tables: &JobTables, rates: &[Option<f32>], buffer: &mut [f32]) -> bool {
         let of_rates =
             rates.iter().fold(0, |all, it| mix(all ^ it.map_or(u64::MAX, |lr| lr.to_bits().into())));
@@ -279,7 +278,7 @@ impl ShardCopies {
             match rates[row.table as usize] {
                 // Under Adagrad a gradient of zero changes nothing, so the buffer need not say which rows were used.
                 _ if largest == 0.0 => {}
-                Some(lr) if largest <= MAX_PUSHED_GRADIENT => {
+                Some(lr) if largest <= HotRows::MAX_GRADIENT => {
                     let place = row.at as usize..row.at as usize + spec.row_floats();
                     if !std::mem::replace(&mut row.has_moved, true) {
                         self.anchors[place.clone()].copy_from_slice(&self.floats[place.clone()]);

@@ -13,9 +13,6 @@ use crate::apply::mentions::hash_of_row;
 use crate::apply::round::Round;
 use crate::shard::Shard;
 
-/// A sum of `f32` stops growing at 2^25 times its largest term, so moves up to this size can overflow no row.
-const MAX_MOVE: f32 = 1e29;
-
 /// One round's moves, by row.
 pub(crate) struct Moves<'a> {
     hash_seed: u64,
@@ -91,11 +88,12 @@ impl Shard {
             if !add_up_under(&spec.optimizer) || floats.len() != spec.row_floats() {
                 return Err(invalid(format_args!("the move of row {} does not fit its table", row.id)));
             }
-            let is_small = floats.iter().fold(true, |all, x| all & (x.abs() <= MAX_MOVE));
+            let is_small = floats.iter().fold(true, |all, x| all & (x.abs() <= HotRows::MAX_MOVE));
             if !is_small || !spec.optimizer.is_sound_state(&floats[spec.dim..]) {
                 return Err(invalid(format_args!(
-                    "the move of row {} is not finite, is above {MAX_MOVE:e}, or lowers a sum of squares",
-                    row.id
+                    "the move of row {} is not finite, is above {:e}, or lowers a sum of squares",
+                    row.id,
+                    HotRows::MAX_MOVE
                 )));
             }
         }
