@@ -52,6 +52,8 @@ bugs! {
     AcknowledgedButDropped = "acknowledged-but-dropped",
     /// A shard takes a push that names a generation below the enforced one.
     AdmitsOldGeneration = "admits-old-generation",
+    /// A host in windows serves the next window's rows as soon as they have come.
+    AnswerUsedOnArrival = "answer-used-on-arrival",
     /// A round goes on with first parts that were made before their hosts heard of an objection.
     AppliesObjectedPart = "applies-objected-part",
     /// A coordinator finds a server slow though only one partner waits for it.
@@ -68,6 +70,10 @@ bugs! {
     CheckpointMissesRows = "checkpoint-misses-rows",
     /// A coordinator chooses a new backup without regard to whether it could be dialled.
     ChoosesUndialledServer = "chooses-undialled-server",
+    /// A job that leaves windows sends no moves for its last one.
+    ClosingSendsNoMoves = "closing-sends-no-moves",
+    /// A row that has just cooled is served from the cache, which lacks its last move.
+    CooledRowServedAsRead = "cooled-row-served-as-read",
     /// A drained server goes on leading, so its shards are copied from it.
     CopiesFromDrainedServer = "copies-from-drained-server",
     /// Removing rows does not raise the table's clock, so caches go on serving them.
@@ -108,6 +114,16 @@ bugs! {
     ForgetsMap = "forgets-map",
     /// Some pushes raise their rows' versions and leave the values as they were.
     HalfAppliedPush = "half-applied-push",
+    /// A trainer goes on serving its hot rows after a drain.
+    HotCopiesOutliveDrain = "hot-copies-outlive-drain",
+    /// A hot copy is served although the cache has a later version of its row.
+    HotCopyHidesNewerRow = "hot-copy-hides-newer-row",
+    /// A row that turns hot goes on holding its sums, which its move then replaces.
+    HotRowKeepsEarlierSums = "hot-row-keeps-earlier-sums",
+    /// The cache's copy of a hot row lasts for its whole lease, and lacks the moves.
+    HotRowKeepsItsCopy = "hot-row-keeps-its-copy",
+    /// A hot copy's version counts a step that its shard has not acknowledged.
+    HotVersionCountsOwnSteps = "hot-version-counts-own-steps",
     /// A host that has nothing to ask of a shard sends it no watermark.
     IdleHostIsSilent = "idle-host-is-silent",
     /// A cache serves a copy however far its table's clock has risen since it was read.
@@ -128,6 +144,10 @@ bugs! {
     KeepsUnvouchedCopies = "keeps-unvouched-copies",
     /// A late load of one restore lands in the table of the next.
     LateLoadReachesNextTwin = "late-load-reaches-next-twin",
+    /// In windows, a row that nobody announced is read without waiting for the host's last part.
+    LateReadSkipsRound = "late-read-skips-round",
+    /// A lease in windows leaves no room for the window in which its sums are in flight.
+    LeaseFillsWriteBound = "lease-fills-write-bound",
     /// All rows' leases of one length end in the same step.
     LeasesInPhase = "leases-in-phase",
     /// A row that a restore loads counts as unchanged, so the next delta lacks it.
@@ -138,8 +158,12 @@ bugs! {
     MomentOutlivesWrite = "moment-outlives-write",
     /// A shard stores a hot row's move as the whole row.
     MoveReplacesRow = "move-replaces-row",
+    /// A host that has flushed in a window still says that its part has all its sums.
+    MovesCountAfterFlush = "moves-count-after-flush",
     /// A new primary does not wait for a writer until it has heard from it.
     NewPrimaryForgetsWriters = "new-primary-forgets-writers",
+    /// A shard ignores a round's moves if a host's writer is new.
+    NewWriterLosesMoves = "new-writer-loses-moves",
     /// A push that is sent again is applied again.
     NoDedup = "no-dedup",
     /// A replica acknowledges the log of a primary that has been deposed.
@@ -220,6 +244,8 @@ bugs! {
     StaleAfterReadDelay = "stale-after-read-delay",
     /// A host adds up its trainers' gradients in the order in which their batches came.
     StepInArrivalOrder = "step-in-arrival-order",
+    /// A job takes a stride as long as its write bound.
+    StrideFillsWriteBound = "stride-fills-write-bound",
     /// A shard applies a hot row's sums as well as its move.
     SumsBesideMove = "sums-beside-move",
     /// A sweep takes all rows on disk for young.
@@ -244,12 +270,18 @@ bugs! {
     TrustsStoredMap = "trusts-stored-map",
     /// The pages that are read for cold rows are not checked.
     TrustsWhatIsRead = "trusts-what-is-read",
+    /// Which rows a turn reads ahead depends on when the last answer came.
+    TurnAsksByWhatHasCome = "turn-asks-by-what-has-come",
+    /// A host sends a window's part before the reads of its last turn are answered.
+    TurnIgnoresReads = "turn-ignores-reads",
     /// A restored table answers to the id of the one that it replaced, under which versions then fall.
     TwinServesOldId = "twin-serves-old-id",
     /// A cold row that cannot be read counts as never written.
     UnreadableRowPassesForNew = "unreadable-row-passes-for-new",
     /// A cache serves an older version of a row than it has served before.
     VersionFalls = "version-falls",
+    /// Trainers step their hot rows in a step that was objected to.
+    VoidStepMovesHotRows = "void-step-moves-hot-rows",
     /// A shard vouches for a position whose checksum it has forgotten.
     VouchesBlindly = "vouches-blindly",
     /// A host's joint steps go on waiting for a trainer that has died.

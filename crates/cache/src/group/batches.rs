@@ -37,8 +37,8 @@ pub(super) struct Known {
     first_of_call: BatchId,
     /// The step that uses it.
     step: u64,
-    /// The step with which the lanes are told of it, until they have been.
-    announce_in: Option<u64>,
+    /// The step in which it was announced, and that with which the lanes are told of it outside windows, until they have been.
+    announce_in: Option<(u64, u64)>,
     /// Where the lanes may put its rows even before the step that precedes their use.
     pub prepared: Option<Arc<PackRows>>,
     /// The fetch that gathers its rows before they are asked for.
@@ -99,7 +99,7 @@ impl Batches {
         for lead in [2, 1] {
             let (own, shares): (Vec<_>, Vec<_>) =
                 admitted.iter().filter(|it| lead_of(it.0.0) == lead).copied().unzip();
-            let announce_in = self.has_job.then_some(step.max(used_in.saturating_sub(lead)));
+            let announce_in = self.has_job.then_some((step, step.max(used_in.saturating_sub(lead))));
             self.add(&own, &shares, used_in, announce_in, packer);
         }
         self.known[first..].iter().filter(|it| it.live > 0).map(|it| it.pack.clone()).collect()
@@ -210,8 +210,11 @@ impl Batches {
     /// The packs that the lanes are told of with the step of this `number`, each with its own step. All that was announced
     /// for one step goes in as few as can be. In windows, the lanes need them at least `lead` steps before their use.
     pub fn take_announced(&mut self, number: u64, lead: u64, packer: &mut Packer) -> Vec<(u64, Arc<Pack>)> {
-        let is_due =
-            |it: &mut Known| it.announce_in.is_some_and(|step| step <= number || it.step <= number + lead);
+        // A trainer that is quicker than the others may have made the next step's announcements already.
+        let is_due = |it: &mut Known| {
+            it.announce_in
+                .is_some_and(|(made, usual)| usual <= number || (made <= number && it.step <= number + lead))
+        };
         let mut due = Vec::from_iter(self.known.extract_if(.., is_due));
         due.sort_by_key(|it| it.step);
         let first = self.known.len();
@@ -293,7 +296,7 @@ impl Batches {
         batches: &[(&Table, &Arc<Batch>)],
         shares: &[Share],
         step: u64,
-        announce_in: Option<u64>,
+        announce_in: Option<(u64, u64)>,
         packer: &mut Packer,
     ) -> Vec<(usize, usize)> {
         let ((packs, layers), first) = (packer.pack(batches), self.known.len());
@@ -338,7 +341,7 @@ impl Batches {
 }
 
 impl Known {
-    fn new(pack: Arc<Pack>, uses: Vec<(Stage, Share)>, step: u64, announce_in: Option<u64>) -> Self {
+    fn new(pack: Arc<Pack>, uses: Vec<(Stage, Share)>, step: u64, announce_in: Option<(u64, u64)>) -> Self {
         let count = uses.len();
         Self {
             first_of_call: pack.id,

@@ -173,7 +173,8 @@ impl Group {
         let prepares = self.config.mode() == Mode::Synchronous && !self.config.cache.max_read_delay.is_zero();
         let lead = step.window.as_ref().map_or(0, |it| 2 * it.stride.steps());
         for (rank, batches) in (0..).map(Rank).zip(&mut self.batches) {
-            batches.finish_step(number, stepped, self.out.last_ticket);
+            // A drain ends all announcements, however short it is, so that a job goes on as one that resumes here would.
+            batches.finish_step(if step.is_drain { u64::MAX } else { number }, stepped, self.out.last_ticket);
             batches.sweep(&mut released);
             if self.config.job.is_some() {
                 step.announced.extend(batches.take_announced(number, lead, &mut self.packer));

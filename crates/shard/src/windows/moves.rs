@@ -5,7 +5,7 @@
 
 use embank_planted::planted;
 use embank_rows::{Optimizer, RowId, TableId, Version, accumulate};
-use embank_wire::{HotRows, Push, Refusal};
+use embank_wire::{HotRows, Push, Refusal, Sequence};
 use hashbrown::HashTable;
 
 use crate::apply::checks::invalid;
@@ -77,8 +77,13 @@ impl Shard {
     /// copy of the final push may then still close the round, after the others have counted.
     pub(crate) fn moves_that_count<'a>(&self, round: &'a Round, taken: &[&Push]) -> Option<&'a HotRows> {
         let moves = &round.window.as_ref()?.moves;
-        let follows_round = |push: &&Push| self.writers.latest_rounds.contains_key(&push.writer);
-        (taken.len() == round.pushes.len() && taken.iter().all(follows_round)).then_some(moves)
+        // A writer that is new, because the last one expired in a long pause, has pushed nothing in between either.
+        let follows_round = |part: &[&Push]| {
+            planted!(Bug::NewWriterLosesMoves if part[0].sequence == Sequence(1), return false);
+            part[0].sequence == Sequence(1) || self.writers.latest_rounds.contains_key(&part[0].writer)
+        };
+        let are_whole = taken.chunk_by(|a, b| a.writer == b.writer).all(follows_round);
+        (taken.len() == round.pushes.len() && are_whole).then_some(moves)
     }
 
     /// Refuses moves that no steps can have made. One of a table that is not in use has no sums, and so does nothing.

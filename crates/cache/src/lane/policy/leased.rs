@@ -68,7 +68,7 @@ pub(crate) fn make_due(lane: &mut Common, shard: &mut Shard, slots: &[Slot], ste
 pub(crate) fn plan(lane: &mut Common, shard: &Shard, rows: &[Row], step: u64) -> Plan {
     let Common { tables, directory, held: buffers, .. } = lane;
     let (mut plan, mut budget) = (Plan::default(), shard.share.budget);
-    let ((turn, _), has_first_part) =
+    let ((turn, stride), has_first_part) =
         (shard.window_of(step), shard.mode == Mode::Synchronous && shard.windows.is_none());
     plan.held.reserve(rows.len());
     plan.last.reserve(rows.len() + shard.calendar.due_in(step).len());
@@ -82,7 +82,8 @@ pub(crate) fn plan(lane: &mut Common, shard: &Shard, rows: &[Row], step: u64) ->
         entry.place = i as u32;
         let held = buffers.note(entry.held);
         let listed = if entry.held.exists() { held.due } else { u64::MAX };
-        let due = entry.due().min(listed);
+        // A copy that was read before the job entered windows has a lease that need not end at a turn.
+        let due = turn + (entry.due().min(listed).saturating_sub(turn) & !(stride - 1));
         let has_turned_hot = row.occurrences.saturating_add(held.occurrences) > entry.max_occurrences;
         let may_wait = shard.mode != Mode::Synchronous || !tables[row.table].table.spec().optimizer.decays();
         let keeps_lease =

@@ -24,7 +24,8 @@ impl Shard {
         self.expected.settle(lane, self.step);
         // Rows that were read ahead are good only together with a peek.
         answers::void(lane, self, |_| true);
-        self.joints.iter_mut().for_each(|joint| joint.has_unread_rows = true);
+        // It ends all announcements too.
+        self.joints.iter_mut().for_each(|joint| joint.step = None);
         std::mem::take(&mut self.parked).into_iter().for_each(|arrived| arrived.install(lane, self));
         std::mem::take(&mut self.expected).release(lane, &mut self.share);
         (self.has_peeked, self.windows) = (false, None);
