@@ -5,7 +5,10 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use embank_cache::{Call, Control, Handle, HostConfig, JobSpec, Outcome, PendingCall, Rank, Stats, Term};
+use embank_cache::{
+    Call, Control, Handle, HostConfig, JobSpec, Outcome, PendingCall, Rank, Stats, Term, WindowOptions,
+    Windows,
+};
 use embank_rows::{Batch, TableId};
 use embank_wire::{Catalog, Cause, Claim, Error, Step, TableInfo, Time};
 use rand::Rng;
@@ -13,7 +16,7 @@ use rand::Rng;
 use crate::cache::Cache;
 use crate::env::Env;
 use crate::launcher::{Membership, first_checked_step};
-use crate::plan::Training;
+use crate::plan::{Plan, Training};
 use crate::promises::AllPromises;
 use crate::rules::{self, CacheId};
 use crate::transcript::Caller;
@@ -25,6 +28,11 @@ pub(crate) struct Attempt {
     pub number: u64,
     pub cache: Cache,
     pub is_job: bool,
+    config: HostConfig,
+    /// How many iterations of its script an earlier attempt has run.
+    resumed_after: u64,
+    /// Its trainers have drained for a save, from which the next attempt resumes.
+    pub has_saved: bool,
     pub membership: Option<Membership>,
     /// The names of its tables, with those that can be used.
     pub tables: Vec<(String, Option<OpenTable>)>,
@@ -58,7 +66,19 @@ pub(crate) struct OpenTable {
 
 impl Attempt {
     pub fn new(worker: usize, number: u64, env: &mut Env) -> Self {
-        let (plan, forever) = (env.plan.clone(), Duration::from_secs(1 << 20));
+        Self::start(worker, number, env.plan.clone(), env)
+    }
+
+    /// The attempt that goes on from this one's save.
+    pub fn resume(&self, env: &mut Env) -> Self {
+        env.count("hosts that resumed from a save", 1);
+        let plan = Plan { first_step: self.first_trainers_step, ..env.plan.clone() };
+        let resumed_after = plan.windows.and_then(|it| it.saves_after).expect("it has saved");
+        Self { resumed_after, ..Self::start(self.worker, self.number + 1, plan, env) }
+    }
+
+    fn start(worker: usize, number: u64, plan: Plan, env: &mut Env) -> Self {
+        let forever = Duration::from_secs(1 << 20);
         let (names, cache) = plan.tables_and_cache(worker, &mut env.rng);
         let job = |name, host: usize, hosts: usize| JobSpec {
             name,
@@ -101,6 +121,9 @@ impl Attempt {
             number,
             cache: Cache::new(&config, env),
             is_job: config.job.is_some(),
+            config,
+            resumed_after: 0,
+            has_saved: false,
             membership: term.map(|term| Membership { term, trainers_behind: 0, begun: term.number }),
             tables: names.into_iter().map(|name| (name, None)).collect(),
             handles: Vec::new(),
@@ -154,8 +177,29 @@ impl Attempt {
     }
 
     pub fn workload(&self, rank: Rank, env: &Env) -> Workload {
-        Workload::new(&env.plan, self.worker, rank.0, self.company(), self.tables.len())
+        let company = if self.resumed_after > 0 { 0 } else { self.company() };
+        Workload::new(&env.plan, self.worker, rank.0, company, self.tables.len())
             .in_term(self.membership.as_ref().map(|it| it.term))
+            .after(self.resumed_after)
+    }
+
+    /// A trainer's side of the job's windows, if the plan has any.
+    ///
+    /// A real job has none once it has a term. This one has them in every term, so that it regroups amid them again and again.
+    pub fn windows(&self, rank: Rank, env: &Env) -> Option<Windows> {
+        let options = WindowOptions { skips_ramp: env.plan.windows?.skips_ramp };
+        let mut job = JobSpec { term: None, ..self.config.job.clone()? };
+        if let Some(Membership { term, .. }) = self.membership {
+            (job.host, job.hosts, job.first_step) = (term.host, term.hosts, term.first_step);
+        }
+        Some(Windows::new(&job, rank, self.config.shards, self.config.cache, options))
+    }
+
+    /// The workers that are the hosts of a `company`.
+    pub fn workers_in(&self, company: u64, env: &Env) -> Vec<usize> {
+        env.launcher
+            .as_ref()
+            .map_or_else(|| (0..env.plan.workers).collect(), |it| it.workers_in(company).to_vec())
     }
 
     /// Notes that a trainer has begun a term. When the first does, all earlier steps have had their verdicts.

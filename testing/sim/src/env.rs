@@ -24,6 +24,7 @@ use crate::retention::RetentionWatch;
 use crate::rival::Rival;
 use crate::rules::Rules;
 use crate::transcript::{Caller, Kind, Rows, Transcript};
+use crate::windows::AllReduces;
 
 const FIRST_RETRANSMISSION: Duration = Duration::from_millis(200);
 /// By then, after 6 s, a new connection would have got through.
@@ -102,6 +103,7 @@ pub(crate) struct Env {
     pub retention: Option<RetentionWatch>,
     pub rival: Option<Rival>,
     pub launcher: Option<Launcher>,
+    pub all_reduces: AllReduces,
     pub counters: Counters,
     pub transcript: Transcript,
     /// The attempt at a synchronous job that a host joins when it starts again.
@@ -159,6 +161,7 @@ impl Env {
         let mut oracle = Oracle::default();
         oracle.counts_versions = plan.training == Training::Undeclared;
         oracle.expects_objections = plan.objections == Objections::Raised;
+        oracle.after_round = plan.windows.and(plan.script).map(|_| BTreeMap::new());
         Self {
             rng: SmallRng::seed_from_u64(plan.seed ^ plan.timing),
             now: Time(0),
@@ -177,6 +180,7 @@ impl Env {
             retention: None,
             rival: None,
             launcher: plan.has_launcher.then(|| Launcher::new(&plan)),
+            all_reduces: AllReduces::default(),
             counters: Counters::new(),
             cuts: BTreeSet::new(),
             mishaps: plan.mishaps,

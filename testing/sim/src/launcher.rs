@@ -59,6 +59,11 @@ impl Launcher {
         Some(Term { number: number as u64, host, hosts: workers.len() as u32, first_step: *first_step })
     }
 
+    /// The worker that is each host of a `term`.
+    pub fn workers_in(&self, term: u64) -> &[usize] {
+        &self.terms[term as usize].1
+    }
+
     /// Begins a term with this `worker`, which may have been in the last one in an earlier life.
     pub fn admit(&mut self, worker: usize, rng: &mut SmallRng) {
         let others = self.members().filter(|&it| it != worker);

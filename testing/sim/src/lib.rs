@@ -10,6 +10,7 @@
 mod attempt;
 mod cache;
 mod coordinator;
+mod counting;
 mod env;
 mod fault;
 mod former_copy;
@@ -39,6 +40,7 @@ mod trainer;
 mod transcript;
 mod verdict;
 mod watched;
+mod windows;
 mod worker;
 mod workload;
 mod world;
@@ -50,6 +52,7 @@ pub use loader::LoadKind;
 pub use mode::Mode;
 pub use plan::{Objections, Plan, Trace, Training};
 pub use tier::TierPlan;
+pub use windows::WindowPlan;
 pub use world::World;
 
 /// The C library's takes an eighth of a run's time.

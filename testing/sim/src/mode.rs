@@ -14,6 +14,9 @@ use crate::plan::{Objections, Plan, Trace, Training};
 use crate::world::World;
 use crate::{half_broken, nemesis, old_map, operator, retention};
 
+/// A prime, so that it has nothing to do with how those models go by the seed.
+const MODELS_OF_WINDOWS: u64 = 23;
+
 /// What a random run simulates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Mode {
@@ -86,6 +89,8 @@ pub enum Mode {
     Archives,
     /// As `objections`, with steps that count only once their trainers have confirmed them.
     Tentative,
+    /// One of most modes that have a synchronous job, which enters and leaves windows. Its hot rows are held to a reference.
+    Windows,
 }
 
 impl Mode {
@@ -170,6 +175,7 @@ impl Mode {
                 Self::model_of_three_copies(seed).draw(seed).with_third_holder(ThirdRole::Copy)
             }
             Self::Archives => Self::ThreeCopies.draw(seed).with_third_holder(ThirdRole::Archive),
+            Self::Windows => Self::draw_in_windows(seed),
             Self::Watermarks => Self::Loads.draw(seed).with_ttl(),
             Self::ManyTables => self.model(seed).draw(seed).with_many_tables(),
             Self::LargeRounds => self.model(seed).draw(seed).with_large_rounds(),
@@ -245,7 +251,37 @@ impl Mode {
         models[mix(!seed) as usize % models.len()]
     }
 
+    fn model_of_windows(seed: u64) -> Self {
+        use Mode::*;
+        #[rustfmt::skip]
+        let models: [Self; MODELS_OF_WINDOWS as usize] = [
+            Repeatable, Restarts, Repeatable, Members, Objections, Repeatable, Restarts, Watermarks, Admission, Tier,
+            LargeRounds, Retention, Repeatable, Members, Objections, ManyTables, Int16, Loads, RemovalsInUse,
+            TableChanges, Rivals, Fences, LargeRounds,
+        ];
+        models[(seed % MODELS_OF_WINDOWS) as usize]
+    }
+
+    fn draw_in_windows(seed: u64) -> Plan {
+        // Some models draw other kinds of job too. Then another seed of the same model is tried.
+        let seeds = (0..1000).map(|turn| seed + turn * MODELS_OF_WINDOWS * 1_000_000_007);
+        let mut plans = seeds.map(|seed| Self::model_of_windows(seed).draw(seed));
+        let mut plan =
+            plans.find(|it| it.training == Training::Synchronous).expect("each model has such jobs");
+        plan = plan.with_windows();
+        let may_get_min_count = match Self::model_of_windows(seed) {
+            Self::Tier => Self::model_of_tier(plan.seed) == Self::Retention,
+            model => model.model(plan.seed) == Self::Retention,
+        };
+        plan.windows.iter_mut().for_each(|it| it.counts &= !may_get_min_count);
+        let has_ramp = Self::model_of_windows(seed) == Self::Repeatable && mix(seed).is_multiple_of(12);
+        if has_ramp { plan.with_ramp() } else { plan }
+    }
+
     fn attack_and_judge(self, plan: Plan) -> Counters {
+        if self == Self::Windows {
+            return Self::model_of_windows(plan.seed).attack_and_judge(plan);
+        }
         if matches!(self, Self::ThreeCopies | Self::Archives) {
             return Self::model_of_three_copies(plan.seed).attack_and_judge(plan);
         }
@@ -254,6 +290,10 @@ impl Mode {
         }
         let mut world = World::new(plan.clone());
         let tables = world.map().catalog.tables.clone();
+        if plan.windows.is_some_and(|it| !it.skips_ramp) {
+            let steps = 500 * u64::from(plan.trainers(0));
+            world.run_until(Duration::from_secs(600), |world| world.steps()[0] > steps);
+        }
         match self.model(plan.seed) {
             Self::TableChanges => nemesis::attack_with_table_changes(&mut world),
             Self::Removals => nemesis::attack_with_removals(&mut world, false),
@@ -283,6 +323,9 @@ impl Mode {
         if plan.has_rounds() {
             transcript.compare(&World::new(plan.calmed()).finish_with_transcript().1);
             counters.insert("runs compared with a calm one to the end", (!transcript.is_cut).into());
+        }
+        for table in tables.iter().filter(|_| !transcript.is_cut) {
+            transcript.hot.check(&transcript, table, &plan, &mut counters);
         }
         let is_exact = |table: &&_| !plan.has_rounds() || (plan.is_lossless() && plan.is_exact(table));
         for table in tables.iter().filter(is_exact).filter(|table| table.retention.keeps_all()) {

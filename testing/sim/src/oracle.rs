@@ -17,6 +17,7 @@ use embank_wire::{
     Time, ValuesReader, WantedRowsBuilder, WriterId,
 };
 
+use crate::counting;
 use crate::hosts::worker_number;
 
 #[derive(Default)]
@@ -33,6 +34,8 @@ pub(crate) struct Oracle {
     committed: BTreeMap<(ShardId, LogIndex), Epoch>,
     digests: BTreeMap<(ShardId, History, LogIndex), u64>,
     specs: BTreeMap<TableId, TableSpec>,
+    /// In a script with windows, each row's values after each round that had it. See [`crate::windows::HotRecord`].
+    pub after_round: Option<BTreeMap<(TableId, RowId, u64), Vec<f32>>>,
     /// Whether tables are dropped while they are in use, so that a retry may lack their rows.
     pub expects_drops: bool,
     /// Whether steps may be objected to.
@@ -118,6 +121,7 @@ impl SentPush {
         retry: &Push,
         rows: &[SentRow],
         may_lack: impl Fn(TableId) -> bool,
+        may_lack_any: bool,
         may_merge: bool,
     ) {
         // Either copy may be the one that is applied, so only the rows of both are certain.
@@ -129,6 +133,9 @@ impl SentPush {
         if let (Some(tag), Some(retried)) = (&mut self.push.tag, &retry.tag) {
             tag.rates =
                 tag.rates.iter().filter(|it| !may_lack(it.0) || retried.rates.contains(it.0)).collect();
+            if let (Some(window), Some(retried), true) = (&mut tag.window, &retried.window, may_lack_any) {
+                window.has_all_sums &= retried.has_all_sums;
+            }
         }
         let whole = |rows: &PushedRows| {
             let blocks = rows.blocks().filter(|block| block.contents == Contents::WholeRows);
@@ -316,7 +323,8 @@ impl Oracle {
             let new = || SentPush { push: push.clone(), rows: rows.clone(), was_plain: false };
             let first = pushes.sent.entry(push.sequence).or_insert_with(new);
             let may_lack = |table| self.expects_drops || self.shut_out.contains(&(worker, table));
-            first.check_retry(push, &rows, may_lack, self.doubts.contains(&(worker, shard)));
+            let may_lack_any = self.specs.keys().any(|&table| may_lack(table));
+            first.check_retry(push, &rows, may_lack, may_lack_any, self.doubts.contains(&(worker, shard)));
             is_another_step = is_new || (push.tag.is_none() && !first.was_plain);
             first.was_plain |= push.tag.is_none();
         }
@@ -389,7 +397,11 @@ impl Oracle {
                 if is_own_step && !self.forgetful_tables.contains(&row.table) {
                     known.steps_acknowledged.add(&sent.push, row);
                 }
-                let applied = state.and_then(|state| read_row(state, row.table, row.id)).map(|it| it.0);
+                let (applied, values) = state.and_then(|state| read_row(state, row.table, row.id)).unzip();
+                if let (Some(all), Some(tag), Some(values)) = (&mut self.after_round, &sent.push.tag, values)
+                {
+                    all.insert((row.table, row.id, tag.step.0), values);
+                }
                 known.acknowledged_at.push(applied);
                 let applied = applied.unwrap_or_default().0;
                 let before = known.versions.last().map_or(0, |it| it.1);
@@ -448,10 +460,10 @@ impl Oracle {
     /// Checks a committed row, as a shard gave it to a read that was made at `asked`.
     pub fn check_row(&mut self, table: TableId, id: RowId, version: Version, values: &[f32], asked: Time) {
         self.check_version(table, id, version, asked);
-        if self.specs.get(&table).is_some_and(|spec| spec.optimizer.is_linear()) {
-            let (updates, steps) = (values.iter().sum::<f32>() as u64, self.steps(table, version));
+        if let Some(cells) = self.cells(table, values) {
+            let (updates, steps) = (cells.iter().sum::<u64>(), self.steps(table, version));
             let fits = updates == steps || (updates > steps && !self.counts_versions);
-            assert!(fits, "half-applied: row {id} is {values:?} at version {version}");
+            assert!(fits, "half-applied: row {id} is {cells:?} at version {version}");
         }
         self.check_cells(table, id, version, values, asked);
         let known =
@@ -473,9 +485,13 @@ impl Oracle {
         assert!(self.steps(table, version) <= most, "repeated: row {id} has {version} steps, of {most} sent");
     }
 
-    fn check_cells(&self, table: TableId, id: RowId, version: Version, cells: &[f32], asked: Time) {
-        let is_counting = self.specs.get(&table).is_some_and(|spec| spec.optimizer.is_linear());
-        for (worker, count) in cells.iter().map(|&cell| cell as u64).enumerate().filter(|_| is_counting) {
+    /// Each worker's updates in a row's `values`, if its table counts them.
+    pub fn cells(&self, table: TableId, values: &[f32]) -> Option<Vec<u64>> {
+        counting::cells(self.specs.get(&table)?, values)
+    }
+
+    fn check_cells(&self, table: TableId, id: RowId, version: Version, values: &[f32], asked: Time) {
+        for (worker, count) in self.cells(table, values).into_iter().flatten().enumerate() {
             let least = self.acknowledged(table, id, worker, asked);
             assert!(
                 count >= least || self.expects_loss || self.is_forgetful(table),

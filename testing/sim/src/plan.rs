@@ -14,6 +14,9 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
+use crate::counting;
+use crate::windows::WindowPlan;
+
 /// How the workers train.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Training {
@@ -84,6 +87,8 @@ pub struct Plan {
     pub has_launcher: bool,
     /// How long its hosts then wait for one that is silent.
     pub host_timeout: Option<Duration>,
+    /// With this, a synchronous job may train in windows.
+    pub windows: Option<WindowPlan>,
     /// The number of a job's first step.
     pub first_step: u64,
     /// The tables that are trained, beside the one that counts.
@@ -152,6 +157,7 @@ impl Plan {
             has_launcher: false,
             keeps_former_rows: false,
             host_timeout: None,
+            windows: None,
             first_step: 0,
             varies_lr: false,
             has_readers: false,
@@ -390,8 +396,9 @@ impl Plan {
         let calm = Self::calm(self.seed, 1, self.settings.shards);
         Self {
             timing: !self.timing,
-            objections: if self.objections == Objections::Never {
-                Objections::Never
+            // A void step's batches still decide whether a job stays in windows.
+            objections: if self.objections == Objections::Never || self.windows.is_some() {
+                self.objections
             } else {
                 Objections::Foreseen
             },
@@ -409,7 +416,9 @@ impl Plan {
             drift: 0.0,
             tier: None,
             // On the compact wire a push is rounded by the state that was last read, which single steps go on reading.
-            drains_step_by_step: self.lossy_wire != Format::Compact || self.is_lossless(),
+            drains_step_by_step: self.windows.is_none()
+                && (self.lossy_wire != Format::Compact || self.is_lossless()),
+            windows: self.windows.map(|it| WindowPlan { resumes: false, ..it }),
             ..self.clone()
         }
     }
@@ -433,7 +442,7 @@ impl Plan {
 
     /// The counting table, and then the others.
     pub(crate) fn tables(&self) -> impl Iterator<Item = (String, TableSpec)> {
-        let counts = TableSpec::new(self.workers, Optimizer::sgd(1.0), Init::Zeros);
+        let counts = counting::spec(self.workers, self.windows.is_some());
         let names = ["counts", "weights", "more weights"].map(String::from);
         let names = names.into_iter().chain((3..).map(|number| format!("weights-{number}")));
         names.zip([counts].into_iter().chain(self.weights.iter().copied()))
@@ -443,7 +452,8 @@ impl Plan {
     pub(crate) fn tables_and_cache(&self, worker: usize, rng: &mut SmallRng) -> (Vec<String>, CacheConfig) {
         let (names, mut cache) = (self.tables().map(|(name, _)| name), self.cache);
         if self.has_rounds() || self.script.is_some() {
-            return (names.skip(usize::from(!self.is_lossless())).collect(), cache);
+            let counts = self.is_lossless() && self.windows.is_none_or(|it| it.counts);
+            return (names.skip(usize::from(!counts)).collect(), cache);
         } else if worker % 3 < 2 {
             return (names.take(1).collect(), cache);
         } else if rng.random() {

@@ -29,8 +29,6 @@ struct WriterPushes {
 pub(crate) struct Promises {
     worker: usize,
     table: TableId,
-    /// Whether a cell is the count of one worker's updates.
-    is_counting: bool,
     is_solo: bool,
     limits: Limits,
     rows: BTreeMap<RowId, RowRecord>,
@@ -70,7 +68,6 @@ impl AllPromises {
         let Promises { limits, .. } = self.tables.entry(info.id).or_insert_with(|| Promises {
             worker,
             table: info.id,
-            is_counting: info.spec.optimizer.is_linear(),
             is_solo,
             limits: Limits::default(),
             rows: BTreeMap::new(),
@@ -176,17 +173,15 @@ impl Promises {
         let horizon = Time(caller.began.0.saturating_sub(env.plan.cache.max_read_delay.as_nanos() as u64));
         let flushed_in = self.flushed_in.get(&caller.rank).copied().unwrap_or(0);
         let first_unseen = caller.step.saturating_sub(self.limits.steps_unseen).max(flushed_in);
-        for (id, version, cells) in rows.iter() {
+        for (id, version, values) in rows.iter() {
             let row = &self.rows[&id];
             let told =
                 row.told.iter().rfind(|(at, _)| *at < caller.began).map_or(0, |(_, version)| version.0);
             let newest = env.oracle.acknowledged_version(table, id, horizon).max(told);
             let is_within = version.0 + self.limits.read_bound >= newest;
             assert!(is_within, "read bound: worker {worker} got row {id} at {version}, long after {newest}");
-            if !self.is_counting {
-                continue;
-            }
-            let (own, accepted) = (cells[worker] as u64, env.oracle.accepted(table, id, Some(worker)));
+            let Some(cells) = env.oracle.cells(table, values) else { continue };
+            let (own, accepted) = (cells[worker], env.oracle.accepted(table, id, Some(worker)));
             let since = |step| row.accepted.iter().filter(|&&it| it >= step).count() as u64;
             let lost = row.in_doubt + self.lost.min(row.unacknowledged.len() as u64);
             let most = if may_see_more { accepted } else { accepted - since(caller.step) };
@@ -197,7 +192,7 @@ impl Promises {
                 is_each_once,
                 "own updates: worker {worker} sees {own} in row {id}, and not {least} to {most}"
             );
-            let (all, steps) = (cells.iter().sum::<f32>() as u64, env.oracle.steps(table, version));
+            let (all, steps) = (cells.iter().sum::<u64>(), env.oracle.steps(table, version));
             let fits = steps <= all && (!self.is_solo || steps * env.plan.most_trainers() >= all - own);
             assert!(fits, "wrong row: {cells:?} cannot be version {version} of row {id}");
         }

@@ -7,12 +7,15 @@ use embank_cache::Rank;
 use embank_rows::{Rounding, RowId, TableId, Version, accumulate};
 use embank_wire::{TableInfo, Time};
 
+use crate::windows::HotRecord;
+
 #[derive(Default)]
 pub(crate) struct Transcript {
     /// By step, worker and rank, and in the order of that trainer's calls.
     pub calls: BTreeMap<(u64, usize, Rank), Vec<(Kind, Rows)>>,
     /// Each table as the shards have it in the end.
     pub tables: Vec<Rows>,
+    pub hot: HotRecord,
     /// An operator has started a new history, so the job did not reach its end.
     pub is_cut: bool,
 }

@@ -10,6 +10,7 @@ use embank_shard::Shard;
 use embank_wire::{RetentionCounts, ServerId, ThirdRole};
 
 use crate::coordinator::summary;
+use crate::counting;
 use crate::env::Counters;
 use crate::fault::Fault;
 use crate::hosts::Host;
@@ -65,6 +66,7 @@ impl World {
             process.replicas.values().for_each(|hosted| hosted.add_counters(&mut self.env));
         }
         self.env.count("steps", self.workers.iter().map(|worker| worker.attempt.steps).sum());
+        self.env.transcript.hot.after_round = self.env.oracle.after_round.unwrap_or_default();
         (self.env.counters, self.env.transcript)
     }
 
@@ -263,9 +265,9 @@ impl World {
                     || !table.retention.keeps_all(),
                 "lost: a table that keeps everything has {counts:?}"
             );
-            let in_rows = match table.spec.optimizer.is_linear() {
-                true => Some(rows.values.iter().map(|&cell| cell as u64).sum()),
-                false => {
+            let in_rows = match counting::cells(&table.spec, &rows.values) {
+                Some(cells) => Some(cells.iter().sum()),
+                None => {
                     oracle.counts_versions.then(|| rows.versions.iter().map(|version| version.age()).sum())
                 }
             };

@@ -9,7 +9,9 @@ use embank_placement::ClusterMap;
 use embank_replica::ConnectionId;
 use embank_rows::{ShardId, TableId};
 use embank_shard::Listener;
-use embank_wire::{Read, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId, Time, WriterId};
+use embank_wire::{
+    Read, ReadKind, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId, Time, WriterId,
+};
 use rand::Rng;
 
 use crate::attempt::Attempt;
@@ -101,7 +103,10 @@ impl Worker {
             Training::Synchronous if !env.plan.has_launcher => env.next_attempt,
             _ => self.attempt.number + 1,
         };
-        let next = Attempt::new(self.attempt.worker, number, env);
+        let next = match self.attempt.has_saved {
+            true => self.attempt.resume(env),
+            false => Attempt::new(self.attempt.worker, number, env),
+        };
         let old = std::mem::replace(&mut self.attempt, next);
         for (table, stats) in old.stats() {
             let lost = self.lost.entry(table).or_default();
@@ -234,6 +239,9 @@ impl Worker {
         if self.attempt.cache.group.take_news() {
             self.trainers.iter_mut().for_each(|trainer| trainer.handle_news(env));
         }
+        if env.all_reduces.take_news(self.attempt.worker) {
+            self.trainers.iter_mut().for_each(|trainer| trainer.handle_sum(env));
+        }
         let is_due = |it: &Trainer| it.wakes_at <= env.now && !self.are_trainers_hung;
         let Some(i) = self.trainers.iter().position(is_due) else { return false };
         if self.attempt.must_reopen && !self.is_closing {
@@ -252,6 +260,8 @@ impl Worker {
         if !std::mem::replace(&mut self.is_closing, true) {
             self.trainers.push(Trainer::closer(&self.attempt, env));
             env.wake(self.host(), Duration::ZERO);
+        } else if self.attempt.has_saved && !env.transcript.is_cut {
+            self.restart(env);
         } else if self.attempt.is_finishing || env.plan.script.is_some() {
             self.end_attempt(env);
             self.is_done = true;
@@ -329,6 +339,10 @@ impl Worker {
                     launcher.check_part(membership.begun, request.shard, tag);
                 }
                 env.count("continued parts", push.tag.as_ref().is_some_and(|tag| tag.is_continued).into());
+                if let Some(window) = push.tag.as_ref().and_then(|tag| tag.window.as_ref()) {
+                    env.count("moves sent", window.moves.count() as u64);
+                    env.count("window parts that lack sums", (!window.has_all_sums).into());
+                }
                 let rows = env.oracle.send(self.attempt.worker, request.shard, push);
                 self.attempt.promises.note_push(request.shard, request.history, push, rows);
             }
@@ -381,6 +395,11 @@ impl Worker {
         }
         let (ReplyBody::Rows(rows), Some((asked, read, _))) = (&reply.body, read) else { return };
         env.count("reads checked", 1);
+        if let (ReadKind::Window { turn, .. }, Some(answer), Some(_)) =
+            (read.kind, &rows.window, env.plan.script)
+        {
+            env.transcript.hot.told.entry((reply.shard, turn.0)).or_insert_with(|| answer.hot.clone());
+        }
         env.oracle.check_answer(&read, rows, asked);
     }
 }

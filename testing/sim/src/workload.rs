@@ -9,6 +9,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::plan::{Objections, Plan, Training, pick};
+use crate::windows::WindowPlan;
 
 /// Batches, each with its table's place among those of the host.
 pub(crate) type Batches = Vec<(usize, Arc<Batch>)>;
@@ -36,11 +37,22 @@ pub(crate) enum Action {
     /// The end of a drain that began in this step.
     Settle(u64),
     Think,
+    /// Lets the job enter or leave windows, if the step that was just taken has decided so.
+    Passage,
+    /// A call that is made on behalf of the next action, so that the job can train in windows.
+    Errand(Errand),
     /// Stops waiting for the other hosts.
     LeaveRounds,
     Regroup(Term),
     Leave,
     Stop,
+}
+
+/// What the checks must know of a call that [`embank_cache::Windows`] has asked for.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Errand {
+    EmptySteps(u32),
+    Other,
 }
 
 pub(crate) struct Workload {
@@ -56,6 +68,9 @@ pub(crate) struct Workload {
     /// This trainer's number among all of the job's, and how many those are.
     place: (u64, u64),
     iteration: u64,
+    windows: Option<WindowPlan>,
+    /// Whether the last iteration has made its announcements, and no drain has come since.
+    has_announced: bool,
 }
 
 pub(crate) fn row(number: u64) -> RowId {
@@ -78,12 +93,19 @@ impl Workload {
             objections: plan.objections,
             place: (trainers_of(worker) + u64::from(rank), trainers_of(plan.workers)),
             iteration: 0,
+            windows: plan.windows,
+            has_announced: false,
         }
     }
 
     /// In a `term`, whole hosts object, since only its members can.
     pub fn in_term(self, term: Option<Term>) -> Self {
         Self { place: term.map_or(self.place, |it| (it.host.into(), it.hosts.into())), ..self }
+    }
+
+    /// For a trainer that resumes after so many iterations.
+    pub fn after(self, iteration: u64) -> Self {
+        Self { iteration, ..self }
     }
 
     /// How many iterations it has handed out.
@@ -96,7 +118,11 @@ impl Workload {
         self.iteration += 1;
         let (rng, mut actions) = (&mut self.rng(self.iteration, 0), Vec::new());
         let is_job = self.training != Training::Undeclared;
-        if self.may_flush && rng.random_bool(0.03) {
+        let is_unruly = self.is_unruly(self.iteration);
+        if self.may_flush && self.windows.is_some() && is_unruly && rng.random_bool(0.05) {
+            actions.push(Action::Evict(rng.random_range(0..self.tables)));
+        }
+        if self.may_flush && rng.random_bool(if self.windows.is_some() { 0.01 } else { 0.03 }) {
             let tables = rng.random_bool(0.5).then(|| vec![rng.random_range(0..self.tables)]);
             actions.extend([Action::Flush(tables), Action::Think]);
         }
@@ -109,6 +135,7 @@ impl Workload {
         let mut calls = vec![Action::Lookup(batches.clone())];
         let mut updated = batches;
         match rng.random_range(0..32) {
+            0 | 1 | 5..=7 if !is_unruly => {}
             // Gradient accumulation, for which the second batch may be announced too late to help.
             0 | 1 => {
                 let more = self.draw_batches(rng);
@@ -130,9 +157,11 @@ impl Workload {
         actions.extend(calls);
         actions.extend(self.step(updated));
         actions.push(Action::Think);
-        actions.extend(
-            (is_job && mix(self.job_seed ^ self.iteration).is_multiple_of(48)).then_some(Action::Drain),
-        );
+        let is_save = self.windows.is_some_and(|it| it.saves_after == Some(self.iteration));
+        let one_in = self.windows.map_or(48, |it| it.drain_one_in);
+        let drains = is_save || (is_job && mix(self.job_seed ^ self.iteration).is_multiple_of(one_in));
+        actions.extend(drains.then_some(Action::Drain));
+        self.has_announced = !drains;
         actions
     }
 
@@ -192,7 +221,12 @@ impl Workload {
             _ => (pick(&mut SmallRng::seed_from_u64(style), &[0, 1, 1, 2, 2, 2, 3]), 0.95),
         };
         let batches = self.batches_of(self.iteration + u64::from(ahead));
-        let right = (ahead > 0 && rng.random_bool(share)).then(|| Action::Prefetch(batches.clone(), ahead));
+        let mut right = Vec::from_iter(
+            (ahead > 0 && rng.random_bool(share)).then(|| Action::Prefetch(batches.clone(), ahead)),
+        );
+        if let Some(windows) = self.windows {
+            right = self.announcements_for_windows(windows);
+        }
         let wrong = match rng.random_range(0..50) {
             0 => Some(Action::Prefetch(batches, rng.random_range(0..5))),
             1 => Some(Action::Prefetch(self.draw_batches(rng), rng.random_range(0..5))),
@@ -201,8 +235,33 @@ impl Workload {
         right.into_iter().chain(wrong).collect()
     }
 
+    /// Each batch is announced once, in time unless its iteration is unruly, and again after a drain.
+    fn announcements_for_windows(&self, WindowPlan { steps_ahead, .. }: WindowPlan) -> Vec<Action> {
+        let is_due = |&ahead: &u32| {
+            let iteration = self.iteration + u64::from(ahead);
+            let dice = mix(self.seed ^ mix(!iteration));
+            let is_late = self.is_unruly(iteration) && dice.is_multiple_of(4);
+            let lead = if is_late { (dice >> 8) as u32 % steps_ahead } else { steps_ahead };
+            ahead == lead || (ahead < lead && !self.has_announced)
+        };
+        let announce = |ahead| Action::Prefetch(self.batches_of(self.iteration + u64::from(ahead)), ahead);
+        (1..=steps_ahead).filter(is_due).map(announce).collect()
+    }
+
+    /// Whether trainers may do what would make a job leave windows. Outside windows they always may.
+    fn is_unruly(&self, iteration: u64) -> bool {
+        self.windows.is_none_or(|it| mix(!self.job_seed ^ iteration).is_multiple_of(it.unruly_one_in))
+    }
+
     fn batches_of(&self, iteration: u64) -> Batches {
-        self.draw_batches(&mut self.rng(iteration, 1))
+        let rng = &mut self.rng(iteration, 1);
+        if self.is_unruly(iteration) {
+            return self.draw_batches(rng);
+        }
+        // All trainers leave out the same tables.
+        let is_used =
+            |&table: &usize| !mix(self.job_seed ^ mix(iteration << 8 | table as u64)).is_multiple_of(16);
+        (0..self.tables).filter(is_used).map(|table| (table, self.draw_batch(rng))).collect()
     }
 
     /// The low-numbered rows come far more often.

@@ -139,6 +139,7 @@ pub(crate) fn take(
             // Copies change only between steps, so that no lookup depends on when an answer came.
             let is_early =
                 (step > shard.step && shard.mode != Mode::Solo) || (was_peek && shard.is_step_unrecorded());
+            planted!(Bug::AnswerUsedOnArrival, let is_early = is_early && stride == 1);
             match found {
                 Some(_) if is_early => shard.parked.push(arrived),
                 // A row that was deferred to a step that has begun already is read by the lookup that lacks it.

@@ -8,6 +8,7 @@
 
 use std::sync::Arc;
 
+use embank_planted::planted;
 use embank_rows::Format;
 use embank_wire::{MAX_ROWS_BYTES, ReadKind, Shape, Step, WantedRow, WantedRows};
 
@@ -141,6 +142,7 @@ impl Wanted {
         }
         let needs_pushes =
             kind != ReadKind::Plain || self.rows.iter().any(|it| lane.directory[it.slot].is(Flags::PUSHED));
+        planted!(Bug::LateReadSkipsRound, let needs_pushes = needs_pushes && !matches!(kind, ReadKind::Window { is_ahead: false, .. }));
         let terms = Terms { kind, needs_pushes, confirm: lane.config.cache.max_read_delay.is_zero() };
         sort_by_table(&mut self.rows, |it| it.table);
         for of_table in self.rows.chunk_by(|a, b| a.table == b.table).filter(|_| occasion == Occasion::Peek) {

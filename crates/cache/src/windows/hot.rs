@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use embank_planted::planted;
 use embank_rows::{
     Batch, RowId, ShardId, ShardSalt, Version, largest_magnitude, mix, prefetch, sum_scaled_gradients,
 };
@@ -125,8 +126,16 @@ impl HotCopies {
                 prefetch(copy(later));
             }
             let position = row.position as usize;
+            planted!(Bug::CooledRowServedAsRead if row.sum_at.is_none(), continue);
+            planted!(Bug::HotCopyHidesNewerRow, versions[position] = row.version);
             if versions[position] <= row.version {
                 versions[position] = row.version;
+                planted!(
+                    Bug::HotVersionCountsOwnSteps,
+                    versions[position].0 += u64::from(
+                        self.shards[row.shard as usize].rows.iter().any(|it| it.at == row.at && it.has_moved)
+                    )
+                );
                 values[position * dim..][..dim].copy_from_slice(copy(row));
             }
         }

@@ -13,6 +13,7 @@
 
 use std::sync::Arc;
 
+use embank_planted::planted;
 use embank_rows::{Batch, ShardId, Version, mix};
 use embank_wire::{Cause, Error, Result, Stride, TableInfo};
 
@@ -264,6 +265,7 @@ impl Windows {
         self.verdict = None;
         if self.phase != Phase::Over {
             self.step += u64::from(steps.max(1));
+            planted!(Bug::HotCopiesOutliveDrain, return self.phase = Phase::Outside);
             (self.phase, self.hot) = (Phase::Outside, HotCopies::default());
             self.announced.forget_before(u64::MAX);
             self.readiness.start_again();
@@ -343,6 +345,7 @@ impl Windows {
         let (sums, floats) = buffer.split_at_mut(self.hot.sums());
         let mut flags = Flags::read(floats)?;
         floats.fill(0.0);
+        planted!(Bug::VoidStepMovesHotRows if flags.objects && self.stride().is_some(), _ = self.hot.step(&self.tables, &self.tables.rates(&open.gradients), sums));
         if flags.objects {
             sums.fill(0.0);
         } else if self.stride().is_some() {
@@ -560,6 +563,7 @@ impl Windows {
 
     fn window_step(&self, stride: Stride, is_closing: bool) -> WindowStep {
         let is_sender = |shard: &ShardId| {
+            planted!(Bug::ClosingSendsNoMoves if is_closing, return false);
             self.has_moves && self.rank == Rank(0) && shard.0 % self.job.hosts == self.job.host
         };
         let moves = self.turning(stride).filter(is_sender).map(|it| (it, self.hot.moves(it, &self.tables)));

@@ -2,6 +2,7 @@
 
 use std::ops::{Deref, DerefMut};
 
+use embank_planted::planted;
 use embank_rows::{ShardSalt, TableId};
 use embank_wire::{Error, Result, Stride, TableAge, TableInfo};
 
@@ -130,6 +131,7 @@ impl JobTable {
         let TableInfo { spec, staleness, .. } = &self.info;
         // A rise in the rate makes a table young again. The step that is under way counts too.
         let age = (self.age.steps as f64).min(self.age.rate_sum / f64::from(lr)).round() + 1.0;
+        planted!(Bug::StrideFillsWriteBound, let staleness = &embank_wire::Staleness { write_bound: 2 * staleness.write_bound, ..*staleness });
         if staleness.longest_stride() < Some(stride) {
             Some(WhyOut::NoStride)
         } else if !self.can_move() {

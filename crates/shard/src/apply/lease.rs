@@ -152,6 +152,7 @@ impl Calendar {
             (1.., Some(stride)) => stride.longest_lease(staleness, &spec.optimizer) * u32::from(stride),
             (longest, _) => longest,
         };
+        planted!(Bug::LeaseFillsWriteBound, let longest = stride.map_or(longest, |it| longest + u32::from(it)));
         let (hosts, root_of_dim) = (history.hosts.max(1) as f32, (spec.dim as f32).sqrt());
         let first_step = (history.peak_rate * root_of_dim).max(LEAST_STEP);
         // An exact table can be in the round of a window too, since a job leaves windows only after its first step on one.

@@ -427,6 +427,7 @@ impl Shard {
 
     /// Nothing is ever more than one round ahead, so a read that is asked again finds the same rows.
     pub(super) fn is_round_over(&self) -> bool {
+        planted!(Bug::TurnIgnoresReads if self.windows.is_some(), return self.stream.pushes.pending().len() == 0);
         self.stream.pushes.pending().len() == 0
             && self.stream.reads.pending().all(|it| it.kind == ReadKind::Plain)
     }

@@ -12,6 +12,7 @@
 
 use std::sync::Arc;
 
+use embank_planted::planted;
 use embank_rows::{RowId, TableId};
 use embank_wire::{Nominees, Rates, ReadKind, Stride, TableSet, WindowAnswer, WindowPart};
 
@@ -135,6 +136,7 @@ impl Shard {
         let moves = window.moves.iter().find(|it| it.0 == self.id).map(|it| it.1.clone());
         let own = self.windows.as_mut().expect("only a shard in windows has turns");
         let rates = std::mem::take(&mut own.rates);
+        planted!(Bug::MovesCountAfterFlush, own.earlier_pushes = self.stream.pushes.count());
         let part = WindowPart {
             trained_steps: std::mem::take(&mut own.trained_steps),
             nominees: nominate(lane, &coming, &window.tables),
@@ -149,6 +151,7 @@ impl Shard {
         self.end_leases_of_hot_rows(lane, turn, false);
         if !window.is_closing {
             let mut wanted = Wanted::new(turn + stride + 1, self);
+            planted!(Bug::TurnAsksByWhatHasCome, let coming = if self.has_ageing_news(lane) { Vec::new() } else { coming });
             wanted.add_lacking(lane, &coming, |row| row.slot, Some(&self.news.clocks));
             wanted.insist();
             wanted.ask(Occasion::Turn, lane, self);
@@ -189,6 +192,8 @@ impl Shard {
         let Some(Windows { stride, hot: Some(answer), .. }) = &self.windows else { return };
         let slots = find_all(lane, answer.hot.iter().map(|(row, _)| (row.table, row.id)));
         let end = turn + stride.steps() + 1;
+        planted!(Bug::HotRowKeepsItsCopy, let end = u64::MAX);
+        planted!(Bug::HotRowKeepsEarlierSums if pushes, return);
         for &slot in &slots {
             let entry = &mut lane.directory[slot];
             (entry.expires, entry.lease_beyond_copy, entry.max_occurrences) = (entry.expires.min(end), 0, 0);

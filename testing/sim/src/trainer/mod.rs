@@ -2,6 +2,8 @@
 //!
 //! Like a real one it sleeps until the group has news, gives up on a call after a while, and then usually tries again.
 
+mod windows;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::Poll;
@@ -11,13 +13,15 @@ use embank_cache::{Call, Control, FetchedRows, Gradients, Objection, Outcome, Pe
 use embank_rows::{Batch, Version};
 use embank_wire::{Cause, Claim, Error, Lost, Time};
 
+use self::windows::{Driver, Next};
 use crate::attempt::{Attempt, OpenTable};
+use crate::counting;
 use crate::env::Env;
 use crate::launcher::{WATCH_INTERVAL, first_checked_step};
 use crate::plan::Trace;
 use crate::rules;
 use crate::transcript::{Caller, Kind, Rows};
-use crate::workload::{Action, Batches, Workload};
+use crate::workload::{Action, Batches, Errand, Workload};
 
 /// How long a trainer waits before it opens its tables again, and for its shards to hear that it has gone.
 const PAUSE: Duration = Duration::from_millis(100);
@@ -34,6 +38,8 @@ pub(crate) struct Trainer {
     /// The first of them is under way.
     actions: VecDeque<Action>,
     call: Option<Calling>,
+    /// If its job may train in windows.
+    driver: Option<Driver>,
     /// The step that it is in.
     step: u64,
     /// The [`Attempt::company`] that it has joined.
@@ -59,6 +65,8 @@ struct Calling {
     may_leave_now: bool,
     /// It asks for a generation, and goes on with no news if the answer is late. So it is polled by time too.
     is_first_update: bool,
+    /// The trainer's [`Driver`] has asked for it, and must hear its outcome.
+    is_task: bool,
 }
 
 impl Trainer {
@@ -69,6 +77,7 @@ impl Trainer {
             workload: attempt.workload(rank, env),
             actions: VecDeque::new(),
             call: None,
+            driver: attempt.windows(rank, env).map(Driver::new),
             step: attempt.first_trainers_step,
             company: attempt.company(),
             objection: (Objection::None, false),
@@ -81,7 +90,7 @@ impl Trainer {
     }
 
     pub fn reader(attempt: &Attempt, env: &Env) -> Self {
-        Self { is_reader: true, ..Self::new(Rank(0), attempt, env) }
+        Self { is_reader: true, driver: None, ..Self::new(Rank(0), attempt, env) }
     }
 
     /// Stands for the process that holds the cache, which delivers what is left once all trainers have gone.
@@ -89,6 +98,7 @@ impl Trainer {
         Self {
             actions: [Action::Leave, Action::Stop].into(),
             is_leaving: true,
+            driver: None,
             ..Self::new(Rank(0), attempt, env)
         }
     }
@@ -118,6 +128,9 @@ impl Trainer {
 
     /// Takes one turn, at `now` on the host's clock. Call it at [`Self::wakes_at`].
     pub fn take_turn(&mut self, now: Time, attempt: &mut Attempt, env: &mut Env) {
+        if self.driver.as_ref().is_some_and(Driver::is_summing) {
+            return self.await_sum(attempt, env);
+        }
         let has_waited = self.waits_since.is_some_and(|since| env.now - since >= GENERATION_WAIT);
         let is_expected = std::mem::take(&mut self.has_news)
             || self.call.as_ref().is_none_or(|it| it.is_first_update && has_waited);
@@ -202,18 +215,18 @@ impl Trainer {
             | Action::Step(batches) => attempt.usable(batches),
             _ => Vec::new(),
         };
+        match self.drive(now, &batches, attempt, env) {
+            Next::OwnCall => {}
+            Next::Task(call) => return Some(*call),
+            Next::Nothing => return None,
+        }
         let named = || batches.iter().map(|(table, batch)| (table.handle, batch.clone())).collect();
         let call = match action {
             Action::Prefetch(_, steps_ahead) => Call::Prefetch { batches: named(), steps_ahead },
             Action::Lookup(_) => Call::Lookup(named()),
             Action::Read(_) | Action::Evaluate(_) => Call::Read(named()),
-            Action::Step(_) => {
-                let checked = batches.iter().map(|(table, batch)| {
-                    let (values, lr) = self.gradients(table, batch, attempt, env);
-                    Gradients::new(table.handle, batch.clone(), values, lr).expect("the gradients are valid")
-                });
-                Call::Step(checked.collect())
-            }
+            Action::Step(_) => Call::Step(self.all_gradients(&batches, attempt, env)),
+            Action::Passage | Action::Errand(_) => unreachable!("they are the driver's"),
             Action::Flush(tables) => Call::Control(Control::Flush(
                 tables
                     .map(|all| all.iter().flat_map(|&i| &attempt.tables[i].1).map(|it| it.handle).collect()),
@@ -274,10 +287,13 @@ impl Trainer {
             is_first_update: matches!(call, Call::Step(_)) && !attempt.has_taken_generations(self.rank),
             pending: PendingCall::new(now, self.rank, call)
                 .with_objection(if is_tentative { Objection::Tentative } else { self.objection.0 })
-                .with_versions(self.rank.0 % 2 == 1),
+                .with_versions(
+                    self.rank.0 % 2 == 1 || self.driver.as_ref().is_some_and(Driver::has_hot_rows),
+                ),
             began: env.now,
             batches,
             may_leave_now,
+            is_task: false,
         })
     }
 
@@ -286,6 +302,10 @@ impl Trainer {
         match script {
             Some(iterations) if self.workload.iterations() == iterations => {
                 (self.actions, self.is_leaving) = ([Action::Drain, Action::Leave].into(), true);
+            }
+            _ if self.has_just_saved(attempt, env) => {
+                attempt.has_saved = true;
+                self.leave();
             }
             None if attempt.is_finishing => self.leave(),
             _ if attempt.has_no_table() => self.actions.push_back(Action::Think),
@@ -300,22 +320,45 @@ impl Trainer {
         }
     }
 
+    /// Whether it has drained for a save from which a new attempt is to resume.
+    fn has_just_saved(&self, attempt: &Attempt, env: &Env) -> bool {
+        let save =
+            env.plan.windows.filter(|it| it.resumes && attempt.number == 0).and_then(|it| it.saves_after);
+        save == Some(self.workload.iterations())
+    }
+
     fn leave(&mut self) {
         self.actions = [if self.is_reader { Action::Think } else { Action::Leave }].into();
         self.is_leaving = true;
     }
 
+    fn all_gradients(
+        &self,
+        batches: &[(OpenTable, Arc<Batch>)],
+        attempt: &Attempt,
+        env: &Env,
+    ) -> Vec<Gradients> {
+        let checked = batches.iter().map(|(table, batch)| {
+            let (values, lr) = self.gradients(table, batch, attempt, env);
+            Gradients::new(table.handle, batch.clone(), values, lr).expect("the gradients are valid")
+        });
+        checked.collect()
+    }
+
     fn gradients(&self, table: &OpenTable, batch: &Batch, attempt: &Attempt, env: &Env) -> (Vec<f32>, f32) {
         let spec = &table.info.spec;
-        let column = spec.optimizer.is_linear().then_some(attempt.worker);
+        let column = counting::is_counting(spec).then_some(attempt.worker);
+        // Empty steps may come between the beginning of a step and its hand-over.
+        let step = if env.plan.windows.is_some() { self.workload.iterations() } else { self.step };
         let scale =
-            if column.is_none() && env.plan.varies_lr { 1.0 / (1 + self.step / 4 % 3) as f32 } else { 1.0 };
-        (self.workload.gradients(self.step, spec, column, batch), spec.optimizer.lr() * scale)
+            if column.is_none() && env.plan.varies_lr { 1.0 / (1 + step / 4 % 3) as f32 } else { 1.0 };
+        (self.workload.gradients(step, spec, column, batch), spec.optimizer.lr() * scale)
     }
 
     fn complete(&mut self, call: &Calling, outcome: Outcome, attempt: &mut Attempt, env: &mut Env) {
         let action = self.actions.pop_front().expect("it was under way");
         let first_tried = self.waits_since.take().unwrap_or(env.now);
+        let outcome = self.report(&action, call, outcome, attempt, env);
         attempt.longest_wait = attempt.longest_wait.max(env.now - first_tried);
         attempt.check_stats(None, env);
         let caller = Caller {
@@ -326,7 +369,10 @@ impl Trainer {
         match (&action, outcome) {
             (_, Outcome::Rows(fetched)) => {
                 for ((table, batch), fetched) in call.batches.iter().zip(&fetched) {
-                    let rows = copy_out(table, batch, fetched);
+                    let mut rows = copy_out(table, batch, fetched);
+                    if let (Action::Lookup(_), Some(driver)) = (&action, &mut self.driver) {
+                        driver.patch(table, batch, &mut rows);
+                    }
                     self.trace(format_args!("gets {rows:?}"), attempt, env);
                     rules::show_rows(attempt.id(), &table.info, &rows.ids, env);
                     if matches!(action, Action::Lookup(_)) {
@@ -363,7 +409,7 @@ impl Trainer {
                 );
             }
             (_, Outcome::Accepted { pending }) => {
-                let (_, is_void) = std::mem::take(&mut self.objection);
+                let is_void = !matches!(action, Action::Errand(_)) && std::mem::take(&mut self.objection).1;
                 let counted = if is_void { &[] } else { &call.batches[..] };
                 for (table, batch) in counted {
                     *attempt.handed_over.entry(table.handle).or_default() += batch.distinct().len() as u64;
@@ -385,7 +431,10 @@ impl Trainer {
                 rules::accept_step(attempt.id(), Caller { began: first_tried, ..caller }, &updates, env);
                 attempt.promises.check_in_doubt(pending);
                 self.trace(format_args!("has handed its step over"), attempt, env);
-                let steps = if let Action::EmptySteps(steps) = action { steps.into() } else { 1 };
+                let steps = match action {
+                    Action::EmptySteps(steps) | Action::Errand(Errand::EmptySteps(steps)) => steps.into(),
+                    _ => 1,
+                };
                 (self.step, attempt.steps) = (self.step + steps, attempt.steps + steps);
                 if self.rank == Rank(0) {
                     attempt.first_trainers_step = self.step;
@@ -395,6 +444,7 @@ impl Trainer {
                 env.count("regroups", 1);
                 (self.company, self.step) = (term.number, first_checked_step(term.number, &env.plan));
                 self.workload = attempt.workload(self.rank, env);
+                self.driver = attempt.windows(self.rank, env).map(Driver::new);
                 attempt.note_regroup();
                 let caller = Caller { step: self.step, ..caller };
                 attempt.promises.all().for_each(|promises| promises.check_flush(caller));
@@ -444,6 +494,10 @@ impl Trainer {
     /// Unless it moves on, the trainer makes the call again, which has accepted nothing.
     fn handle_error(&mut self, error: Error, attempt: &mut Attempt, env: &mut Env) {
         self.trace(format_args!("hears: {error}"), attempt, env);
+        // Windows cannot be entered or left while a batch of a dropped table is still to be announced again.
+        if self.stop_driving() && matches!(error, Error::Refused(Cause::TableDropped { .. })) {
+            return self.leave();
+        }
         match error {
             Error::UpdatesLost(Lost { refused, unknown, reason }) => {
                 let is_a_bug = match &*reason {
@@ -471,7 +525,9 @@ impl Trainer {
                 // All but steps go on working, until the history ends too.
                 self.actions.pop_front();
                 // A drain that has raised is over.
-                self.actions.retain(|action| !matches!(action, Action::Settle(_) | Action::Verdict(_)));
+                self.actions.retain(|action| {
+                    !matches!(action, Action::Settle(_) | Action::Verdict(_) | Action::Passage)
+                });
                 self.objection = Default::default();
                 if error == Error::HistoryChanged || env.chance(0.5) {
                     self.leave();
@@ -523,6 +579,7 @@ impl Trainer {
 
     fn handle_timeout(&mut self, attempt: &mut Attempt, env: &mut Env) {
         env.count("calls timed out", 1);
+        self.stop_driving();
         self.wakes_at = env.now;
         match self.actions[0] {
             Action::Stop => drop(self.actions.pop_front()),
@@ -532,6 +589,8 @@ impl Trainer {
             Action::Leave => {}
             _ if attempt.has_lost_a_host(env) => self.leave(),
             _ if self.is_regrouping() => {}
+            // Its next call has to take the job the rest of the way.
+            Action::Passage if env.plan.script.is_none() && env.chance(0.5) => drop(self.actions.pop_front()),
             _ => drop(self.plan_regroup(attempt, env)),
         }
     }
