@@ -56,7 +56,7 @@ calls `detach` in Python, and 3 µs to make one. Calling the module, reading its
 | The objection in place of FSDP2's vote | A `GradScaler` needs the outcome before the step. And a step that timed out while waiting for the verdict would already have been taken, where today it can be dropped |
 | Not repeating a void step | A rank that used no table cannot tell a retry from the next step. So the retry is a step of its own, and `job.next_step` rises by two |
 | `embedding_dense_backward` on a GPU | It does not promise a fixed order of additions |
-| "One copy for each width" | Each bank's rows lie in a buffer of their own. Arrays under 128 KiB share one staged copy, and larger ones go straight from their pinned buffers |
+| "One copy for each width" | Each bank's rows lie in a buffer of their own ([later found to be neighbours](trainers-thread.md), and joined). Arrays under 128 KiB share one staged copy, and larger ones go straight from their pinned buffers |
 | "All of a batch's calls can share a node" | A pass through it runs the hooks of all its weights. With two models on one loader, the first pass set off the other's `in_backward`. A group is now of one optimizer and one DDP |
 | "A call's padding is that of its module" | A load can change it between the prefetch and the call. A test caught a row of zeros. A call now remembers the padding that it was packed with |
 

@@ -253,7 +253,7 @@ pub(crate) struct Slot {
     _arena: Unforked<Arc<Arena>>,
 }
 
-/// The slot that an array of rows or gradients lies in, unless it is too small or too large to be pinned.
+/// The slot that an array of rows or gradients lies in, unless it is too small to be pinned, or its pages may go.
 #[pyfunction]
 pub(crate) fn slot_of(array: &Bound<'_, PyAny>) -> Option<Slot> {
     let (arena, pages) = find(Array::<f32>::exactly(array)?.get())?.0.pages()?;
