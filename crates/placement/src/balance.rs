@@ -178,7 +178,8 @@ fn give_up_thirds(map: &mut ClusterMap, monitor: &Monitor) {
 /// Has third holders load or free their rows, as the cluster's setting asks.
 ///
 /// An archive also loads its rows if its server is much emptier than the backup's. Once it has, the fuller of the
-/// two becomes the archive. So a copy moves with no row sent.
+/// two becomes the archive. So a copy moves with no row sent. In the same way each archive is loaded now and then, only to
+/// try its files.
 fn change_roles(map: &mut ClusterMap, monitor: &Monitor) {
     let Some(wanted) = map.settings.third_holder else { return };
     let (mut load, mut space) = (Load::of(map), FreeSpace::of(map, monitor));
@@ -195,12 +196,14 @@ fn change_roles(map: &mut ClusterMap, monitor: &Monitor) {
         let is_damaged = |it| monitor.replica(it, shard).is_some_and(|it| it.has_unreadable_rows);
         let evens_out = fullness(&backup) > load.with_another(monitor, third.member)
             && may_lead(map, monitor, third.member);
+        let is_load_due = monitor.replica(third.member, shard).is_some_and(|it| it.is_load_due)
+            && is_target(map, monitor, third.member);
         let next = match (third.role, wanted) {
             (ThirdRole::Copy, ThirdRole::Archive) if !pair.members().any(is_damaged) => {
                 pair.with_third(pair.followers().max_by_key(fullness).unwrap_or(backup), wanted)
             }
             (ThirdRole::Archive, _)
-                if (wanted == ThirdRole::Copy || evens_out)
+                if (wanted == ThirdRole::Copy || evens_out || is_load_due)
                     && pair.followers().all(|it| !busy.contains(&it))
                     && space.has_room(map, shard, third.member) =>
             {

@@ -120,6 +120,8 @@ pub struct ReplicaReport {
     pub third_waits: Waits,
     /// It keeps only files. Its `rows` are then [`RowsHeld::Loading`] for as long as it has a base.
     pub is_archive: bool,
+    /// From an archive: it has long been one, so it should load its files once to show that they give the rows.
+    pub is_load_due: bool,
 }
 
 /// A log's waits for one disk or follower to save entries, or to answer at all.

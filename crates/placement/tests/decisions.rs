@@ -143,6 +143,7 @@ impl Cluster {
                 rows_bytes: 0,
                 has_unreadable_rows: false,
                 is_former_in_the_way: false,
+                is_load_due: false,
                 third: third.map(|_| FollowerStatus::CaughtUp),
                 third_waits: over_link(third),
                 is_archive,

@@ -46,6 +46,8 @@ pub struct ReplicaConfig {
     pub copy_bytes_per_s: u64,
     /// The files are read back, to find damage, at a pace that covers the rows' size in this time.
     pub scrub_period: Duration,
+    /// An archive asks to be loaded at least this often, to show that its files still give the rows.
+    pub archive_load_period: Duration,
     /// A writer that is silent for this long is closed, unless expiry waits for it. Its worker loses nothing by that.
     pub writer_expiry: Duration,
     /// The [marks](embank_wire::Mark) of its epochs follow from this, so each process must draw its own at random.
@@ -70,6 +72,7 @@ impl Default for ReplicaConfig {
             save_bytes_per_s: 16 << 20,
             copy_bytes_per_s: 1 << 30,
             scrub_period: Duration::from_secs(24 * 3600),
+            archive_load_period: Duration::from_secs(7 * 24 * 3600),
             writer_expiry: WRITER_EXPIRY,
             mark_seed: 0,
         }

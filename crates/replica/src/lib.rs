@@ -547,6 +547,7 @@ impl Replica {
             learner,
             third,
             third_waits,
+            is_load_due: state.is_load_due(),
         }
     }
 

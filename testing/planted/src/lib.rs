@@ -276,6 +276,8 @@ bugs! {
     TurnIgnoresReads = "turn-ignores-reads",
     /// A restored table answers to the id of the one that it replaced, under which versions then fall.
     TwinServesOldId = "twin-serves-old-id",
+    /// Writes never wait for an archive's base, however long its log has grown.
+    UnboundedArchiveLog = "unbounded-archive-log",
     /// A cold row that cannot be read counts as never written.
     UnreadableRowPassesForNew = "unreadable-row-passes-for-new",
     /// A cache serves an older version of a row than it has served before.

@@ -204,6 +204,7 @@ impl Plan {
                 save_bytes_per_s: 8192,
                 copy_bytes_per_s: 8192,
                 scrub_period: Duration::from_secs(10),
+                archive_load_period: Duration::from_secs(3600),
                 writer_expiry: Duration::from_secs(60),
             },
             tier: None,

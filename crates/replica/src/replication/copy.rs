@@ -17,6 +17,7 @@ use embank_shard::Scan;
 use embank_wire::{LogIndex, Time};
 
 use crate::Core;
+use crate::replication::archive_log;
 use crate::replication::copy_pace::CopyPace;
 use crate::replication::message::{Ack, Chunk};
 
@@ -35,10 +36,20 @@ pub(crate) struct Copier {
     earliest: Option<LogIndex>,
 }
 
+/// What an archive last said of its files. It is all zeros for any other follower.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ArchiveSize {
+    pub base_bytes: u64,
+    pub log_bytes: u64,
+}
+
 struct Attempt {
     copy: u64,
     /// `None` once the last chunk is made.
     scan: Option<Scan>,
+    /// How many rows the scan had to give, and an archive's log, when it began.
+    rows: u64,
+    archived_log_bytes: u64,
     acknowledged: u64,
     /// The chunks from number `acknowledged` on, each with when it was made, and how many of them have been sent.
     in_flight: VecDeque<(Chunk, Time)>,
@@ -93,12 +104,23 @@ impl Copier {
         self.attempt.as_ref().map(|attempt| attempt.scan.as_ref().map_or(0, Scan::rows_left))
     }
 
+    /// Whether the log of the follower is as long as [it may be](archive_log), if that is an archive of this `size`.
+    pub fn is_base_overdue(&self, size: ArchiveSize, core: &Core) -> bool {
+        let Some(shard) = core.state.shard() else { return false };
+        let interval = core.state.base_interval(false, &core.config).unwrap_or(u64::MAX);
+        let attempt = self.attempt.as_ref().zip(self.rows_left()).map(|(attempt, rows_left)| {
+            (attempt.archived_log_bytes, 1.0 - (rows_left as f64 / attempt.rows.max(1) as f64).min(1.0))
+        });
+        let base_bytes = size.base_bytes.max(shard.rows_bytes()).max(interval);
+        size.log_bytes > archive_log::allowed_bytes(base_bytes, attempt)
+    }
+
     fn has_failed(&self, core: &Core) -> bool {
         core.now < self.retry_at
     }
 
     /// The next chunk to send, if one is due.
-    pub fn poll_chunk(&mut self, core: &mut Core) -> Option<Chunk> {
+    pub fn poll_chunk(&mut self, size: ArchiveSize, core: &mut Core) -> Option<Chunk> {
         let Some(shard) = core.state.shard() else {
             self.attempt = None;
             return None;
@@ -110,7 +132,7 @@ impl Copier {
             && shard.applied() >= earliest
             && !self.has_failed(core)
         {
-            self.attempt = Some(Attempt::new(shard.scan(), core));
+            self.attempt = Some(Attempt::new(shard.scan(), size, core));
         }
         let attempt = self.attempt.as_mut()?;
         if core.now >= attempt.resend_at {
@@ -127,9 +149,11 @@ impl Copier {
 }
 
 impl Attempt {
-    fn new(scan: Scan, core: &mut Core) -> Self {
+    fn new(scan: Scan, size: ArchiveSize, core: &mut Core) -> Self {
         Self {
             copy: core.next_serial(),
+            rows: scan.rows_left(),
+            archived_log_bytes: size.log_bytes,
             scan: Some(scan),
             acknowledged: 0,
             in_flight: VecDeque::new(),

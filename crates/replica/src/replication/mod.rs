@@ -1,5 +1,6 @@
 //! The log, and how a primary brings it and the rows to its followers.
 
+pub(crate) mod archive_log;
 pub(crate) mod copy;
 pub(crate) mod copy_pace;
 pub(crate) mod estimate;

@@ -295,11 +295,11 @@ impl Primary {
         self.grantors().all(|follower| follower.stamp.is_some_and(|stamp| stamp.reads >= read))
     }
 
-    /// Whether writes must wait for a follower to catch up, or for a holder to save its rows.
+    /// Whether writes must wait for a follower to catch up, or for a holder to save its rows or to get a new base.
     pub fn is_throttled(&self, core: &Core) -> bool {
         let is_moving = |it: &Progress| !it.is_silent(core) && !it.is_stuck(core) && !it.has_unreadable_rows;
         core.state.is_flush_overdue()
-            || self.holders().any(|holder| holder.is_flush_overdue && is_moving(holder))
+            || self.holders().any(|it| (it.is_flush_overdue || it.is_base_overdue(core)) && is_moving(it))
             || self.holders().chain(&self.learner).any(|it| it.lag.throttles_writes(core) && is_moving(it))
     }
 

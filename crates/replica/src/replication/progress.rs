@@ -4,10 +4,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use embank_placement::{Member, RowsHeld};
+use embank_planted::planted;
 use embank_wire::status::RebuildPhase;
 use embank_wire::{Epoch, LogIndex, Time};
 
-use crate::replication::copy::Copier;
+use crate::replication::copy::{ArchiveSize, Copier};
 use crate::replication::estimate::Estimator;
 use crate::replication::fragments;
 use crate::replication::kept_log::KeptLog;
@@ -44,6 +45,7 @@ pub(crate) struct Progress {
     round_trip: Duration,
     pub rows: RowsHeld,
     pub is_archive: bool,
+    archive_size: ArchiveSize,
     needs_copy: bool,
     pub headroom: Headroom,
     pub is_flush_overdue: bool,
@@ -98,6 +100,7 @@ impl Progress {
             round_trip: Duration::ZERO,
             rows: RowsHeld::Missing,
             is_archive: false,
+            archive_size: ArchiveSize::default(),
             needs_copy: true,
             headroom: Headroom::AMPLE,
             is_flush_overdue: false,
@@ -175,6 +178,7 @@ impl Progress {
         self.has_unreadable_rows = ack.has_unreadable_rows;
         self.lag.handle_ack(ack, core);
         (self.is_archive, self.needs_copy) = (ack.is_archive, self.copier.is_needed(ack, core));
+        self.archive_size = ArchiveSize { base_bytes: ack.base_bytes, log_bytes: ack.log_bytes };
         self.copier.handle_ack(ack, core);
     }
 
@@ -201,7 +205,7 @@ impl Progress {
             self.stream(reads_waiting, core);
             while may_copy
                 && self.needs_copy
-                && let Some(chunk) = self.copier.poll_chunk(core)
+                && let Some(chunk) = self.copier.poll_chunk(self.archive_size, core)
             {
                 core.out.send(self.member.server, self.epoch, Message::Chunk(chunk));
             }
@@ -311,6 +315,17 @@ impl Progress {
     /// The last entry sent, unless it is being probed.
     pub fn sent(&self) -> Option<LogIndex> {
         if let Phase::Streaming { sent, .. } = self.phase { Some(sent) } else { None }
+    }
+
+    /// Whether writes should wait for it to get a new base. That is of no use if no base can be read here or saved there.
+    pub fn is_base_overdue(&self, core: &Core) -> bool {
+        planted!(Bug::UnboundedArchiveLog, return false);
+        self.is_archive
+            && self.needs_copy
+            && self.headroom.disk
+            && !self.pauses_loads
+            && !core.state.has_unreadable_rows()
+            && self.copier.is_base_overdue(self.archive_size, core)
     }
 
     /// Whether it has the rows and keeps up with the log.

@@ -4,12 +4,17 @@
 //! sends it a *base*: the same scan that fills a new backup. The blocks go into extents unread. Once a manifest lists them,
 //! the disk removes the older base, and the log is trimmed to where the scan began. The folder is thus always that of a
 //! stopped replica, and loading it is an ordinary restart.
+//!
+//! Checksums show only that the files are as they were written. So an archive also asks to be loaded now and then, which
+//! shows that they still give rows, and has it compare digests with the primary.
 
 use bytes::Bytes;
+use embank_rows::{ShardId, mix};
 use embank_shard::SaveConfig;
 use embank_store::{ExtentId, Manifest};
-use embank_wire::LogIndex;
+use embank_wire::{LogIndex, Time};
 
+use crate::interface::ReplicaConfig;
 use crate::storage::scrubbing::ScrubTimer;
 
 /// An extent takes one part in this many of what has arrived before it, so that a large base has few files.
@@ -18,8 +23,10 @@ const EXTENT_PART: u64 = 128;
 pub(crate) struct Archive {
     pub base: Base,
     pub arriving: Option<ArrivingBase>,
-    /// Nothing else reads a base until it is needed.
     pub scrub: ScrubTimer,
+    /// Its first turn as an archive.
+    since: Option<Time>,
+    pub is_load_due: bool,
     /// See [`crate::Replica::pause_loads`].
     pub pauses_loads: bool,
 }
@@ -47,7 +54,21 @@ pub(crate) struct ArrivingBase {
 
 impl Archive {
     pub fn new(base: Base) -> Self {
-        Self { base, arriving: None, scrub: ScrubTimer::Unset, pauses_loads: false }
+        Self {
+            base,
+            arriving: None,
+            scrub: ScrubTimer::Unset,
+            since: None,
+            is_load_due: false,
+            pauses_loads: false,
+        }
+    }
+
+    /// Each `shard` has its own share of the period, from a half to all, so that a cluster's archives do not all load at once.
+    pub fn note_time(&mut self, now: Time, shard: ShardId, config: &ReplicaConfig) {
+        let share = 0.5 + (mix(shard.0.into()) % 1024) as f64 / 2048.0;
+        let idle = now - *self.since.get_or_insert(now);
+        self.is_load_due = idle.div_duration_f64(config.archive_load_period) >= share;
     }
 
     pub fn base_bytes(&self) -> u64 {

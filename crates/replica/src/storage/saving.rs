@@ -47,6 +47,8 @@ pub(crate) struct Pacer {
     interval_at_flush: u64,
     /// How many bytes had been logged when the latest flush began.
     logged_at_flush: u64,
+    /// The same for the flush before it.
+    logged_at_flush_before: u64,
     /// At least how much of the log goes when that flush ends. For a drop there is no limit: the server holds room for it.
     freed_by_flush: u64,
     logged_at_turn: u64,
@@ -91,6 +93,7 @@ impl Pacer {
             last_flush: LastFlush::NotNeeded,
             interval_at_flush: 0,
             logged_at_flush,
+            logged_at_flush_before: logged_at_flush,
             freed_by_flush: 0,
             logged_at_turn: logged_at_flush,
             saved_since_flush: 0,
@@ -107,6 +110,11 @@ impl Pacer {
             pauses_loads: false,
             flush_for_load: None,
         }
+    }
+
+    /// About how many bytes had been logged at the position from which a restart would replay.
+    pub fn logged_at_manifest(&self) -> u64 {
+        if self.saver.flush_progress().is_some() { self.logged_at_flush_before } else { self.logged_at_flush }
     }
 
     pub fn repair(&mut self, file: Damaged) {
@@ -228,6 +236,7 @@ impl Pacer {
             };
             self.flush_for_drop.take_if(|_| is_for_drop);
             (self.dropped_tables, self.was_disk_low) = (dropped_tables(shard), is_disk_low);
+            self.logged_at_flush_before = self.logged_at_flush;
             (self.logged_at_flush, self.saved_since_flush, self.is_flush_wanted) = (logged, 0, false);
         }
         let flushes_for_drop = self.freed_by_flush == u64::MAX && self.saver.flush_progress().is_some();

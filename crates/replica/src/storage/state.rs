@@ -68,7 +68,7 @@ pub(crate) struct AppliedState {
     saved: LogIndex,
     /// The size of the log that was found at the start.
     inherited_bytes: u64,
-    /// How many bytes had been logged, `inherited_bytes` included, when the rows last began anew.
+    /// How many bytes had been logged, `inherited_bytes` included, at the manifest from which the rows last began.
     logged_at_start: u64,
     queue: SaveQueue,
     spiller: Spiller,
@@ -176,6 +176,12 @@ impl AppliedState {
         }
         let has_rows = self.held() != RowsHeld::Missing && !self.has_unreadable_rows();
         let starts_at_first_entry = log.base() == LogIndex(0);
+        // The files stay, so the next flush or base falls due when it would have.
+        self.logged_at_start = match &self.rows {
+            Rows::Present { pacer, .. } => pacer.logged_at_manifest(),
+            Rows::Archived(Archive { base: Base::Whole { logged_before, .. }, .. }) => *logged_before,
+            _ => self.logged_at_start,
+        };
         self.discard(out);
         self.rows = match (is_archived, has_rows) {
             (true, true) => Rows::Archived(Archive::new(Base::Unread { starts_at_first_entry })),
@@ -208,10 +214,21 @@ impl AppliedState {
         is_disk_low: bool,
         config: &ReplicaConfig,
     ) -> bool {
-        let Rows::Present { shard, pacer, .. } = &self.rows else { return false };
-        let gone_bytes = base_bytes.saturating_sub(2 * shard.rows_bytes());
-        log_bytes.saturating_add(gone_bytes)
-            >= pacer.schedule.interval(shard.rows_bytes(), is_disk_low, config)
+        self.shard().zip(self.base_interval(is_disk_low, config)).is_some_and(|(shard, interval)| {
+            let gone_bytes = base_bytes.saturating_sub(2 * shard.rows_bytes());
+            log_bytes.saturating_add(gone_bytes) >= interval
+        })
+    }
+
+    /// The bytes of log from one base of such an archive to the next, if our own rows are loaded.
+    pub fn base_interval(&self, is_disk_low: bool, config: &ReplicaConfig) -> Option<u64> {
+        let Rows::Present { shard, pacer, .. } = &self.rows else { return None };
+        Some(pacer.schedule.interval(shard.rows_bytes(), is_disk_low, config))
+    }
+
+    /// Whether it is an archive that has not been loaded for so long that its files should be tried.
+    pub fn is_load_due(&self) -> bool {
+        matches!(&self.rows, Rows::Archived(archive) if archive.is_load_due)
     }
 
     /// Whether it would begin on a copy whose scan begins at `position`.
@@ -476,6 +493,9 @@ impl AppliedState {
             if headroom.disk && scrub.poll(now, shard.rows_bytes(), config) {
                 self.command(Command::Scrub, out);
             }
+        }
+        if let Rows::Archived(archive) = &mut self.rows {
+            archive.note_time(now, self.settings.shard, config);
         }
         if let Rows::Archived(Archive { base: Base::Whole { bytes, .. }, scrub, .. }) = &mut self.rows
             && headroom.disk

@@ -47,6 +47,71 @@ fn an_archive_takes_no_memory_and_its_log_stays_short_even_across_a_restart() {
     });
 }
 
+/// The most entries that an archive's log has had, while it restarts too often to get a whole base.
+fn longest_log_without_a_base(restarts: u32) -> u64 {
+    let mut plan = Plan { rows: 200, checksums: 16, ..Plan::calm(0, 3, 1) };
+    archived(&mut plan);
+    plan.replica.copy_bytes_per_s = 2048;
+    let mut world = World::new(plan);
+    world.run_for(seconds(10.0));
+    let (archive, mut longest) = (world.holders(0)[2], 0);
+    for _ in 0..restarts {
+        world.inject(Fault::Stop(archive, Stop::Kill));
+        world.inject(Fault::Start(Server(archive)));
+        world.run_for(seconds(2.0));
+        let log = world.replica(archive, 0).unwrap().report();
+        longest = longest.max(log.tip.index.0 - log.base.index.0);
+    }
+    // One quiet spell ends the wait.
+    let tip = world.replica(archive, 0).unwrap().report().tip;
+    wait(&mut world, |world| world.replica(archive, 0).unwrap().report().base >= tip);
+    assert!(trains(&mut world, 10.0));
+    world.finish();
+    longest
+}
+
+#[test]
+fn an_archives_log_stops_growing_while_its_bases_keep_being_abandoned() {
+    let growth = || longest_log_without_a_base(24) as f64 / longest_log_without_a_base(12) as f64;
+    let (bounded, unbounded) = (growth(), embank_planted::with(Bug::UnboundedArchiveLog, growth));
+    assert!(bounded < 1.2 && unbounded > 1.6, "{bounded} and {unbounded}");
+}
+
+#[test]
+fn an_archive_is_loaded_now_and_then_without_a_stall() {
+    let loaded_often = |plan: &mut Plan| {
+        archived(plan);
+        // At the usual pace a base is slower than the log, so writes wait for it.
+        (plan.replica.archive_load_period, plan.replica.copy_bytes_per_s) = (seconds(10.0), 1 << 20);
+        plan.checksums = 16;
+    };
+    stage(3, loaded_often, |world, _, _| {
+        for _ in 0..2 {
+            let archive = world.holders(0)[2];
+            let has_rows = |world: &World| world.replica(archive, 0).unwrap().shard().is_some();
+            assert!(!has_rows(world) && world.run_until(seconds(11.0), has_rows));
+            wait(world, has_archive);
+            assert!(!world.run_until(seconds(4.0), |world| !has_archive(world)));
+        }
+        assert!(world.take_longest_wait() < seconds(0.2));
+    });
+}
+
+#[test]
+fn a_load_finds_a_damaged_base_that_no_scrub_has_met() {
+    let loaded_often = |plan: &mut Plan| {
+        archived(plan);
+        (plan.replica.archive_load_period, plan.replica.scrub_period) = (seconds(20.0), seconds(1e6));
+    };
+    stage(3, loaded_often, |world, _, archive| {
+        (0..3).for_each(|worker| world.inject(Fault::HangTrainers(worker, true)));
+        world.run_for(seconds(3.0));
+        world.inject(Fault::Rot(archive, "extent"));
+        wait(world, |world| world.replica(archive, 0).unwrap().report().rows == RowsHeld::Missing);
+        wait(world, has_archive);
+    });
+}
+
 #[test]
 fn a_shard_goes_on_from_its_archive_once_both_copies_are_destroyed() {
     for gap_s in [0.0, 1.05] {

@@ -32,6 +32,8 @@ use crate::{RunState, RunStateReceiver, host, http, run_state_reaches};
 const KEPT_BUFFERS_SHARE: u64 = 128;
 /// Of the channels to the control thread.
 const MAX_QUEUED: usize = 16;
+/// An archive is loaded once in so many scrub periods, which by default is once a week.
+const SCRUBS_PER_ARCHIVE_LOAD: u32 = 7;
 
 /// Runs a server until it is asked to stop. `ready` is told its address once it listens there.
 ///
@@ -205,6 +207,7 @@ impl Opened {
             config: ReplicaConfig {
                 copy_bytes_per_s,
                 scrub_period,
+                archive_load_period: scrub_period.saturating_mul(SCRUBS_PER_ARCHIVE_LOAD),
                 min_in_memory: settings.min_in_memory,
                 log_share,
                 max_replay,
