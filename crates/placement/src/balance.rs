@@ -20,7 +20,7 @@ use crate::free_space::FreeSpace;
 use crate::map::{ClusterMap, Learner, Member, Pair, Placement};
 use crate::monitor::{Dial, Monitor};
 use crate::report::{FollowerStatus, RowsHeld};
-use crate::third_holder;
+use crate::{restarts, third_holder};
 
 /// How many copies a server sends or takes at once before planned moves wait.
 const COPIES_AT_ONCE: usize = 2;
@@ -136,6 +136,7 @@ pub(crate) fn balance(map: &mut ClusterMap, monitor: &Monitor) {
         if let Some(learner) = third_holder::recall(map, monitor, shard) {
             map.shards[shard.0 as usize].learner = Some(learner);
         }
+        map.shards[shard.0 as usize].awaits_return = restarts::awaits_return(map, monitor, shard);
     }
     FreeSpace::of(map, monitor).review(map);
     give_up_thirds(map, monitor);
@@ -183,6 +184,7 @@ fn give_up_thirds(map: &mut ClusterMap, monitor: &Monitor) {
 fn change_roles(map: &mut ClusterMap, monitor: &Monitor) {
     let Some(wanted) = map.settings.third_holder else { return };
     let (mut load, mut space) = (Load::of(map), FreeSpace::of(map, monitor));
+    let unsettled = unsettled_servers(map);
     // One at a time on each server, since loading takes its disk and its cores.
     let is_changing = |placement: &&Placement| {
         let is_copy = placement.newest().and_then(|it| it.third).is_some_and(|it| it.role == ThirdRole::Copy);
@@ -195,7 +197,8 @@ fn change_roles(map: &mut ClusterMap, monitor: &Monitor) {
         let fullness = |&it: &Member| load.with_one_less(monitor, it);
         let is_damaged = |it| monitor.replica(it, shard).is_some_and(|it| it.has_unreadable_rows);
         let evens_out = fullness(&backup) > load.with_another(monitor, third.member)
-            && may_lead(map, monitor, third.member);
+            && may_lead(map, monitor, third.member)
+            && pair.followers().all(|it| !unsettled.contains(&it.server));
         let is_load_due = monitor.replica(third.member, shard).is_some_and(|it| it.is_load_due)
             && is_target(map, monitor, third.member);
         let next = match (third.role, wanted) {
@@ -338,6 +341,19 @@ fn recall_retiring_replica(map: &mut ClusterMap, monitor: &Monitor, shard: Shard
     map.shards[shard.0 as usize].learner = retiring.map(|member| Learner::new(member, backup.server));
 }
 
+/// The servers whose counts are about to change by themselves, since a shard of theirs waits for a holder or one of its
+/// holders is yet to become the archive. Evening those counts out would only have to be undone.
+fn unsettled_servers(map: &ClusterMap) -> BTreeSet<ServerId> {
+    let wants_archives = map.settings.third_holder == Some(ThirdRole::Archive);
+    let is_unsettled = |placement: &&Placement| {
+        let third = placement.newest().and_then(|pair| pair.third);
+        placement.awaits_return
+            || placement.learner.is_some_and(|learner| learner.relieves().is_none())
+            || (wants_archives && third.is_some_and(|third| third.role == ThirdRole::Copy))
+    };
+    map.shards.iter().filter(is_unsettled).flat_map(Placement::members).map(|it| it.server).collect()
+}
+
 /// The move that helps most: from a follower that has no room for the rows or is slow, to a shard's third holder, off
 /// a drained server, or from a fuller server to an emptier one. One that has run out of room gives first.
 fn next_move(map: &ClusterMap, monitor: &Monitor) -> Option<(ShardId, Learner)> {
@@ -383,6 +399,7 @@ fn next_move(map: &ClusterMap, monitor: &Monitor) -> Option<(ShardId, Learner)> 
         return Some(urgent);
     }
 
+    let unsettled = unsettled_servers(map);
     let mut moves = Vec::new();
     for (shard, pair) in movable() {
         for leaves in pair.followers().chain([pair.primary]) {
@@ -394,7 +411,8 @@ fn next_move(map: &ClusterMap, monitor: &Monitor) -> Option<(ShardId, Learner)> 
             let is_misplaced =
                 Some(leaves) == pair.archive() && !wants_archives && !space.has_room(map, shard, leaves);
             // A rebuild has the link and the disk first.
-            let must_wait = [pair.primary, member].iter().any(|it| load.get(it.server).rebuilding > 0);
+            let must_wait = [leaves, member].iter().any(|it| unsettled.contains(&it.server))
+                || [pair.primary, member].iter().any(|it| load.get(it.server).rebuilding > 0);
             if is_drained(leaves)
                 || is_misplaced
                 || (giver > taker && monitor.dial(member) == Dial::Reached && !must_wait)

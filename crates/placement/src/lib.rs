@@ -34,6 +34,7 @@ mod reachability;
 mod repair;
 mod report;
 mod reporter;
+mod restarts;
 mod server_maps;
 mod slow_servers;
 mod spare_copies;

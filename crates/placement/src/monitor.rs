@@ -123,6 +123,8 @@ struct LastReport {
     waits_for_room: bool,
     /// Whether it sends rows to another server, or any of its own are not ready.
     is_copying: bool,
+    /// The shards of which its previous run kept only files.
+    archives_before: Vec<ShardId>,
 }
 
 impl Monitor {
@@ -204,6 +206,13 @@ impl Monitor {
             self.last_words.add(&Vec::from_iter(marks.filter(held)));
             self.slow_servers.handle_restart(holder.server);
         }
+        let archives_before = match (previous, self.servers.get(&report.member.server)) {
+            (Some(heard), _) => heard.archives_before.clone(),
+            (None, ended) => {
+                let replicas = ended.into_iter().flat_map(|it| &it.report.replicas);
+                replicas.filter(|it| it.is_archive).map(|it| it.shard).collect()
+            }
+        };
         let dial = previous.map_or(Dial::Untried, |heard| heard.dial);
         let pinged = previous.map(|heard| heard.pinged).unwrap_or_default();
         let since = previous.filter(|heard| self.is_fresh(heard)).map_or(self.now, |heard| heard.since);
@@ -247,6 +256,7 @@ impl Monitor {
                 disk_stalled,
                 waits_for_room,
                 is_copying,
+                archives_before,
             },
         );
     }
@@ -529,6 +539,12 @@ impl Monitor {
         self.replica(member, shard).is_some_and(|replica| replica.is_archive)
     }
 
+    /// Whether it does, or did until it restarted.
+    pub fn was_archived(&self, member: Member, shard: ShardId) -> bool {
+        self.is_archived(member, shard)
+            || self.servers.get(&member.server).is_some_and(|it| it.archives_before.contains(&shard))
+    }
+
     /// The latest position of `shard` that is known to be committed.
     pub fn known_committed(&self, map: &ClusterMap, shard: ShardId) -> Position {
         let heard = self.known_committed.get(&shard).copied().into_iter();
@@ -644,6 +660,24 @@ impl Monitor {
                 && !self.is_unfit(member)
                 && !self.is_distrusted(member)
                 && !self.is_link_broken(stay.primary, member)
+        })
+    }
+
+    /// Whether a server that last had rows of `shard` from which `log` carries on is on its way back to the holders who stay.
+    /// It is if it is stopping, if it stopped on request within so many `timeouts`, or if it says that it is starting with them.
+    pub fn is_restarting_with_rows(
+        &self,
+        map: &ClusterMap,
+        shard: ShardId,
+        (log, stay): (&ReplicaReport, Pair),
+        timeouts: u32,
+    ) -> bool {
+        self.servers.iter().any(|(&server, LastReport { report, at, .. })| {
+            let is_starting = || self.starting().any(|(it, shards)| it == server && shards.contains(&shard));
+            report.replica(shard).is_some_and(|kept| kept.tip.index.0 > 0 && kept.has_rows_for(log, map))
+                && map.servers.get(&server).is_some_and(|entry| !entry.drained && !entry.forgotten)
+                && map.is_apart_from(report.member, stay.members())
+                && ((report.leaving && self.now < *at + self.timeout * timeouts) || is_starting())
         })
     }
 

@@ -76,7 +76,7 @@ pub(crate) fn pair_awaiting(map: &ClusterMap, placement: &Placement) -> Option<P
 }
 
 /// A former holder that can be the third again, if it is sent the log that it missed. It takes the place of a learner
-/// that has no rows yet.
+/// that has no rows yet. One that had a full copy returns with it, and the archive that stood in then frees its rows again.
 pub(crate) fn recall(map: &ClusterMap, monitor: &Monitor, shard: ShardId) -> Option<Learner> {
     let placement = map.placement(shard);
     let pair = pair_awaiting(map, placement)?;
@@ -85,7 +85,9 @@ pub(crate) fn recall(map: &ClusterMap, monitor: &Monitor, shard: ShardId) -> Opt
         return None;
     }
     let log = monitor.replica(pair.primary, shard)?;
-    Some(Learner::third(monitor.former_holder(map, shard, log, pair)?, map.settings.third_holder?))
+    let member = monitor.former_holder(map, shard, log, pair)?;
+    let role = if monitor.was_archived(member, shard) { map.settings.third_holder? } else { ThirdRole::Copy };
+    Some(Learner::third(member, role))
 }
 
 /// The shards that wait for a third holder, and that no server could take.

@@ -1,10 +1,10 @@
 //! Code that only deliberate bugs run. See the `planted` crate.
 
-use embank_placement::RowsHeld;
+use embank_placement::{Position, RowsHeld};
 use embank_wire::{Epoch, ServerId};
 
-use crate::Replica;
-use crate::replication::message::{Ack, Headroom, Message};
+use crate::replication::message::{Ack, Headroom, LogProbe, Message};
+use crate::{Core, Replica};
 
 /// Tells a deposed primary that its entries are saved, as a replica would if it did not check epochs.
 pub(crate) fn skip_fence(replica: &mut Replica, from: ServerId, epoch: Epoch, message: &Message) {
@@ -34,4 +34,9 @@ pub(crate) fn skip_fence(replica: &mut Replica, from: ServerId, epoch: Epoch, me
         };
         replica.core.out.send(from, epoch, Message::Ack(ack));
     }
+}
+
+/// Takes all of a follower's log for shared, if the primary's has an entry at its last index.
+pub(crate) fn shared_by_index(core: &Core, probe: &LogProbe) -> Option<Position> {
+    probe.outline.position(core.log.tip()).map(|_| core.log.outline.tip)
 }

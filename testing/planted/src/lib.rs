@@ -74,6 +74,8 @@ bugs! {
     ClosingSendsNoMoves = "closing-sends-no-moves",
     /// A row that has just cooled is served from the cache, which lacks its last move.
     CooledRowServedAsRead = "cooled-row-served-as-read",
+    /// A coordinator has no shard wait for a server that is restarting.
+    CopiesDuringRestart = "copies-during-restart",
     /// A drained server goes on leading, so its shards are copied from it.
     CopiesFromDrainedServer = "copies-from-drained-server",
     /// Removing rows does not raise the table's clock, so caches go on serving them.
@@ -140,6 +142,8 @@ bugs! {
     JointStepIgnoresBound = "joint-step-ignores-bound",
     /// A coordinator finds a server slow without comparing it with its peers.
     JudgesServerAlone = "judges-server-alone",
+    /// A follower compares its log with the primary's by length alone, and keeps entries that were never committed.
+    KeepsUncommittedTail = "keeps-uncommitted-tail",
     /// A host keeps its copies when their shard cannot vouch for its position.
     KeepsUnvouchedCopies = "keeps-unvouched-copies",
     /// A late load of one restore lands in the table of the next.
@@ -240,6 +244,8 @@ bugs! {
     RowsAsIsAfterForeignWrite = "rows-as-is-after-foreign-write",
     /// A host hands out rows that it looked up in advance, however long ago that was.
     ServesEarlyRows = "serves-early-rows",
+    /// A restart takes the rows that it has loaded before a damaged block for all of them.
+    SkipsDamagedExtent = "skips-damaged-extent",
     /// A cache serves rows although their shard has not answered within `max_read_delay`.
     StaleAfterReadDelay = "stale-after-read-delay",
     /// A host adds up its trainers' gradients in the order in which their batches came.
@@ -288,6 +294,8 @@ bugs! {
     VouchesBlindly = "vouches-blindly",
     /// A host's joint steps go on waiting for a trainer that has died.
     WaitsForDeadTrainer = "waits-for-dead-trainer",
+    /// A copy waits for as long as a former holder says that it is starting.
+    WaitsForeverForRestart = "waits-forever-for-restart",
     /// Expiry waits for ever for a host that asks on but takes no step.
     WaitsForHungHost = "waits-for-hung-host",
     /// Expiry waits for ever for a host that has died.

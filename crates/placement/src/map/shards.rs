@@ -37,6 +37,10 @@ pub struct Placement {
     pub switched_from: Option<ServerId>,
     /// A loss was accepted, and the forming primary goes back to its [former](crate::FormerRows) rows.
     pub from_former: bool,
+    /// The shard is short of a copy, and a former holder is restarting with its rows. So the primary keeps the log for
+    /// that server, and for a while sends no rows to another.
+    #[serde(default)]
+    pub awaits_return: bool,
 }
 
 /// The members of one epoch: a pair, and a third holder in a cluster that tolerates two losses.

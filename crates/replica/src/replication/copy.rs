@@ -3,11 +3,9 @@
 //! The scan takes rows as it finds them and keeps no snapshot. The follower replays its log from
 //! where the scan began, and each row skips the entries that it already contains.
 //!
-//! The rows are not sent as files, which hold garbage and lack the latest changes. A copy first waits for half as long
-//! as it would take at `--copy-rate`, and ten failure timeouts at most, in case the old holder returns. If that returns
-//! later, it catches up as a learner while the copy goes on, and whichever is ready first makes the shard healthy. A
-//! second failure during a rebuild stalls the shard for longer, since the next backup must first take all the log since
-//! the first.
+//! The rows are not sent as files, which hold garbage and lack the latest changes. A copy first [waits](super::returning)
+//! for the old holder, and pauses while that catches up. A second failure during a rebuild stalls the shard for longer,
+//! since the next backup must first take all the log since the first.
 
 use std::collections::VecDeque;
 use std::time::Duration;

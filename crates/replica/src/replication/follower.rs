@@ -3,6 +3,7 @@
 //! It compares digests of sampled pushes and rounds with the primary's, and takes a new copy if one differs.
 
 use embank_placement::RowsHeld;
+use embank_planted::planted;
 use embank_shard::Shard;
 use embank_wire::{Epoch, LogIndex, ServerId, Time};
 
@@ -143,6 +144,7 @@ impl Follower {
             let shared = core.log.outline.last_shared(&probe.outline);
             // Applied entries cannot be undone. They are at stake only after an accepted loss.
             let shared = shared.filter(|shared| shared.index >= core.log.committed);
+            planted!(Bug::KeepsUncommittedTail, let shared = crate::planted_bugs::shared_by_index(core, &probe).or(shared));
             let is_empty = core.log.tip() == LogIndex(0);
             match (shared, probe.anchor) {
                 (Some(shared), anchor) if !is_empty || anchor.is_none_or(|anchor| anchor == shared) => {

@@ -15,5 +15,6 @@ pub(crate) mod message;
 pub(crate) mod outline;
 pub(crate) mod primary;
 pub(crate) mod progress;
+mod returning;
 pub(crate) mod short_ids;
 pub(crate) mod waits;

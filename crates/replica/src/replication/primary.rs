@@ -15,18 +15,15 @@ use embank_wire::status::Rebuild;
 use embank_wire::{Epoch, Full, LogIndex, Mark, Refusal, ServerId, Time};
 
 use crate::Core;
-use crate::interface::time_for;
 use crate::replication::kept_log::KeptLog;
 use crate::replication::message::Headroom;
 use crate::replication::message::Message;
 use crate::replication::progress::Progress;
+use crate::replication::returning::ReturnWait;
 use crate::storage::state::OtherCopy;
 
 /// The primary trusts this much of a lease, in tenths, which allows for clocks that run apart by 10%.
 const LEASE_TRUSTED: u32 = 9;
-
-/// The most failure timeouts for which a copy waits for the holder that it replaces.
-const COPY_DELAY_TIMEOUTS: u32 = 10;
 
 /// The most failure timeouts for which an archive that leads waits to be relieved by its backup.
 const RELIEF_TIMEOUTS: u32 = 8;
@@ -49,8 +46,7 @@ pub(crate) struct Primary {
     /// The last reading of our clock and of the wall clock, and whether that has leapt since the last turn.
     clocks: Option<(Time, Duration)>,
     has_clock_leapt: bool,
-    /// The backup gets no rows before this.
-    copy_after: Time,
+    return_wait: ReturnWait,
     backup: Option<Progress>,
     /// The backup has no room for the rows, so it is sent only the log.
     is_backup_log_only: bool,
@@ -77,9 +73,6 @@ pub(crate) struct FollowerStatuses {
 impl Primary {
     /// `previous` is the last active pair.
     pub fn new(pair: Pair, previous: Option<Pair>, is_spread: bool, core: &mut Core) -> Self {
-        // A holder that was only paused, restarted or cut off needs just the log, so the copy waits for it.
-        // The wait is in proportion to the copy, so that a wrong guess costs little. After it the two race.
-        let copy_delay = (copy_time(core) / 2).min(core.settings.failure_timeout * COPY_DELAY_TIMEOUTS);
         let is_kept = |old: Member| pair.members().any(|member| member.server == old.server);
         let may_return = previous.is_some_and(|previous| !previous.members().all(is_kept));
         let backup = pair.backup.map(|backup| Progress::new(backup, pair.epoch, core));
@@ -92,7 +85,7 @@ impl Primary {
             ran_at: core.now,
             clocks: None,
             has_clock_leapt: false,
-            copy_after: core.now + if may_return { copy_delay } else { Duration::ZERO },
+            return_wait: ReturnWait::new(may_return, core),
             backup,
             is_backup_log_only: false,
             keeps_log: false,
@@ -108,6 +101,7 @@ impl Primary {
     pub fn handle_map(&mut self, placement: &Placement, core: &mut Core) {
         (self.is_active, self.is_backup_log_only) = (placement.forming.is_none(), placement.lacks_room);
         self.keeps_log = placement.keeps_log;
+        self.return_wait.note_map(placement.awaits_return);
         if self.is_backup_log_only {
             // A log that starts at the beginning would give it the rows.
             core.log.anchor = core.log.anchor.max(core.log.committed.min(LogIndex(1)));
@@ -116,6 +110,9 @@ impl Primary {
         if self.learner.as_ref().map(|progress| progress.member) != learner {
             (self.learner, self.awaits_learner) =
                 (learner.map(|it| Progress::new(it, self.epoch, core)), false);
+            let relieved = placement.learner.and_then(|learner| learner.relieves());
+            let relieves_backup = self.backup.as_ref().is_some_and(|it| Some(it.member.server) == relieved);
+            self.return_wait.note_learner(relieves_backup, core);
         }
         self.awaits_learner |= placement.learner.is_some_and(|learner| learner.is_awaited);
         self.learner_succeeds_absent = placement.learner.is_some_and(|learner| learner.relieves().is_none());
@@ -204,8 +201,10 @@ impl Primary {
     /// Lets each holder trim what it no longer keeps for an absent server.
     fn release_logs(&mut self, core: &mut Core) {
         let Some(backup) = self.backup.as_mut().filter(|backup| backup.rows == RowsHeld::Missing) else {
-            (core.log.anchor, self.own_log) = (core.log.committed, KeptLog::default());
-            core.log.unshared_bytes = 0;
+            if !self.return_wait.keeps_log(core) {
+                core.log.anchor = core.log.committed;
+            }
+            (core.log.unshared_bytes, self.own_log) = Default::default();
             if let Some(backup) = &mut self.backup {
                 (backup.kept_log, backup.released) = Default::default();
             }
@@ -250,8 +249,9 @@ impl Primary {
             .inspect(|&end| core.wake_by(end));
         // A scan that began sooner could be older than an archive's present base.
         let is_open = self.is_open(core);
+        let is_held_back = self.return_wait.holds_copy_back(self.learner.as_ref(), core);
         if let Some(backup) = &mut self.backup {
-            let is_due = !self.is_backup_log_only && core.now >= self.copy_after;
+            let is_due = !self.is_backup_log_only && !is_held_back;
             let needs_copy = if backup.is_archive { is_open } else { is_due };
             backup.advance(self.is_active && needs_copy, reads_waiting, core);
         }
@@ -259,7 +259,7 @@ impl Primary {
             third.advance(is_open, reads_waiting, core);
         }
         if let Some(learner) = &mut self.learner {
-            let needs_copy = !self.learner_succeeds_absent || core.now >= self.copy_after;
+            let needs_copy = !self.learner_succeeds_absent || !is_held_back;
             learner.advance(
                 self.is_active && needs_copy,
                 if self.awaits_learner { reads_waiting } else { 0 },
@@ -423,10 +423,4 @@ impl Primary {
 
 fn lease_end(follower: &Progress) -> Option<Time> {
     follower.stamp.map(|stamp| stamp.sent + stamp.lease * LEASE_TRUSTED / 10)
-}
-
-/// How long the copy to a new backup will take at least.
-fn copy_time(core: &Core) -> Duration {
-    let bytes = core.state.shard().map_or(0, |shard| shard.rows_bytes());
-    time_for(bytes as usize, core.config.copy_bytes_per_s)
 }

@@ -669,6 +669,7 @@ impl AppliedState {
             self.stale -= 1;
             return;
         }
+        planted!(Bug::SkipsDamagedExtent if matches!(completion, Completion::ExtentDamaged(_)), return self.finish_loading(out));
         match (completion, &mut self.rows) {
             (completion, Rows::Archived(_)) => self.handle_archived_extents(now, completion, config, out),
             (Completion::Rewound(manifest, _), &mut Rows::Rewinding { starts_at_first_entry }) => {

@@ -19,7 +19,7 @@ fn has_archive(world: &World) -> bool {
 
 #[test]
 fn random_faults_with_two_lost_disks_break_no_promise() {
-    let counters = all_seeds(Mode::Archives, 40);
+    let counters = all_seeds(Mode::Archives, 80);
     assert!(counters["second disks harmed"] > 10 && counters["archives made primary"] > 10);
 }
 

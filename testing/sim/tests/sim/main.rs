@@ -13,6 +13,7 @@ mod no_room;
 mod old_map;
 mod operator;
 mod planted;
+mod restarts;
 mod roll_backs;
 mod scenarios;
 mod seeds;
