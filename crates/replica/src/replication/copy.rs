@@ -34,6 +34,16 @@ pub(crate) struct Copier {
     earliest: Option<LogIndex>,
 }
 
+/// Whether a follower that needs rows is sent any now.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Copying {
+    HeldBack,
+    /// Another holder has the rows too, so the copy gives way to training.
+    Spare,
+    /// The primary has the only whole copy.
+    LastCopy,
+}
+
 /// What an archive last said of its files. It is all zeros for any other follower.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ArchiveSize {
@@ -118,7 +128,7 @@ impl Copier {
     }
 
     /// The next chunk to send, if one is due.
-    pub fn poll_chunk(&mut self, size: ArchiveSize, core: &mut Core) -> Option<Chunk> {
+    pub fn poll_chunk(&mut self, copying: Copying, size: ArchiveSize, core: &mut Core) -> Option<Chunk> {
         let Some(shard) = core.state.shard() else {
             self.attempt = None;
             return None;
@@ -133,6 +143,7 @@ impl Copier {
             self.attempt = Some(Attempt::new(shard.scan(), size, core));
         }
         let attempt = self.attempt.as_mut()?;
+        attempt.pace.is_last_copy = copying == Copying::LastCopy;
         if core.now >= attempt.resend_at {
             attempt.resends = MAX_DOUBLINGS.min(attempt.resends + 1);
             (attempt.sent, attempt.resend_at) = (0, core.now + backoff(attempt.resends, core));

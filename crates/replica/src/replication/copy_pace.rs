@@ -7,6 +7,9 @@
 //! By itself that rule would never end a copy on a link that is full, or merely jittery. So a copy stops giving way
 //! whenever it is behind either of two least speeds. One is that of the shard's log, which on a full link is a share
 //! of the link. The other is a share of the best speed that it has seen, which a long copy finds out by a sprint.
+//!
+//! While a shard has only one whole copy, the next loss would be for good. That copy may therefore keep a longer queue,
+//! so that a busy processor or disk does not hold it back.
 
 use std::time::Duration;
 
@@ -17,6 +20,8 @@ use crate::interface::{ReplicaConfig, time_for};
 /// The queue that a copy may cause while it gives way, and while it does not.
 const GENTLE_DELAY: Duration = Duration::from_millis(1);
 const URGENT_DELAY: Duration = Duration::from_millis(100);
+/// The queue that a copy of a shard's last whole copy may cause while it gives way.
+const LAST_COPY_DELAY: Duration = Duration::from_millis(10);
 /// Half a millisecond of a link of 1 Gbit/s.
 const MIN_WINDOW_BYTES: usize = 64 << 10;
 /// The speed is measured over spans of this length.
@@ -32,6 +37,8 @@ const BEST_SPEED_PART: f64 = 5.0;
 const TIMER_SLACK: Duration = Duration::from_millis(2);
 
 pub(crate) struct CopyPace {
+    /// Whether no other holder has the rows.
+    pub is_last_copy: bool,
     window_bytes: usize,
     in_flight_bytes: usize,
     shortest_round_trip: Duration,
@@ -54,6 +61,7 @@ impl CopyPace {
     /// The shard has logged so many bytes and taken so many reads so far.
     pub fn new(now: Time, logged_bytes: u64, reads: u64, config: &ReplicaConfig) -> Self {
         Self {
+            is_last_copy: false,
             window_bytes: min_window_bytes(config),
             in_flight_bytes: 0,
             shortest_round_trip: Duration::MAX,
@@ -107,7 +115,8 @@ impl CopyPace {
         }
         let round_trip = (now - sent_at).max(Duration::from_micros(1));
         self.shortest_round_trip = self.shortest_round_trip.min(round_trip);
-        let goal = self.shortest_round_trip + if self.gives_way(now) { GENTLE_DELAY } else { URGENT_DELAY };
+        let gentle_delay = if self.is_last_copy { LAST_COPY_DELAY } else { GENTLE_DELAY };
+        let goal = self.shortest_round_trip + if self.gives_way(now) { gentle_delay } else { URGENT_DELAY };
         // Over one round trip this scales the window to the goal, but no more than doubles it.
         let growth = goal.div_duration_f64(round_trip).min(2.0) - 1.0;
         let wanted = self.window_bytes as f64 + growth * bytes as f64;
@@ -144,8 +153,13 @@ mod tests {
     /// Training sends `burst_bytes` 20 ms after its last burst has arrived. Returns the shares of the link that
     /// the copy and training got.
     fn share_link(burst_bytes: usize, jitter_us: u64) -> (f64, f64) {
+        share_link_as(false, burst_bytes, jitter_us)
+    }
+
+    fn share_link_as(is_last_copy: bool, burst_bytes: usize, jitter_us: u64) -> (f64, f64) {
         let (config, mut now) = (ReplicaConfig::default(), Time(0));
         let (mut pace, mut acks) = (CopyPace::new(now, 0, 0, &config), VecDeque::new());
+        pace.is_last_copy = is_last_copy;
         let (mut link_free_at, mut next_burst, mut trained_bytes) = (now, now, 0);
         while now < Time(0) + Duration::from_secs(60) {
             now = now + TICK;
@@ -182,6 +196,13 @@ mod tests {
     fn training_that_needs_a_third_of_the_link_keeps_nine_tenths_of_its_speed() {
         let (copy, training) = share_link(1_250_000, 0);
         assert!(copy > 0.125 && training > 0.9 / 3.0, "{copy} {training}");
+    }
+
+    #[test]
+    fn a_last_copy_takes_a_link_that_is_only_jittery_and_leaves_training_most_of_its_speed() {
+        assert!(share_link(1000, 5000).0 < 0.5 && share_link_as(true, 1000, 5000).0 > 0.9);
+        let (copy, training) = share_link_as(true, 1_250_000, 0);
+        assert!(copy > 0.6 && training > 0.7 / 3.0, "{copy} {training}");
     }
 
     #[test]

@@ -15,6 +15,7 @@ use embank_wire::status::Rebuild;
 use embank_wire::{Epoch, Full, LogIndex, Mark, Refusal, ServerId, Time};
 
 use crate::Core;
+use crate::replication::copy::Copying;
 use crate::replication::kept_log::KeptLog;
 use crate::replication::message::Headroom;
 use crate::replication::message::Message;
@@ -250,18 +251,24 @@ impl Primary {
         // A scan that began sooner could be older than an archive's present base.
         let is_open = self.is_open(core);
         let is_held_back = self.return_wait.holds_copy_back(self.learner.as_ref(), core);
+        let is_last_copy = self.holders().all(|holder| holder.rows == RowsHeld::Missing);
+        let copying = |may_copy| match (may_copy, is_last_copy) {
+            (false, _) => Copying::HeldBack,
+            (true, false) => Copying::Spare,
+            (true, true) => Copying::LastCopy,
+        };
         if let Some(backup) = &mut self.backup {
             let is_due = !self.is_backup_log_only && !is_held_back;
             let needs_copy = if backup.is_archive { is_open } else { is_due };
-            backup.advance(self.is_active && needs_copy, reads_waiting, core);
+            backup.advance(copying(self.is_active && needs_copy), reads_waiting, core);
         }
         if let Some(third) = &mut self.third {
-            third.advance(is_open, reads_waiting, core);
+            third.advance(copying(is_open), reads_waiting, core);
         }
         if let Some(learner) = &mut self.learner {
             let needs_copy = !self.learner_succeeds_absent || !is_held_back;
             learner.advance(
-                self.is_active && needs_copy,
+                copying(self.is_active && needs_copy),
                 if self.awaits_learner { reads_waiting } else { 0 },
                 core,
             );

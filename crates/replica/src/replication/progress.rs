@@ -8,7 +8,7 @@ use embank_planted::planted;
 use embank_wire::status::RebuildPhase;
 use embank_wire::{Epoch, LogIndex, Time};
 
-use crate::replication::copy::{ArchiveSize, Copier};
+use crate::replication::copy::{ArchiveSize, Copier, Copying};
 use crate::replication::estimate::Estimator;
 use crate::replication::fragments;
 use crate::replication::kept_log::KeptLog;
@@ -183,7 +183,7 @@ impl Progress {
     }
 
     /// Sends what is due. A heartbeat is, if the last one did not cover `reads_waiting`.
-    pub fn advance(&mut self, may_copy: bool, reads_waiting: u64, core: &mut Core) {
+    pub fn advance(&mut self, copying: Copying, reads_waiting: u64, core: &mut Core) {
         if matches!(self.phase, Phase::Streaming { sent, .. } if sent < core.log.base()) {
             self.start_session(core);
         }
@@ -203,9 +203,9 @@ impl Progress {
             }
         } else {
             self.stream(reads_waiting, core);
-            while may_copy
+            while copying != Copying::HeldBack
                 && self.needs_copy
-                && let Some(chunk) = self.copier.poll_chunk(self.archive_size, core)
+                && let Some(chunk) = self.copier.poll_chunk(copying, self.archive_size, core)
             {
                 core.out.send(self.member.server, self.epoch, Message::Chunk(chunk));
             }
