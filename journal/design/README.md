@@ -35,6 +35,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [replication](replication.md): why two copies and a coordinator, and what the simulator found.
 - [control-plane](control-plane.md): where the map lives, and how long a failover takes.
 - [failure-detection](failure-detection.md): a crash, a hang and a bad link told apart, and what "healthy" means.
+- [restarts-copy-no-rows](restarts-copy-no-rows.md): waiting for a server that restarts, the pace of a last copy, and the bound on an archive's log.
 - [half-failures](half-failures.md): a bad sector, a slow disk, a partition under a large push, and why the tests had missed them.
 - [slow-servers](slow-servers.md): one rule for a bad disk, link or processor, and how `top` finds a slow loader.
 - [map-changes](map-changes.md): hundreds of new tables, the size of a stored change, and an idle coordinator.

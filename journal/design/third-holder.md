@@ -108,6 +108,8 @@ The disk's column is probably mostly room that was reserved ahead. Writes rose b
 
 ## What is not built, and what the next builder must know
 
+The bound on the log, the regular load and the roles after a restart [came later](restarts-copy-no-rows.md).
+
 - **Nothing was measured at size.** Beside the short jobs above, we have one run of a development build on a busy machine, with one shard of 222 MiB and 1 GB of log.
   The archive's process took 76 MiB, all of it buffers, against 291 for the backup. Its log stayed as short as theirs. After both copies were killed, the shard served again in 1.3 s.
 - **A base is scrubbed, but not loaded on a schedule.** Checksums show that its bytes are those that were written, and not that a new release replays its log to the same bits. `embank tolerate ADDRESS 2 --full-copies 3` loads them all.
