@@ -15,8 +15,8 @@ from harness.process import PATIENCE_S
 STRIDE, ROWS = 4, 360
 ALL_IDS = np.arange(ROWS, dtype=np.uint64)
 LEASED = embank.Staleness(stride=STRIDE)
-# No lease outlasts a window, and no step is damped.
-PLAIN = embank.Staleness(stride=STRIDE, write_bound=2 * STRIDE, adaptive=False)
+# No lease outlasts a window, and no step is damped. At this slack, two occurrences make no row hot.
+PLAIN = embank.Staleness(slack=0.09, stride=STRIDE, write_bound=2 * STRIDE, adaptive=False)
 TABLES = [(8, embank.RowwiseAdagrad(lr=0.05)), (3, embank.Adagrad(lr=0.1))]
 
 

@@ -22,6 +22,7 @@ struct Contender<'a> {
     id: RowId,
     occurrences: f32,
     reach: f32,
+    threshold: f32,
 }
 
 impl Shard {
@@ -37,7 +38,7 @@ impl Shard {
                 None if row.table.retention.has_admission() => return None,
                 None => 0.0,
             };
-            Some((rule::heat(row.occurrences, past, row.reach, stride)?, row))
+            Some((rule::heat(row.occurrences, past, row.reach, row.threshold)?, row))
         }));
 
         let name = |row: &Contender<'_>| self.catalog.table(row.table.id).map(|it| &it.name);
@@ -65,20 +66,27 @@ impl Shard {
         let mut last_table = None;
         let contender = |(table_id, id, occurrences): Votes| {
             last_table.take_if(|&mut (last, _)| last != table_id);
-            let (table, reach) =
-                last_table.get_or_insert_with(|| (table_id, self.table_and_reach(table_id, rates))).1?;
+            let (table, reach, threshold) =
+                last_table.get_or_insert_with(|| (table_id, self.rule_of(table_id, rates, stride))).1?;
             let occurrences = occurrences as f32;
-            rule::heat(occurrences, 0.0, reach, stride).map(|_| Contender { table, id, occurrences, reach })
+            rule::heat(occurrences, 0.0, reach, threshold).map(|_| Contender {
+                table,
+                id,
+                occurrences,
+                reach,
+                threshold,
+            })
         };
         count_votes(nominees, self.config.hash_seed).into_iter().filter_map(contender).collect()
     }
 
-    /// A table whose rows may be hot, and its [`rule::reach`] at its latest rate.
-    fn table_and_reach(&self, id: TableId, rates: &Rates) -> Option<(&ShardTable, f32)> {
+    /// A table whose rows may be hot, its [`rule::reach`] at its latest rate, and its [`rule::threshold`].
+    fn rule_of(&self, id: TableId, rates: &Rates, stride: Stride) -> Option<(&ShardTable, f32, f32)> {
         let table = self.table(id).ok().filter(|it| moves::add_up_under(&it.spec.optimizer))?;
         let earlier = || Some(self.histories.get(id)?.rates.last()?.1);
         let rate = rates.get(id).or_else(earlier).unwrap_or(table.spec.optimizer.lr());
-        Some((table, rule::reach(rate, table.spec.dim)))
+        let slack = self.catalog.table(id)?.staleness.slack;
+        Some((table, rule::reach(rate, table.spec.dim), rule::threshold(stride, slack)))
     }
 }
 

@@ -1,13 +1,13 @@
 //! The rule for long rounds: which rows are hot, and how much a cold row's step is shortened.
 //!
 //! Below, `n` is a row's occurrences on all hosts in one window, and `past` those that its shard has applied. Under
-//! Adagrad one occurrence moves a row by about `rate x sqrt(dim / past)`. `journal/design/long-rounds-on-the-shard.md`
+//! Adagrad one occurrence moves a row by about `rate x sqrt(dim / past)`. `journal/design/long-rounds-gate.md`
 //! says where the numbers come from. The damping decides the bits to which a log is replayed, so once it has been
 //! released, a change of it needs a new [`crate::Round::RULES`].
 
-use embank_wire::Stride;
+use embank_wire::{Staleness, Stride};
 
-/// A row is hot if its [`heat`] is above this, times the steps of a window.
+/// A row is hot if its [`heat`] is above this, times the steps of a window, under the default slack.
 const HEAT_FOR_A_STEP: f32 = 1.0 / 64.0;
 /// A job has at most so many hot rows in a window. Each shard has an equal share.
 pub const MAX_HOT_ROWS: usize = 16_384;
@@ -15,9 +15,6 @@ pub const MAX_HOT_ROWS: usize = 16_384;
 pub const MAX_HOT_BYTES: usize = 16 << 20;
 /// A table whose first steps are shorter than this gets no fewer hot rows for it.
 const LEAST_REACH: f32 = 0.16;
-/// Any row may miss so many occurrences, as long as each moves it by no more than [`MOST_SPARED_REACH`].
-const SPARED_OCCURRENCES: f32 = 2.0;
-const MOST_SPARED_REACH: f32 = 0.3;
 /// See [`damped`].
 const DAMPING: f32 = 1.0;
 
@@ -27,11 +24,16 @@ pub fn reach(rate: f32, dim: usize) -> f32 {
     (rate * (dim as f32).sqrt()).max(LEAST_REACH)
 }
 
-/// About how far a row would move in a window beyond what it may miss, if that makes it hot. It falls as `past` rises.
+/// The [`heat`] that a row must exceed. More `slack` makes fewer rows hot, as it makes fewer urgent outside windows.
+pub fn threshold(stride: Stride, slack: Option<f32>) -> f32 {
+    HEAT_FOR_A_STEP * stride.steps() as f32 * slack.map_or(1.0, |it| it / Staleness::ADAGRAD_SLACK)
+}
+
+/// About how far a row would move before its last occurrence in a window, if that makes it hot. It falls as `past` rises.
 #[inline]
-pub fn heat(n: f32, past: f32, reach: f32, stride: Stride) -> Option<f32> {
-    let heat = (n * reach - SPARED_OCCURRENCES * reach.min(MOST_SPARED_REACH)) / (past + n).sqrt();
-    (heat > HEAT_FOR_A_STEP * stride.steps() as f32).then_some(heat)
+pub fn heat(n: f32, past: f32, reach: f32, threshold: f32) -> Option<f32> {
+    let heat = (n - 1.0) * reach / (past + n).sqrt();
+    (heat > threshold).then_some(heat)
 }
 
 /// The rate for a cold row's step on `n` occurrences.

@@ -119,6 +119,16 @@ fn a_row_is_hot_by_all_hosts_counts_together_and_by_its_past() {
 }
 
 #[test]
+fn more_slack_makes_fewer_rows_hot() {
+    let hot = |slack| {
+        let mut job = Job::of(Logged::new(config(), ADAGRAD, Staleness { slack, ..Staleness::default() }));
+        job.nominate(&[(1, 1), (2, 10), (3, 100)]);
+        job.hot().len()
+    };
+    assert_eq!([None, Some(0.2), Some(0.75)].map(hot), [3, 2, 1]);
+}
+
+#[test]
 fn a_row_that_has_cooled_is_told_once_more_and_only_the_jobs_own_rounds_end_the_lists() {
     let mut job = Job::new();
     job.nominate(&[(1, 9), (2, 9)]);
