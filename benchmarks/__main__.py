@@ -38,6 +38,7 @@ CASES = {
         "quality": "The gate: held-out loss over synchronous training's, and the rows saved",
         "labels": "Whether each workload's loss exposes a system that cheats",
     },
+    "windows_gate": {"windows": "The same gate for native jobs in windows, with their hot rows and bytes"},
     "evaluation": {"evaluation": "The held-out loss of a job of several hosts, before a drain and after it"},
     "grown_table": {"grown": "What leases save and cost after 40,000 steps of 64 hosts, while ids drift"},
     "recovery": {

@@ -1,5 +1,6 @@
 """What does staleness cost in model quality? Whole runs on real servers, against synchronous training."""
 
+import contextlib
 import functools
 import json
 import math
@@ -16,14 +17,14 @@ from pathlib import Path
 
 import numpy as np
 from runner import ROOT, Options, bench, load, print_table, save, spread
-from traces import news, rides, search, tutor
+from traces import news, rides, search, sessions, tutor
 
 import embank
 
 MAX_MEAN, MAX_UPPER_LIMIT = 0.0005, 0.001
 # Student's t for a one-sided 95% limit, by the number of pairs. One in between gets the larger value.
 T_95 = {2: 6.314, 3: 2.920, 4: 2.353, 5: 2.132, 6: 2.015, 8: 1.895, 12: 1.796, 24: 1.714, 48: 1.678}
-GENERATORS = {"news": news, "rides": rides, "search": search, "tutor": tutor}
+GENERATORS = {"news": news, "rides": rides, "search": search, "tutor": tutor} | sessions.KINDS
 REAL_DATA = "movielens", "movielens-plain", "frappe"
 # The best rate is sought on other seeds than those that are judged, in steps of this factor.
 RATE_SEEDS, RATE_FACTOR = range(1000, 1002), 2**0.5
@@ -255,17 +256,25 @@ def train(line, seed, flags, data):
     # Many caches of the default size would not fit on one machine. A second server would only cost time.
     setup = f"--cache-bytes {min(512, 16_000 // line.hosts)}MiB --servers 1 --shards 2 --durability memory"
     setup += " --cache-threads 1" * (line.hosts > 8)
+    with samples_of(line, seed, data) as samples:
+        if not line.is_deepfm:
+            return bench(f"{samples} {setup} {flags}")
+        command = [sys.executable, ROOT / "benchmarks/deepfm.py", *samples.split(), *flags.split()]
+        return json.loads(subprocess.check_output(command))
+
+
+@contextlib.contextmanager
+def samples_of(line, seed, data):
+    """Gives the flag that names a line's samples. A trace is on disk only meanwhile."""
     if line.data not in (*REAL_DATA, *GENERATORS):
-        return bench(f"--workload {line.data} {setup} {flags}")
+        yield f"--workload {line.data}"
+        return
     with tempfile.TemporaryDirectory() as trace:
         if line.data in GENERATORS:
             GENERATORS[line.data].write(Path(trace), line.hosts, seed)
         else:
             deal(data / line.data, Path(trace), line, seed)
-        if not line.is_deepfm:
-            return bench(f"--trace {trace} {setup} {flags}")
-        command = [sys.executable, ROOT / "benchmarks/deepfm.py", "--trace", trace, *flags.split()]
-        return json.loads(subprocess.check_output(command))
+        yield f"--trace {trace}"
 
 
 def deal(source, target, line, seed):
