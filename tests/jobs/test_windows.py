@@ -12,6 +12,7 @@ from windows import ALL_IDS, LEASED, PLAIN, STRIDE, Team, Trainer, batch, refere
 
 import embank
 from embank import _packed
+from embank._holders import Holder
 from harness import Cluster, wait_until
 from harness.process import is_running
 
@@ -311,3 +312,24 @@ def test_a_sum_that_is_too_large_for_a_move_counts_on_the_shard(connect, name):
     assert "overflowed" in team.job.stats().why_out
     team.finish()
     assert_counted_once(team, [7] * 2)
+
+
+def test_a_host_that_has_flushed_is_named_as_a_holder_again_before_any_shards_turn(connect, name):
+    team = Team(connect, name, [1, 1], embank.Staleness(stride=8))
+    team.train(9)
+    # None of the cluster's four shards has its turn in steps 1 to 4 of every eight.
+    team.train((2 - team.job.next_step) % 8)
+    assert team.job.stats().stride == 8
+
+    def count_holders():
+        team.each(lambda it: it.job._native.settle())
+        table = team.job.tables[0]
+        holders = table.client._connect().gradient_holders([table._open().identity()[0]])
+        return len({Holder(*it).seat for it in holders})
+
+    assert count_holders() == 2
+    team.each(lambda it: it.job.tables[0].client.flush())
+    assert count_holders() == 0
+    team.train(1)
+    assert count_holders() == 2
+    team.finish()

@@ -81,6 +81,7 @@ impl Shard {
         let (number, window) = (self.step - 1, step.joint.window.as_ref().expect("the step is in windows"));
         let is_turn = self.window_of(number).0 == number;
         let own = self.windows.as_mut().expect("its first half has entered them");
+        let seems_drained = own.earlier_pushes != self.stream.pushes.count() && !self.watermark.holds_any();
         if !step.rates.is_empty() {
             own.trained_steps += 1;
             if own.rates != step.rates {
@@ -101,6 +102,9 @@ impl Shard {
         }
         if is_turn {
             self.take_turn(lane, window, round, plan.last);
+        } else if seems_drained && self.watermark.holds_any() {
+            // A flush has told the shard that the host holds nothing, and a save would go by that until the next turn.
+            writing::push_nothing(lane, self);
         } else if self.has_ageing_news(lane) {
             let mut wanted = Wanted::new(self.step, self);
             wanted.add_news(self);
