@@ -255,7 +255,8 @@ impl ShardCopies {
         self.filter.resize(self.index.len().div_ceil(8), 0);
         (self.hot_rows, self.sums, self.checksum, self.is_current) = (0, 0, 0, true);
         for (HotRow { table, id, version, is_hot }, floats) in told.iter() {
-            let fits = |&place: &usize| tables[place].info.spec.row_floats() == floats.len();
+            let fits =
+                |&place: &usize| tables[place].info.spec.row_floats() == floats.len() || floats.is_empty();
             let Some(place) = tables.place_of_id(table).filter(fits) else { continue };
             let (table, at, hash) = (place as u32, self.floats.len() as u32, hash(id, tables[place].salt));
             match last.find(table, id, hash).filter(|it| it.has_moved) {
@@ -264,6 +265,8 @@ impl ShardCopies {
                 }
                 None => self.floats.extend_from_slice(floats),
             }
+            // A row whose table has been dropped comes without floats, and only keeps its place in the buffer.
+            self.floats.resize(at as usize + tables[place].info.spec.row_floats(), 0.0);
             let (slot, word) = (self.slot_of(table, id, hash), (hash / 64) & (self.filter.len() - 1));
             self.filter[word] |= 1 << (hash % 64);
             self.index[slot] = self.rows.len() as u32;

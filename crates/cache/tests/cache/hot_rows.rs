@@ -24,6 +24,7 @@ struct Trainer {
     stumbles: bool,
     has_stumbled: bool,
     is_too_large: bool,
+    is_dropped: bool,
     /// Turns this trainer's buffer into the other's.
     other: fn(&mut [f32]),
 }
@@ -47,8 +48,8 @@ impl Trainer {
             Windows::new(&job, Rank(0), 1, CacheConfig::default(), WindowOptions { skips_ramp });
         windows.open(TABLE, &info);
         (1..2 * stride).for_each(|ahead| windows.note_announcement(&[(TABLE, batch(&[HOT]))], ahead));
-        let (done, steps, stumbles, has_stumbled, is_too_large) = Default::default();
-        Self { windows, done, steps, stumbles, has_stumbled, is_too_large, other: |_| {} }
+        let (done, steps, stumbles, has_stumbled, is_too_large, is_dropped) = Default::default();
+        Self { windows, done, steps, stumbles, has_stumbled, is_too_large, is_dropped, other: |_| {} }
     }
 
     fn train(&mut self, steps: u64) {
@@ -109,7 +110,7 @@ impl Trainer {
                 let mut answer = WindowAnswer { is_too_large: self.is_too_large, ..WindowAnswer::default() };
                 answer.hot.push(
                     HotRow { table: TableId(1), id: HOT, version: Version(5), is_hot: true },
-                    &[0.0; 2],
+                    if self.is_dropped { &[] } else { &[0.0; 2] },
                 );
                 return Outcome::HotRows(vec![HotWindow { shard: ShardId(0), answer: answer.into() }]);
             }
@@ -226,4 +227,14 @@ fn one_bit_of_a_sum_changes_the_checksum() {
         Vec::from_iter(trainer.steps.iter().map(|it| it.checksum))
     };
     assert_ne!(checksums(|_| {}), checksums(|theirs| theirs[0] += 2.0 * f32::EPSILON));
+}
+
+#[test]
+fn a_trainer_that_has_heard_of_a_dropped_table_sums_the_same_buffers_as_one_that_has_not() {
+    let run = |is_dropped| {
+        let mut trainer = Trainer { is_dropped, ..Trainer::new(4, true) };
+        trainer.train(10);
+        trainer.done
+    };
+    assert_eq!(run(true), run(false));
 }

@@ -74,15 +74,20 @@ impl JobLists {
 }
 
 impl Shard {
-    /// The rows of a job's `lists` as they are now, but for those of tables that have gone.
+    /// The rows of a job's `lists` as they are now. Those of a table that has gone have no floats. They keep their places,
+    /// since other hosts may have been told them already, and all must sum buffers of one length.
     pub(crate) fn window_answer(&self, lists: &JobLists) -> WindowAnswer {
-        let in_use = |((table, id), is_hot)| Some((self.table(table).ok()?, id, is_hot));
-        let rows = Vec::from_iter(lists.rows().filter_map(in_use));
         let (mut hot, mut batch, mut scratch) = (HotRows::default(), RowBatch::default(), Vec::new());
-        batch.for_reading(rows.iter().map(|&(table, id, _)| (table, id)));
-        for (i, &(table, id, is_hot)) in rows.iter().enumerate() {
+        let in_use = |((table, id), _)| Some((self.table(table).ok()?, id));
+        batch.for_reading(lists.rows().filter_map(in_use));
+        let mut place = 0;
+        for ((table, id), is_hot) in lists.rows() {
+            let Ok(table) = self.table(table) else {
+                hot.push(HotRow { table, id, is_hot, ..HotRow::default() }, &[]);
+                continue;
+            };
             let (spec, stats) = (&table.spec, &table.push_stats);
-            let (version, floats) = match table.find(batch.at(i, id)) {
+            let (version, floats) = match table.find(batch.at(place, id)) {
                 Some((_, row)) => {
                     (row.header.version, current_floats(spec, stats.state_reset_at, row, &mut scratch))
                 }
@@ -93,13 +98,14 @@ impl Shard {
                 }
             };
             hot.push(HotRow { table: table.id, id, version, is_hot }, floats);
+            place += 1;
         }
         WindowAnswer { hot, is_too_large: lists.is_too_large }
     }
 
     /// The most that [`Self::window_answer`] takes.
     pub(crate) fn max_window_answer_bytes(&self, lists: &JobLists) -> usize {
-        let row_bytes = |id| self.tables.get(&id).map_or(0, |it| HotRows::row_bytes(it.spec.row_floats()));
+        let row_bytes = |id| HotRows::row_bytes(self.tables.get(&id).map_or(0, |it| it.spec.row_floats()));
         lists.both().into_iter().flat_map(RowList::runs).map(|run| run.count() * row_bytes(run.table)).sum()
     }
 }

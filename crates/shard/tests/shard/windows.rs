@@ -190,7 +190,10 @@ fn no_row_is_elected_that_awaits_admission_or_whose_moves_would_not_add_up_or_wh
     job.end_window(1, &[], [nominating(&rows), quiet()]);
     assert_eq!(job.hot(), [(1, true)]);
     job.logged.change_catalog(|catalog| drop(catalog.tables.remove(0)));
-    assert_eq!(job.hot(), []);
+    let keeps_its_place = HotRow { table: TABLE, id: RowId(1), version: Version(0), is_hot: true };
+    assert_eq!(told(&job.logged.shard), Some(vec![(keeps_its_place, Vec::new())]));
+    job.end_window(1, &[], [nominating(&rows), quiet()]);
+    assert_eq!(job.hot(), [(1, false)]);
 }
 
 #[test]
