@@ -47,6 +47,5 @@ The table leaves out those copies, the rows' versions that a lookup now fetches,
 
 ## Left open
 
-- If a table is dropped between two hosts' reads of one answer, their buffers differ in length. The user's all-reduce then fails in its own way, where a step would have raised `TableDropped`.
 - A lookup between a step that failed after its all-reduce and the repeat shows that step in its hot rows.
 - Whether the cache has room is judged from one trainer's rows, as if a host's trainers had none in common.

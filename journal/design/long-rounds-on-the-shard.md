@@ -54,7 +54,7 @@ In windows each shard hears the rates of other steps, so a checkpoint keeps each
 ## Holders
 
 A push says how many updates its host still holds. In windows that says nothing of the steps until the next turn. So a writer whose last push ended a window counts as a holder, also for a new primary, until its next push.
-After a flush inside a window it is not named until its next turn.
+After a flush inside a window it was not named until its next turn, which [the attack](long-rounds.md#the-attack) mended.
 
 ## Size
 
