@@ -37,11 +37,12 @@ so with gradients of 1 a row's value counts its gradients. Every served row must
 
 | What broke | Cause | Fix |
 |---|---|---|
-| The cache panicked, and lost all that the host held | A batch that is announced for a step beyond the entering drain is read during it, with leases that end in any step. Its rows then fell due between two turns. It took a short `write_bound` and a stride below the table's, or announcements over 62 steps ahead | Entering drops every copy |
+| The cache panicked, and lost all that the host held | A batch that is announced for a step beyond the entering drain is read during it, with leases that end in any step. Its rows then fell due between two turns. It took a short `write_bound` and a stride below the table's, or announcements over 62 steps ahead | Entering dropped every copy (commit `Drop every copy when a job enters windows`). The simulator found the same in the same minutes, and its fix stayed: a drain ends all announcements, and a due step is rounded to a turn |
 | A table with `slack=0` took a step that was 25% short | A job leaves windows only after its first step on a new table, and a window's round damped that | A table without leases is never damped |
 | A hot row's sum over 3e14 ended the job | Trainers stepped on sums of up to 1e20, and the shard refused the move's squares | Both bounds are in one place, and a larger sum counts on the shard |
 | After a flush, the shards named no holder until a turn (the builder's lead) | The flush says that nothing is held, and the next steps say nothing. It takes fewer shards than the stride | The first step after it sends an empty push. That window's moves are void anyway |
 | A dropped table could give hosts buffers of different lengths (the builder's lead, from reading) | The shard left its rows out | They keep their places, without floats |
+| After a drop, lookups of the job's other tables raised too (the simulator's lead) | Leaving or entering announced the dropped table's batches again, for ever | That announcement is given up |
 
 Reading found the second and third. The first came from the 25th of the random programs, and the reader had argued that no copy outlives a drain.
 

@@ -8,7 +8,7 @@ from functools import partial
 import numpy as np
 import pytest
 from trainers import agent_of
-from windows import ALL_IDS, LEASED, PLAIN, STRIDE, Team, Trainer, batch, reference
+from windows import ALL_IDS, LEASED, PLAIN, ROWS, STRIDE, Team, Trainer, batch, reference
 
 import embank
 from embank import _packed
@@ -267,8 +267,8 @@ def test_a_job_that_stays_out_says_why(connect, name, staleness, options, why):
     team.finish()
 
 
-def test_rows_that_were_read_before_the_job_entered_windows_fall_due_at_turns(connect, name):
-    """Some batches are announced for steps beyond the entering drain, and so are read ahead during it."""
+def test_batches_that_are_announced_beyond_the_entering_drain_lose_no_update(connect, name):
+    """If they were read during that drain, their leases would end between two turns."""
     team = Team(connect, name, [1, 1], embank.Staleness(stride=STRIDE, adaptive=False))
     for trainer in team.trainers:
         for steps_ahead in range(1, 80):
@@ -333,3 +333,25 @@ def test_a_host_that_has_flushed_is_named_as_a_holder_again_before_any_shards_tu
     team.train(1)
     assert count_holders() == 2
     team.finish()
+
+
+def test_a_dropped_tables_announcements_do_not_hold_up_the_other_tables(connect, name):
+    def train(trainer):
+        for _ in range(3):
+            trainer.job.step(trainer.updates()[:1])
+            trainer.step += 1
+
+    def go_on(trainer):
+        trained, frozen = trainer.job.tables
+        with pytest.raises(embank.TableDropped):
+            frozen.lookup([ROWS])
+        # Nobody has announced this row, so the job leaves windows, and announces its batches again.
+        trainer.job.step([(trained, [ROWS], np.ones((1, trained.dim), np.float32))])
+        assert trainer.job.stats().stride == 0
+        return trained.lookup([ROWS], versions=True)[1].tolist()
+
+    team = Team(connect, name, [1, 1])
+    team.each(train)
+    assert team.job.stats().stride == STRIDE
+    connect().drop_table(team.job.tables[1].name)
+    assert team.each(go_on) == [[1], [1]]

@@ -187,7 +187,15 @@ impl Windowed {
             TrainerCall::Prefetch { batches, steps_ahead } => {
                 let operands =
                     batches.into_iter().map(|(table, batch)| Operand { table, batch, floats: Floats::None });
-                self.cache.call(&Operation::Prefetch { steps_ahead }, &mut Vec::from_iter(operands), timeout)
+                match self.cache.call(
+                    &Operation::Prefetch { steps_ahead },
+                    &mut Vec::from_iter(operands),
+                    timeout,
+                ) {
+                    // It would fail for ever, and hold up the other tables. The dropped one's own calls will tell.
+                    Err(Error::Refused(Cause::TableDropped { .. })) => Ok(Answer::Done),
+                    answer => answer,
+                }
             }
             TrainerCall::Step { gradients, objection, window } => {
                 let operands = if gradients.is_some() { own } else { &mut [] };

@@ -234,7 +234,9 @@ fn a_trainer_that_has_heard_of_a_dropped_table_sums_the_same_buffers_as_one_that
     let run = |is_dropped| {
         let mut trainer = Trainer { is_dropped, ..Trainer::new(4, true) };
         trainer.train(10);
-        trainer.done
+        let buffers = Vec::from_iter(trainer.done.into_iter().filter(|it| it.starts_with('[')));
+        (buffers, Vec::from_iter(trainer.steps.iter().map(|it| it.checksum)))
     };
+    assert_eq!(run(true).0.len(), 10);
     assert_eq!(run(true), run(false));
 }

@@ -18,7 +18,6 @@ use embank_wire::{Nominees, Rates, ReadKind, Stride, TableSet, WindowAnswer, Win
 
 use super::{Shard, Step};
 use crate::command::Report;
-use crate::lane::answers;
 use crate::lane::asking::{Occasion, Wanted};
 use crate::lane::blocks::sort_by_table;
 use crate::lane::common::Common;
@@ -58,12 +57,7 @@ impl Shard {
     }
 
     /// The first half of a step in windows, which has nothing to send. The next step's rows do not depend on it.
-    pub(super) fn begin_window_step(&mut self, lane: &mut Common, window: &WindowStep) {
-        if self.windows.is_none() {
-            // A batch that was announced for a step beyond the drain has been read with leases that need not end at turns.
-            lane.directory.select(&self.share, |_| true).into_iter().for_each(|slot| lane.drop_copy(slot));
-            answers::void(lane, self, |_| true);
-        }
+    pub(super) fn begin_window_step(&mut self, window: &WindowStep) {
         let (stride, earlier_pushes) = (window.stride, self.stream.pushes.count());
         let (rates, hot) = Default::default();
         self.windows.get_or_insert(Windows { stride, rates, trained_steps: 0, earlier_pushes, hot });
