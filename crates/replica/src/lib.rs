@@ -38,7 +38,6 @@ use crate::replication::log::Log;
 use crate::replication::message::Message;
 pub use crate::replication::message::{Headroom, PeerMessage};
 use crate::replication::primary::{FollowerStatuses, Primary};
-pub use crate::replication::short_ids::{PeerExpander, PeerShortener};
 use crate::service::WorkerService;
 use crate::service::caller::Caller;
 pub use crate::storage::held_room::{DiskNeeds, HeldRoom};

@@ -1,7 +1,7 @@
 //! Short names for the ids that a connection has carried lately.
 //!
-//! Beside a compact row, its eight-byte id is large, and it travels in the read, in the push and again to the backup.
-//! So both ends of a connection keep the last ids in a ring of fixed size, and an id that is there is named by its place.
+//! Beside a compact row, its eight-byte id is large, and it travels in the read and again in the push.
+//! So both ends of a host's connection keep the last ids in a ring of fixed size, and an id that is there is named by its place.
 //! A push lists its rows in about the order in which they were read, and then a name takes two bits.
 //!
 //! A connection delivers everything in order or breaks, so the two rings never differ. A new one starts with
@@ -136,18 +136,13 @@ impl IdShortener {
     /// The short form of a `column` of ids, which are eight bytes each.
     pub fn shorten(&mut self, column: &[u8], remember: Remember) -> Vec<u8> {
         let mut short = Vec::new();
-        self.append_short(column, remember, &mut short);
-        short
-    }
-
-    /// The same, at the end of `out`.
-    pub fn append_short(&mut self, column: &[u8], remember: Remember, out: &mut Vec<u8>) {
-        let mut names = Names::new(self.size, column, out);
+        let mut names = Names::new(self.size, column, &mut short);
         match remember {
             Remember::Yes => self.name_and_remember(column, &mut names),
             Remember::No => self.name_in_order(column.as_chunks().0, &mut names),
         }
         names.bytes.truncate(names.len);
+        short
     }
 
     /// For ids that are scattered over the ring, or new. No loop here branches on which, so their cache misses overlap.

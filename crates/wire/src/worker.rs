@@ -271,7 +271,7 @@ impl RequestBody {
             Self::Push(push, _) => {
                 push.forecast().is_some_and(|it| it.is_compact)
                     || push.window().is_some_and(|it| it.nominees.is_compact)
-                    || push.rows.compact_ids().is_some()
+                    || push.rows.has_compact_block()
             }
             Self::Read(read) => read.rows.is_compact(),
             Self::Open(_) | Self::Close(_) => false,

@@ -86,21 +86,10 @@ pub(crate) struct Append {
     pub has_unreadable_rows: bool,
     /// The result of a recent entry on the primary.
     pub digest: Option<(LogIndex, u64)>,
-    /// Empty but on a connection.
-    pub cut_ids: Vec<CutIds>,
     /// For a follower that lags, or lately did: the least memory of the primary's rows, which its own will come to. Otherwise 0.
     pub memory_bytes: u64,
     /// A follower without rows may trim its log up to here, because writes need the room.
     pub released: LogIndex,
-}
-
-/// The short names of the ids that belong at this `offset` of what is left of one of an [`Append`]'s records.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct CutIds {
-    pub record: u32,
-    pub offset: u32,
-    #[serde(with = "embank_wire::zero_copy")]
-    pub short: Bytes,
 }
 
 /// Echoed by the backup, which thereby says that it was still in the epoch after this moment.

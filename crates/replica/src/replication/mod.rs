@@ -16,5 +16,4 @@ pub(crate) mod outline;
 pub(crate) mod primary;
 pub(crate) mod progress;
 mod returning;
-pub(crate) mod short_ids;
 pub(crate) mod waits;

@@ -268,7 +268,6 @@ impl Progress {
                 has_rows,
                 has_unreadable_rows: core.state.has_unreadable_rows(),
                 digest,
-                cut_ids: Vec::new(),
                 memory_bytes: self.tell_memory(core),
                 released: self.released,
             };

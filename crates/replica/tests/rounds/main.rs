@@ -20,9 +20,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use embank_placement::{ClusterMap, ClusterSettings, Contact, Incarnation, Member, ServerEntry, ServerState};
-use embank_replica::{
-    ConnectionId, Output, PeerExpander, PeerMessage, PeerShortener, Replica, ReplicaConfig,
-};
+use embank_replica::{ConnectionId, Output, PeerMessage, Replica, ReplicaConfig};
 use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec};
 use embank_shard::{Shard, ShardConfig};
 use embank_store::{Command, Disk, DiskConfig, SimFs};
@@ -41,7 +39,6 @@ const EXPIRY: Duration = Duration::from_secs(8);
 /// One shard on two servers.
 struct Cluster {
     replicas: [(Replica, Disk<SimFs>); 2],
-    links: [(PeerShortener, PeerExpander); 2],
     map: ClusterMap,
     primary: usize,
     now: Time,
@@ -124,10 +121,9 @@ impl Cluster {
                 ServerEntry { incarnation, contact, state, drained, forgotten, spare: Vec::new() },
             );
         }
-        let (links, now, replies, submitted, is_cut, stalled_disk) = Default::default();
+        let (now, replies, submitted, is_cut, stalled_disk) = Default::default();
         let mut cluster = Self {
             replicas: [0, 1].map(open),
-            links,
             map,
             primary: 1,
             now,
@@ -206,10 +202,8 @@ impl Cluster {
                 Output::Peer(_, message) if at == self.primary && self.slow_link.is_some() => {
                     self.slow_link.get_or_insert_default().push_back(message)
                 }
-                Output::Peer(_, mut message) => {
-                    self.links[at].0.shorten(&mut message);
+                Output::Peer(_, message) => {
                     frame::encode(&message, &mut Vec::new()).expect("it fits in a frame");
-                    self.links[at].1.expand(&mut message).unwrap();
                     self.replicas[1 - at].0.handle_peer(self.now, member(at).server, message)
                 }
                 Output::Disk(command) => match &mut self.stalled_disk {

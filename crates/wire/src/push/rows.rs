@@ -107,9 +107,9 @@ impl PushedRows {
         self.blocks().flat_map(|block| block.runs())
     }
 
-    /// The ids as they lie in an encoded push, if any block is compact.
-    pub fn compact_ids(&self) -> Option<&[u8]> {
-        self.blocks().any(|block| block.shape.format == Format::Compact).then_some(&self.ids)
+    /// Whether any block is compact.
+    pub fn has_compact_block(&self) -> bool {
+        self.blocks().any(|block| block.shape.format == Format::Compact)
     }
 
     /// The same without the rows of the tables that `is_struck`. All others decode to the same bits as before.

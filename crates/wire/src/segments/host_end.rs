@@ -120,7 +120,7 @@ impl HostEnd {
     fn push<'a>(&mut self, push: &'a Push, attempt: &Attempt, said: &mut Said<'a>) -> PushBody {
         let Push { sequence, held, ref rows, writer: _, tag: _, author: _, is_solo: _ } = *push;
         let Attempt { alone_since, claims: _, progress: _ } = attempt;
-        let rows = self.columns(&rows.ids, &rows.blocks, rows.compact_ids().map(|_| Remember::No));
+        let rows = self.columns(&rows.ids, &rows.blocks, rows.has_compact_block().then_some(Remember::No));
         let forecast = push.forecast().map(|forecast| {
             let (pushes, reads, is_compact) = (&forecast.pushes.0, &forecast.reads.0, forecast.is_compact);
             said.forecast_reads = Some(reads);

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use embank_link::{Error, Link};
 use embank_placement::{ClusterMap, Incarnation, Mark};
-use embank_replica::{PeerExpander, PeerMessage, PeerShortener};
+use embank_replica::PeerMessage;
 use embank_rows::ShardId;
 use embank_wire::{Epoch, MAX_ROUND_BYTES, Malformed, Role, ServerId};
 use tokio::task::AbortHandle;
@@ -114,10 +114,8 @@ async fn send_until_broken(
     }
     let mut link = link?;
     link.sender.queue(hello)?;
-    let mut shortener = PeerShortener::default();
     loop {
-        while let Some((mut frame, _)) = messages.take_frame() {
-            frame.iter_mut().for_each(|message| shortener.shorten(message));
+        while let Some((frame, _)) = messages.take_frame() {
             link.sender.queue(&frame)?;
             drop(frame);
             server.metrics.peers.count_sent(link.sender.queued_bytes());
@@ -201,10 +199,8 @@ async fn give_marks(server: &Server, witness: Witness, mut link: Link) -> Result
 /// Takes the messages of one peer's replica.
 async fn take_messages(server: &Server, mut link: Link, from: ServerId, shard: ShardId) -> Result<(), Error> {
     let (mut awaited, mut bytes_counted) = (Epoch::default(), 0);
-    let mut expander = PeerExpander::default();
     loop {
-        let mut messages: Vec<PeerMessage> = link.receiver.receive().await?;
-        messages.iter_mut().try_for_each(|message| expander.expand(message))?;
+        let messages: Vec<PeerMessage> = link.receiver.receive().await?;
         let bytes = link.receiver.bytes_received();
         server.metrics.peers.count_received(bytes - std::mem::replace(&mut bytes_counted, bytes));
         if messages.iter().any(|message| message.shard != shard) {
