@@ -21,6 +21,8 @@ It also turned out to do more. The same ring names rows that are *read* again, a
 
 Ids in reads fell by 47%, 43% and 28%. Those workloads scatter their ids over 64 bits. Ids that count up from 0, as `nn.Embedding`'s do, lose their leading zero bytes even when they are new.
 
+The ring on the link to a backup has since [been removed](rows-in-vectors.md), since it cost about as much CPU as it saved bytes.
+
 ## Memory
 
 A server tells each connection how large its ring may be: up to 4 MiB, and less the more connections it has, so that all rings together stay under a 128th of its memory budget, or 64 MiB on a small one. A client
