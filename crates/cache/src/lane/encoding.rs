@@ -10,7 +10,7 @@ use super::directory::{Flags, Slot};
 use super::joint::Row;
 use super::shard::Shard;
 use super::values::Buffer;
-use super::values::kernels::{Summands, prefetch_floats};
+use super::values::kernels::{Summands, Terms, prefetch_floats};
 use crate::config::{Handle, Mode};
 use crate::date::Date;
 use crate::stream::{Outgoing, PushedEntry, PushedRun, WholeRows};
@@ -27,6 +27,7 @@ pub(crate) struct Taken {
 /// A push that is being built.
 struct Encoder<'a> {
     summands: Summands<'a>,
+    terms: Terms<'a>,
     /// In the order of their blocks.
     rows: &'a [Row],
     push: Outgoing,
@@ -67,7 +68,8 @@ pub(crate) fn encode(
     };
     let blocks = sort_into_blocks(rows, &lane.tables, |row| row.table, goes_whole);
     let (taken, sum, rounded) = Default::default();
-    let mut encoder = Encoder { summands, rows, push, taken, sum, rounded, growth_bytes: 0 };
+    let terms = summands.terms(rows.iter(), &lane.tables);
+    let mut encoder = Encoder { summands, terms, rows, push, taken, sum, rounded, growth_bytes: 0 };
     for (number, block) in blocks.iter().enumerate() {
         let has_all = match is_solo {
             true => encoder.add_block::<true>(lane, shard, number, block),
@@ -156,7 +158,7 @@ impl Encoder<'_> {
         goes_whole: bool,
     ) -> usize {
         let Common { config, tables, directory, copies, held: buffers, pushed: builder, .. } = lane;
-        let Self { summands, rows, push, taken, sum, rounded, growth_bytes, .. } = self;
+        let Self { summands, terms, rows, push, taken, sum, rounded, growth_bytes, .. } = self;
         let has_room = |builder: &PushedRowsBuilder, growth: usize| {
             builder.rows() == 0 || builder.bytes() + growth + most_for_a_row <= config.push_bytes
         };
@@ -179,7 +181,6 @@ impl Encoder<'_> {
 
         while i < run.end && (i == run.start || has_room(builder, *growth_bytes)) {
             prefetch_floats(directory, copies, buffers, rows, i, |row| row, with_copy);
-            summands.prefetch(rows, i, |row| row, tables);
             let (row, entry) = (&rows[i], &mut directory[rows[i].slot]);
             let buffer = std::mem::take(&mut entry.held);
             let held = *buffers.note(buffer);
@@ -193,7 +194,7 @@ impl Encoder<'_> {
                 Some(floats) if IS_SOLO => held.steps.update(floats, dim),
                 Some(floats) if row.updates == 0 => RowUpdate::plain(floats, lr),
                 _ => {
-                    summands.sum(row, earlier, sum);
+                    terms.sum(i, earlier, sum);
                     RowUpdate::plain(sum, lr)
                 }
             };

@@ -41,8 +41,8 @@ pub(crate) struct Row {
     /// How many packs have it.
     pub updates: u32,
     pub occurrences: u32,
-    /// Its first [`Source`].
-    first: u32,
+    /// Its first [`Source`] among a joint's. It has one for each of its `updates`, in order of rank.
+    pub first: u32,
 }
 
 /// Where one trainer's gradient for a row lies.
@@ -73,12 +73,6 @@ impl Row {
     /// A row that has only what it holds already.
     pub fn without_gradients(slot: Slot, table: Handle) -> Self {
         Self { slot, table, updates: 0, occurrences: 0, first: 0 }
-    }
-
-    /// Its gradients among a joint's `sources`, in order of rank.
-    #[inline]
-    pub fn sources<'a>(&self, sources: &'a [Source]) -> &'a [Source] {
-        &sources[self.first as usize..][..self.updates as usize]
     }
 }
 

@@ -1,5 +1,7 @@
 //! The loops over rows' floats that need no wire. They take lists of rows, and decide nothing.
 
+use std::hint::select_unpredictable;
+
 use embank_planted::planted;
 use embank_rows::{
     TypicalGradient, Uses, Version, mean_rate, mean_square, prefetch_at, sum_scaled_gradients,
@@ -46,34 +48,64 @@ impl<'a> Summands<'a> {
         }
     }
 
-    /// Sets `sum` to what a row had `earlier`, plus its gradients in order of rank.
-    #[inline]
-    pub fn sum(&self, row: &Row, earlier: Option<&[f32]>, sum: &mut [f32]) {
-        let dim = sum.len();
-        sum_scaled_gradients(sum, earlier, self.terms(row, dim));
-    }
-
-    /// In a loop over `rows`, at `i`: asks for a later one's gradients.
-    #[inline]
-    pub fn prefetch<T>(&self, rows: &[T], i: usize, row_of: impl Fn(&T) -> &Row, tables: &Tables) {
-        ahead(rows, i, 2 * AHEAD)
-            .for_each(|it| prefetch_at(row_of(it).sources(self.sources).as_ptr().cast(), 1));
-        for later in ahead(rows, i, AHEAD / 2).map(row_of) {
-            let terms = self.terms(later, tables[later.table].shape.dim);
-            terms.for_each(|(term, _)| prefetch_at(term.as_ptr().cast(), size_of_val(term)));
+    /// Lists the gradients of these `rows`.
+    pub fn terms<'r>(
+        &self,
+        rows: impl ExactSizeIterator<Item = &'r Row> + Clone,
+        tables: &Tables,
+    ) -> Terms<'a> {
+        let Some(step) = self.step else { return Terms::default() };
+        // First each row marks where its terms begin. A loop over each row's own would end unforeseeably.
+        let (mut starts, mut count) = (Vec::with_capacity(rows.len() + 1), 0);
+        let mut marks = vec![(0, 0); rows.clone().map(|row| row.updates as usize).sum::<usize>() + 1];
+        for row in rows {
+            prefetch_at(self.sources.as_ptr().wrapping_add(row.first as usize).cast(), 1);
+            starts.push(count as u32);
+            marks[count] = (row.first, tables[row.table].shape.dim as u32);
+            count += row.updates as usize;
         }
+        starts.push(count as u32);
+        let mut place = (0, 0);
+        let terms = Vec::from_iter(marks[..count].iter().map(|&mark| {
+            place = select_unpredictable(mark.1 > 0, mark, (place.0 + 1, place.1));
+            let (source, dim) = (self.sources[place.0 as usize], place.1 as usize);
+            let part = &step.parts[source.pack as usize];
+            (
+                &part.gradients[source.section as usize].get()[source.position as usize * dim..][..dim],
+                part.scale,
+            )
+        }));
+        terms
+            .iter()
+            .take(TERMS_AHEAD)
+            .for_each(|(term, _)| prefetch_at(term.as_ptr().cast(), size_of_val(*term)));
+        Terms { terms, starts }
     }
+}
 
+/// How many gradients ahead of the one that is added they are asked for.
+const TERMS_AHEAD: usize = 12;
+
+/// The gradients of a list of rows, row by row and in order of rank, each with its factor.
+#[derive(Default)]
+pub(crate) struct Terms<'a> {
+    terms: Vec<(&'a [f32], f32)>,
+    /// Where each row's begin, and where the last one's end.
+    starts: Vec<u32>,
+}
+
+impl Terms<'_> {
+    /// Sets `sum` to what the row with this `number` had `earlier`, plus its gradients.
     #[inline]
-    fn terms(&self, row: &Row, dim: usize) -> impl Iterator<Item = (&'a [f32], f32)> + use<'a> {
-        let parts = self.step.map_or(&[][..], |step| &step.parts);
-        let sources = row.sources(self.sources);
-        planted!(Bug::JointStepDropsGradient, let sources = &sources[..sources.len().min(1)]);
-        sources.iter().map(move |source| {
-            let part = &parts[source.pack as usize];
-            let all = part.gradients[source.section as usize].get();
-            (&all[source.position as usize * dim..][..dim], part.scale)
-        })
+    pub fn sum(&self, number: usize, earlier: Option<&[f32]>, sum: &mut [f32]) {
+        let own = self.starts.get(number..number + 2).map_or(0..0, |it| it[0] as usize..it[1] as usize);
+        planted!(Bug::JointStepDropsGradient, let own = own.start..own.end.min(own.start + 1));
+        let term = |i: usize| {
+            let (later, _) = self.terms[(i + TERMS_AHEAD).min(self.terms.len() - 1)];
+            prefetch_at(later.as_ptr().cast(), size_of_val(later));
+            self.terms[i]
+        };
+        sum_scaled_gradients(sum, earlier, own.map(term));
     }
 }
 
@@ -92,14 +124,14 @@ pub(crate) fn hold<const IS_SOLO: bool>(
     let Common { tables, directory, copies, held: buffers, reports, .. } = lane;
     let (today, this_step) = (watermark.open_date(summands.date), Uses::NOW.before(next_step));
     let (mut gradient, mut decayed, mut i) = (Vec::new(), Vec::new(), 0);
+    let terms = summands.terms(rows.iter().map(|it| &it.row), tables);
     for of_table in rows.chunk_by(|a, b| a.row.table == b.row.table) {
         let known = &tables[of_table[0].row.table];
         let (spec, mut newly_dirty, mut updates) = (known.table.spec(), 0, 0);
         gradient.resize(spec.dim, 0.0);
         for &HeldRow { row, due } in of_table {
             prefetch_floats(directory, copies, buffers, rows, i, |it| &it.row, IS_SOLO.then_some(true));
-            summands.prefetch(rows, i, |it| &it.row, tables);
-            summands.sum(&row, None, &mut gradient);
+            terms.sum(i, None, &mut gradient);
             i += 1;
             let entry = &mut directory[row.slot];
             if !entry.held.exists() {
