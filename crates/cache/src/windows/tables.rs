@@ -35,6 +35,8 @@ pub(super) struct JobTable {
     pub is_evicted: bool,
     /// Whether any trainer was training it when the job entered windows. Only then can its rows be hot.
     pub is_nominated: bool,
+    /// Whether its bounds left no room for leases when the job began. A drain then has no steps, whatever they are later.
+    began_exact: bool,
 }
 
 impl JobTables {
@@ -118,6 +120,7 @@ impl JobTable {
             last_trained,
             is_evicted,
             is_nominated,
+            began_exact: info.staleness.longest_lease(&info.spec.optimizer) == 0,
         }
     }
 
@@ -136,7 +139,8 @@ impl JobTable {
             Some(WhyOut::NoStride)
         } else if !self.can_move() {
             Some(WhyOut::Optimizer)
-        } else if staleness.longest_lease(&spec.optimizer) == 0
+        } else if self.began_exact
+            || staleness.longest_lease(&spec.optimizer) == 0
             || u64::from(staleness.write_bound) < 2 * stride.steps()
         {
             Some(WhyOut::Bounds)
