@@ -162,7 +162,7 @@ bugs! {
     MomentOutlivesWrite = "moment-outlives-write",
     /// A shard stores a hot row's move as the whole row.
     MoveReplacesRow = "move-replaces-row",
-    /// A host that has flushed in a window still says that its part has all its sums.
+    /// A window's moves count although a host has flushed some of their gradients.
     MovesCountAfterFlush = "moves-count-after-flush",
     /// A new primary does not wait for a writer until it has heard from it.
     NewPrimaryForgetsWriters = "new-primary-forgets-writers",

@@ -77,6 +77,7 @@ impl Shard {
     /// copy of the final push may then still close the round, after the others have counted.
     pub(crate) fn moves_that_count<'a>(&self, round: &'a Round, taken: &[&Push]) -> Option<&'a HotRows> {
         let moves = &round.window.as_ref()?.moves;
+        planted!(Bug::MovesCountAfterFlush, return Some(moves));
         // A writer that is new, because the last one expired in a long pause, has pushed nothing in between either.
         let follows_round = |part: &[&Push]| {
             planted!(Bug::NewWriterLosesMoves if part[0].sequence == Sequence(1), return false);

@@ -36,13 +36,14 @@ impl Plan {
         let rng = &mut SmallRng::seed_from_u64(mix(self.seed ^ 0x717d));
         let stride = pick(rng, &[2, 2, 2, 4, 4, 4, 8, 16]);
         self.staleness = Staleness {
-            slack: pick(rng, &[None, Some(1.0), Some(20.0), Some(20.0)]),
+            // A larger slack gives longer leases, and fewer hot rows.
+            slack: pick(rng, &[None, None, None, Some(0.1), Some(0.25), Some(20.0)]),
             read_bound: pick(rng, &[2 * stride, 3 * stride + 1, 64, 128]),
             write_bound: pick(
                 rng,
                 &[stride.max(4), 2 * stride, 3 * stride + 2, 4 * stride + 1, 5 * stride, 64],
             ),
-            adaptive: rng.random_bool(0.6),
+            adaptive: rng.random(),
             stride: Some(stride),
         };
         self.weights.iter_mut().for_each(use_adagrad);
@@ -69,8 +70,7 @@ impl Plan {
         let stride = u32::from(Stride::ALL[1]);
         (self.script, self.workers, self.think) = (Some(1200), 2, Duration::from_millis(2));
         (self.most_ids, self.varies_lr, self.cache.bytes) = (2, false, 1 << 20);
-        self.staleness =
-            Staleness { stride: Some(stride), slack: self.staleness.slack, ..Staleness::default() };
+        self.staleness = Staleness { stride: Some(stride), ..Staleness::default() };
         self.windows = self.windows.map(|usual| WindowPlan {
             steps_ahead: 2 * stride,
             skips_ramp: false,

@@ -22,3 +22,4 @@ mod staging;
 mod storage;
 mod third_holder;
 mod tier;
+mod windows;
