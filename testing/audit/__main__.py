@@ -194,9 +194,8 @@ def _parser() -> argparse.ArgumentParser:
     for each in (attend, drive):
         each.add_argument("--batches", type=int, required=True, help="that each job takes")
     for each in (runs, attend, drive):
-        each.add_argument(
-            "--declare", nargs="*", choices=KINDS, default=list(KINDS), help="only these jobs, or none"
-        )
+        jobs = [job for job, kind in KINDS.items() if each is runs or not kind.in_windows]
+        each.add_argument("--declare", nargs="*", choices=jobs, default=jobs, help="only these jobs, or none")
         each.add_argument(
             "--retention",
             action=argparse.BooleanOptionalAction,

@@ -16,7 +16,7 @@ import numpy as np
 
 from testing.audit import fleeting, forgetting, hosts, large, liveness, record, remote, safety, timeline
 from testing.audit.history import History, by_table
-from testing.audit.jobs import counting, exactness, tally, terms, waiting
+from testing.audit.jobs import counting, exactness, tally, terms, waiting, windows
 from testing.audit.jobs.kinds import KINDS
 from testing.audit.plan import Plan
 from testing.audit.saves import rules as save_rules
@@ -168,6 +168,8 @@ def verdict_on(histories: dict[str | None, History]) -> Verdict:
             rules = [own, liveness.check_any_client, liveness.losses_have_a_cause]
         else:
             rules = [exactness.check, liveness.check_any_client]
+        if kind and kind.in_windows:
+            rules.append(windows.check)
         for check in [*rules, waiting.check]:
             check(history, part)
     return verdict

@@ -123,7 +123,7 @@ def _calls_end_at_their_timeout(history: History, verdict: Verdict, calls: list[
             verdict.calls("9", claim, not _may_miss_a_host(history, call, timeout), call)
         elif call.error not in (None, OPEN):
             expected = (
-                call.error == "UpdatesLost"
+                call.error in ("UpdatesLost", "TrainerMissing")  # The second is the audit's all-reduce's.
                 or (call.error == "ValueError" and call.data.get("spoiled", False))
                 or (call.error == "HistoryChanged" and call.latest >= history.ends)
                 or _is_a_jobs_end(history, call)

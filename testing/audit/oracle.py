@@ -22,6 +22,11 @@ HOT_ROWS = 16
 BULK_ROWS = 50_000
 BULK_DIM = 32
 
+LINEAR_RATE = 2.0**-40
+LINEAR_ACCUMULATOR = 2.0**80
+LINEAR_UNIT = 2.0**-80
+"""Only Adagrad trains in windows. With that rate and accumulator it is exactly SGD at this rate."""
+
 
 @dataclass(frozen=True)
 class Bounds:
@@ -31,6 +36,12 @@ class Bounds:
     write_bound: int
     adaptive: bool
     slack: float | None = None
+    stride: int | None = None
+
+    @property
+    def unit(self) -> float:
+        """What one update adds to a count."""
+        return LINEAR_UNIT if self.stride else 1.0
 
 
 def ids(rows: NDArray[np.int64]) -> NDArray[np.uint64]:

@@ -56,7 +56,8 @@ def open_counter(
     name: str = "counter",
     retention: embank.Retention | None = None,
 ) -> embank.Table:
-    optimizer, dim = embank.Sgd(lr=1.0), 2 * oracle.WRITERS
+    linear = embank.Adagrad(lr=oracle.LINEAR_RATE, initial_accumulator=oracle.LINEAR_ACCUMULATOR)
+    optimizer, dim = linear if bounds.stride else embank.Sgd(lr=1.0), 2 * oracle.WRITERS
     staleness = embank.Staleness(**asdict(bounds))
     return client.table(
         name, dim=dim, optimizer=optimizer, init=embank.Zeros(), staleness=staleness, retention=retention
@@ -234,7 +235,9 @@ def draw_rows(draw: np.random.Generator, step: int) -> Rows:
     return np.concatenate([hot, warm, cold])
 
 
-def fetch(recorder: Recorder, kind: str, table: embank.Table, rows: Rows, /, **facts: Any) -> None:
+def fetch(
+    recorder: Recorder, kind: str, table: embank.Table, rows: Rows, unit: float = 1.0, /, **facts: Any
+) -> None:
     with recorder.call(kind, rows=rows, **facts) as got:
         if kind == "lookup":
             values, versions = table.lookup(oracle.ids(rows), versions=True)
@@ -242,4 +245,4 @@ def fetch(recorder: Recorder, kind: str, table: embank.Table, rows: Rows, /, **f
             values, versions = table.read(oracle.ids(rows))
         if kind == "bulk read":  # All columns should be equal, so the extremes tell everything.
             values = np.stack([values.min(axis=1), values.max(axis=1)], axis=1)
-        got.update(values=values, versions=versions.astype(np.int64))
+        got.update(values=values / np.float32(unit), versions=versions.astype(np.int64))

@@ -92,7 +92,8 @@ def _lookups_belong_to_their_versions(history: History, verdict: Verdict) -> Non
         )
 
     # Any other push may come between a peek and its round, so only a job that is alone is held to this.
-    if first.has_intruder or not first.kind.hosts_meet:
+    # In windows a hot row is up to two windows ahead of its version.
+    if first.has_intruder or not first.kind.hosts_meet or first.kind.in_windows:
         return
     broken = history.broken_at(first.name)
     lookups = lookups.where(lookups.latest < broken)

@@ -163,7 +163,7 @@ def read_table(site: Site, attempt: Attempt, restored: int | str | None = None) 
         rows = np.arange(attempt.rows)
         if attempt.kind.oracle == "counts":
             count()
-            workers.fetch(recorder, "read", client.table(name), rows, table=name, **facts)
+            workers.fetch(recorder, "read", client.table(name), rows, attempt.unit, table=name, **facts)
             count()
         elif attempt.kind.oracle == "tally" and restored is None:
             with recorder.call("tally", table=name) as got:

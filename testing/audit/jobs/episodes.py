@@ -26,6 +26,8 @@ SCENARIOS = [
     *("kill_amid_failover:fading", "pause_host:fading", "kill_agent:fading_free", "isolate_host:fading_free"),
     *("pause_trainer:admitting", "isolate_host:rough", "kill_trainer:rough"),
     *("linger:free", "kill_beside_lingerer:leased", "kill_after_a_peek:leased"),
+    *("pause_trainer:windowed", "isolate_host:windowed", "pause_host:windowed_counts"),
+    *("kill_trainer:windowed_counts", "kill_host:windowed_counts", "kill_amid_failover:windowed_counts"),
 ]
 
 _PATIENCE_S = 30.0

@@ -1,6 +1,6 @@
 """The jobs of a run, and the settings that the seed gives them."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Literal
 
 import numpy as np
@@ -20,6 +20,8 @@ class Kind:
     oracle: Oracle
     wire: Literal["int8"] | None = None
     retention: embank.Retention | None = None
+    in_windows: bool = False
+    """Its trainers sum through files, so they must share a machine."""
 
     @property
     def is_brief(self) -> bool:
@@ -59,6 +61,8 @@ KINDS = {
     "fading_free": Kind((2, 1), False, "counts", retention=_FADING),
     "admitting": Kind((1, 2, 1), True, "calm run", "int8", embank.Retention(min_count=2)),
     "rough": Kind((2, 1), False, "tally"),
+    "windowed": Kind((2, 1, 1), True, "calm run", in_windows=True),
+    "windowed_counts": Kind((2, 1, 1), True, "counts", in_windows=True),
 }
 
 ATTEMPTS_ON_A_COUNTER = 2
@@ -67,6 +71,8 @@ ATTEMPTS_ON_A_COUNTER = 2
 ADAGRAD_LR = 0.05
 ADAGRAD_START = 0.1
 """The accumulator of a table with a reference. From zero, a rounding error could flip a step's sign."""
+
+_STRIDES = (4, 16, 2, 8)
 
 # The slacks are large because SGD at rate 1 would otherwise get no leases.
 _COUNTERS = [
@@ -132,7 +138,22 @@ class Attempt:
     @property
     def bounds(self) -> oracle.Bounds:
         """Of a counter table."""
-        return _COUNTERS[(self.seed + self._table_number) % len(_COUNTERS)]
+        bounds = _COUNTERS[(self.seed + self._table_number) % len(_COUNTERS)]
+        if not self.kind.in_windows:
+            return bounds
+        fitting = [it for it in _STRIDES if 2 * it <= min(bounds.read_bound, bounds.write_bound)]
+        # So large a slack would leave no row hot.
+        return replace(bounds, slack=None, stride=fitting[self.seed // len(_COUNTERS) % len(fitting)])
+
+    @property
+    def stride(self) -> int | None:
+        """Of a table that does not count."""
+        return _STRIDES[(self.seed + self.number) % len(_STRIDES)] if self.kind.in_windows else None
+
+    @property
+    def unit(self) -> float:
+        """What the table's values are divided by before they are recorded."""
+        return self.bounds.unit if self.kind.oracle == "counts" else 1.0
 
     @property
     def has_intruder(self) -> bool:

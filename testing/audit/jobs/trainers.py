@@ -2,7 +2,7 @@
 
 A trainer's calls follow from its `Attempt` and the rows that it is served. A call that times out is made
 again, so timing changes nothing, except that on a counter table a trainer then steps on without lookups.
-No barrier joins the trainers, so only embank keeps them in step.
+No barrier joins the trainers, so only embank keeps them in step, unless their job has an all-reduce.
 
 SIGUSR1 makes a trainer name a last batch, after which all drain and leave. SIGTERM makes it leave at once.
 SIGUSR2 makes it linger between two steps, with the next two batches prefetched, until the next SIGUSR2.
@@ -26,6 +26,7 @@ from numpy.typing import NDArray
 import embank
 from testing.audit import oracle, workers
 from testing.audit.jobs.kinds import ADAGRAD_LR, ADAGRAD_START, Attempt
+from testing.audit.jobs.windows import FileAllReduce, TrainerMissing
 from testing.audit.record import Recorder
 from testing.audit.workers import Rows
 
@@ -58,7 +59,10 @@ def open_table(client: embank.Client, attempt: Attempt) -> embank.Table:
         return workers.open_counter(client, attempt.bounds, name, retention)
     if attempt.kind.oracle == "calm run":
         adagrad = embank.Adagrad(lr=ADAGRAD_LR)
-        return client.table(name, dim=16, optimizer=adagrad, retention=retention, storage=attempt.storage)
+        staleness = embank.Staleness(stride=attempt.stride)
+        return client.table(
+            name, dim=16, optimizer=adagrad, staleness=staleness, retention=retention, storage=attempt.storage
+        )
     if attempt.kind.oracle == "tally":
         leases = embank.Staleness(slack=2.0)
         return client.table(name, dim=16, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros(), staleness=leases)
@@ -87,7 +91,7 @@ class _Member:
         attempt, cache = self._attempt, embank.CacheConfig(wire=self._attempt.kind.wire)
         if self._counts:
             cramped = self._place and self._place[0] == 1
-            size = 1 << 14 if cramped else 1 << 24
+            size = 1 << 24 if not cramped else 1 << 18 if attempt.kind.in_windows else 1 << 14
             cache = embank.CacheConfig(size, "f32", max_read_delay=0.3, flush_interval=_FLUSH_INTERVAL_S)
         self._client = self._again(lambda: embank.connect(address, timeout=attempt.timeout, cache=cache))
         self._table = self._again(lambda: open_table(self._client, attempt))
@@ -106,7 +110,7 @@ class _Member:
 
     def _again(self, call: Callable[[], T]) -> T:
         while not self._leaving:
-            with suppress(embank.Unavailable):
+            with suppress(embank.Unavailable, TrainerMissing):
                 return call()
             time.sleep(0.1)  # `HostMissing` may come at once.
         raise _ToldToLeave
@@ -121,7 +125,7 @@ class _Member:
             values, versions = fetch(oracle.ids(rows))
             got["digest"] = _digest(values), _digest(versions)
             if not brief:
-                got.update(values=values, versions=versions.astype(np.int64))
+                got.update(values=values / np.float32(self._attempt.unit), versions=versions.astype(np.int64))
         return values
 
     def _count(self, rows: Rows, draw: np.random.Generator) -> tuple[NDArray[np.float32], dict[str, Any]]:
@@ -156,6 +160,9 @@ class Trainer(_Member):
         signal.signal(signal.SIGUSR2, lambda *_: setattr(self, "_told_to_linger", not self._told_to_linger))
         self._connect(address)
         host, trainer = self._place
+        rank, ranks = attempt.places.index(self._place), len(attempt.places)
+        sums = out / "logs" / f"{attempt.name}.sums"
+        all_reduce = FileAllReduce(sums, rank, ranks, attempt.timeout, lambda: self._batch)
         self._job = self._client.job(
             attempt.name,
             [self._table],
@@ -164,6 +171,8 @@ class Trainer(_Member):
             trainer=trainer,
             trainers=attempt.kind.layout[host],
             synchronous=attempt.kind.synchronous,
+            all_reduce=all_reduce if attempt.kind.in_windows else None,
+            skip_ramp=attempt.kind.in_windows,
         )
         agent = self._table.stats().agent
         print("ready", agent.pid if agent else "", flush=True)
@@ -194,7 +203,10 @@ class Trainer(_Member):
             everything = np.arange(self._attempt.rows)
             self._again(lambda: self._fetch("read", everything, **self._position(), last=True))
         stats = self._table.stats()
-        self._recorder.note("finish", **{name: getattr(stats, name) for name in COUNTERS})
+        counters = {name: getattr(stats, name) for name in COUNTERS}
+        if self._attempt.kind.in_windows:
+            counters |= asdict(self._job.stats()) | {"batches": self._batch}
+        self._recorder.note("finish", **counters)
 
     def _take_step(self) -> None:
         rows, draw = self._rows(self._batch), np.random.default_rng([*self._key, self._batch, 1])
@@ -206,9 +218,8 @@ class Trainer(_Member):
                 self._again(lambda: self._fetch("read", rows, **self._position()))
             if self._counts and draw.random() < 0.003:
                 self._again(partial(self._settle, "flush", self._table.flush))
-        drawn = int(draw.choice([0, 1, 2], p=[0.1, 0.1, 0.8]))
         lingers = self._told_to_linger and self._batch >= self._blind_until
-        for ahead in filter(None, [1, 2] if lingers else [drawn]):
+        for ahead in self._announcements(draw, lingers):
             with self._recorder.call("prefetch"):
                 self._table.prefetch(oracle.ids(self._rows(self._batch + ahead)), steps_ahead=ahead)
         if self._counts:
@@ -226,14 +237,26 @@ class Trainer(_Member):
             updates = []
 
         def step() -> None:
-            with self._recorder.call("update", **self._position(), **facts):
+            first = self._job.next_step
+            with self._recorder.call("update", **self._position(), **facts) as got:
                 self._job.step(updates)
+                if self._job.next_step > first + 1:  # It has entered or left windows.
+                    got["steps_taken"] = self._job.next_step - first
 
         self._again(step)
         if lingers:
             print("lingering", flush=True)
             while self._told_to_linger and not self._leaving:
                 time.sleep(0.01)
+
+    def _announcements(self, draw: np.random.Generator, lingers: bool) -> list[int]:
+        """How many steps ahead the batches are that it announces now. A few are never announced."""
+        if not self._attempt.kind.in_windows:
+            drawn = int(draw.choice([0, 1, 2], p=[0.1, 0.1, 0.8]))
+            return [1, 2] if lingers else [drawn] if drawn else []
+        if self._batch % _BATCHES_BETWEEN_DRAINS == 0:
+            return list(range(1, self._job.steps_ahead + 1))
+        return [self._job.steps_ahead] if draw.random() > 0.001 else []
 
     def _look_up(self, rows: Rows) -> NDArray[np.float32]:
         try:
