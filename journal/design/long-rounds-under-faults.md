@@ -41,7 +41,7 @@ A real job has no windows once it has a term. The simulated one has them in ever
 | A copy read by a second thread just before the opening had a lease in steps, which ended at no turn | A panic: its gradient was never pushed | Due steps are rounded down to a turn |
 | A quick trainer's late announcement went out with its colleagues' previous step | Timing chose the nominees | An announcement waits for the step in which it was made |
 | Announcements outlived a drain that was shorter than their lead | A resumed job differed from one that went on | A drain ends all announcements |
-| A job whose tables were exact at its start entered windows once their bounds were loosened | Its drain has no steps, so the client's would have left the open window unsent | Such a job stays out |
+| A job whose tables were exact at its start entered windows once their bounds were loosened | The oracle tripped over a drain of no steps. The client skips such a drain, and by our reading would have left the open window unsent | Such a job stays out |
 
 The first fix of the fourth was wrong. It ended the batches in the group, but the lane still read their rows ahead, and timing decided whether the next lookup found those copies.
 On the `compact` wire that changed the rounding. One seed of the next few hundred showed it.
@@ -52,7 +52,7 @@ And if a table is dropped while its job enters or leaves windows, lookups of the
 ## Planted bugs
 
 Nineteen of the twenty are caught by one of the first six seeds (`testing/sim/tests/sim/windows.rs`). The other, a part that stays in its round after its host has left, takes 73.
-Seven had to move to calm runs with a counting table and the longest leases: only a few random seeds in a hundred combine what some of them need.
+Nine are tried in calm runs with a counting table and the longest leases, since the first random seeds do not combine what some of them need.
 
 `MovesCountAfterFlush` passed at first. The shard also notices a plain push between two rounds by itself, so a host's lie about `has_all_sums` did no harm. The bug now disables both.
 

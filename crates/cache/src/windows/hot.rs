@@ -130,12 +130,7 @@ impl HotCopies {
             planted!(Bug::HotCopyHidesNewerRow, versions[position] = row.version);
             if versions[position] <= row.version {
                 versions[position] = row.version;
-                planted!(
-                    Bug::HotVersionCountsOwnSteps,
-                    versions[position].0 += u64::from(
-                        self.shards[row.shard as usize].rows.iter().any(|it| it.at == row.at && it.has_moved)
-                    )
-                );
+                planted!(Bug::HotVersionCountsOwnSteps if self.shards[row.shard as usize].rows.iter().any(|it| it.at == row.at && it.has_moved), versions[position].0 += 1);
                 values[position * dim..][..dim].copy_from_slice(copy(row));
             }
         }
