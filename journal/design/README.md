@@ -179,6 +179,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [full-links](full-links.md): why capped links stood a third idle, and how late reads got ahead of cold rows.
 - [pytorch-job](pytorch-job.md): the example under DDP on capped links, and the chain that bounds its step.
 - [short-steps-at-scale](short-steps-at-scale.md): 500 workers with a step of 50 ms on real machines, the PyTorch job on 256 ranks, and lost machines.
+- [where-the-time-goes](where-the-time-goes.md): 496 workers in windows on real machines, phase by phase, beside free rows and the hardware's limit.
 - [whose-rows](whose-rows.md): what proves that a table or a checkpoint is a job's own to destroy.
 - [placement-by-memory](placement-by-memory.md): spreading rebuilds, copies in proportion to memory, and dead servers that leave the map.
 - [long-rounds-on-the-shard](long-rounds-on-the-shard.md): the election of hot rows, when a move counts, leases in windows, and what nominees cost.
