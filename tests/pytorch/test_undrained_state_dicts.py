@@ -413,3 +413,32 @@ def test_a_frozen_table_needs_no_drain(client):
             state = through_a_file(model.state_dict())
             peer.step()
             assert not any(model.load_state_dict(state))
+
+
+def test_one_from_after_a_free_running_hosts_checkpoint_loads_with_that(client, tmp_path):
+    with embank.connect(client.address) as own:
+        optimizer = Optimizer(model := make(own, optimizer=embank.Adam(0.1), small_table_bytes=0))
+        with own.job("run", model[0].tables, host=0, hosts=2, synchronous=False):
+            step(model, optimizer, 0)
+            saved = save_tables(model, tmp_path / "run")
+            states = through_a_file([model.state_dict(), optimizer.state_dict()])
+            step(model, optimizer, 1)
+            later = through_a_file(optimizer.state_dict())
+        restore_tables(model, saved)
+        model.load_state_dict(states[0])
+        refuse(model, optimizer, later)
+        optimizer.load_state_dict(states[1])
+        step(model, optimizer, 1)
+
+
+def load_a_table_without_gradients(table, _rank):
+    with embank.connect(table.client.address, cache=embank.CacheConfig(shared=False)) as own:
+        both = nn.ModuleDict({"used": make(), "unused": make()})
+        optimizer = Optimizer(convert(both, own, if_exists="keep"))
+        step(both["used"], optimizer, 0)
+        both["unused"].load_state_dict({"0.weight": torch.ones(4, 1)})
+        return own.table("unused.0").read(IDS)[0].tolist()
+
+
+def test_rows_load_amid_undrained_steps_into_a_table_that_has_had_no_gradient(client, tmp_path):
+    assert on_ranks(2, load_a_table_without_gradients, client.table("ads", 1), tmp_path) == [[[1]] * 4] * 2

@@ -149,4 +149,6 @@ def _deliver(tables: Sequence[Table], drain: bool) -> list[embank.JobEnded]:
             failures.append(failure)
     for client in dict.fromkeys(it.client for it in tables if it.job not in at_rest):
         client.flush([it for it in tables if it.client is client and it.job not in at_rest])
+    for job in (it for it in _jobs_of(tables) if not it.synchronous):
+        job._flushed_at = job.next_step
     return failures

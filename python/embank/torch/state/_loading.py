@@ -296,7 +296,7 @@ def _refuse_if_anothers(bank: Bank) -> None:
 
 
 def _refuse_together(values: Mapping[Bank, Tensor | None], ranks: Ranks | None) -> None:
-    """Raises before any table is written. Without ``ranks``, a drain must have told what the job trains."""
+    """Raises before any table is written. Only a drain tells which tables the job has trained."""
     own = set[str]()
 
     def find_own() -> None:
@@ -401,8 +401,8 @@ def _write(values: Mapping[Bank, Tensor | None], job: Job | None) -> None:
         membership.company.require("load_state_dict()", timeout)
         with awaiting_other_ranks("load_state_dict()", timeout):
             membership.members.gather(None)
-        _refuse_together(values, membership.members)
-        change_on_ranks(changes, membership, membership.members)
+        refuse = partial(_refuse_together, values, membership.members)
+        change_on_ranks(changes, membership, membership.members, refuse)
         for theirs in membership.members.gather(left_at):
             for table in (it for it in changes if it.name in theirs):
                 record_of(table).left_at = theirs[table.name]

@@ -17,8 +17,13 @@ from embank.torch.tensors._moments import record_of
 Changes = Mapping[Table, Callable[[], object]]
 
 
-def change_on_ranks(changes: Changes, membership: Membership, ranks: Ranks) -> None:
-    """Every member calls it. Each table is changed by the first rank that brings a change for it."""
+def change_on_ranks(
+    changes: Changes, membership: Membership, ranks: Ranks, check: Callable[[], object] = bool
+) -> None:
+    """Every member calls it. Each table is changed by the first rank that brings a change for it.
+
+    All ``check`` the drained tables first, and must raise together if nothing is to be changed.
+    """
     job = membership.job
     offers = ranks.gather(({it.name for it in changes}, job._drained_at == job.next_step))
     names = [it for it, _ in offers]
@@ -37,6 +42,7 @@ def change_on_ranks(changes: Changes, membership: Membership, ranks: Ranks) -> N
     # A job that a restore has just declared holds nothing, and must go on from the step that was saved.
     if not all(is_drained for _, is_drained in offers):
         ranks.on_all(job.drain)
+    check()
     try:
         ranks.on_all(change)
     except Exception:  # All ranks have it. The changes before it have taken place.

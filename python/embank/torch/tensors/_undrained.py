@@ -27,7 +27,8 @@ def has_undrained_steps(table: Table) -> bool:
     job = table.job
     if members_of(job):
         return False
-    if job and job.hosts > 1 and job._drained_at != job.next_step and job._native.handovers():
+    has_stepped = job and job.hosts > 1 and job._native.handovers()
+    if job and has_stepped and job.next_step not in (job._drained_at, job._flushed_at):
         return True
     if closed_jobs := _holders.left_behind([table]):
         with suppress(HistoryChanged, TableDropped, StalenessChanged):
