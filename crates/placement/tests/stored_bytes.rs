@@ -30,11 +30,10 @@ fn a_map_is_stored_as_it_always_was() {
 /// The files in `stored/earlier/` are never pinned anew.
 #[test]
 fn what_earlier_builds_stored_is_still_read() {
-    for commit in ["5dff9c7", "3db7a96", "a2aadd4", "0b440a6"] {
+    for commit in ["5dff9c7", "3db7a96", "a2aadd4", "0b440a6", "6778d18"] {
         check_earlier::<Catalog>(&format!("catalog-{commit}"));
         check_earlier::<ClusterMap>(&format!("map-{commit}"));
     }
-    check_earlier::<ClusterMap>("map-6778d18");
 }
 
 /// Every field that there was has its old value, and no newer field adds a byte.
