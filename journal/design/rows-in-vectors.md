@@ -86,3 +86,15 @@ Only 30 of the 136 are now arithmetic. The rest finds the row and notes its chan
 
 In windows, with 64 hosts and 1,400 hot rows, a round's own passes are about a quarter of the servers' data threads. Serialising hot rows, the allocator and two functions that seem to build those answers take 16%.
 Building that answer once for each round is untried. So are cheaper messages, streaming stores to arenas and a profile-guided build.
+
+## The attack
+
+A model that had not written this read the kernels and the columns, and found no fault. Only `load` and `store` take pointers, and a mask is used only for a slice of fewer than 64 bytes.
+
+- **The codec** was linked into one program with that of release 0.4. AVX-512, the portable kernels and 0.4 wrote the same bytes for 30,007 blocks, and read the same bits in 180,042 decodes, five in six of them after damage.
+  The blocks had up to 1,024 floats a row, with subnormals, the ends of `f32`, infinities and both kinds of NaN. Each inherited the buffers of the one before.
+- **Rounds** came from three hosts, on all three wires, for twelve tables: five optimizers, widths from 1 to 1,000, admission, `int16`, and a checkpoint under way.
+  Weights and optimizer states had the same digests in five runs: under 0.4; under this code; from 0.4's killed folders, replayed with AVX-512 and on an emulated Haswell; and on one server of each kind, with about 30,000 rows on disk on each.
+- **Windows** have no older code to compare with. The test that kills and pauses a server gave the same bits with one of its servers on the emulated Haswell.
+
+Plain ids to the backup and the flat list of gradients were read, and are not in those runs. A replay over a fuzzy scan was left to the shard's own tests. The changed tests are as strict as before.

@@ -85,3 +85,17 @@ The rule counts no rounds and no steps, so it will hold when a shard logs one ro
 In 0.4 the first passed only if no gradient happened to land in between. Keeping it would need the shards' record of other writers again, which is where two of the four faults were.
 
 With `members` nothing changes: those jobs never come to rest, and heal without the tables' state. A worker outside the job can still write between a state dict and the checkpoint that lists it, as it can during any save.
+
+## The attack on provisional moments
+
+A model that had not written the rule ran programs of 0.4's guides on two hosts, under both releases. It found no wrong answer, and two needless refusals, each of which now has a test.
+
+- **A load into a table that had had no gradient,** amid undrained steps on other tables, raised that another program had trained it. Release 0.4 loads it.
+  A provisional moment never counts as untrained, and the ranks judged before their drain. They now judge after it, as the trainers of a declared job already did.
+- **A state dict from right after `save_tables`, in a declared free-running job,** did not load with that checkpoint. That is the documented order, and the error came only at the restore.
+  The save flushes such a job and does not drain it, so the moment stayed provisional, and was named too late to be listed. For a job that runs freely the two deliver the same, so the save's flush now counts.
+
+What held: Lightning's order of calls in an optimizer's own job, synchronous or free-running; a copy that shares the rows, through a save and both kinds of resume; and a state dict from right after `save`.
+One refusal remains, from reading only: loading other rows amid undrained steps into a table that was frozen before its first gradient, but after its optimizer was made. The error names a remedy.
+
+The changed tests are as strict as before, given the rule. Those that pinned a load now pin its refusal, and then train on after the remedy. With the new tests they make 34 cases, and each passed 50 runs with threads held back at random.
