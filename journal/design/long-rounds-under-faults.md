@@ -42,12 +42,13 @@ A real job has no windows once it has a term. The simulated one has them in ever
 | A quick trainer's late announcement went out with its colleagues' previous step | Timing chose the nominees | An announcement waits for the step in which it was made |
 | Announcements outlived a drain that was shorter than their lead | A resumed job differed from one that went on | A drain ends all announcements |
 | A job whose tables were exact at its start entered windows once their bounds were loosened | The oracle tripped over a drain of no steps. The client skips such a drain, and by our reading would have left the open window unsent | Such a job stays out |
+| The remembered batch of a dropped table was announced again for ever | The job could neither enter nor leave windows, so all its lookups raised | Such an announcement is skipped |
+| An older fault: a read that was refused after a second without room for its reply kept its bytes in the primary's count | A broken invariant | It gives them back |
 
 The first fix of the fourth was wrong. It ended the batches in the group, but the lane still read their rows ahead, and timing decided whether the next lookup found those copies.
 On the `compact` wire that changed the rounding. One seed of the next few hundred showed it.
 
-Two things stay as they are. After a job has ended, its hot rows keep the last step that all trainers summed, even if the cache then refused it. The shards never get that step, and the check allows for it in lookups only.
-And if a table is dropped while its job enters or leaves windows, lookups of the job's other tables raise too, until the job is closed.
+One thing stays as it is. After a job has ended, its hot rows keep the last step that all trainers summed, even if the cache then refused it. The shards never get that step, and the check allows for it in lookups only.
 
 ## Planted bugs
 

@@ -171,10 +171,12 @@ impl Windowed {
                 }
                 Some(Task::Call(call)) => {
                     let steps = if let TrainerCall::Drain = call { self.steps_to_drain(timeout)? } else { 0 };
-                    let outcome = match self.make(call, operands, timeout)? {
-                        Answer::HotRows(windows) => Outcome::HotRows(windows),
-                        Answer::Ages(ages) => Outcome::Ages(ages),
-                        _ => Outcome::Done,
+                    let outcome = match self.make(call, operands, timeout) {
+                        Ok(Answer::HotRows(windows)) => Outcome::HotRows(windows),
+                        Ok(Answer::Ages(ages)) => Outcome::Ages(ages),
+                        Ok(_) => Outcome::Done,
+                        Err(error) if self.windows.lock().forgives(&error) => continue,
+                        Err(error) => return Err(error),
                     };
                     self.windows.lock().finish_call(outcome, steps)?;
                 }

@@ -396,6 +396,18 @@ impl Windows {
         Ok(())
     }
 
+    /// Hears that a [`Task::Call`] has failed with this `error`. Returns whether the driver can go on all the same, as it
+    /// can if the call only announced again the batch of a table that has since been dropped or changed.
+    pub fn forgives(&mut self, error: &Error) -> bool {
+        let is_of_table =
+            matches!(error, Error::Refused(Cause::TableDropped { .. } | Cause::StalenessChanged { .. }));
+        let Some(Asked::Announcement(number)) = self.asked.take().filter(|_| is_of_table) else {
+            return false;
+        };
+        self.announced.note_told(number);
+        true
+    }
+
     /// That of the trainer's own steps, if they are in windows.
     fn stride(&self) -> Option<Stride> {
         if let Phase::Inside(stride) = self.phase { Some(stride) } else { None }

@@ -230,8 +230,12 @@ impl Reads {
                 if !reserve_reply(connection, shard.max_reply_bytes(read)) {
                     core.wake = core.wake.min(core.now + REPLY_ROOM_POLL_INTERVAL);
                     lacks_room = true;
-                    let is_kept = core.now
-                        < *lacks_room_since.get_or_insert(core.now) + LONGEST_WAIT_FOR_ROOM
+                    let is_in_time =
+                        core.now < *lacks_room_since.get_or_insert(core.now) + LONGEST_WAIT_FOR_ROOM;
+                    if !is_in_time {
+                        self.held_bytes[*awaited as usize] -= *bytes;
+                    }
+                    let is_kept = is_in_time
                         && awaited.change_to(Awaited::ReplyRoom, *bytes, &mut self.held_bytes, limit);
                     if !is_kept {
                         caller.refuse(Refusal::Busy, &mut core.out);

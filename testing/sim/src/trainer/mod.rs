@@ -494,9 +494,9 @@ impl Trainer {
     /// Unless it moves on, the trainer makes the call again, which has accepted nothing.
     fn handle_error(&mut self, error: Error, attempt: &mut Attempt, env: &mut Env) {
         self.trace(format_args!("hears: {error}"), attempt, env);
-        // Windows cannot be entered or left while a batch of a dropped table is still to be announced again.
-        if self.stop_driving() && matches!(error, Error::Refused(Cause::TableDropped { .. })) {
-            return self.leave();
+        self.stop_driving();
+        if self.driver.as_mut().is_some_and(|it| it.forgives(&error)) {
+            return;
         }
         match error {
             Error::UpdatesLost(Lost { refused, unknown, reason }) => {

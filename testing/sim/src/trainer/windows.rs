@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use embank_cache::{Outcome, Purpose, Task, TrainerCall, Windows};
 use embank_rows::Batch;
-use embank_wire::{Stride, Time};
+use embank_wire::{Error, Stride, Time};
 
 use super::{Calling, Trainer};
 use crate::attempt::{Attempt, OpenTable};
@@ -37,6 +37,10 @@ impl Driver {
 
     pub fn is_summing(&self) -> bool {
         self.sums_since.is_some()
+    }
+
+    pub fn forgives(&mut self, error: &Error) -> bool {
+        self.windows.forgives(error)
     }
 
     pub fn has_hot_rows(&self) -> bool {
@@ -253,10 +257,10 @@ impl Trainer {
         checked
     }
 
-    /// Forgets the task that has failed. Returns whether that was an errand.
-    pub(super) fn stop_driving(&mut self) -> bool {
+    /// Forgets the task that has failed.
+    pub(super) fn stop_driving(&mut self) {
         self.driver.iter_mut().for_each(|it| it.has_begun = false);
-        self.actions.pop_front_if(|it| matches!(it, Action::Errand(_))).is_some()
+        self.actions.pop_front_if(|it| matches!(it, Action::Errand(_)));
     }
 }
 

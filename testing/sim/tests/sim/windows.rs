@@ -70,6 +70,11 @@ fn a_job_in_windows_keeps_the_promises_and_the_bits_of_a_calm_run_through_any_fa
 }
 
 #[test]
+fn the_seeds_that_announced_a_dropped_table_again_and_miscounted_held_reads_pass() {
+    assert_eq!([1284, 1647].map(|seed| Mode::Windows.run(seed).map(drop)), [Ok(()), Ok(())]);
+}
+
+#[test]
 fn whatever_lets_timing_choose_a_windows_rows_is_caught() {
     for bug in [
         Bug::AnswerUsedOnArrival,
