@@ -68,7 +68,9 @@ impl Archive {
     pub fn note_time(&mut self, now: Time, shard: ShardId, config: &ReplicaConfig) {
         let share = 0.5 + (mix(shard.0.into()) % 1024) as f64 / 2048.0;
         let idle = now - *self.since.get_or_insert(now);
-        self.is_load_due = idle.div_duration_f64(config.archive_load_period) >= share;
+        // A load abandons the base that is arriving. If bases took longer than the period, none would ever be whole.
+        self.is_load_due |=
+            self.arriving.is_none() && idle.div_duration_f64(config.archive_load_period) >= share;
     }
 
     pub fn base_bytes(&self) -> u64 {

@@ -20,7 +20,8 @@ fn has_archive(world: &World) -> bool {
 #[test]
 fn random_faults_with_two_lost_disks_break_no_promise() {
     let counters = all_seeds(Mode::Archives, 80);
-    assert!(counters["second disks harmed"] > 10 && counters["archives made primary"] > 10);
+    let counts = [counters["second disks harmed"], counters["archives made primary"]];
+    assert!(counts.iter().all(|&count| count > 20), "{counts:?}");
 }
 
 #[test]
@@ -95,6 +96,22 @@ fn an_archive_is_loaded_now_and_then_without_a_stall() {
         }
         assert!(world.take_longest_wait() < seconds(0.2));
     });
+}
+
+#[test]
+fn an_archive_gets_its_bases_though_each_takes_longer_than_the_time_between_loads() {
+    let mut plan = Plan { rows: 200, checksums: 16, ..Plan::calm(0, 3, 1) };
+    archived(&mut plan);
+    (plan.replica.archive_load_period, plan.replica.copy_bytes_per_s) = (seconds(2.0), 2048);
+    let mut world = World::new(plan);
+    world.run_for(seconds(10.0));
+    let archive = world.holders(0)[2];
+    let log = |world: &World| world.replica(archive, 0).unwrap().report();
+    for _ in 0..2 {
+        let tip = log(&world).tip;
+        assert!(world.run_until(seconds(60.0), |world| log(world).base >= tip), "its log is never trimmed");
+        wait(&mut world, |world| !log(world).is_archive);
+    }
 }
 
 #[test]
