@@ -67,3 +67,22 @@ A load shows that the files decode and replay. Digests are compared only for the
 
 An interrupted copy still starts again. A scan follows the order of the primary's memory, so only the same primary could go on with it, and a receiver that restarts has no manifest of its part.
 Keeping the scan across epochs would help only where both ends stay, which a failover seldom leaves.
+
+## The attack
+
+A model that had not written it staged faults on real processes: one shard of 20 MB, a `--copy-rate` of 1 to 20 MB/s, and a writer whose rows were compared at the end. No run lost an update.
+
+**What held.** A server that never returned, or returned with an empty folder, was replaced after 10 s, and after 60 s with three holders. A second loss cut those 60 s to 10. An old disk held nothing up.
+The shard survived the loss of its running copy during the wait, with two holders and with three. A coordinator that restarts forgets the wait, so the copy begins early.
+
+| What broke | Cause | Now |
+|---|---|---|
+| A server that crashed at each start kept the shard on one copy for 110 s. A shard of 10 GB would wait 15 minutes | Each start renewed the wait | Only the first start since the cluster was whole counts. The shard is whole after 4 s |
+| With `--scrub-period 1`, an archive's disk use passed 1.2 GB and still grew, and steps took 5 s | Each load abandoned the arriving base, and a loaded third holder slows no write | A load falls due only between bases. It stays under 0.4 GB, and the longest step is 0.5 s |
+| The wait filled the 400 MB disk of a new third holder in 8 s, and the shard then stayed at two holders | That server kept all the log while it was sent no rows | It trims the log while it waits, and its copy no longer pauses once it has begun |
+
+**What remains.** With a `--copy-rate` of 1 MB/s under 55 MB/s of writes, a new archive joined with its log past the limit, and writes stood still for a whole base, which took 22 s. The manual now says so.
+A learner that is dropped for a full disk keeps its files for as long as the shard lacks a third holder.
+
+**The changed test.** The random faults with archives had gone from 40 seeds to 80 while their thresholds stayed at 10, because a count of coverage had missed its threshold. No promise had failed, and the 80 seeds include the 40.
+But the test then asked half as much of each seed, so it was not as strict. Both thresholds are now 20, and the counts are 76 and 32.

@@ -19,6 +19,7 @@
 //!   while its backup replays. A sync gets its 8 s for each 64 MiB, and a server that was only slow gets longer than 4 s
 //!   the next time.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -70,6 +71,8 @@ pub(crate) struct Monitor {
     servers: BTreeMap<ServerId, LastReport>,
     /// The runs that are reading their disks and cannot report yet: when each last said so, and of which shards.
     starting: BTreeMap<Member, (Time, Vec<ShardId>)>,
+    /// Each server's first run since it last served in a cluster with all its copies.
+    first_returns: BTreeMap<ServerId, Incarnation>,
     /// The runs that are known to have ended, by better proof than a network can give.
     exited: BTreeSet<Member>,
     /// When a worker last said that it cannot reach each of these.
@@ -137,6 +140,7 @@ impl Monitor {
             exited,
             broken_links,
             known_committed,
+            first_returns: BTreeMap::new(),
             out_of_reach: BTreeMap::new(),
             marks: Marks::default(),
             last_words: Marks::default(),
@@ -165,6 +169,7 @@ impl Monitor {
         let has_reported = self.servers.get(&member.server).is_some_and(|it| it.report.member == member);
         if !has_reported {
             self.starting.insert(member, (self.now, shards));
+            self.first_returns.entry(member.server).or_insert(member.incarnation);
         }
         !has_reported
     }
@@ -205,6 +210,13 @@ impl Monitor {
             };
             self.last_words.add(&Vec::from_iter(marks.filter(held)));
             self.slow_servers.handle_restart(holder.server);
+            self.first_returns.entry(holder.server).or_insert(report.member.incarnation);
+        }
+        if let Entry::Occupied(first) = self.first_returns.entry(report.member.server)
+            && map.is_running(report.member)
+            && map.is_redundant()
+        {
+            first.remove();
         }
         let archives_before = match (previous, self.servers.get(&report.member.server)) {
             (Some(heard), _) => heard.archives_before.clone(),
@@ -665,6 +677,7 @@ impl Monitor {
 
     /// Whether a server that last had rows of `shard` from which `log` carries on is on its way back to the holders who stay.
     /// It is if it is stopping, if it stopped on request within so many `timeouts`, or if it says that it is starting with them.
+    /// Only its first start counts, so that a server that keeps crashing holds no copy up.
     pub fn is_restarting_with_rows(
         &self,
         map: &ClusterMap,
@@ -673,12 +686,21 @@ impl Monitor {
         timeouts: u32,
     ) -> bool {
         self.servers.iter().any(|(&server, LastReport { report, at, .. })| {
-            let is_starting = || self.starting().any(|(it, shards)| it == server && shards.contains(&shard));
+            let is_stopping = report.leaving && self.now < *at + self.timeout * timeouts;
+            let is_on_its_way = self.first_returns.get(&server).map_or(is_stopping, |&incarnation| {
+                let starting = self.starting.get(&Member { server, incarnation });
+                starting.is_some_and(|(_, shards)| shards.contains(&shard))
+            });
             report.replica(shard).is_some_and(|kept| kept.tip.index.0 > 0 && kept.has_rows_for(log, map))
                 && map.servers.get(&server).is_some_and(|entry| !entry.drained && !entry.forgotten)
                 && map.is_apart_from(report.member, stay.members())
-                && ((report.leaving && self.now < *at + self.timeout * timeouts) || is_starting())
+                && is_on_its_way
         })
+    }
+
+    /// Whether an earlier run of that server came back too, and ended before the cluster had all its copies.
+    pub fn has_failed_to_return(&self, member: Member) -> bool {
+        self.first_returns.get(&member.server).is_some_and(|&first| first != member.incarnation)
     }
 
     /// Whether its last report, however old, said that it has no rows of `shard`.

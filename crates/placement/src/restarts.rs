@@ -5,7 +5,8 @@
 //! log is compared with the primary's like any follower's, and its rows are replaced if they prove old or damaged.
 //!
 //! A machine that is being taken away stops its server in the same way, and never returns. So the wait for a silent
-//! server is short unless the shard still has two whole copies. `journal/design/restarts-copy-no-rows.md` has the numbers.
+//! server is short unless the shard still has two whole copies, and a server that crashes on its way back is not waited for
+//! again. `journal/design/restarts-copy-no-rows.md` has the numbers.
 
 use embank_planted::planted;
 use embank_rows::ShardId;
@@ -33,7 +34,11 @@ pub(crate) fn awaits_return(map: &ClusterMap, monitor: &Monitor, shard: ShardId)
     // One that could be the learner by now, and is not, is of no use.
     let is_back = || {
         let is_too_early = placement.forming.is_some() || !monitor.last_lacked_rows(backup, shard);
-        is_too_early && placement.learner.is_none() && monitor.former_holder(map, shard, log, pair).is_some()
+        is_too_early
+            && placement.learner.is_none()
+            && monitor
+                .former_holder(map, shard, log, pair)
+                .is_some_and(|it| !monitor.has_failed_to_return(it))
     };
     is_short
         && pair.third.is_none()

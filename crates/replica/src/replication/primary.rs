@@ -266,9 +266,13 @@ impl Primary {
             third.advance(copying(is_open), reads_waiting, core);
         }
         if let Some(learner) = &mut self.learner {
-            let needs_copy = !self.learner_succeeds_absent || !is_held_back;
+            let waits = self.learner_succeeds_absent && is_held_back && !learner.is_being_copied_to();
+            if waits {
+                // Two holders have the rows, so a log without any would only fill this server's disk.
+                learner.released = core.state.applied().unwrap_or_default();
+            }
             learner.advance(
-                copying(self.is_active && needs_copy),
+                copying(self.is_active && !waits),
                 if self.awaits_learner { reads_waiting } else { 0 },
                 core,
             );

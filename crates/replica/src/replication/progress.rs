@@ -316,6 +316,10 @@ impl Progress {
         if let Phase::Streaming { sent, .. } = self.phase { Some(sent) } else { None }
     }
 
+    pub fn is_being_copied_to(&self) -> bool {
+        self.copier.rows_left().is_some()
+    }
+
     /// Whether writes should wait for it to get a new base. That is of no use if no base can be read here or saved there.
     pub fn is_base_overdue(&self, core: &Core) -> bool {
         planted!(Bug::UnboundedArchiveLog, return false);

@@ -21,8 +21,8 @@ use crate::replication::progress::Progress;
 
 /// The most failure timeouts for which a copy waits for a server of which nothing is known.
 const UNHEARD_TIMEOUTS: u32 = 10;
-/// No wait lasts longer than so many copies at the highest pace, or so many failure timeouts. A server that crashes at
-/// each start would otherwise be waited for without end.
+/// No wait lasts longer than so many copies at the highest pace, or so many failure timeouts. A server whose start
+/// hangs would otherwise be waited for without end.
 const MOST_COPY_TIMES: u32 = 100;
 const MOST_TIMEOUTS: u32 = 900;
 /// A learner must gain on the log in each span of so many failure timeouts. Loading keeps its disk busy, so a single
@@ -32,7 +32,7 @@ const GAIN_TIMEOUTS: u32 = 5;
 pub(crate) struct ReturnWait {
     began: Time,
     unheard_until: Time,
-    /// Whether the map says that a former holder is restarting, and whether it has in this epoch.
+    /// Whether the map says that a former holder is restarting, and whether it has since the last such learner came.
     is_restarting: bool,
     was_restarting: bool,
     /// Present while the learner is one that would relieve the backup after that.
@@ -62,10 +62,10 @@ impl ReturnWait {
         self.was_restarting |= is_restarting;
     }
 
-    /// Takes a new learner, or none. It counts only if it `relieves_backup`.
+    /// Takes a new learner, or none. It counts only if it `relieves_backup`, and one restart excuses only one learner.
     pub fn note_learner(&mut self, relieves_backup: bool, core: &Core) {
         let due = core.now + core.settings.failure_timeout * GAIN_TIMEOUTS;
-        self.catch_up = (relieves_backup && self.was_restarting).then_some(CatchUp {
+        self.catch_up = (relieves_backup && std::mem::take(&mut self.was_restarting)).then_some(CatchUp {
             due,
             tip: core.log.tip(),
             behind: None,

@@ -138,7 +138,41 @@ fn one_that_never_ends_its_start_is_given_up() {
 }
 
 #[test]
-fn so_is_one_that_returns_and_does_not_gain_on_the_log() {
+fn one_that_keeps_crashing_is_waited_for_only_once() {
+    // It crashes before it has reported, or as a learner that has not caught up.
+    for (start_s, disk_s) in [(1e4, 0.0), (0.1, 0.3)] {
+        stage(3, quick_copy, |world, _, backup| {
+            stop(world, backup);
+            world.run_for(seconds(2.0));
+            world.inject(Fault::SlowDisk(backup, seconds(disk_s)));
+            let is_rebuilt = (0..6).any(|_| {
+                world.inject(Fault::StartSlowly(backup, seconds(start_s)));
+                let is_rebuilt = world.run_until(seconds(1.5), |world| world.map().is_redundant());
+                world.inject(Fault::Stop(backup, Stop::Kill));
+                is_rebuilt
+            });
+            assert!(is_rebuilt, "a start of {start_s} s held the copy up");
+        });
+    }
+}
+
+#[test]
+fn a_server_that_has_come_back_is_waited_for_again() {
+    stage(3, quick_copy, |world, primary, backup| {
+        for _ in 0..3 {
+            stop(world, backup);
+            world.inject(Fault::StartSlowly(backup, seconds(5.0)));
+            wait(world, |world| {
+                assert!(!has_stranger_rows(world, 3, &[primary, backup]), "rows were copied");
+                is_whole(world, 2) && world.holders(0).contains(&backup)
+            });
+            world.run_for(seconds(1.0));
+        }
+    });
+}
+
+#[test]
+fn one_that_returns_and_does_not_gain_on_the_log_is_given_up() {
     let small_window = |plan: &mut Plan| {
         quick_copy(plan);
         plan.replica.window_bytes = 2048;
@@ -148,6 +182,25 @@ fn so_is_one_that_returns_and_does_not_gain_on_the_log() {
         world.inject(Fault::SlowDisk(backup, seconds(2.0)));
         world.inject(Fault::Start(Server(backup)));
         assert!(world.run_until(seconds(8.0), |world| world.map().is_redundant()));
+    });
+}
+
+#[test]
+fn a_new_third_holder_keeps_no_log_while_its_rows_are_held_back() {
+    let with_archives = |plan: &mut Plan| {
+        quick_copy(plan);
+        plan.settings.third_holder = Some(ThirdRole::Archive);
+    };
+    stage(4, with_archives, |world, _, archive| {
+        let holders = world.holders(0);
+        let stranger = (0..4).find(|it| !holders.contains(it)).unwrap();
+        let log = |world: &World| world.replica(stranger, 0).unwrap().report();
+        stop(world, archive);
+        world.run_for(seconds(10.0));
+        let tip = log(world).tip;
+        world.run_for(seconds(2.0));
+        assert!(log(world).rows == RowsHeld::Missing && log(world).base >= tip);
+        assert!(world.run_until(seconds(55.0), |world| is_whole(world, 3)));
     });
 }
 
