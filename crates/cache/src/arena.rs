@@ -35,7 +35,7 @@ const LEAST_FLOATS: usize = 16;
 const PAGE_FLOATS: usize = 1024;
 /// A larger buffer gives its pages back after each use, since it may be for one large read.
 const MOST_KEPT_FLOATS: usize = 64 << 20;
-/// Once so many of a size have been taken, it is that of a job's steps, and further buffers keep their pages too.
+/// One that has been used so often serves a job's steps, and keeps its pages too.
 const USES_BEFORE_KEPT: usize = 8;
 
 /// A lane reads or writes only a row or two on each small page of a buffer, and finding the page then takes longer than
@@ -60,7 +60,7 @@ struct Free {
     /// For each size, which is a power of two, the buffers that were given back.
     by_size: BTreeMap<usize, Vec<usize>>,
     never_used: usize,
-    /// How often each size above [`MOST_KEPT_FLOATS`] has been taken.
+    /// By offset, how often each buffer that gives its pages back has been used, unless it was cut from another.
     uses: BTreeMap<usize, usize>,
     /// The numbers of a shared mapping's huge pages that have been asked for.
     huge_pages: BTreeSet<usize>,
@@ -69,26 +69,34 @@ struct Free {
 impl Free {
     /// Only once all the `floats` have been used does it cut up a larger buffer, since that is never whole again.
     fn take(&mut self, size: usize, floats: usize) -> Option<usize> {
-        let (mut fresh, mut is_kept) = (self.never_used.next_multiple_of(size.min(PAGE_FLOATS)), true);
-        if size > MOST_KEPT_FLOATS {
-            let uses = self.uses.entry(size).or_default();
-            *uses += 1;
-            is_kept = *uses > USES_BEFORE_KEPT;
-            fresh = fresh.next_multiple_of(HUGE_PAGE_FLOATS) + if is_kept { 0 } else { PAGE_FLOATS };
-        }
-        let given_back = self.by_size.entry(size).or_default();
-        if let Some(latest) = given_back.iter().rposition(|&it| keeps_pages(it, size) == is_kept) {
-            return Some(given_back.remove(latest));
+        let is_large = size > MOST_KEPT_FLOATS;
+        let fresh = match is_large {
+            true => self.never_used.next_multiple_of(HUGE_PAGE_FLOATS) + PAGE_FLOATS,
+            false => self.never_used.next_multiple_of(size.min(PAGE_FLOATS)),
+        };
+        if let Some(offset) = self.by_size.get_mut(&size).and_then(Vec::pop) {
+            return Some(self.use_again(offset));
         } else if size <= floats.saturating_sub(fresh) {
             self.never_used = fresh + size;
+            self.uses.extend(is_large.then_some((fresh, 1)));
             return Some(fresh);
         }
         let (larger, offset) =
             self.by_size.range_mut(size..).find_map(|(&it, all)| Some((it, all.pop()?)))?;
+        self.uses.remove(&offset);
         for part in (size.ilog2()..larger.ilog2()).map(|bits| 1 << bits) {
             self.by_size.entry(part).or_default().push(offset + part);
         }
         Some(offset)
+    }
+
+    /// A large buffer that recurs moves onto the spare page before it, and from there on it [`keeps_pages`].
+    fn use_again(&mut self, offset: usize) -> usize {
+        match self.uses.remove(&offset) {
+            Some(USES_BEFORE_KEPT) => return offset - PAGE_FLOATS,
+            uses => self.uses.extend(uses.map(|it| (offset, it + 1))),
+        }
+        offset
     }
 }
 
@@ -559,6 +567,49 @@ mod tests {
             assert_eq!(may_be_pinned, [uses > USES_BEFORE_KEPT; 2]);
             let was_kept = std::mem::replace(&mut buffer[len / 2], 1.0) == 1.0;
             assert!(was_kept == (uses > USES_BEFORE_KEPT + 1) || cfg!(not(target_os = "linux")));
+        }
+    }
+
+    #[test]
+    fn huge_buffers_that_are_each_used_once_keep_no_pages_however_many_they_are() {
+        let arena = Arc::new(Arena::private());
+        let chunks = Vec::from_iter((0..2 * USES_BEFORE_KEPT).map(|_| arena.take(MOST_KEPT_FLOATS + 1)));
+        assert!(chunks.iter().all(|it| it.place().is_some() && it.pages().is_none()));
+    }
+
+    #[test]
+    fn a_huge_buffer_that_comes_to_keep_its_pages_takes_no_more_of_the_mapping() {
+        let (mut free, size) = (Free::default(), 2 * MOST_KEPT_FLOATS);
+        for _ in 0..2 * USES_BEFORE_KEPT {
+            let offset = free.take(size, 4 * size).unwrap();
+            free.by_size.entry(size).or_default().push(offset);
+        }
+        assert!(free.take(2 * size, 4 * size).is_some());
+    }
+
+    proptest! {
+        #[test]
+        fn huge_buffers_never_overlap_and_pages_that_may_be_pinned_never_go(
+            actions in prop::collection::vec((0..5u32, any::<prop::sample::Index>(), 0..3), 0..200),
+        ) {
+            let (mut free, floats) = (Free::default(), 16 * MOST_KEPT_FLOATS);
+            let (mut held, mut pinned) = (Vec::<Range<usize>>::new(), Vec::new());
+            for (bits, victim, frees) in actions {
+                if frees > 0 && !held.is_empty() {
+                    let place = held.swap_remove(victim.index(held.len()));
+                    free.by_size.entry(place.len()).or_default().push(place.start);
+                }
+                let size = (MOST_KEPT_FLOATS / 2) << bits;
+                let Some(offset) = free.take(size, floats) else { continue };
+                let is_apart = |it: &Range<usize>| it.end <= offset || offset + size <= it.start;
+                prop_assert!(offset + size <= floats && held.iter().all(is_apart));
+                if keeps_pages(offset, size) {
+                    pinned.push(offset..offset + size);
+                } else {
+                    prop_assert!(pinned.iter().all(is_apart));
+                }
+                held.push(offset..offset + size);
+            }
         }
     }
 }
