@@ -57,4 +57,7 @@ A model that had not written it ran three ranks on two hosts, with leased rows t
 - One server was paused and another killed between `backward()` and `step()`. All 30 steps counted once.
 - A roll-back, a save and a load in between left the right counts. `resume` without a roll-back raised there only at the client's timeout, since its flush waited for the caller's own `step()`. It is now refused at once, as a lookup is.
 
-Three changed tests now mark their tables as fused, since no other table is pushed early on one host. They assert what they did. A late gradient and a failed push have no test in a tentative step.
+Three changed tests now mark their tables as fused, since no other table is pushed early on one host. They assert what they did. A late gradient has no test in a tentative step.
+
+A second such model found nothing wrong either. A push that failed on one rank or on all, and ranks that ran out of data under `Join`, gave the weights of `in_backward=False`. That is now a regular test.
+When one whole host cleared, the rows took only the other host's share of that step. When a rank of each host cleared, they took none. A withdrawal under `Join` was not tried.

@@ -31,7 +31,7 @@ Two changes have timers of their own, which show what each gains:
 Two more changes can only be measured on a GPU. Under DDP, the tables' signals take no kernel each for a copy and a division. Bags that PyTorch pools no longer send their offsets from pageable memory.
 
 **The cliff.** A buffer of over 256 MiB gave its pages back after each use, so that one large read would not stay in memory. Such pages cannot be pinned: the GPU would go on using the old ones.
-Now the ninth and later buffers of such a size keep theirs. Rows are borrowed from the agent's process, so the borrower must know which kind it has. It tells by the place: only a kept one starts at a multiple of 2 MiB.
+Now such a buffer keeps them from its ninth use on. Rows are borrowed from the agent's process, so the borrower must know which kind it has. It tells by the place: only a kept one starts at a multiple of 2 MiB.
 The cost is that a program which reads over 256 MiB at once nine times keeps that buffer until its client closes. A higher limit would only have moved the cliff.
 
 ## Separate modules
@@ -59,3 +59,21 @@ Until then, `EmbeddingBagCollection` is the way to have no Python for each table
 | No copy back for ids that were moved to the GPU | Knowing a tensor by its address and version would miss a write through `.data`, and give wrong rows |
 | Indices and sorts on another thread | Stacking now takes 1 to 8% of the thread's time. The sorts are the GPU's work, which is unmeasured |
 | More cache threads for a lone trainer | With 16 in place of 4, on five busy cores, the cache took 41% more CPU at DLRM 512 and 11% more at 8,192, in one run. So the number must follow the rows, and it is fixed before the first batch. `CacheConfig(threads=...)` sets it |
+
+## The attack
+
+A model that had not written it found no wrong answer, and two faults of the arena. Both came from counting the uses of a *size*, and both were shown by unit tests, not by a program.
+
+- Of many large buffers that were alive at once, all but eight kept their pages for good, though none had recurred.
+- A size that recurred took its room twice, as the first buffers were left behind. In an agent's 8 GiB, nine uses of 2 GiB would leave no room for 4 GiB, which had fitted before.
+
+Now each buffer's own uses count, and the one that recurs moves back by a page within its own room. The cost is eight slow uses for each of a job's buffers, in place of eight in all. The timings above are from before this change.
+
+What held, as `cpu-as-gpu`:
+
+- 400 random models of up to five prefetched modules matched plain PyTorch in outputs and rows. They had padding, sums, means, maxima, empty bags and inputs, per-sample weights, outputs changed in place, and a backward pass for each module.
+- 20 steps of 258 MiB gave exact rows, with a private cache and with a shared one, and could be pinned from the ninth on.
+
+Only read: an adjoined run keeps its buffer until the copy's event, and indices and offsets have one type in each of CUDA's kernels. The 32 bits count ids and rows, never floats, but no matrix of over 2^31 floats was run.
+
+Each of the three new tests failed with a bug planted for it. The changed one is as strict as before.

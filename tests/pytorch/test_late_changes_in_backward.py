@@ -1,12 +1,14 @@
 """Under `in_backward`, a loop that changes its ways in a later step is refused before any weight moves."""
 
 from functools import partial
+from unittest.mock import patch
 
 import pytest
 import torch
 import torch.distributed as dist
 from ranks import on_ranks
 from torch import nn
+from torch.distributed.algorithms.join import Join
 from torch.utils.checkpoint import checkpoint
 
 import embank
@@ -31,7 +33,7 @@ class Loop:
             "init": embank.Normal(seed=0),
             "staleness": embank.Staleness(slack=0),
         }
-        self.table = client.table(name, 4, **rule)
+        self.table, self.in_backward = client.table(name, 4, **rule), in_backward
         self.model = nn.Sequential(Embedding(self.table), nn.Linear(4, 1))
         if has_frozen_table:
             self.model = BesideAFrozenTable(self.model, Embedding(client.table(f"{name}-frozen", 4, **rule)))
@@ -42,8 +44,8 @@ class Loop:
     def backward(self):
         (self.call(IDS) - 1).square().mean().backward()
 
-    def train(self):
-        for _ in range(3):
+    def train(self, steps=3):
+        for _ in range(steps):
             self.optimizer.zero_grad()
             self.backward()
             self.optimizer.step()
@@ -164,3 +166,40 @@ def train_both_ways(has_frozen_table, table, rank):
 @pytest.mark.parametrize("has_frozen_table", [False, True])
 def test_several_hosts_send_early_and_train_as_they_do_without(make_table, tmp_path, has_frozen_table):
     on_ranks(len(HOST_OF_RANK), partial(train_both_ways, has_frozen_table), make_table(), tmp_path)
+
+
+def fail_a_push_on(failing_ranks, loop, rank):
+    loop.optimizer.zero_grad()
+    if not (rank in failing_ranks and loop.in_backward):
+        loop.backward()
+    else:
+        with patch("embank._packed.push", side_effect=embank.Error("no room")):
+            loop.backward()
+        with pytest.raises(embank.Error, match="no room"):
+            loop.optimizer.step()
+    loop.optimizer.step()
+
+
+def run_out_of_data(steps_of_rank, loop, rank):
+    with Join([loop.call, loop.optimizer]):
+        loop.train(steps_of_rank[rank])
+
+
+def train_both_ways_through_mishaps(table, rank):
+    mishaps = [partial(fail_a_push_on, it) for it in ([0], [2], [0, 1, 2])]
+    mishaps += [partial(run_out_of_data, it) for it in ([1, 3, 2], [3, 2, 0], [0, 1, 3])]
+    found = []
+    for in_backward in False, True:
+        with connect(table, rank) as client:
+            loop = Loop(client, f"{table.name}-{in_backward}", in_backward=in_backward)
+            loop.dense.param_groups[0]["lr"] = 0.01  # So that the last steps still move the rows.
+            for mishap in mishaps:
+                loop.train(1)
+                mishap(loop, rank)
+            loop.optimizer.drain()
+            found.append(loop.weights())
+    torch.testing.assert_close(*found)
+
+
+def test_tentative_steps_count_once_after_a_failed_push_and_under_join(make_table, tmp_path):
+    on_ranks(len(HOST_OF_RANK), train_both_ways_through_mishaps, make_table(), tmp_path)
