@@ -166,6 +166,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [quality](quality.md): how stale a row may get before the model suffers, and how the rules were found.
 - [steering](steering.md): what several caches cost on real data, and how the default of `max_cost` was chosen.
 - [hot-rows](hot-rows.md): why shared caches cost 0.7% on the scoreboard's job, and two costs that the meter missed.
+- [long-rounds-gate](long-rounds-gate.md): what windows cost in loss and bytes, how the rule for hot rows was tuned, and the traffic on which it fails.
 - [feed](feed.md): shards announce the rows that have moved, against asking at every use.
 - [client](client.md): one lock, one thread, one frame a step.
 - [host-cache](host-cache.md): one cache for a host's trainers, joint steps, and partitions on threads.
@@ -187,3 +188,4 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [hot-rows](hot-rows.md): the trainer's state machine for windows, what happens when a call fails in it, and what hot rows cost a step.
 - [long-rounds-under-faults](long-rounds-under-faults.md): the model, simulator and audit of windows, the faults that they found, and the planted bugs.
 - [long-rounds-measured](long-rounds-measured.md): windows, cheaper rows and the scoreboard timed against 0.4.0, with each mark met or missed.
+- [long-rounds-gate](long-rounds-gate.md): what windows cost in loss and bytes, how the rule for hot rows was tuned, and the traffic on which it fails.
