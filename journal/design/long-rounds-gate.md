@@ -34,7 +34,7 @@ Hot rows and bytes are those of the first seed's second half, counted at a priva
 | crowded sessions, 16,384 samples a step | 0.0495 | +0.045 | +0.057, +0.063, +0.015 | +0.018 | 16,380 | 833 | 7.34 | passed, narrowly |
 | clicks, 65,536 samples a step | 0.0354 | +0.010 | +0.010 | Not run | 6,038 | 170 | | One seed, and its rate was not searched |
 
-The runs used 86d44bda with one spared occurrence, which is the present formula at these rates and this slack. They were not repeated after the later fixes to windows.
+The runs used 86d44bda with one spared occurrence, which is the present formula at these rates and this slack. After the later fixes to windows we repeated two, of MovieLens and `sessions`, and got the same loss to seven digits.
 The best rate was sought on one other seed, in steps of 1.4, and for `crowded sessions` on the first seed. For the last line we guessed it, for lack of processor time, and a rate that is too high would flatter the damping.
 
 Constants were chosen in the simulator, on other seeds. `long sessions`, MovieLens, `news`, `rides`, `search`, `visits` and `longtail` had no part in that. `search`, `tutor` and `longtail` have bags.
