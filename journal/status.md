@@ -18,23 +18,18 @@ The guesses behind the known losses and wrong answers were replaced by nine rule
 
 The test that failed in CI had found [a bug of the product](design/a-load-ends-in-a-new-generation.md), which is fixed.
 
+The wrong answers that those rules left were then fixed, and attacked in turn:
+[state dicts amid rounds](design/state-dicts-amid-rounds.md), which failed a test in CI; [a woken job's saves](design/intent-before-the-act.md); [stalls and eviction](design/eviction-counts-training.md);
+[late clipping under `in_backward`](design/tentative-steps.md); [repeated version numbers](design/names-and-age-of-versions.md); and [a dead host's gradients after a failover](design/one-gate-for-saves.md#a-loss-outlives-its-primary).
+
 ### Open losses and wrong answers
 
-These three have a case among [the known issues](../docs/reference/known-issues.md), beside the open outages.
+None is known. In these cases a warning or a question is missing, because the product cannot tell them from sound use or has a bound:
 
-| Open | Why it is not fixed |
-|---|---|
-| Under `in_backward`, a loop that begins to clip in mid-run raises after the rows have taken that step | It needs a commit in the protocol, or every push held back |
-| A stall of under 2 s counts as idle time for `max_rows`, in a table that turns over within seconds | Finer ticks would blur the ages of ordinary jobs. That was reasoned, and not tried |
-| Version numbers repeat if a clock was ahead and an older copy of the URL is put back | Nothing that is left then knows the later numbers |
-
-These have no case. Most come from reading, and the rules' entries have the details.
-
-- `resume` asks nothing about a woken job's higher save if its successor saved no trained step, never resumed, resumed first, or claims the same job and term. No other program's save is deleted.
-- After a roll-back on another cluster, a kill just before the new epoch's file leaves the old rows as the next roll-back's target.
-- A save gives no warning of a dead peer's held gradients once all its shards have failed over and its writer has expired.
-- Another process's undrained optimizer state dict passes after exactly as many steps of a job of the same name.
-- Evictions in a pause's first 2 s, or under a host that the primary does not know, are not reported to that host.
+- A save has the steps of every worker of its tables. `resume` asks nothing about a program that never resumed from the folder, or is another host of the same job and term. Nor does it, until that saves, about one that cannot write there or has no PyTorch optimizer.
+- A save does not warn of a dead host's held gradients once another process has stepped in its place, or after 1,024 newer losses.
+- An update that crosses an eviction is reported only if its host had paused for 2 s. Rows that were last updated before a restore, a first limit or the upgrade are still ranked by seconds.
+- A checkpoint vouches for its job's state dicts of that step, even if a worker outside the job wrote in between.
 
 These are settled by a rule's definition, and stated in the documents. They are not fixes.
 
@@ -48,6 +43,7 @@ Four of [the contradictions](design/contradictions.md) were settled by a narrowe
 
 ### Other gaps with no case
 
+- False alarms: a shard to which a flush in windows has nothing to send still names the host as holding gradients; and, by reading, a torchft replica that died without sharing a term with the saver makes `resume` ask.
 - Workers can limit an untrained table that they or `convert` made. Trainers that `convert` or roll back still need the operator's token.
 - A step that another host objects to still ages rows.
 - A copy that missed a change of a table's shape serves none of its rows. `accept-loss` keeps them for `salvage`.
@@ -86,7 +82,7 @@ Thousands of samples a second, in alternating runs of `python benchmarks scorebo
 | `many-tables` | 38.2, 40.8, 41.0 | 40.5, 40.0, 41.5 |
 | `uncapped` | 178.8, 218.4, 201.4 | 206.1, 204.8, 213.6 |
 
-The PyTorch layer has grown from 14,718 lines to about 15,300, though the rules deleted its old mechanisms. Nothing has run on a GPU.
+The PyTorch layer is [in seven packages](design/layers-of-embank-torch.md), whose order a linter checks. It has grown from 14,718 lines to LAYER, against a mark of 14,000. Nothing has run on a GPU.
 
 ## [Placement](design/placement-by-memory.md) and [the third holder](design/third-holder.md)
 
@@ -98,7 +94,9 @@ Three full copies and the archive are both settings that are off by default. The
 | The archive: 2% more RAM; 0.97 of the speed on links that are not full | **3% to 6%,** on small tables; 0.99 with no cap, and **0.93** at 1 Gbit/s. On full links either kind gives 0.81 to 0.86 |
 | Budgets of 1 : 2 : 4 get copies in that ratio | 6, 12 and 24, against a coordinator with scripted servers |
 | A rebuild beside a newcomer | Eight copies go to eight servers. **Its time was not measured** |
-| A 3 GB shard after two losses; rebuilds, rolling restarts and a loss each minute; 20,000 seeds | **Not run.** Quick recovery is not built |
+| [A rolling restart](design/restarts-copy-no-rows.md) copies under 5% of the rows; its longest step is 0.3 s | None; 0.08 s, with two copies of 592 MB on crowded cores. **With archives 50% to 72%,** before a fix that only the simulator has run |
+| A copy of 3 GB is rebuilt at 0.75 of the idle rate while training keeps 0.9 | 0.8 to 0.9, and 0.9, **at 592 MB.** At 1 Gbit/s training keeps **0.84** |
+| A 3 GB shard after two losses; a loss each minute; 20,000 seeds | **Not run.** An interrupted copy still starts again |
 
 ## Marks
 

@@ -189,15 +189,7 @@ impl Windowed {
             TrainerCall::Prefetch { batches, steps_ahead } => {
                 let operands =
                     batches.into_iter().map(|(table, batch)| Operand { table, batch, floats: Floats::None });
-                match self.cache.call(
-                    &Operation::Prefetch { steps_ahead },
-                    &mut Vec::from_iter(operands),
-                    timeout,
-                ) {
-                    // It would fail for ever, and hold up the other tables. The dropped one's own calls will tell.
-                    Err(Error::Refused(Cause::TableDropped { .. })) => Ok(Answer::Done),
-                    answer => answer,
-                }
+                self.cache.call(&Operation::Prefetch { steps_ahead }, &mut Vec::from_iter(operands), timeout)
             }
             TrainerCall::Step { gradients, objection, window } => {
                 let operands = if gradients.is_some() { own } else { &mut [] };
