@@ -123,7 +123,8 @@ lint: .venv/test.installed .venv/torchrec.installed ## Check formatting, lints a
 	$(PY) -m ruff format --check
 	$(PY) -m ruff check
 	$(PY) -m mypy
-	$(VIRTUAL_ENV)/bin/lint-imports --no-cache
+	@# The package need not be installed yet.
+	PYTHONPATH=python $(VIRTUAL_ENV)/bin/lint-imports --no-cache
 
 format: .venv/test.installed ## Format Rust and Python
 	cargo fmt --all
