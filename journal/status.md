@@ -61,6 +61,7 @@ Four of [the contradictions](design/contradictions.md) were settled by a narrowe
 - A solo job with the default staleness once lost hot rows to eviction on busy cores. Over 70 tries did not repeat it.
 - Under an old map, a table that a restore had replaced once raised a false `TableDropped`.
 - Mending skips a table that is being loaded.
+- A paused worker of `embank bench --free-rows --stride 4` once died without a message, just as the shell that had started the test ended. 600 more runs passed.
 - torchft stalls for 12 to 30 s at a lighthouse's restart.
 
 ### Checks
@@ -82,7 +83,29 @@ Thousands of samples a second, in alternating runs of `python benchmarks scorebo
 | `many-tables` | 38.2, 40.8, 41.0 | 40.5, 40.0, 41.5 |
 | `uncapped` | 178.8, 218.4, 201.4 | 206.1, 204.8, 213.6 |
 
-The PyTorch layer is [in seven packages](design/layers-of-embank-torch.md), whose order a linter checks. It has grown from 14,718 lines to LAYER, against a mark of 14,000. Nothing has run on a GPU.
+The PyTorch layer is [in seven packages](design/layers-of-embank-torch.md), whose order a linter checks. It has grown from 14,718 lines to about 15,800, against a mark of 14,000. Nothing has run on a GPU.
+
+## [Long rounds](design/long-rounds.md)
+
+Native jobs and `embank bench` train in windows if their tables set a `stride`. It is off by default, since one line fails [the gate](design/long-rounds-gate.md). PyTorch jobs do not use windows yet.
+[The shard's side](design/long-rounds-on-the-shard.md), [the trainer's](design/hot-rows.md) and [the faults that the simulator found](design/long-rounds-under-faults.md) have entries of their own.
+
+| Mark | Figure |
+|---|---|
+| The native gate: 0.05% of log loss, with an aim of 0.03% | 15 lines pass, two of them at **0.034% and 0.045%.** **Fickle visits that are spread over all hosts cost 0.198%.** By simulation stride 2 fails there too, and milder visits fail at 65,536 samples a step |
+| Bytes, with the all-reduce | **1.04 to 22 times** those without windows, on 8 hosts |
+| A trainer's work on hot rows | About 3 ms a step at the cap of 16,384 rows, and 1.1 ms at 4,096, on crowded cores and without the all-reduce |
+| The planted bugs of the protocol's model | All 20 are caught. Of 1,500 new seeds two failed, and are fixed |
+| Drains and openings are paced | **Not built,** beyond the staggering that turns give |
+
+## Cheaper rows, and the trainer's thread
+
+| Change | Figure |
+|---|---|
+| [The codec in vectors, and rounds in columns](design/rows-in-vectors.md) | By themselves 0.94 and 0.95 of the servers' CPU, with the same digests. The codec needs AVX-512 with VBMI2 |
+| No entry for a row that is used once; cheaper messages; splitting the lane | **Not built** |
+| [26 modules over one table](design/trainers-thread.md), at 1.3 | **2.3** |
+| The trainer's thread on the GPU's path, at 0.35 | **0.79 to 0.91** for DLRM, with kernels stubbed. 0.23 for DCN at batch 8,192, in one run before a later change to large buffers |
 
 ## [Placement](design/placement-by-memory.md) and [the third holder](design/third-holder.md)
 
