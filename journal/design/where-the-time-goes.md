@@ -92,7 +92,7 @@ About two thirds of those 457 were the wait for the last host to come.
 
 ## Why the last were last
 
-1. **A lookup waited for a server, which windows should prevent.** Most took 5 ms, but in most steps some host's took 200 to 700. The cause is `max_read_delay`, which is 1 s.
+1. **A lookup waited for a server, which windows should prevent.** Most took 5 ms, but in half of the steps with no ramp some host's took 200 to 700. The cause is `max_read_delay`, which is 1 s.
    Once a window lasts longer than that, a shard's news is too old before its next turn, and the lookup waits for newer. That makes the window longer still.
    With 30 s the mean lookup fell from 92 ms to 3, and the slowest 1% from 683 to 24. I did not trace why the newer news took so long.
    **That run was no quicker, though.** One host lost 4.7 of its cores and was last in 32 of 38 steps, and the all-reduce took 199 ms after it. So the gain from a cure is not known.
@@ -107,10 +107,10 @@ About two thirds of those 457 were the wait for the last host to come.
 
 ## What was not measured, and what went wrong
 
-- **Step 2,048.** The steps were four times as long as I had planned for, and the runs took 192 of the 200 core-hours. By the rule and this Zipf, the cap would bind until about step 3,300.
+- **Step 2,048.** The steps were about three times as long as I had planned for, and the runs took 192 of the 200 core-hours. By the rule and this Zipf, the cap would bind until about step 3,300.
 - **Three alternations.** Each of our figures has one run, and `6778d184` never ran beyond step 80. Our steps before windows are the nearest thing to its later ones.
 - The phases inside a server, machine by machine. The kernel's time is not split between sending and new pages. Nothing here says what PyTorch or NCCL on a quick fabric would take, or what stride 4 costs in loss.
-- **Three runs are left out.** My time limit ended the first one in windows, at 380 to 600 ms a step, by killing its workers and servers. Its 62 agents lived on, for five minutes until I found them.
+- **Three runs are left out.** My time limit ended the first one in windows, at 380 to 600 ms a step, by killing its workers and servers. Its 62 agents kept trying to deliver, as they are meant to for 15 minutes, and I ended them after five.
   Beside them each host sent 17 MB/s more, to the next clusters on the same addresses, presumably the same pushes again and again. The counts and digests show that none was applied.
   Those two runs took 406 ms with the full cap and 309 with few hot rows. `6778d184`'s first run was also beside them, but had no such traffic.
 - I expected the all-reduce's bytes to be the loss. They would explain 25 to 72 ms. The rest is coordination.
