@@ -37,3 +37,87 @@ The barrier and the all-reduce are not delayed, so the round trip is only that t
 | A host's frames | 64 | 64 | 8 | |
 
 On this machine 0.4.0 already takes only 1.17 of the model's time. The 1.45 from which the mark was set had been measured on six cores.
+
+## The scoreboard is no slower
+
+The new build is `d3d70f11`, with default settings, so no job was in windows. One job ran at a time. The first two lines have 140 steps, and all have seed 11. The other six lines were not run.
+
+| A step, ms | 0.4.0 | New | Share | Bytes a sample |
+|---|---|---|--:|---|
+| `equal-250` | 36.5, 35.7, 32.6 | 34.7, 33.9, 34.8 | 0.97 | From 840 to 868 |
+| `equal-1000` | 33.3, 28.7, 29.5 | 28.8, 28.9, 28.9 | 0.98 | From 840 to 868 |
+| `many-tables` | 101.5, 101.9, 101.0 | 99.4, 100.4, 102.9 | 0.99 | From 4,740 to 4,856 |
+| `gpu-pace` | 30.1, 30.8, 31.9 | 29.7, 30.2, 30.7 | 0.98 | From 457 to 477 |
+
+A share is a ratio of medians. The ranges overlap, so none is a gain. Each line's held-out loss was the same to seven digits in all six runs. The added bytes fit the full ids that backups now get.
+In one more run, all-to-all took 62.0 ms against our 35.3 on `equal-250`, and 34.6 against 28.2 on `equal-1000`. The leads of **1.75 and 1.22 miss their marks** of 2.0 and 1.3.
+
+The trainer's own thread was timed under DDP at batch 16, with almost no model. With free rows it takes 0.5 to 0.7 ms.
+
+| CPU for a step, ms | 0.4.0 | New |
+|---|---|---|
+| One table | 2.42, 2.53, 2.09 | 2.51, 3.00, 2.56 |
+| 26 modules | 7.60, 6.78, 6.04 | 6.38, 6.25, 5.60 |
+
+26 modules cost **2.4 times one table, which misses the mark** of 1.3. Each module still has its own Python calls and autograd node. One table was slower than before in every pair, by 4% to 22%, though the ranges overlap.
+
+## CPU with a round in every step: every mark is missed
+
+Two hosts of eight workers train rows of 64 floats at batch 512, on two servers with eight shards. One job ran at a time, on eight cores, with `d3d70f11`. Figures are microseconds of CPU for a sample, without the model's.
+
+| Job | Hosts: 0.4.0 | New | Share (mark) | Servers: 0.4.0 | New | Share (mark) |
+|---|---|---|--:|---|---|--:|
+| `clicks` | 8.73, 8.16, 8.05 | 8.49, 8.47, 8.79 | 1.04 (0.80) | 7.98, 7.43, 6.98 | 6.99, 6.89, 7.44 | 0.94 (0.80) |
+| `standin` | 15.5, 14.6, 13.0 | 14.7, 15.8, 15.3 | 1.05 (0.70) | 18.6, 17.1, 15.8 | 15.9, 17.1, 16.2 | 0.95 (0.82) |
+| `clicks`, mature | 7.83, 7.94, 7.50 | 7.38, 7.84, 7.48 | 0.96 (0.87) | 4.42, 4.23, 4.11 | 3.75, 4.00, 3.82 | 0.90 (0.84) |
+| `standin`, mature | 12.1, 13.3, 12.9 | 12.7, 13.8, 13.2 | 1.03 (0.86) | 8.50, 8.85, 8.27 | 8.03, 8.49, 8.12 | 0.96 (0.80) |
+
+The digests equal 0.4.0's. Bytes rose by 3% to 5%, within the 8% that is allowed.
+The hosts' marks rested on giving no cache entry to a row that is used once, which has not been built. The servers' marks counted on the codec's kernels, which these cores cannot run. [An entry of its own](rows-in-vectors.md) times those where they do.
+
+## CPU and bytes in windows: every mark is missed
+
+The new build is `92fed0be`, whose threshold for hot rows heeds the slack.
+**These times are rough.** To save time, four jobs ran at once on eight cores each. That was a mistake: they slowed each other by up to 90%, and the new build's jobs overlapped for longer. Bytes, hot rows and digests do not suffer from that.
+
+| Job | What it is |
+|---|---|
+| `long-120` | The two hosts on 120 servers and 480 shards, for 200 steps of `clicks`. Only its hosts are like a large job's |
+| `long-fan-in` | 64 hosts at batch 20 on two servers, for 200 steps of `standin`. Only its servers are like a large job's |
+| `longtail`, mature | The two hosts with 200 ids a sample and 4 million filled rows, for 200 steps |
+| 64 hosts, mature | One worker each at batch 512, on four servers with 16 shards, for 100 steps of `clicks` |
+
+| Job | For a sample | 0.4.0 | Stride 4 | Share | Mark |
+|---|---|---|---|--:|--:|
+| `long-120`: 9,784 hot rows | Hosts, µs | 26, 32, 31 | 50, 42, 47 | **1.5** | 0.5 |
+| | Servers, µs | 183, 237, 238 | 261, 199, 239 | 1.0 | |
+| | Bytes | 777, 803, 806 | 1,237, 1,205, 1,225 | **1.5** | 1.08 |
+| `long-fan-in`: 2,884 hot rows | Hosts, µs | 102, 129, 158 | 324, 239, 256 | 2.0 | |
+| | Servers, µs | 65, 80, 97 | 94, 68, 72 | **0.9** | 0.5 |
+| | Bytes | 1,745, 1,768, 1,762 | 54,002, 53,332, 53,214 | **30** | 1.08 |
+| `longtail`, mature: never in windows | Hosts, µs | 94, 104, 104 | 207, 163, 163 | **1.6** | 0.6 |
+| | Servers, µs | 49, 53, 52 | 59, 47, 47 | **0.9** | 0.6 |
+| | Bytes | 2,148, 2,151, 2,150 | 2,149, 2,146, 2,146 | 1.0 | 1.08 |
+| 64 hosts, mature: 485 hot rows | Hosts, µs | 28, 20, 18 | 17, 19, 18 | 0.9 | |
+| | Servers, µs | 15, 11, 11 | 8.0, 8.9, 8.0 | 0.7 | |
+| | Bytes | 348, 348, 349 | 645, 652, 645 | **1.85** | 1.3 |
+
+The all-reduce's own bytes were 304 on `long-120`, 36,000 on `long-fan-in` and 237 on 64 hosts. With a round in every step, the new build sent as many bytes as 0.4.0 on the last two, and gave the same digests.
+
+One more run of each was profiled, warm-up included. These are the hosts' microseconds for a sample, by thread and function. The last column has the trainers' other work, the benchmark's checks and the model.
+
+| Job | Steps | Hot rows | Caches | Trainers' hot rows | All-reduce | Trainers in the kernel | In libc | The rest (of it, the model) |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `long-120` | 80 | 15,407 | 25.4 | 5.9 | 5.6 | 9.6 | 4.8 | 12.1 (4.0) |
+| `long-fan-in` | 200 | 2,884 | 95 | 22 | 32 | 72 | 17 | 53 (3.6) |
+| `clicks`, mature | 200 | 84 | 9.6 | 0.2 | 0.1 | 1.4 | 1.0 | 5.4 (4.2) |
+| `longtail`, mature | 60 | None | 114 | 0 | 0.1 | 17 | 11 | 103 (42) |
+
+The profile has no stacks, so it cannot say how much of the kernel's time is the all-reduce's.
+
+### What stands in the way
+
+- **Every trainer pays for every hot row in every step, whatever its batch.** `long-fan-in` has 2,884 hot rows for 1,280 samples a step. Such a job must stay out of windows. On 64 hosts, the all-reduce is four fifths of the added bytes. Hosts with eight workers would spread it over more samples, which was not run.
+- **Hot rows are not the whole miss.** The caches alone take 25 µs on `long-120`, in a run in which the hosts took 58 in all. The mark for a whole host is about 16. Every row still gets an entry.
+- **`longtail` stays out of windows with the default cache of 1 GiB,** and only its digest, which equals 0.4.0's, showed that. With 8 GiB it enters. The test for room takes a host's trainers to have no rows in common.
+  While it stays out, `--no-ramp` votes in every step, and counts the rows of two windows each time. That is the likely cause of the added 60 µs. With the ramp, a vote comes once in 128 steps.
