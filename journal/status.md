@@ -43,6 +43,8 @@ Four of [the contradictions](design/contradictions.md) were settled by a narrowe
 
 ### Other gaps with no case
 
+- In windows, lookups stall for news once a window outlasts `max_read_delay`. It was seen at scale, and has not been traced.
+- A would-be third holder that is dropped for a full disk keeps its files, and so stays full.
 - False alarms: a shard to which a flush in windows has nothing to send still names the host as holding gradients; and, by reading, a torchft replica that died without sharing a term with the saver makes `resume` ask.
 - Workers can limit an untrained table that they or `convert` made. Trainers that `convert` or roll back still need the operator's token.
 - A step that another host objects to still ages rows.
@@ -93,6 +95,7 @@ Native jobs and `embank bench` train in windows if their tables set a `stride`. 
 | Mark | Figure |
 |---|---|
 | The native gate: 0.05% of log loss, with an aim of 0.03% | 15 lines pass, two of them at **0.034% and 0.045%.** **Fickle visits that are spread over all hosts cost 0.198%.** By simulation stride 2 fails there too, and milder visits fail at 65,536 samples a step |
+| [496 native workers](design/where-the-time-goes.md) at 0.85 of free rows | **0.12 to 0.15, which is slower than without windows:** 629 ms a step against 275, in one run on poor machines. The hot rows sit at their cap. A control with few of them took 136 ms |
 | Bytes, with the all-reduce | **1.04 to 22 times** those without windows, on 8 hosts |
 | A trainer's work on hot rows | About 3 ms a step at the cap of 16,384 rows, and 1.1 ms at 4,096, on crowded cores and without the all-reduce |
 | The planted bugs of the protocol's model | All 20 are caught. Of 1,500 new seeds two failed, and are fixed |

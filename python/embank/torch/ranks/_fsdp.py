@@ -53,10 +53,10 @@ class UnitFinder:
         self._latest: object = None
 
     def find(self, module: nn.Module) -> Unit | None:
-        if self._unit or not _module_state_mapping:
-            return self._unit
-        if (latest := _module_state_mapping.keyrefs()[-1]) is not self._latest:
-            self._latest = latest
+        # The garbage collector may empty the mapping at any moment, so it is read only once.
+        known = [] if self._unit else _module_state_mapping.keyrefs()
+        if known and known[-1] is not self._latest:
+            self._latest = known[-1]
             sharded: list[Any] = [it for it in _module_state_mapping if hasattr(it, "_get_fsdp_state")]
             # `fully_shard` is called from the inside out.
             if states := [it._get_fsdp_state() for it in sharded if module in it.modules()]:
