@@ -71,11 +71,26 @@ Two hosts of eight workers train rows of 64 floats at batch 512, on two servers 
 | `standin` | 15.5, 14.6, 13.0 | 14.7, 15.8, 15.3 | 1.05 (0.70) | 18.6, 17.1, 15.8 | 15.9, 17.1, 16.2 | 0.95 (0.82) |
 | `clicks`, mature | 7.83, 7.94, 7.50 | 7.38, 7.84, 7.48 | 0.96 (0.87) | 4.42, 4.23, 4.11 | 3.75, 4.00, 3.82 | 0.90 (0.84) |
 | `standin`, mature | 12.1, 13.3, 12.9 | 12.7, 13.8, 13.2 | 1.03 (0.86) | 8.50, 8.85, 8.27 | 8.03, 8.49, 8.12 | 0.96 (0.80) |
+| `longtail` | 94, 128, 120 | 128, 117, 138 | 1.07 (0.70) | 148, 180, 159 | 151, 161, 177 | 1.01 (0.83) |
+| `longtail`, mature | 79, 71, 83 | 90, 87, 86 | **1.10** (0.82) | 56.5, 56.5, 57.5 | 54.8, 56.2, 57.1 | 0.99 (0.75) |
 
-The digests equal 0.4.0's. Bytes rose by 3% to 5%, within the 8% that is allowed.
+**The last line's hosts got slower,** beyond the range of the old runs. The cause was not traced.
+
+The digests equal 0.4.0's. Bytes rose by 2% to 5%, within the 8% that is allowed.
 The hosts' marks rested on giving no cache entry to a row that is used once, which has not been built. The servers' marks counted on the codec's kernels, which these cores cannot run. [An entry of its own](rows-in-vectors.md) times those where they do.
 
-## CPU and bytes in windows: every mark is missed
+A first try, with `92fed0be`, ran these jobs beside three others, as the next section explains. It is too noisy to compare anything, and was repeated for that reason:
+
+| Job | Hosts: 0.4.0 | New | Servers: 0.4.0 | New |
+|---|---|---|---|---|
+| `clicks` | 9.1, 15.3, 15.0 | 16.7, 12.4, 12.5 | 8.2, 13.2, 12.8 | 14.1, 10.2, 10.4 |
+| `standin` | 25, 18, 26 | 29, 22, 23 | 29, 22, 30 | 32, 25, 26 |
+| `clicks`, mature | 14.7, 10.0, 9.5 | 13.9, 11.5, 10.4 | 7.7, 5.3, 5.1 | 7.2, 5.8, 5.3 |
+| `standin`, mature | 25, 18, 16 | 19, 22, 17 | 16, 12, 11 | 13, 14, 11 |
+| `longtail` | 156, 166, 113 | 151, 201, 215 | 209, 249, 147 | 196, 248, 260 |
+| `longtail`, mature | 102, 80, 104 | 119, 150, 164 | 61, 58, 76 | 80, 98, 109 |
+
+## CPU and bytes in windows: the marks are missed
 
 The new build is `92fed0be`, whose threshold for hot rows heeds the slack.
 **These times are rough.** To save time, four jobs ran at once on eight cores each. That was a mistake: they slowed each other by up to 90%, and the new build's jobs overlapped for longer. Bytes, hot rows and digests do not suffer from that.
@@ -103,8 +118,19 @@ The new build is `92fed0be`, whose threshold for hot rows heeds the slack.
 | | Bytes | 348, 348, 349 | 645, 652, 645 | **1.85** | 1.3 |
 
 The all-reduce's own bytes were 304 on `long-120`, 36,000 on `long-fan-in` and 237 on 64 hosts. With a round in every step, the new build sent as many bytes as 0.4.0 on the last two, and gave the same digests.
+Its hosts and servers then took 135, 163, 181 and 84, 100, 108 µs on `long-fan-in`, and 28, 19, 18 and 15, 11, 10 on 64 hosts.
 
-One more run of each was profiled, warm-up included. These are the hosts' microseconds for a sample, by thread and function. The last column has the trainers' other work, the benchmark's checks and the model.
+With a cache of 8 GiB, mature `longtail` does enter windows. It then ran alone with `d3d70f11`, for 40 steps in place of the mark's 200, and had 1,687 hot rows:
+
+| For a sample | 0.4.0 | Stride 4 | Share | Mark |
+|---|---|---|--:|--:|
+| Hosts, µs | 85, 75, 74 | 80, 83, 86 | **1.09** | 0.6 |
+| Servers, µs | 44, 45, 45 | 37, 36, 50 | **0.83** | 0.6 |
+| Bytes | 2,777, 2,778, 2,771 | 2,640, 2,645, 2,660 | 0.95 | 1.08 |
+
+One pair of 60 steps, both with the new build, gave 80 and 32 µs in windows, against 87 and 38 outside them.
+
+One more run each of four jobs was profiled, with `92fed0be`, warm-up included. These are the hosts' microseconds for a sample, by thread and function. The last column has the trainers' other work, the benchmark's checks and the model.
 
 | Job | Steps | Hot rows | Caches | Trainers' hot rows | All-reduce | Trainers in the kernel | In libc | The rest (of it, the model) |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|
@@ -119,5 +145,7 @@ The profile has no stacks, so it cannot say how much of the kernel's time is the
 
 - **Every trainer pays for every hot row in every step, whatever its batch.** `long-fan-in` has 2,884 hot rows for 1,280 samples a step. Such a job must stay out of windows. On 64 hosts, the all-reduce is four fifths of the added bytes. Hosts with eight workers would spread it over more samples, which was not run.
 - **Hot rows are not the whole miss.** The caches alone take 25 µs on `long-120`, in a run in which the hosts took 58 in all. The mark for a whole host is about 16. Every row still gets an entry.
-- **`longtail` stays out of windows with the default cache of 1 GiB,** and only its digest, which equals 0.4.0's, showed that. With 8 GiB it enters. The test for room takes a host's trainers to have no rows in common.
+- **`longtail` stays out of windows with the default cache of 1 GiB,** as its digest shows, which equals 0.4.0's. With 8 GiB it enters. The test for room takes a host's trainers to have no rows in common.
   While it stays out, `--no-ramp` votes in every step, and counts the rows of two windows each time. That is the likely cause of the added 60 µs. With the ramp, a vote comes once in 128 steps.
+
+The mark for DeepFM under DDP in windows was not measured.
