@@ -95,6 +95,11 @@ Native jobs and `embank bench` train in windows if their tables set a `stride`. 
 | Mark | Figure |
 |---|---|
 | The native gate: 0.05% of log loss, with an aim of 0.03% | 15 lines pass, two of them at **0.034% and 0.045%.** **Fickle visits that are spread over all hosts cost 0.198%.** By simulation stride 2 fails there too, and milder visits fail at 65,536 samples a step |
+| [A round trip of 20 ms](design/long-rounds-measured.md): a step within 1.10 of the model | 1.08, from 1.6. This and the next two lines skip the ramp, and predate the last change of the hot rule |
+| The longest wait: 20 ms for a pause of 100; 50 for a kill; 20 for a pause of 300 at stride 16 | 8; 8; 15 ms, with the same digests |
+| 32 hosts on 32 servers: 1.15 of the model; 0.4 of the CPU | 1.07; 0.38 |
+| Bytes of 64 hosts on a mature table, at 1.3 | **1.85** |
+| No line of the scoreboard is slower | 0.97 to 0.99 of the time on four lines. Six were not run |
 | [496 native workers](design/where-the-time-goes.md) at 0.85 of free rows | **0.12 to 0.15, which is slower than without windows:** 629 ms a step against 275, in one run on poor machines. The hot rows sit at their cap. A control with few of them took 136 ms |
 | Bytes, with the all-reduce | **1.04 to 22 times** those without windows, on 8 hosts |
 | A trainer's work on hot rows | About 3 ms a step at the cap of 16,384 rows, and 1.1 ms at 4,096, on crowded cores and without the all-reduce |
@@ -106,8 +111,11 @@ Native jobs and `embank bench` train in windows if their tables set a `stride`. 
 | Change | Figure |
 |---|---|
 | [The codec in vectors, and rounds in columns](design/rows-in-vectors.md) | By themselves 0.94 and 0.95 of the servers' CPU, with the same digests. The codec needs AVX-512 with VBMI2 |
+| [CPU with a round in every step](design/long-rounds-measured.md), at 0.70 to 0.87 | **Hosts 0.96 to 1.10, and servers 0.90 to 1.01,** without AVX-512. The 1.10, on mature `longtail`, is not traced. With AVX-512 two pairs of runs of that job gave 0.91 and 0.95 |
+| CPU at stride 4, at 0.5 and 0.6 | **Hosts 1.09 to 1.5, and servers 0.83 to 0.9.** The hot rows cost more than windows save |
+| Over all-to-all: `equal-250` at 2.0; `equal-1000` at 1.3 | **1.75; 1.22,** in one run |
 | No entry for a row that is used once; cheaper messages; splitting the lane | **Not built** |
-| [26 modules over one table](design/trainers-thread.md), at 1.3 | **2.3** |
+| [26 modules over one table](design/trainers-thread.md), at 1.3 | **2.3 to 2.4** |
 | The trainer's thread on the GPU's path, at 0.35 | **0.79 to 0.91** for DLRM, with kernels stubbed. 0.23 for DCN at batch 8,192, in one run before a later change to large buffers |
 
 ## [Placement](design/placement-by-memory.md) and [the third holder](design/third-holder.md)

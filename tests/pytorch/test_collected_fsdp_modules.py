@@ -1,4 +1,4 @@
-"""An earlier FSDP2 model may be collected as garbage at any moment, also while a lookup searches for its unit."""
+"""An earlier FSDP2 model may be collected as garbage while a lookup searches for its unit."""
 
 from weakref import WeakKeyDictionary
 
