@@ -39,6 +39,8 @@ pub(super) struct Known {
     step: u64,
     /// The step in which it was announced, and that with which the lanes are told of it outside windows, until they have been.
     announce_in: Option<(u64, u64)>,
+    /// In windows, whether the lanes were told of it too late for every shard to read its rows at a turn.
+    pub is_late: bool,
     /// Where the lanes may put its rows even before the step that precedes their use.
     pub prepared: Option<Arc<PackRows>>,
     /// The fetch that gathers its rows before they are asked for.
@@ -226,6 +228,7 @@ impl Batches {
             self.known
                 .extend(packs.into_iter().map(|(pack, uses)| Known::new(pack, uses, together[0].step, None)));
         }
+        self.known[first..].iter_mut().for_each(|it| it.is_late = lead > 0 && it.step < number + lead);
         self.known[first..].iter().map(|it| (it.step, it.pack.clone())).collect()
     }
 
@@ -351,6 +354,7 @@ impl Known {
             live: count,
             step,
             announce_in,
+            is_late: false,
             prepared: None,
             early: None,
             lookups: 0,

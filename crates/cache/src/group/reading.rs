@@ -210,7 +210,9 @@ impl Group {
         let known = self.batches[rank.0 as usize].find(pack).expect("it is expected");
         known.early.take().into_iter().for_each(|it| self.fetches.drop_user(it, &mut self.out));
         let is_readable = known.pack.sections.iter().all(|it| self.tables.for_reading(it.table).is_ok());
-        if is_readable && !self.config.cache.max_read_delay.is_zero() {
+        // Gathering a late pack would read its rows. If the trainer never looks it up, timing would decide whether that
+        // read is sent, and so how the copies that later steps use are rounded.
+        if is_readable && !known.is_late && !self.config.cache.max_read_delay.is_zero() {
             let rows = known.prepared.take().unwrap_or_else(|| self.fetches.room_for(rank, &known.pack));
             known.early = Some(self.fetches.look_up(rows, horizon, &mut self.out));
         }
