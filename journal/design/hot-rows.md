@@ -47,5 +47,4 @@ The table leaves out those copies, the rows' versions that a lookup now fetches,
 
 ## Left open
 
-- A lookup between a step that failed after its all-reduce and the repeat shows that step in its hot rows.
 - Whether the cache has room is judged from one trainer's rows, as if a host's trainers had none in common.

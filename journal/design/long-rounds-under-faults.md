@@ -48,7 +48,10 @@ A real job has no windows once it has a term. The simulated one has them in ever
 The first fix of the fourth was wrong. It ended the batches in the group, but the lane still read their rows ahead, and timing decided whether the next lookup found those copies.
 On the `compact` wire that changed the rounding. One seed of the next few hundred showed it.
 
-One thing stays as it is. After a job has ended, its hot rows keep the last step that all trainers summed, even if the cache then refused it. The shards never get that step, and the check allows for it in lookups only.
+After a job had ended, its hot rows kept the last step that all trainers had summed, even if the cache then refused it. We first loosened the check and promise 7 for that, which was wrong, and both are as strict as before again.
+A lookup now shows a window's steps only once the host has accepted the latest of them from all its trainers, and otherwise the copy as it was before them.
+That change shifted the seeds' timing, and one of them then showed an older fault. A batch that was announced too late for a turn, and never looked up, was read by its early gathering unless the trainer's next lookup came first.
+So timing decided a later copy's rounding. Late batches are no longer gathered early.
 
 ## Planted bugs
 

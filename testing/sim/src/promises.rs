@@ -184,9 +184,7 @@ impl Promises {
             let (own, accepted) = (cells[worker], env.oracle.accepted(table, id, Some(worker)));
             let since = |step| row.accepted.iter().filter(|&&it| it >= step).count() as u64;
             let lost = row.in_doubt + self.lost.min(row.unacknowledged.len() as u64);
-            // Once a job has ended, its hot rows keep the step that all trainers had summed and that was then refused.
-            let summed = env.plan.windows.map_or(0, |_| env.plan.trainers(worker).into());
-            let most = if may_see_more { accepted + summed } else { accepted - since(caller.step) };
+            let most = if may_see_more { accepted } else { accepted - since(caller.step) };
             let least = (accepted - since(first_unseen)).saturating_sub(lost);
             let least = if env.oracle.is_forgetful(table) { 0 } else { least };
             let is_each_once = (least..=most).contains(&own);

@@ -109,6 +109,9 @@ impl HotCopies {
 
     /// Writes the copies over the rows that the cache has given for a batch. Where the cache has a higher version, somebody
     /// has written to the row since its shard told it, so the cache's stays.
+    ///
+    /// Unless the latest step `is_accepted` by the host, it may yet be refused. The copies are then given as they were before
+    /// their window's first step.
     pub fn patch(
         &mut self,
         tables: &JobTables,
@@ -116,10 +119,15 @@ impl HotCopies {
         batch: &Arc<Batch>,
         values: &mut [f32],
         versions: &mut [Version],
+        is_accepted: bool,
     ) {
         let dim = tables[table].info.spec.dim;
         let found = self.find(tables, table, batch);
-        let copy = |it: &Found| &self.shards[it.shard as usize].floats[it.at as usize..][..dim];
+        let copy = |it: &Found| {
+            let copies = &self.shards[it.shard as usize];
+            let floats = if it.has_moved && !is_accepted { &copies.anchors } else { &copies.floats };
+            &floats[it.at as usize..][..dim]
+        };
         for (i, row) in found.iter().enumerate() {
             for later in ahead(&found, i, ROWS_AHEAD) {
                 prefetch(&values[later.position as usize * dim..][..dim]);
@@ -214,10 +222,17 @@ impl HotCopies {
         let mut found = Vec::with_capacity(count);
         for &position in &likely[..count] {
             let id = ids[position as usize];
-            if let Some(&RowCopy { version, at, sum_at, .. }) =
+            if let Some(&RowCopy { version, at, sum_at, has_moved, .. }) =
                 copies_of(id).find(table as u32, id, hash(id, salt))
             {
-                found.push(Found { position, shard: id.shard(salt, shards).0, at, sum_at, version });
+                found.push(Found {
+                    position,
+                    shard: id.shard(salt, shards).0,
+                    at,
+                    sum_at,
+                    version,
+                    has_moved,
+                });
             }
         }
         found
@@ -231,6 +246,7 @@ struct Found {
     at: u32,
     sum_at: Option<u32>,
     version: Version,
+    has_moved: bool,
 }
 
 /// A row's shard follows from the upper half of the same hash.

@@ -225,7 +225,9 @@ impl Windows {
     pub fn patch(&mut self, table: Handle, batch: &Arc<Batch>, values: &mut [f32], versions: &mut [Version]) {
         let is_served = |&place: &usize| self.has_hot_rows() && !self.tables[place].is_evicted;
         if let Some(place) = self.tables.place_of(table).filter(is_served) {
-            self.hot.patch(&self.tables, place, batch, values, versions);
+            let has_summed = self.open.as_ref().is_some_and(|it| it.decision.is_some());
+            let is_accepted = self.hot_rows_taken_in == Some(self.step) && !has_summed;
+            self.hot.patch(&self.tables, place, batch, values, versions, is_accepted);
         }
     }
 
@@ -491,9 +493,11 @@ impl Windows {
         self.empty_steps += steps;
     }
 
+    /// It asks after every step, even if no shard has had its turn, since the answer also says that the host has accepted
+    /// that step from all of its trainers.
     fn ask_for_hot_rows(&self) -> Option<(Asked, TrainerCall)> {
         let control = Control::HotRows { since: self.hot_rows_taken_in };
-        (self.stride().is_some() && self.hot.due().next().is_some())
+        (self.stride().is_some() && self.hot_rows_taken_in != Some(self.step))
             .then_some((Asked::HotRows, TrainerCall::Control(control)))
     }
 

@@ -25,6 +25,7 @@ struct Trainer {
     has_stumbled: bool,
     is_too_large: bool,
     is_dropped: bool,
+    drained_steps: u64,
     /// Turns this trainer's buffer into the other's.
     other: fn(&mut [f32]),
 }
@@ -48,8 +49,19 @@ impl Trainer {
             Windows::new(&job, Rank(0), 1, CacheConfig::default(), WindowOptions { skips_ramp });
         windows.open(TABLE, &info);
         (1..2 * stride).for_each(|ahead| windows.note_announcement(&[(TABLE, batch(&[HOT]))], ahead));
-        let (done, steps, stumbles, has_stumbled, is_too_large, is_dropped) = Default::default();
-        Self { windows, done, steps, stumbles, has_stumbled, is_too_large, is_dropped, other: |_| {} }
+        let (done, steps, stumbles, has_stumbled, is_too_large, is_dropped, drained_steps) =
+            Default::default();
+        Self {
+            windows,
+            done,
+            steps,
+            stumbles,
+            has_stumbled,
+            is_too_large,
+            is_dropped,
+            drained_steps,
+            other: |_| {},
+        }
     }
 
     fn train(&mut self, steps: u64) {
@@ -69,6 +81,11 @@ impl Trainer {
 
     fn look_up(&mut self, cached: Version) -> (f32, Version) {
         while !self.drive(Purpose::Lookup) {}
+        self.patch(cached)
+    }
+
+    /// All that is left of a lookup once the job has ended.
+    fn patch(&mut self, cached: Version) -> (f32, Version) {
         let (mut values, mut versions) = ([99.0], [cached]);
         self.windows.patch(TABLE, &batch(&[HOT]), &mut values, &mut versions);
         (values[0], versions[0])
@@ -78,6 +95,7 @@ impl Trainer {
         self.windows.begin_drain().unwrap();
         while !self.drive(Purpose::Drain) {}
         self.windows.note_drain(STEPS_TO_DRAIN);
+        self.drained_steps += u64::from(STEPS_TO_DRAIN);
     }
 
     /// Returns whether no task has failed.
@@ -104,9 +122,20 @@ impl Trainer {
         true
     }
 
+    fn drive_one(&mut self) {
+        let Some(Task::Call(call)) = self.windows.next(Purpose::Step) else { panic!("no call") };
+        let outcome = self.answer(call);
+        self.windows.finish_call(outcome, STEPS_TO_DRAIN).unwrap();
+    }
+
     fn answer(&mut self, call: TrainerCall) -> Outcome {
         match call {
-            TrainerCall::Control(Control::HotRows { .. }) => {
+            TrainerCall::Control(Control::HotRows { since }) => {
+                let stride = self.windows.stats().stride.unwrap();
+                let step = self.windows.steps_taken() + self.windows.empty_steps() + self.drained_steps;
+                if since.is_some_and(|it| stride.turn(ShardId(0), it) == stride.turn(ShardId(0), step)) {
+                    return Outcome::HotRows(Vec::new());
+                }
                 let mut answer = WindowAnswer { is_too_large: self.is_too_large, ..WindowAnswer::default() };
                 answer.hot.push(
                     HotRow { table: TableId(1), id: HOT, version: Version(5), is_hot: true },
@@ -198,6 +227,25 @@ fn a_hot_copy_is_served_unless_the_cache_has_a_later_version_or_the_table_was_ev
     assert_eq!(trainer.look_up(Version(5)), (99.0, Version(5)));
     trainer.train(1);
     assert_eq!((trainer.stride(), trainer.windows.stats().why_out), (0, Some(WhyOut::Evicted)));
+}
+
+#[test]
+fn a_hot_copy_shows_no_step_that_the_host_may_yet_refuse() {
+    for steps in 1..=8 {
+        let mut trainer = Trainer::new(4, true);
+        trainer.train(steps);
+        // Each step lowers the row.
+        let (before, _) = trainer.look_up(Version(5));
+        let gradients = Gradients::new(TABLE, batch(&[HOT]), vec![1.0], LR).unwrap();
+        trainer.windows.note_announcement(&[(TABLE, batch(&[HOT]))], trainer.windows.steps_ahead());
+        trainer.windows.begin_step(vec![gradients], Objection::None).unwrap();
+        let Some(Task::AllReduce(buffer)) = trainer.windows.next(Purpose::Step) else { panic!("no sum") };
+        trainer.windows.finish_sum(buffer.iter().map(|it| 2.0 * it).collect()).unwrap();
+        assert!(trainer.look_up(Version(5)).0 >= before, "before the hand-over, after {steps} steps");
+        trainer.drive_one();
+        assert!(trainer.patch(Version(5)).0 >= before, "before the host's answer, after {steps} steps");
+        assert_ne!(trainer.look_up(Version(5)).0, before, "after {steps} steps");
+    }
 }
 
 #[test]
