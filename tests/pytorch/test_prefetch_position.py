@@ -298,3 +298,57 @@ def test_a_data_loader_with_its_own_loop_is_not_taken_to_restart(model):
 def test_two_loops_over_one_iterator_take_turns(model, after_stop):
     batches = prefetch(iter(range(6)), model, after_stop=after_stop)
     assert [*zip(batches, batches, strict=False)] == [(0, 1), (2, 3), (4, 5)]
+
+
+def train_on(model, optimizer, batches):
+    """Returns the batches' numbers."""
+    seen = []
+    for batch in batches:
+        model(batch).sum().backward()
+        optimizer.step()
+        optimizer.zero_grad()
+        seen.append(int(batch))
+    return seen
+
+
+@pytest.mark.parametrize("depth", [0, 2, 8])
+@pytest.mark.parametrize("lost", [3, 7, 9])
+@pytest.mark.parametrize("kind", LOADERS)
+def test_a_resumed_prefetch_passes_over_the_batches_that_the_rows_have_seen(
+    model, tmp_path, kind, lost, depth
+):
+    def start():
+        batches = prefetch(LOADERS[kind](), model, depth=depth)
+        return batches, {"model": model, "batches": batches}
+
+    def epochs(batches, count):
+        return (it for _ in range(count) for it in batches)
+
+    optimizer, (batches, state) = embank.torch.Optimizer(model), start()
+    stream = epochs(batches, 2)
+    train_on(model, optimizer, islice(stream, 3))
+    optimizer.drain()  # A step that is still on its way would count as one after the save.
+    embank.torch.save(tmp_path, state, tables=False)
+    (plain := LOADERS[kind]()).load_state_dict(deepcopy(batches.state_dict()))
+    train_on(model, optimizer, islice(stream, lost))
+
+    batches, state = start()
+    assert embank.torch.resume(tmp_path, state, tables="keep going").steps_ahead == lost
+    embank.torch.save(tmp_path, state, tables=False)  # Before any loop has skipped them.
+    batches, state = start()
+    assert embank.torch.resume(tmp_path, state, tables="skip ahead").steps_ahead == 0
+    assert numbers(epochs(batches, 2)) == numbers(epochs(plain, 2))[lost:]
+
+
+def test_what_is_skipped_goes_by_the_batches_of_a_step_and_a_bare_loader_skips_nothing(model, tmp_path):
+    optimizer, bare = embank.torch.Optimizer(model), Counting()
+    state = {"model": model, "batches": prefetch(Counting(), model, batches_per_step=2), "bare": bare}
+    embank.torch.save(tmp_path, state)
+    train_on(model, optimizer, torch.arange(2).view(2, 1))
+    ahead = embank.torch.resume(tmp_path, state, tables="skip ahead").steps_ahead
+    assert ahead >= 2 and numbers(prefetch(bare, model)) == [*range(10)]
+    assert numbers(it for _ in range(20) for it in state["batches"]) == ([*range(10)] * 20)[2 * ahead :]
+
+    embank.torch.resume(tmp_path, state, tables="skip ahead")
+    embank.torch.resume(tmp_path, state, tables="roll back")
+    assert numbers(state["batches"]) == [*range(10)]

@@ -26,6 +26,7 @@ from embank.torch.prefetching._read_ahead import (
     ReadAhead,
     default_after_stop,
     drop_read_ahead,
+    known,
     may_be_ahead_unseen,
     state_dict_of,
 )
@@ -62,7 +63,8 @@ def prefetch(
     An exception of the loader's comes in its place among the batches, and the loop may go on after it.
 
     If the loader has a ``state_dict()``, the result's gives the position after the last batch that your loop
-    has had. ``save`` stores that position, whether you give it the loader or the result.
+    has had. ``save`` stores that position, whether you give it the loader or the result. If ``resume`` is
+    given the result, the next loops also pass over the batches of its ``steps_ahead``.
 
     Ids are found inside any tuples, lists, dictionaries and dataclasses, and among the features of a
     ``KeyedJaggedTensor``. Under ``torch.compile``, all tables share one exchange with each server only if
@@ -147,6 +149,7 @@ def _prefetching_subclass(loader: Any, prefetcher: _Prefetcher[T]) -> type:
         return _wrap, (unwrapped, prefetcher, ReadAhead.of(own(self)).is_ahead())
 
     members: dict[str, Any] = {"__iter__": iterate, "__reduce_ex__": reduce, "__del__": delete}
+    members["_seat"] = lambda self: (ReadAhead.of(own(self)), prefetcher)
     members["__copy__"] = lambda self: _wrap_a_copy(*reduce(self)[1])
     members.update((it.__name__, it) for it in (state_dict, load_state_dict) if hasattr(plain, it.__name__))
     if not hasattr(loader, "loader"):
@@ -187,6 +190,9 @@ class Prefetching(Generic[T]):
         twin = _wrap_a_copy(self.loader, self._prefetcher, self._read_ahead.is_ahead())
         vars(twin).update(self._labels())
         return twin
+
+    def _seat(self) -> tuple[ReadAhead, _Prefetcher[T]]:
+        return self._read_ahead, self._prefetcher
 
     def _labels(self) -> dict[str, Any]:
         return {name: it for name, it in vars(self).items() if not _is_wrappers(name)}
@@ -238,14 +244,33 @@ def refuse_unseen_position(key: str, stateful: object) -> None:
     """Raises if this is a loader whose ``state_dict()`` may count batches that no loop has had yet."""
     if not isinstance(stateful, Iterable) or isinstance(stateful, nn.Module | Mapping):
         return
-    is_wrapper = getattr(type(stateful).__iter__, "__module__", None) == __name__
-    if not is_wrapper and may_be_ahead_unseen(stateful):
+    if not _is_wrapper(stateful) and may_be_ahead_unseen(stateful):
         raise RuntimeError(
             f"the position of state[{key!r}] may be ahead of your loop, since prefetch reads ahead in "
             "something that may draw on it. Give prefetch the stateful loader itself, as in "
             "tqdm(prefetch(loader, model)). For a stateful sampler or data set, use torchdata's "
             f"StatefulDataLoader. If prefetch does not advance it, save prefetch(state[{key!r}], model)."
         )
+
+
+def unskipped(state: Mapping[str, Any]) -> dict[str, int]:
+    """The batches that its loaders have yet to pass over. Their own positions do not count those."""
+    found = {key: it._seat()[0] if _is_wrapper(it) else known(it) for key, it in state.items()}
+    return {key: it.to_skip for key, it in found.items() if it and it.to_skip}
+
+
+def skip(state: Mapping[str, Any], batches: Mapping[str, int], steps: int) -> None:
+    """Has loaders pass over their ``batches``, and the results of ``prefetch`` over ``steps`` as well."""
+    for key, it in state.items():
+        if _is_wrapper(it):
+            read_ahead, prefetcher = it._seat()
+            read_ahead.to_skip = batches.get(key, 0) + steps * prefetcher._batches_per_step
+        elif key in batches:
+            ReadAhead.of(it).to_skip = batches[key]
+
+
+def _is_wrapper(value: object) -> bool:
+    return getattr(getattr(type(value), "__iter__", None), "__module__", None) == __name__
 
 
 def _is_wrappers(attribute: str) -> bool:
@@ -276,7 +301,7 @@ class _Prefetcher(Generic[T]):
         held = ReadAhead.of(loader).begin(loader, self._after_stop or default_after_stop(loader), state_dict)
         # A loader may be its own iterator, and `iter` of that could rewind it, or lead back here.
         batches = map(next, repeat(begin()))
-        if self._batches_ahead or held.batches or held.raised:
+        if self._batches_ahead or held.batches or held.raised or ReadAhead.of(loader).to_skip:
             return _Epoch(self, batches, loader, held, state_dict)
         return batches
 
@@ -413,6 +438,9 @@ class _Epoch(Generic[T]):
     def _take(self) -> None:
         outer = self._loader_at_its_end()
         try:
+            while self._read_ahead.to_skip:
+                next(self._batches)
+                self._read_ahead.to_skip -= 1
             batch = copy_of(next(self._batches)) if self._copies else next(self._batches)
         except StopIteration as end:  # Its traceback would keep this loop alive after a `break`.
             return self.held.raised.append(StopIteration(*end.args))

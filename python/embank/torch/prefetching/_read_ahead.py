@@ -82,6 +82,8 @@ class ReadAhead:
         """Whether the loader has given more than the latest loop has had, be it only its end."""
         self.is_missing = False
         """Whether the loader is a copy of one that was ahead."""
+        self.to_skip = 0
+        """How many of the loader's next batches a crashed job's rows have seen, be they of later passes."""
         self._held = Held()
         self._loader: object = None
         self._sources: set[int] | None = set()
@@ -170,7 +172,7 @@ class ReadAhead:
         for held in self._held, *(it.held for it in self.loops):
             held.batches.clear()
             held.raised.clear()
-        self.yielded, self.is_missing, self.is_beyond_loop = None, False, False
+        self.yielded, self.is_missing, self.is_beyond_loop, self.to_skip = None, False, False, 0
 
 
 _BY_LOADER: WeakValueDictionary[int, ReadAhead] = WeakValueDictionary()
@@ -191,9 +193,13 @@ def _forget(key: int, _kept_until_now: ReadAhead) -> None:
     _BY_LOADER.pop(key, None)
 
 
+def known(loader: object) -> ReadAhead | None:
+    return _BY_LOADER.get(id(loader))
+
+
 def state_dict_of(stateful: Any) -> Any:
     """Its ``state_dict()``, as of the last batch that a loop has had if it is a loader that is ahead."""
-    found = _BY_LOADER.get(id(stateful))
+    found = known(stateful)
     return found.state(stateful.state_dict) if found else stateful.state_dict()
 
 
@@ -207,5 +213,5 @@ def may_be_ahead_unseen(loader: object) -> bool:
 
 def drop_read_ahead(stateful: object) -> None:
     """To be called when a state has been loaded into something that may be a loader."""
-    if found := _BY_LOADER.get(id(stateful)):
+    if found := known(stateful):
         found.drop()

@@ -17,7 +17,7 @@ from torch.utils._pytree import tree_leaves
 from embank import Client, Moment, Save, Table, _native
 from embank.torch._errors import without_held_gradients
 from embank.torch.modules._table_module import TableModule
-from embank.torch.prefetching._prefetch import is_loader, refuse_unseen_position
+from embank.torch.prefetching._prefetch import is_loader, refuse_unseen_position, unskipped
 from embank.torch.prefetching._read_ahead import state_dict_of
 from embank.torch.ranks import _sharded
 from embank.torch.ranks._job import families_on_one_host, is_in_step_with_others, refuse_first_rank_alone
@@ -178,6 +178,7 @@ def save(
         notes = Notes.take(banks, cut.moments, cut.cluster, url, ranks)
         saved = _gather_dense_state(state, client, notes, ranks)
         saved["features"] = features_of(banks)
+        saved["unskipped"], saved["ranks"] = unskipped(state), ranks.size
         saved["families"] = families_on_one_host(tables_of(banks))
         if wait:
             done = ranks.on_first(lambda: writer.finish(saved, notes))

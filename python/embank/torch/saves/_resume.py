@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import copy
 import io
+import math
 import os
 import time
 from collections.abc import Collection, Iterable, Mapping, Sequence
@@ -23,6 +24,7 @@ from embank._save_files import own_tables
 from embank._save_order import Entry, Listing
 from embank.torch._errors import RowsMismatch, is_accepting
 from embank.torch.modules._table_module import live_modules
+from embank.torch.prefetching._prefetch import skip
 from embank.torch.prefetching._read_ahead import drop_read_ahead
 from embank.torch.ranks import _sharded
 from embank.torch.ranks._job import family_of, open_jobs_of, refuse_first_rank_alone
@@ -91,9 +93,10 @@ def resume(
             worker of those tables, such as a survivor of the old job, gets an error.
             It takes the last save that has the tables, and the other two take the very last.
             ``"skip ahead"`` leaves the tables as they are, which is instant, and has the job go on after all
-            steps that may have reached them. Skip the result's ``steps_ahead`` in the data, or those steps
-            reach the rows a second time. ``"keep going"`` also leaves them, but counts only the steps that
-            all hosts had completed, and numbers the job's steps from the save's.
+            steps that may have reached them. A result of :func:`prefetch` in ``state`` then passes over
+            the batches of those ``steps_ahead``. Skip them in any other data yourself, or they reach the rows
+            a second time. ``"keep going"`` does the same, but counts only the steps that all hosts had
+            completed, and numbers the job's steps from the save's.
         trains: The names of the tables that this job trains, as for :func:`restore_tables`.
         strict: Turn it off if the model has gained or lost tables since the save. Tables then go by their
             names, those that the save lacks stay as they are, and modules load with ``strict=False``.
@@ -151,6 +154,10 @@ def resume(
         else:
             plain.steps_ahead = resuming.keep_going(skips=tables == "skip ahead")
             ranks.on_first(lambda: source.note_going_on(resuming.client, resuming.names, plain.steps_ahead))
+        # Fewer ranks take more steps over the same data. More ranks may have smaller batches.
+        scale = max(1, saved.get("ranks", 0) / ranks.size)
+        batches = {key: math.ceil(it * scale) for key, it in saved.get("unskipped", {}).items()}
+        skip(targets, batches, math.ceil(plain.steps_ahead * scale))
         run_at(resuming.client, url).last_save = number
         return plain
 

@@ -13,7 +13,8 @@ class Saved(dict[str, Any]):
 
     Attributes:
         steps_ahead: How many steps the rows have taken since the save. They have seen
-            those steps' labels, so skip that much data. After a roll-back it is 0.
+            those steps' labels, so skip that much data, unless it is a result of ``prefetch`` in the
+            state, which does so by itself. After a roll-back it is 0.
         by_rank: For each key whose plain values differed, those of all the ranks that saved.
     """
 
