@@ -93,11 +93,14 @@ impl Listening {
         }
 
         let mut among_hosts = Group { rank: 0, size: 1, ..Group::default() };
+        // The lowest ranks own a short buffer's slices, so each of a host's workers counts from another host.
+        let first_host = within_host.rank * hosts.len() / speakers % hosts.len();
         if within_host.rank < speakers {
-            (among_hosts.rank, among_hosts.size) = (host, hosts.len());
+            (among_hosts.rank, among_hosts.size) =
+                ((host + hosts.len() - first_host) % hosts.len(), hosts.len());
         }
         let dial = |peer: usize| {
-            let address = addresses[(hosts[peer].start + rank) as usize];
+            let address = addresses[(hosts[(first_host + peer) % hosts.len()].start + rank) as usize];
             TcpStream::connect(address).with_context(|| format!("cannot reach the worker at {address}"))
         };
         for (peer, stream) in among_hosts.meet(&self.run, dial, || Ok(self.for_other_hosts.accept()?.0))? {
@@ -319,6 +322,16 @@ mod tests {
         });
         // Four fifths of it go out twice, and each worker sends six headers.
         assert_eq!(sent, [2 * 40_000 * 2 + 6 * 4; 10]);
+    }
+
+    #[test]
+    fn no_host_sends_more_than_the_others_of_a_buffer_with_fewer_slices_than_workers() {
+        let sent = on_hosts("spread", &[4; 4], |_, mut all_reduce| {
+            all_reduce.sum(&mut vec![1.0; 4 * MIN_SLICE_FLOATS]).unwrap();
+            all_reduce.bytes_sent()
+        });
+        let by_host = Vec::from_iter(sent.chunks(4).map(|it| it.iter().sum::<u64>()));
+        assert_eq!(by_host, [by_host[0]; 4]);
     }
 
     #[test]
