@@ -144,6 +144,10 @@ impl View<'_> {
         if self.tables.iter().any(|it| u64::from(it.info.staleness.read_bound) < 2 * stride.steps()) {
             return Some(WhyOut::Bounds);
         }
+        // Such a job's drains have no steps, so it could not leave again, even if it trains none of its tables.
+        if self.tables.iter().all(|it| it.began_exact) {
+            return Some(WhyOut::Bounds);
+        }
         self.tables
             .iter()
             .zip(rates)

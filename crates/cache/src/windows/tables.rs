@@ -36,7 +36,7 @@ pub(super) struct JobTable {
     /// Whether any trainer was training it when the job entered windows. Only then can its rows be hot.
     pub is_nominated: bool,
     /// Whether its bounds left no room for leases when the job began. A drain then has no steps, whatever they are later.
-    began_exact: bool,
+    pub began_exact: bool,
 }
 
 impl JobTables {

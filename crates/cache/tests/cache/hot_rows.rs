@@ -7,7 +7,7 @@ use embank_cache::{
     TrainerCall, WhyOut, WindowOptions, WindowStep, Windows,
 };
 use embank_rows::{Batch, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version};
-use embank_wire::{HotRow, Step, TableAge, TableInfo, WindowAnswer};
+use embank_wire::{HotRow, Staleness, Step, TableAge, TableInfo, WindowAnswer};
 
 const TABLE: Handle = Handle(0);
 const HOT: RowId = RowId(7);
@@ -32,6 +32,10 @@ struct Trainer {
 
 impl Trainer {
     fn new(stride: u32, skips_ramp: bool) -> Self {
+        Self::with(stride, skips_ramp, |_| {})
+    }
+
+    fn with(stride: u32, skips_ramp: bool, change: fn(&mut Staleness)) -> Self {
         let job = JobSpec {
             name: "job".into(),
             host: 0,
@@ -45,6 +49,7 @@ impl Trainer {
         let mut info =
             TableInfo::new(TableId(1), "t".into(), TableSpec::new(1, Optimizer::adagrad(LR), Init::Zeros));
         info.staleness.stride = Some(stride);
+        change(&mut info.staleness);
         let mut windows =
             Windows::new(&job, Rank(0), 1, CacheConfig::default(), WindowOptions { skips_ramp });
         windows.open(TABLE, &info);
@@ -204,6 +209,17 @@ fn a_late_batch_among_the_last_32_steps_loses_the_vote() {
         trainer.train(timely_steps);
         assert_eq!(trainer.stride(), stride);
     }
+}
+
+#[test]
+fn a_job_of_exact_tables_stays_out_even_if_it_trains_none_of_them() {
+    let mut trainer = Trainer::with(4, true, |it| it.slack = Some(0.0));
+    for _ in 0..3 {
+        trainer.windows.note_announcement(&[(TABLE, batch(&[HOT]))], 8);
+        trainer.windows.begin_step(Vec::new(), Objection::None).unwrap();
+        trainer.drive(Purpose::Step);
+    }
+    assert_eq!((trainer.stride(), trainer.windows.stats().why_out), (0, Some(WhyOut::Bounds)));
 }
 
 #[test]
