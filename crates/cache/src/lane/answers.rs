@@ -96,6 +96,11 @@ impl Purpose {
         }
     }
 
+    /// Whether its rows come into use only after this `step`.
+    pub fn is_for_after(&self, step: u64) -> bool {
+        matches!(*self, Self::Copies { step: own, .. } if own > step)
+    }
+
     /// Has none of its copies taken.
     pub fn void(&mut self) {
         if let Self::Copies { rows, .. } = self {

@@ -71,7 +71,7 @@ impl Wanted {
     /// Asks for the tables' clocks, even if for no rows, unless such a read is still unanswered. Otherwise every call during
     /// an outage would add one. Whoever finds that answer too old asks again.
     pub fn add_news(&mut self, shard: &Shard) {
-        self.is_needed |= shard.stream.reads.are_done_through(shard.news_read);
+        self.is_needed |= shard.stream.reads.is_done(shard.news_read);
     }
 
     /// Has it sent even if it has no rows.

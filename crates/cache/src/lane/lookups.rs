@@ -11,7 +11,7 @@ use embank_planted::planted;
 use embank_rows::ShardId;
 use embank_wire::Time;
 
-use super::answers::{Arrived, Outcome};
+use super::answers::{Arrived, Destination, Outcome};
 use super::asking::{Occasion, Wanted};
 use super::cohorts::Cohort;
 use super::common::{Common, recycle};
@@ -21,7 +21,7 @@ use super::values::kernels::{gather, write_first_values};
 use crate::arena::PackRows;
 use crate::command::{Report, Ticket};
 use crate::config::Mode;
-use crate::stream::ReadNumber;
+use crate::stream::{Question, ReadNumber};
 
 /// A lookup or a read, for all of a lane's shards. Only that lane's thread touches it.
 pub(crate) struct Fetch {
@@ -143,7 +143,10 @@ impl Lookup {
             *marks = Marks::default();
         }
         let Some(joint) = shard.joints.get(self.cohort.id) else { return false };
-        let is_waiting = !shard.stream.reads.are_done_through(self.awaits.max(joint.awaits));
+        // A read for a later step waits for the open round, and so for the slowest host. It has nothing for this one.
+        let is_for_now = |it: &Question<Destination>| !it.destination.purpose.is_for_after(self.step);
+        let is_waiting = !shard.stream.reads.are_done_through(joint.awaits)
+            || !shard.stream.reads.are_some_done_through(self.awaits, is_for_now);
         let is_peeking = shard.is_peeking() && self.step == shard.step;
         planted!(Bug::DefaultRowOnTimeout if is_waiting, return super::planted_bugs::serve_zeroes(self, lane, shard.id));
         self.filled.take_if(|filled| filled.changes != shard.changes || filled.outdated_at < shard.news.pace);

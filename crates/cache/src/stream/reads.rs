@@ -122,6 +122,16 @@ impl<D> Reads<D> {
         self.pending.front().is_none_or(|oldest| oldest.number > number)
     }
 
+    /// The same for just those that `matter`.
+    pub fn are_some_done_through(&self, number: ReadNumber, matter: impl Fn(&Question<D>) -> bool) -> bool {
+        !self.pending.iter().take_while(|it| it.number <= number).any(|it| matter(&it.question))
+    }
+
+    /// Whether this read is answered or cancelled, whatever has become of earlier ones.
+    pub fn is_done(&self, number: ReadNumber) -> bool {
+        self.pending.binary_search_by_key(&number, |it| it.number).is_err()
+    }
+
     pub fn pending(&self) -> impl Iterator<Item = &Question<D>> {
         self.pending.iter().map(|pending| &pending.question)
     }

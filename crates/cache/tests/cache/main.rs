@@ -16,3 +16,4 @@ mod outages;
 mod rig;
 mod rounds;
 mod threads;
+mod windows;

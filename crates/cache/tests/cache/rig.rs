@@ -15,8 +15,8 @@ use embank_rows::{Batch, Format, Init, Optimizer, RowId, ShardId, TableId, Table
 use embank_shard::{Listener, LogEntry, Shard, ShardConfig, WriterState, is_repeated_push};
 use embank_wire::{
     Author, Catalog, ClusterId, Contents, Error, Found, History, Landmark, LogIndex, News, OversizedStep,
-    PerTable, Read, Refusal, Reply, ReplyBody, Request, RequestBody, Shape, Staleness, Step, TableInfo, Time,
-    WantedRowsBuilder,
+    PerTable, Read, ReadKind, Refusal, Reply, ReplyBody, Request, RequestBody, Shape, Staleness, Step,
+    TableInfo, Time, WantedRowsBuilder,
 };
 
 pub const SHARDS: u32 = 2;
@@ -242,7 +242,10 @@ impl Rig {
     }
 
     pub fn call_as(&mut self, worker: usize, rank: Rank, call: Call) -> Option<Result<Outcome, Error>> {
-        let mut pending = PendingCall::new(self.now, rank, call);
+        self.drive(worker, PendingCall::new(self.now, rank, call))
+    }
+
+    pub fn drive(&mut self, worker: usize, mut pending: PendingCall) -> Option<Result<Outcome, Error>> {
         loop {
             let polled = self.workers[worker].group.poll(self.now, &mut pending);
             let has_moved = self.settle() | self.workers[worker].group.take_news();
@@ -486,7 +489,14 @@ impl Rig {
     ) -> Result<ReplyBody, Refusal> {
         let (subject, shard) = (request.subject(), &self.shards[id.0 as usize]);
         let entry = match request {
-            RequestBody::Read(read) => return shard.read(&read, listener, None).map(ReplyBody::Rows),
+            RequestBody::Read(read) => {
+                let mut rows = shard.read(&read, listener, None)?;
+                // Without rounds there is no election, and no row is hot.
+                if matches!(read.kind, ReadKind::Window { hot_of: Some(_), .. }) {
+                    rows.window.get_or_insert_default();
+                }
+                return Ok(ReplyBody::Rows(rows));
+            }
             RequestBody::Push(..) if self.refusal.is_some() => return Err(self.refusal.clone().unwrap()),
             RequestBody::Push(push, attempt) => match shard.writer(push.writer) {
                 WriterState::Open { applied } if !is_repeated_push(push.sequence, applied)? => {

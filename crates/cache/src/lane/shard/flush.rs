@@ -1,5 +1,7 @@
 //! Sending what rows hold outside any step: when a trainer asks for it, and when it has been held for too long.
 
+use std::time::Duration;
+
 use embank_wire::Time;
 use embank_wire::timings::NEWS_INTERVAL;
 
@@ -17,6 +19,8 @@ use crate::stream::{Outgoing, Pushes};
 const FLUSH_WAVES: u64 = 16;
 /// A smaller wave would not be worth its round trip.
 const LEAST_WAVE_ROWS: usize = 1024;
+/// Under a `max_read_delay` that would need news more often than this, lookups ask for it themselves.
+const SHORTEST_NEWS_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(crate) struct Flushes {
@@ -26,7 +30,7 @@ pub(crate) struct Flushes {
     least_awaited: u64,
     /// The flush that has rows left to send.
     unsent: Option<Unsent>,
-    /// When the host last asked for news because it holds updates.
+    /// When the host last asked for news by the timer.
     asked_at: Time,
 }
 
@@ -123,23 +127,31 @@ impl Shard {
         push_held(lane, self, slots);
     }
 
-    /// When it must next ask for news, if it holds any updates.
-    pub(super) fn news_deadline(&self) -> Option<Time> {
+    /// When it must next ask for news.
+    ///
+    /// A row in use must not be removed because its updates are being held, so even a host that pauses hears of a new
+    /// retention. And in windows a lookup must find news within `max_read_delay`, however long a step or a round takes.
+    pub(super) fn news_deadline(&self, lane: &Common) -> Option<Time> {
+        let interval = match self.windows {
+            Some(_) => (lane.config.cache.max_read_delay / 2).clamp(SHORTEST_NEWS_INTERVAL, NEWS_INTERVAL),
+            None if self.watermark.holds_any() => NEWS_INTERVAL,
+            None => return None,
+        };
         let since = self.news.as_of.unwrap_or_default().max(self.flushes.asked_at);
-        (self.watermark.holds_any() && self.stepping.is_none()).then(|| since + NEWS_INTERVAL)
+        self.stepping.is_none().then(|| since + interval)
     }
 
-    /// A row in use must not be removed because its updates are being held. So even a host that pauses hears of a new
-    /// retention.
     pub(super) fn heed_retentions(&mut self, lane: &mut Common) {
         self.drop_spoiled_copies(lane);
-        if !self.watermark.holds_any() {
-            return;
-        }
-        if let Some(longest) = self.news.trained_limits(&lane.tables).flush_interval {
+        if self.watermark.holds_any()
+            && let Some(longest) = self.news.trained_limits(&lane.tables).flush_interval
+        {
             self.flush_timer.shorten(longest);
         }
-        if self.news_deadline().is_some_and(|deadline| deadline <= lane.now) {
+    }
+
+    pub(super) fn renew_news(&mut self, lane: &mut Common) {
+        if self.news_deadline(lane).is_some_and(|deadline| deadline <= lane.now) {
             let mut wanted = Wanted::new(self.step, self);
             wanted.add_news(self);
             wanted.ask(Occasion::Lookup, lane, self);

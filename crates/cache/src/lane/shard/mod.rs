@@ -185,6 +185,7 @@ impl Shard {
         }
         self.continue_flush(lane, false);
         self.heed_retentions(lane);
+        self.renew_news(lane);
         // A lookup that lacks some updates follows the report of their loss.
         let has_unreported_loss = self.stepping.as_ref().is_some_and(|it| !it.lost.is_empty());
         if self.spoiled.is_empty() && !has_unreported_loss && !self.lookups.is_empty() {
@@ -203,7 +204,7 @@ impl Shard {
         self.poll_requests(lane);
         let timers = [
             self.flush_deadline(),
-            self.news_deadline(),
+            self.news_deadline(lane),
             self.leaves_at,
             self.gives_way_until(lane),
             self.awaits_news_until,

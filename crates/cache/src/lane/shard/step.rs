@@ -307,9 +307,7 @@ impl Shard {
         };
         if self.news.as_of.is_none() || !self.queued.as_ref().is_some_and(needs_news) {
             self.awaits_news_until = None;
-        } else if self.stream.reads.are_done_through(self.news_read)
-            && self.awaits_news_until.take().is_none()
-        {
+        } else if self.stream.reads.is_done(self.news_read) && self.awaits_news_until.take().is_none() {
             let mut wanted = Wanted::new(self.step, self);
             wanted.add_news(self);
             wanted.ask(Occasion::Announcement, lane, self);

@@ -99,10 +99,6 @@ impl Shard {
         } else if seems_drained && self.watermark.holds_any() {
             // A flush has told the shard that the host holds nothing, and a save would go by that until the next turn.
             writing::push_nothing(lane, self);
-        } else if self.has_ageing_news(lane) {
-            let mut wanted = Wanted::new(self.step, self);
-            wanted.add_news(self);
-            wanted.ask(Occasion::Announcement, lane, self);
         }
         lane.unpin_all(&mut self.share, &due, |&slot| slot);
     }
