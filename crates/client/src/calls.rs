@@ -127,7 +127,7 @@ pub fn update_many(updates: &[Update<'_>]) -> Result<()> {
     }
     routed.sessions[0]
         .0
-        .call(&Operation::Step(Objection::None, None), &mut operands, caches.timeout())
+        .call(&Operation::Step(Objection::None, None, None), &mut operands, caches.timeout())
         .map(drop)
 }
 

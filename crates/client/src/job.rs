@@ -85,6 +85,29 @@ impl Job {
         Step(progress.next_step.0 + windowed.map_or(0, |it| it.empty_steps()))
     }
 
+    /// The same without the empty steps by which the job has entered and left windows. A batch that was announced for a
+    /// step of this count need not be announced again, since the job itself does that after such steps.
+    pub fn next_own_step(&self) -> Step {
+        self.progress.lock().next_step
+    }
+
+    /// Whether it may yet train in windows, or vote on them. Otherwise it never calls its all-reduce.
+    pub fn may_enter_windows(&self) -> bool {
+        self.windowed.as_ref().is_ok_and(|it| it.may_enter())
+    }
+
+    /// Whether the next step may call the all-reduce. A [tentative](Objection::Tentative) step would then keep the job out
+    /// of windows, or be refused in them.
+    pub fn sums_next_step(&self) -> bool {
+        self.windowed.as_ref().is_ok_and(|it| it.sums_next_step())
+    }
+
+    /// Keeps the job out of windows from now on. All trainers must call it between the same steps, and drain first if the
+    /// job is in windows.
+    pub fn forgo_windows(&self, why: WhyOut) -> Result<()> {
+        self.windowed.as_ref().map_or(Ok(()), |it| it.forgo(why))
+    }
+
     /// How many steps ahead its batches are best [announced](Table::prefetch). A job with fewer stays out of windows, or
     /// has shorter ones.
     pub fn steps_ahead(&self) -> u32 {
@@ -161,8 +184,8 @@ impl Job {
             return not_in_job(&updates[place]);
         }
         self.caches.note_drained(&self.name, false);
-        let stepped =
-            self.session.call(&Operation::Step(objection, None), &mut operands, self.caches.timeout());
+        let step = Operation::Step(objection, None, self.windowed.as_ref().err().copied());
+        let stepped = self.session.call(&step, &mut operands, self.caches.timeout());
         let mut progress = self.progress.lock();
         match &stepped {
             Ok(_) => {

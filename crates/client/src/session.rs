@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use embank_cache::{
     Buffer, Call, Control, Count, FetchedRows, Gradients, Handle, Objection, Outcome, Stamp, Stats, Values,
-    WindowStep,
+    WhyOut, WindowStep,
 };
 use embank_rows::{Batch, Version};
 use embank_wire::activity::Activity;
@@ -78,7 +78,8 @@ pub enum Operation {
     },
     Lookup,
     Read,
-    Step(Objection, Option<Box<WindowStep>>),
+    /// With what a step in windows has, and why the job last stayed out of them, which is only for `embank top`.
+    Step(Objection, Option<Box<WindowStep>>, Option<WhyOut>),
     Drain,
     Overwrite,
     Control(Control),
@@ -128,12 +129,12 @@ impl Operation {
 
     /// That of a step.
     pub fn objection(&self) -> Objection {
-        if let Self::Step(objection, _) = self { *objection } else { Objection::None }
+        if let Self::Step(objection, ..) = self { *objection } else { Objection::None }
     }
 
     /// That of a step in windows.
     pub fn window(&self) -> Option<WindowStep> {
-        if let Self::Step(_, window) = self { window.as_deref().cloned() } else { None }
+        if let Self::Step(_, window, _) = self { window.as_deref().cloned() } else { None }
     }
 
     /// What the cache's group is asked, if the operation is for the group to carry out.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use embank_cache::{
-    Buffer, Control, Objection, Outcome, Purpose, Task, TrainerCall, WindowStats, WindowStep, Windows,
+    Buffer, Control, Objection, Outcome, Purpose, Task, TrainerCall, WhyOut, WindowStats, WindowStep, Windows,
 };
 use embank_wire::Cause;
 use parking_lot::{Mutex, ReentrantMutex, ReentrantMutexGuard};
@@ -64,6 +64,19 @@ impl Windowed {
 
     pub fn steps_ahead(&self) -> u32 {
         self.windows.lock().steps_ahead()
+    }
+
+    pub fn may_enter(&self) -> bool {
+        self.windows.lock().may_enter()
+    }
+
+    pub fn sums_next_step(&self) -> bool {
+        self.windows.lock().sums_next_step()
+    }
+
+    /// See [`Windows::forgo`].
+    pub fn forgo(&self, why: WhyOut) -> Result<()> {
+        self.windows.lock().forgo(why)
     }
 
     /// How many empty steps the job has taken to enter and leave windows.
@@ -136,7 +149,7 @@ impl Windowed {
             _ if is_accepted => Ok(Answer::Done),
             // A question that finds the agent gone leaves it to the hand-over to count the updates in doubt.
             Err(Error::Refused(Cause::AgentLost { .. })) => {
-                self.cache.call(&Operation::Step(objection, None), operands, timeout)
+                self.cache.call(&Operation::Step(objection, None, None), operands, timeout)
             }
             Err(error) => Err(error),
             Ok(()) => Err(Error::Invalid("the job has left its rounds in the middle of a step".into())),
@@ -193,11 +206,8 @@ impl Windowed {
             }
             TrainerCall::Step { gradients, objection, window } => {
                 let operands = if gradients.is_some() { own } else { &mut [] };
-                self.cache.call(
-                    &Operation::Step(objection, window.map(Box::<WindowStep>::new)),
-                    operands,
-                    timeout,
-                )
+                let window = window.map(Box::<WindowStep>::new);
+                self.cache.call(&Operation::Step(objection, window, self.stats().why_out), operands, timeout)
             }
             TrainerCall::Drain => self.cache.call(&Operation::Drain, &mut [], timeout),
             TrainerCall::Control(control) => self.cache.call(&Operation::Control(control), &mut [], timeout),
@@ -232,7 +242,7 @@ impl Windowed {
 
 impl Session for Windowed {
     fn call(&self, operation: &Operation, operands: &mut [Operand], timeout: Duration) -> Result<Answer> {
-        if let Operation::Step(objection, _) = *operation {
+        if let Operation::Step(objection, ..) = *operation {
             return self.step(objection, operands, timeout);
         }
         let untold = self.untold.lock().take_if(|_| operation.reports_losses());

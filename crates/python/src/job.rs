@@ -1,7 +1,8 @@
 //! One trainer's part in a declared job.
 
-use embank_client::{Objection, Term, WindowStats};
+use embank_client::{Objection, Term, WhyOut, WindowStats};
 use embank_wire::Step;
+use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
 use crate::errors::{Unforked, closing, detached};
@@ -53,6 +54,29 @@ impl Job {
 
     fn next_step(&self) -> PyResult<u64> {
         Ok(self.0.get()?.next_step().0)
+    }
+
+    fn next_own_step(&self) -> PyResult<u64> {
+        Ok(self.0.get()?.next_own_step().0)
+    }
+
+    fn may_enter_windows(&self) -> PyResult<bool> {
+        Ok(self.0.get()?.may_enter_windows())
+    }
+
+    fn sums_next_step(&self) -> PyResult<bool> {
+        Ok(self.0.get()?.sums_next_step())
+    }
+
+    fn forgo_windows(&self, py: Python<'_>, why: &str) -> PyResult<()> {
+        let why = match why {
+            "join" => WhyOut::Join,
+            "fused" => WhyOut::Fused,
+            "other tables" => WhyOut::OtherTables,
+            _ => return Err(PyValueError::new_err(format!("{why:?} is no reason to stay out of windows"))),
+        };
+        let job = self.0.get()?;
+        detached(py, || job.forgo_windows(why))
     }
 
     fn steps_ahead(&self) -> PyResult<u32> {

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use embank_rows::TableId;
 use serde::{Deserialize, Serialize};
 
-use crate::JobId;
 use crate::histogram::Histogram;
+use crate::{JobId, Stride};
 
 /// From one worker, or the sum of several.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +35,10 @@ pub struct HostSteps {
     pub host: u32,
     /// Those of its slowest trainer.
     pub times: StepTimes,
+    /// That of its latest step, if that was in windows.
+    pub stride: Option<Stride>,
+    /// Otherwise why not, if its job has several hosts.
+    pub why_out: String,
 }
 
 /// A trainer's steps, and all of its time.
@@ -156,10 +160,22 @@ impl Activity {
 
 impl HostSteps {
     const MAX_NAME_CHARS: usize = 96;
+    const MAX_REASON_CHARS: usize = 128;
 
     /// Cuts a long name short.
     pub fn new(job: &str, host: u32, times: StepTimes) -> Self {
-        Self { job: job.chars().take(Self::MAX_NAME_CHARS).collect(), host, times }
+        Self {
+            job: job.chars().take(Self::MAX_NAME_CHARS).collect(),
+            host,
+            times,
+            stride: None,
+            why_out: String::new(),
+        }
+    }
+
+    /// Says how it stands with windows, and cuts a long reason short.
+    pub fn in_windows(self, stride: Option<Stride>, why_out: &str) -> Self {
+        Self { stride, why_out: why_out.chars().take(Self::MAX_REASON_CHARS).collect(), ..self }
     }
 }
 

@@ -20,6 +20,10 @@ from embank.torchrec._optimizer_state import TableState
 from embank.torchrec._tables import Moved
 
 
+class _FusedOptimizer(embank.torch.Optimizer):
+    _is_fused = True
+
+
 class Steps:
     """Drives one ``embank.torch.Optimizer`` for all of a model's collections.
 
@@ -42,12 +46,9 @@ class Steps:
         """A sharder is never told that it has seen the last collection, so the first batch calls this."""
         average = comm_ops.GRADIENT_DIVISION
         with embank.torch.accept_current_rows():
-            self.optimizer = embank.torch.Optimizer(
-                self._tables, average=average, group=self.ranks.group, in_backward=True
-            )
+            self.optimizer = _FusedOptimizer(self._tables, average=average, group=self.ranks.group)
         assert self.optimizer._early
         self.optimizer._early.on_error = self._keep_failure
-        self.optimizer._early.is_fused = True
         self.divisor = self.ranks.size if average else 1
         self._groups = {it["table"]: it for it in self.optimizer.param_groups}
 

@@ -196,6 +196,16 @@ impl Windows {
         stride.map_or(Self::USUAL_STEPS_AHEAD, |it| 2 * u32::from(it))
     }
 
+    /// Whether the job may yet call its all-reduce.
+    pub fn may_enter(&self) -> bool {
+        self.phase != Phase::Over
+    }
+
+    /// Whether the trainer's next step may call the all-reduce, and so should not be [tentative](Objection::Tentative).
+    pub fn sums_next_step(&self) -> bool {
+        !matches!(self.phase, Phase::Outside | Phase::Over) || self.is_vote()
+    }
+
     /// Whether the job is on its way into or out of windows. The driver then leaves announcing to the tasks.
     pub fn is_changing_path(&self) -> bool {
         !matches!(self.phase, Phase::Outside | Phase::Inside(_) | Phase::Over)
@@ -278,9 +288,27 @@ impl Windows {
 
     /// Gives up windows for good, as when the host leaves its rounds. The shards then apply the sums in place of the moves.
     pub fn end(&mut self) {
+        self.end_because(WhyOut::NoRounds);
+    }
+
+    /// The same for a job that keeps its rounds. All trainers must call it between the same steps, and outside windows.
+    pub fn forgo(&mut self, why: WhyOut) -> Result<()> {
+        match self.phase {
+            Phase::Outside if !self.open.as_ref().is_some_and(|it| it.is_offered) => self.end_because(why),
+            Phase::Over => {}
+            _ => {
+                return Err(Error::Invalid(
+                    "the job must finish its step and drain to give up windows".into(),
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    fn end_because(&mut self, why: WhyOut) {
         (self.phase, self.hot, self.open, self.asked) = (Phase::Over, HotCopies::default(), None, None);
         self.announced.forget_before(u64::MAX);
-        self.stats.why_out = Some(WhyOut::NoRounds);
+        self.stats.why_out = Some(why);
     }
 
     /// How many of the trainer's own steps the cache has accepted.

@@ -5,13 +5,17 @@
 use std::fmt;
 
 use embank_wire::{Error, Result, Stride};
+use serde::{Deserialize, Serialize};
 
 /// Why a job has left windows, or has stayed out of them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "`Display` explains each")]
 pub enum WhyOut {
     NoAllReduce,
     NoRounds,
+    Join,
+    Fused,
+    OtherTables,
     NoStride,
     Optimizer,
     Bounds,
@@ -50,6 +54,9 @@ impl fmt::Display for WhyOut {
         out.write_str(match self {
             Self::NoAllReduce => "the job was given no all_reduce",
             Self::NoRounds => "the job is not a synchronous one of several hosts with fixed members",
+            Self::Join => "the job has been under PyTorch's Join",
+            Self::Fused => "the tables step in the backward pass, as TorchRec's do",
+            Self::OtherTables => "the job's trainers do not all have the same tables and settings",
             Self::NoStride => "a table that the job trains sets no stride",
             Self::Optimizer => "a table's optimizer is not Adagrad or row-wise Adagrad without weight decay",
             Self::Bounds => "a table has no slack, or a read or write bound under twice the stride",

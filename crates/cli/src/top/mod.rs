@@ -29,7 +29,8 @@ const MAX_NAME_CHARS: usize = 36;
 /// Each worker reports to one coordinator, so name them all. Ctrl-C ends it.
 ///
 /// A job's step is split into LOAD, from a step to the next lookup; MODEL, from there to the step; and WAIT,
-/// in embank's calls. All are means over the hosts. TRAFFIC is a table's share of the floats that cross the
+/// in embank's calls. All are means over the hosts. A line below gives a job's stride, or why it is not in
+/// windows. TRAFFIC is a table's share of the floats that cross the
 /// network.
 ///
 /// The same figures are in the coordinators' metrics embank_job_*, embank_table_* and

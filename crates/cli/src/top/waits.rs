@@ -24,6 +24,8 @@ pub(super) struct Waits {
     held_up_us: BTreeMap<ServerId, u64>,
     /// By job and host.
     jobs: BTreeMap<String, BTreeMap<u32, StepTimes>>,
+    /// By job: its stride, or why it is not in windows.
+    windows: BTreeMap<String, String>,
 }
 
 /// A host's excess over its job's usual host, in milliseconds a step.
@@ -44,8 +46,13 @@ impl Waits {
                 waits.rounds.add(waits.by_primary.entry(*id).or_insert(times.since(before)));
             }
         }
-        for HostSteps { job, host, times } in hosts.iter().filter(|it| it.times.total_us() > 0) {
+        for HostSteps { job, host, times, stride, why_out } in
+            hosts.iter().filter(|it| it.times.total_us() > 0)
+        {
             waits.jobs.entry(job.clone()).or_default().insert(*host, *times);
+            let out = (!why_out.is_empty()).then(|| format!("not in windows: {why_out}"));
+            let inside = stride.map(|it| format!("in windows, at stride {}", it.steps()));
+            waits.windows.extend(inside.or(out).map(|it| (job.clone(), it.replace(char::is_control, " "))));
         }
         waits
     }
@@ -91,11 +98,14 @@ impl Waits {
             let whom = if ms >= step * NOTABLE_SHARE { format!("{whom} ({ms:.0})") } else { "-".into() };
             let [step, loading, computing, waiting] =
                 [step, loading, computing, waiting].map(|ms| format!("{ms:.1}"));
-            let name = name.replace(char::is_control, " ").chars().take(MAX_NAME_CHARS).collect();
-            [name, hosts.len().to_string(), step, loading, computing, waiting, whom]
+            [shown(name), hosts.len().to_string(), step, loading, computing, waiting, whom]
         };
         let titles = ["JOB", "HOSTS", "STEP MS", "LOAD", "MODEL", "WAIT", "WAITS FOR"];
-        (!jobs.is_empty()).then(|| columns(titles, jobs.into_iter().take(MAX_JOBS).map(row)))
+        jobs.truncate(MAX_JOBS);
+        let table = (!jobs.is_empty()).then(|| columns(titles, jobs.iter().copied().map(row)))?;
+        let windows =
+            jobs.iter().filter_map(|it| Some(format!("\n{} is {}", shown(it.0), self.windows.get(it.0)?)));
+        Some(windows.fold(table, |text, line| text + &line))
     }
 
     /// Who costs a job's steps the most, and how many milliseconds.
@@ -140,6 +150,10 @@ impl Waits {
     fn per_round(&self, sum_us: u64) -> f64 {
         mean_ms(sum_us, self.rounds.rounds.max(self.shards))
     }
+}
+
+fn shown(job: &str) -> String {
+    job.replace(char::is_control, " ").chars().take(MAX_NAME_CHARS).collect()
 }
 
 /// Under DDP the other hosts wait in the all-reduce, so all compute for as long, and only loading tells them apart.

@@ -145,7 +145,7 @@ mod tests {
         let mut connection = Connection { channel, offer, is_overdue: false };
         let (parts, ids, transfer) = Default::default();
         let step = Request::Call {
-            operation: Operation::Step(Default::default(), None),
+            operation: Operation::Step(Default::default(), None, None),
             parts,
             ids,
             moves: Vec::new(),

@@ -34,9 +34,9 @@ impl Reporter {
     /// The same at any time.
     pub fn take(&mut self, shared: &Shared) -> WorkerReport {
         self.due = shared.now() + REPORT_INTERVAL;
-        let (times, step_wait_us) = {
+        let (times, step_wait_us, (stride, why_out)) = {
             let mut clocks = shared.step_clocks.lock();
-            (clocks.take_slowest(shared.now()), clocks.step_wait_us.clone())
+            (clocks.take_slowest(shared.now()), clocks.step_wait_us.clone(), clocks.windows)
         };
         let rows_moved = shared.state.lock().group.rows_moved().to_vec();
         let mut total = Activity { step_wait_us, rows_moved, ..Activity::default() };
@@ -60,7 +60,10 @@ impl Reporter {
         let done = total.since(&self.reported);
         self.reported = total;
         let hosts = match job {
-            Some(job) => vec![HostSteps::new(&job.name, job.host, times)],
+            Some(job) => {
+                let why_out = why_out.filter(|_| job.hosts > 1).map(|it| it.to_string()).unwrap_or_default();
+                vec![HostSteps::new(&job.name, job.host, times).in_windows(stride, &why_out)]
+            }
             None => Vec::from_iter(self.solo_steps(times)),
         };
         WorkerReport { done, held, hosts, tables: self.unreported(tables), seat: None }

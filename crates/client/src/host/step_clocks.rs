@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use embank_cache::{Control, Objection, Rank};
+use embank_cache::{Control, Objection, Rank, WhyOut};
 use embank_wire::activity::StepTimes;
-use embank_wire::{Histogram, Time};
+use embank_wire::{Histogram, Stride, Time};
 
 use crate::session::Operation;
 
@@ -14,6 +14,8 @@ pub(super) struct StepClocks {
     clocks: BTreeMap<Rank, Clock>,
     /// See `Activity::step_wait_us`.
     pub step_wait_us: Histogram,
+    /// That of the latest step, if it was in windows, and otherwise why it was not.
+    pub windows: (Option<Stride>, Option<WhyOut>),
 }
 
 struct Clock {
@@ -59,10 +61,11 @@ impl StepClocks {
         match operation {
             Operation::Lookup => clock.has_looked_up = true,
             Operation::Control(Control::Verdict) => clock.has_looked_up = false,
-            Operation::Step(objection, _) if has_succeeded => {
+            Operation::Step(objection, window, why_out) if has_succeeded => {
+                self.windows = (window.as_ref().map(|it| it.stride), why_out.filter(|_| window.is_none()));
                 clock.times.steps += 1;
                 // One that may be objected to comes from the backward pass. The model goes on until its verdict.
-                clock.has_looked_up = *objection != Objection::None;
+                clock.has_looked_up = *objection != Objection::None && window.is_none();
                 self.step_wait_us.record(std::mem::take(&mut clock.waited_us));
             }
             _ => {}
@@ -107,7 +110,7 @@ mod tests {
         let (mut clocks, at) = (StepClocks::default(), |us| Time::default() + Duration::from_micros(us));
         let calls = [
             (0, Operation::Lookup),
-            (10, Operation::Step(Objection::Possible, None)),
+            (10, Operation::Step(Objection::Possible, None, None)),
             (110, Operation::Control(Control::Verdict)),
         ];
         for (us, operation) in calls {

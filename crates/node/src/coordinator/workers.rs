@@ -48,14 +48,17 @@ impl Workers {
         let mut sums = self.0.lock();
         sums.tables.retain(|&id, _| map.catalog.table(id).is_some());
         // A host that has dialled again may have two connections for a moment.
-        let mut hosts = BTreeMap::<(&str, u32), StepTimes>::new();
-        for HostSteps { job, host, times } in sums.connected.values().flat_map(|(_, host)| host) {
-            hosts.entry((job, *host)).or_default().add(*times);
+        let mut hosts = BTreeMap::<(&str, u32), HostSteps>::new();
+        for it in sums.connected.values().flat_map(|(_, host)| host) {
+            hosts
+                .entry((&it.job, it.host))
+                .and_modify(|sum| sum.times.add(it.times))
+                .or_insert_with(|| it.clone());
         }
         WorkerReport {
             done: sums.done.clone(),
             held: sums.connected.values().map(|(held, _)| *held).fold(Holdings::default(), Holdings::plus),
-            hosts: hosts.into_iter().map(|((job, host), times)| HostSteps::new(job, host, times)).collect(),
+            hosts: hosts.into_values().collect(),
             tables: sums.tables.clone(),
             seat: None,
         }
@@ -115,13 +118,12 @@ impl Reporting<'_> {
         }
         let (its_held, its_host) = sums.connected.entry(self.peer).or_default();
         *its_held = held;
-        if let Some(HostSteps { job, host, times }) = hosts.first() {
+        if let Some(HostSteps { job, host, times, stride, why_out }) = hosts.first() {
             // A new term may give it another place.
-            its_host.take_if(|it| it.host != *host);
-            its_host
-                .get_or_insert_with(|| HostSteps::new(job, *host, StepTimes::default()))
-                .times
-                .add(*times);
+            let earlier = its_host.take().filter(|it| it.host == *host);
+            let mut sum = earlier.unwrap_or_else(|| HostSteps::new(job, *host, StepTimes::default()));
+            sum.times.add(*times);
+            *its_host = Some(sum.in_windows(*stride, why_out));
         }
     }
 

@@ -35,7 +35,8 @@ from embank.torch.tensors._lookup import Call
 T = TypeVar("T")
 M = TypeVar("M", bound=TableModule)
 
-_MAX_DEPTH = 8
+_USUAL_DEPTH = 2
+_MAX_DEPTH = 32  # Twice the longest stride.
 _MOVED = (
     "the loader's position has changed inside a loop over prefetch, so the batches that were read ahead do "
     "not come next. Call load_state_dict() on the result of prefetch(). If its position changes by itself, "
@@ -53,7 +54,7 @@ def prefetch(
     loader: Iterable[T],
     inputs: nn.Module | Mapping[M, Callable[[T], Any]],
     *,
-    depth: int = 2,
+    depth: int | None = None,
     batches_per_step: int = 1,
     after_stop: Literal["restart", "continue"] | None = None,
     copy: bool = True,
@@ -77,8 +78,10 @@ def prefetch(
             in a row or some columns of one, perhaps plus constants. If the model computes its ids in another
             way, give for each module a function from a batch to that module's first argument. A wrong
             guess costs time, never correctness.
-        depth: How many steps to look ahead. With 2, a job reads a step's rows while the step before it
-            computes. With 1, a job of several hosts reads them between the two steps.
+        depth: How many steps to look ahead. The default is the job's ``steps_ahead``: twice the stride if
+            it may train in windows, and otherwise 2. Less shortens its windows, or keeps it out of them.
+            With 2, a job reads a step's rows while the step before it computes. With 1, a job of several
+            hosts reads them between the two steps.
         batches_per_step: How many batches make one ``step()``, if gradients are accumulated. A wrong
             number only costs time.
         after_stop: What a new loop over the loader does after one has stopped early. With ``"restart"`` it
@@ -95,7 +98,7 @@ def prefetch(
         for ids, labels in embank.torch.prefetch(loader, model):
             ...
     """
-    if not 0 <= depth <= _MAX_DEPTH:
+    if depth is not None and not 0 <= depth <= _MAX_DEPTH:
         raise ValueError(f"depth must be from 0 to {_MAX_DEPTH}, not {depth}")
     if batches_per_step < 1:
         raise ValueError(f"batches_per_step must be at least 1, not {batches_per_step}")
@@ -281,18 +284,21 @@ class _Prefetcher(Generic[T]):
     # The pickles of release 0.4 lack these two.
     _after_stop: AfterStop | None = None
     _copies = True
+    _follows_job = False
+    """Whether no depth was given. Earlier pickles lack it too."""
 
     def __init__(
         self,
         modules: list[TableModule],
         inputs: Mapping[M, Callable[[T], Any]],
-        depth: int,
+        depth: int | None,
         batches_per_step: int,
         after_stop: AfterStop | None,
         copies: bool,
     ) -> None:
         self._modules, self._inputs, self._guesser = modules, inputs, Guesser()
-        self._batches_ahead = min(depth * batches_per_step, MAX_BATCHES_AHEAD)
+        self._follows_job, depth = depth is None, _USUAL_DEPTH if depth is None else depth
+        self._batches_ahead = depth * batches_per_step
         self._batches_per_step, self._after_stop, self._copies = batches_per_step, after_stop, copies
 
     def iterate(
@@ -304,6 +310,13 @@ class _Prefetcher(Generic[T]):
         if self._batches_ahead or held.batches or held.raised or ReadAhead.of(loader).to_skip:
             return _Epoch(self, batches, loader, held, state_dict)
         return batches
+
+    def _wanted_ahead(self) -> int:
+        """How many batches to hold. Windows need all those of two windows, however many make a step."""
+        job = job_of(self._modules)
+        if job is None or (steps := job.steps_ahead) == _USUAL_DEPTH:
+            return min(self._batches_ahead, MAX_BATCHES_AHEAD)
+        return steps * self._batches_per_step if self._follows_job else self._batches_ahead
 
     def _find_ids(self, batches: Iterable[_Ahead[T]], place: _Place) -> None:
         """Batches that were taken before the first step have to wait for what that shows."""
@@ -333,10 +346,11 @@ class _Prefetcher(Generic[T]):
                 for ahead in batches:
                     ahead.calls, ahead.announced_for = [], None
             return
+        step = job._native.next_own_step() if job else 0
         for distance, ahead in enumerate(batches):
             steps_ahead = (place.batches % self._batches_per_step + distance) // self._batches_per_step
             # A drain, or a step that a GradScaler skips, moves a batch to another step than was announced.
-            wanted = (job.name, job.term, job.next_step + steps_ahead) if job else ("", None, 0)
+            wanted = (job.name, job.term, step + steps_ahead) if job else ("", None, 0)
             if ahead.calls and ahead.announced_for != wanted:
                 announce(ahead.modules, ahead.calls, steps_ahead)
                 ahead.announced_for = wanted
@@ -398,7 +412,8 @@ class _Epoch(Generic[T]):
             raise RuntimeError(_MOVED)
         if not (ahead or raised):
             read_ahead.yielded, self._ending = position, None
-        while len(ahead) <= prefetcher._batches_ahead and not raised and self._ending is None:
+        wanted = prefetcher._wanted_ahead()
+        while len(ahead) <= wanted and not raised and self._ending is None:
             position = self._take_after(position)
         read_ahead.is_beyond_loop = len(ahead) + len(raised) > 1
         if not ahead:

@@ -12,13 +12,16 @@ import warnings
 from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
-from typing import NamedTuple, Protocol
+from typing import Literal, NamedTuple, Protocol
 from weakref import WeakKeyDictionary, WeakSet, ref
+
+import torch
 
 import embank
 from embank import Job, Table
 from embank._launcher import cache_identity
 from embank._local import check_that_ranks_share
+from embank.torch.ranks._all_reduce import AllReduce, Grid, Layout, uses_nccl
 from embank.torch.ranks._ranks import Company, Ranks, RollCall, SomeRanks
 
 OPTIMIZERS_PREFIX = "torch-"
@@ -29,6 +32,15 @@ _OF_OPTIMIZERS: WeakKeyDictionary[Job, set[object]] = WeakKeyDictionary()
 _MEMBERSHIPS: WeakKeyDictionary[Job, ref[Membership]] = WeakKeyDictionary()
 # Those that a restore has ended. The next one of their model declares another, if that one did not.
 _SUSPENDED: WeakSet[Job] = WeakSet()
+
+
+class WindowSettings(NamedTuple):
+    """What an optimizer's jobs need to train in windows."""
+
+    device: torch.device
+    """The model's."""
+    skip_ramp: bool
+    why_never: Literal["join", "fused"] | None
 
 
 class Membership:
@@ -56,9 +68,11 @@ class Membership:
         synchronous: bool,
         first_step: int,
         host_timeout: float | None,
+        windows: WindowSettings,
     ) -> None:
         self.ranks, self.tables, self._synchronous = ranks, tables, synchronous
-        self._host_timeout = host_timeout
+        self._host_timeout, self._windows = host_timeout, windows
+        self._grid: Grid | None = None
         # It begins the names of all its jobs, so that a resume finds their agents.
         self._family = uuid.uuid4().hex[-16:]
         # Ranks that run freely would wait for each other in a shared cache.
@@ -94,6 +108,14 @@ class Membership:
             )
         return self.job
 
+    def keep_out_of_windows(self) -> None:
+        """For ``Join``, under which a rank without data cannot be counted on for another collective."""
+        self._windows = self._windows._replace(why_never="join")
+        if not self.job.closed:
+            if self.job.stats().stride:
+                self.job.drain()
+            self.job._native.forgo_windows("join")
+
     def is_shared(self, table: Table) -> bool:
         return self._users[table.name] > 1
 
@@ -118,7 +140,7 @@ class Membership:
         self.company = Company(name, self.members)
         hosts = list(dict.fromkeys(it.cache for it in members))
         trainers = [it.rank for it in members if it.cache == own.cache]
-        declared: list[Job] = []
+        declared, all_reduce = list[Job](), AllReduce()
         found: set[object] = set()
         why_not: list[str] = []
 
@@ -135,22 +157,65 @@ class Membership:
                     synchronous=self._synchronous,
                     first_step=max(it.first_step for it in offers),
                     host_timeout=self._host_timeout,
+                    all_reduce=all_reduce,
+                    skip_ramp=self._windows.skip_ramp,
                 )
                 declared.append(job)
+                if self._windows.why_never:
+                    job._native.forgo_windows(self._windows.why_never)
             except embank.CannotShare as error:
                 why_not.append(str(error))
 
         try:
             ranks.on_all(declare)
-            reasons = [reason for theirs in ranks.gather(why_not) for reason in theirs]
-            if reasons:
+            outcomes = ranks.gather((why_not, self._window_offer(declared)))
+            if reasons := [reason for theirs, _ in outcomes for reason in theirs]:
                 return reasons[0]
+            if any(offer for _, offer in outcomes):
+                theirs, places = (
+                    [outcomes[it][1] for it in numbers],
+                    [hosts.index(it.cache) for it in members],
+                )
+                ranks.on_all(lambda: self._connect(declared[0], all_reduce, theirs, places))
             self.job = declared.pop()
             _OF_OPTIMIZERS[self.job], _MEMBERSHIPS[self.job] = found, ref(self)
             return None
         finally:
             for job in declared:
                 job.close()
+
+    def _window_offer(self, declared: list[Job]) -> _WindowOffer | None:
+        if not (declared and declared[0]._native.may_enter_windows()):
+            return None
+        return _WindowOffer(
+            (frozenset(it.name for it in self.tables), self._windows.skip_ramp),
+            self.tables[0].client.cache.wire == "f32",
+            uses_nccl(self.ranks.group, self._windows.device),
+            self._grid.progress() if self._grid else None,
+        )
+
+    def _connect(
+        self, job: Job, all_reduce: AllReduce, offers: list[_WindowOffer | None], hosts: list[int]
+    ) -> None:
+        """Gives a job that may enter windows its all-reduce. Both lists have an item for each member."""
+        able = [it for it in offers if it]
+        if len(able) < len(offers) or len({it.settings for it in able}) > 1:
+            return job._native.forgo_windows("other tables")
+        layout = Layout(tuple(hosts), any(it.is_exact for it in able), all(it.uses_nccl for it in able))
+        is_at_rest = able[0].grid is not None and len({it.grid for it in able}) == 1
+        if not (self._grid and is_at_rest and self._grid.layout == layout):
+            self._grid = Grid(job.name, layout, self.members.rank, self._windows.device)
+        all_reduce.connect(job, self._grid)
+
+
+class _WindowOffer(NamedTuple):
+    """What a rank tells the others if its job may enter windows."""
+
+    settings: object
+    """Unless these are the same, the ranks would sum different things."""
+    is_exact: bool
+    uses_nccl: bool
+    grid: tuple[str, int] | None
 
 
 class _Offer(NamedTuple):

@@ -7,7 +7,7 @@ import threading
 import time
 import warnings
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager, nullcontext, suppress
 from functools import partial
 from typing import Any, TypeVar
 
@@ -214,6 +214,27 @@ class RollCall:
 
     def _place(self) -> tuple[Any, str]:
         return default_store(), f"embank/{self._name}/{self._held}"
+
+
+class Arrivals:
+    """Names the ranks that a collective waits for. One that has waited a while says so in the store."""
+
+    def __init__(self, name: str, rank: int, size: int) -> None:
+        self._name, self._rank, self._size = name, rank, size
+
+    def note(self, number: int) -> None:
+        """This rank has come to the collective of this number."""
+        with suppress(RuntimeError):  # The store has gone with the first rank.
+            default_store().set(f"{self._name}-{self._rank}", str(number))
+
+    def late(self, number: int) -> list[int]:
+        store, keys = default_store(), [f"{self._name}-{rank}" for rank in range(self._size)]
+        try:
+            return [
+                rank for rank, it in enumerate(keys) if not store.check([it]) or int(store.get(it)) < number
+            ]
+        except RuntimeError:
+            return [0]
 
 
 @contextmanager

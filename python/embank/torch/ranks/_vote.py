@@ -12,11 +12,10 @@ from datetime import timedelta
 from typing import Any
 
 import torch
-import torch.distributed as dist
 
 from embank import Unavailable
 from embank.torch.ranks._exchange import Exchange
-from embank.torch.ranks._ranks import Ranks
+from embank.torch.ranks._ranks import Arrivals, Ranks
 
 _HEED_SIGNALS_EVERY_S = 0.1
 
@@ -25,7 +24,7 @@ class Vote:
     """Every rank must make it at the same point, and cast each vote in turn."""
 
     def __init__(self, exchange: Exchange, ranks: Ranks) -> None:
-        self._exchange, self._ranks = exchange, ranks
+        self._arrivals = Arrivals(f"{exchange.name}-voted", ranks.rank, ranks.size)
         self._group = exchange.own_group()
         self._work: Any = None
         self._objections = torch.zeros(1, dtype=torch.int32, device="cpu")
@@ -49,7 +48,7 @@ class Vote:
             with suppress(RuntimeError):  # The wait has timed out. Zero would mean no limit.
                 self._work.wait(timedelta(seconds=min(max(left, 0.001), _HEED_SIGNALS_EVERY_S)))
             if not self._work.is_completed():  # So that a timeout names only those who have not voted.
-                self._store().set(self._key(self._ranks.rank), str(self._number))
+                self._arrivals.note(self._number)
         try:
             self._work.wait()
         except RuntimeError:  # A rank has gone.
@@ -58,20 +57,7 @@ class Vote:
         return not self._objections.item()
 
     def not_complete(self) -> Unavailable:
-        store, keys = self._store(), map(self._key, range(self._ranks.size))
-        late = [
-            rank
-            for rank, key in enumerate(keys)
-            if not store.check([key]) or int(store.get(key)) < self._number
-        ]
         return Unavailable(
-            f"this step still waits for the ranks {late[:8]} to say that their "
+            f"this step still waits for the ranks {self._arrivals.late(self._number)[:8]} to say that their "
             "gradients are finite. Every rank must call step() equally often."
         )
-
-    def _key(self, rank: int) -> str:
-        return f"{self._exchange.name}-voted-{rank}"
-
-    @staticmethod
-    def _store() -> Any:
-        return dist.distributed_c10d._get_default_store()

@@ -201,8 +201,10 @@ class EarlyPush:
                 weight.source.bank.is_cleared_too_soon = False
 
     def _has_rounds(self) -> bool:
-        membership = self._trainer.membership
-        return bool(self._trainer.may_object and membership and membership.job.hosts > 1)
+        """Whether this step has a round to begin early. One in windows has none, and a vote must be final."""
+        if not (self._trainer.may_object and (membership := self._trainer.membership)):
+            return False
+        return membership.job.hosts > 1 and not membership.job._native.sums_next_step()
 
     def _push_or_keep_error(self, *, is_tentative: bool) -> None:
         """Raising in a backward pass would leave DDP's all-reduce unfinished."""

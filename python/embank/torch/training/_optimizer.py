@@ -20,7 +20,7 @@ from embank.torch.modules._guess import FetchTogether
 from embank.torch.modules._paddings import declare_paddings
 from embank.torch.modules._table_module import table_modules
 from embank.torch.ranks._exchange import Exchange
-from embank.torch.ranks._job import Membership, end_earlier_jobs
+from embank.torch.ranks._job import Membership, WindowSettings, end_earlier_jobs
 from embank.torch.ranks._join import EmptySteps
 from embank.torch.ranks._members import Members, end_jobs_with_members
 from embank.torch.ranks._ranks import Ranks
@@ -56,6 +56,9 @@ class Optimizer(torch.optim.Optimizer, Joinable):
     may run out of data, list it in PyTorch's ``Join`` after the model. A later optimizer over any of the same
     tables ends this one's job. Without a process group, it steps the job that you have declared, if any.
 
+    A job of several hosts enters windows by itself if its tables have a ``stride`` and its loop uses
+    :func:`prefetch`. ``job.stats()`` gives the stride, or why the job is out. See ``docs/guide/jobs.md``.
+
     With ``members``, the rows' gradients are averaged over the ranks that take part in a step, and a missing
     host fails the step through the manager's ``report_error``. A host that cannot reach the servers asks for
     no quorum, so the lighthouse drops it at ``join_timeout_ms``. You may wrap this optimizer in
@@ -81,22 +84,25 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             has a cache of its own and may take any number of steps. Training is neither exact nor repeatable.
         in_backward: In a synchronous job of several hosts, sends the rows' gradients as soon as
             ``backward()`` has computed them, so that the cache and the network work on them during DDP's
-            all-reduce. Other jobs gain nothing. The gradients cannot then be accumulated, clipped, scaled or
-            dropped, and no table can be read or saved before :meth:`step`. No row changes until that call,
-            so a loop that tries raises before any harm. Call :meth:`step` in every step. It raises any error
-            of the push. In a synchronous job, a NaN on any rank makes the step void for all. If you can, make
-            the optimizer before wrapping ``model`` in DDP: the all-reduce then starts without waiting for the
-            rows' gradients.
+            all-reduce. Other jobs gain nothing, nor do steps in windows. The gradients cannot then be
+            accumulated, clipped, scaled or dropped, and no table can be read or saved before :meth:`step`. No
+            row changes until that call, so a loop that tries raises before any harm. Call :meth:`step` in
+            every step. It raises any error of the push. In a synchronous job, a NaN on any rank makes the
+            step void for all. If you can, make the optimizer before wrapping ``model`` in DDP: the all-reduce
+            then starts without waiting for the rows' gradients.
         members: A ``torchft.Manager``, which then chooses the job's hosts, so that it goes on when some are
             lost. ``group`` is the replica group. :meth:`zero_grad` starts the quorum and :meth:`step` asks
             whether to commit, unless you have. It adds ``model`` and this optimizer to the state that heals
             a replica, and leaves the tables out of all that state. See ``docs/guide/losing-hosts.md``.
         host_timeout: As for :meth:`embank.Client.job`.
+        skip_ramp: As for :meth:`embank.Client.job`. It is only for tests and timing.
     """
 
     # GradScaler then calls step() after an overflow too, so that this rank takes its job's step.
     _step_supports_amp_scaling = True
     _has_been_in_join = False
+    _is_fused = False
+    """Whether the tables step in the backward pass, whatever their weights say."""
     _is_cut_short = False
     """Whether the rows' last step has yet to return. After an exception, a second call finishes it."""
 
@@ -119,9 +125,11 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         in_backward: bool = False,
         members: Any = None,
         host_timeout: float | None = None,
+        # Skipping the ramp is off by default: see `WindowOptions` in crates/cache/src/windows/machine.rs.
+        skip_ramp: bool = False,
     ) -> None:
         weights = (it.weight() for module in table_modules(model) for it in module._banks)
-        is_fused = any("_in_backward_optimizers" in vars(it) for it in weights)
+        is_fused = self._is_fused or any("_in_backward_optimizers" in vars(it) for it in weights)
         in_backward = in_backward or is_fused
         if members is not None and (in_backward or not synchronous):
             raise ValueError("with `members` the rows step only on a commit, so not in_backward or freely")
@@ -173,7 +181,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         if members is not None:
             self._follow_members(members, model, host_timeout)
         elif self._ranks.size > 1:
-            self._join_job(synchronous, host_timeout)
+            windows = WindowSettings(self.join_device, bool(skip_ramp), "fused" if is_fused else None)
+            self._join_job(synchronous, host_timeout, windows)
             add_load_hooks(model)  # It may have been converted in parts.
         else:
             end_earlier_jobs(self.tables, self._ranks)
@@ -216,7 +225,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         """Hands the pending gradients to their tables, which send them in the background.
 
         In a job each call is one step, even with no gradients or after an overflow. It waits only for this
-        rank's previous step.
+        rank's previous step. In windows, and in a vote on them, it waits for all ranks to call it.
 
         With ``dense``, the rows step when its rule reads the gradients: after its hooks, and before any
         weight moves. From then on a table's gradient can only be read or cleared, so **call**
@@ -224,7 +233,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         gradient raises ``WeightError``.
 
         If this raises, no table has accepted its gradient, and all are kept: call it again, after
-        :meth:`zero_grad` if you want to drop them. A signal handler may raise, as on Ctrl-C, after they were
+        :meth:`zero_grad` if you want to drop them. They cannot be dropped once other ranks may have summed
+        them, as after a timeout in windows. A signal handler may raise, as on Ctrl-C, after they were
         accepted. A second call then does not push them again, but in a job it is another step:
         ``job.next_step`` tells.
 
@@ -341,6 +351,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         if self._has_been_in_join:
             self._refuse_parted_schedules()
         self._has_been_in_join = True
+        self._membership.keep_out_of_windows()
         before_step = partial(self._rows_state.before_push, [])
         return EmptySteps(self._membership, self._trainer.exchange, before_step, self._trainer.may_object)
 
@@ -381,10 +392,10 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         members.rates, members.device = lambda: self._rates().tolist(), lambda: self.join_device
         members.has_gradients = lambda: any(it.grad is not None for it in model.parameters())
 
-    def _join_job(self, synchronous: bool, host_timeout: float | None) -> None:
+    def _join_job(self, synchronous: bool, host_timeout: float | None, windows: WindowSettings) -> None:
         trainer, first_step = self._trainer, max(it.first_step for it in self._banks)
         self._membership = trainer.membership = Membership(
-            self.tables, self._ranks, synchronous, first_step, host_timeout
+            self.tables, self._ranks, synchronous, first_step, host_timeout, windows
         )
         self._membership.assumes_all_ranks = trainer.average and self._ranks.group is None
         if synchronous:

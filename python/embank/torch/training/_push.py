@@ -209,7 +209,8 @@ class Pusher:
                 self._note_push(stages, is_tentative)
             else:
                 self._count_step([])
-            if type(error) is ValueError and self._trainer.exchange and "the same rate" in str(error):
+            is_of_job = "the same rate" in str(error) or "the same gradients" in str(error)
+            if type(error) is ValueError and self._trainer.exchange and is_of_job:
                 # A loop that skips NaNs would skip on this rank alone.
                 raise WeightError(str(error)) from None
             raise

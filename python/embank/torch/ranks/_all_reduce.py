@@ -1,0 +1,176 @@
+"""The all-reduce by which a job in windows sums its hot rows' gradients, and votes.
+
+A ring takes two hops for each rank, and would round a 16-bit sum at every one. So the ranks stand in a grid,
+whose first axis lies within a host. Along each axis in turn they exchange slices, and each adds up its own
+slice in 32 bits. The sums then go back the same way. Every float is added up by one rank, so all get the same
+bits, and a host's link carries no more bytes than in a ring. See `journal/design/windows-in-pytorch.md`.
+"""
+
+from __future__ import annotations
+
+import math
+import threading
+from collections import Counter
+from collections.abc import Sequence
+from contextlib import nullcontext
+from queue import SimpleQueue
+from typing import Any, NamedTuple
+from weakref import finalize, proxy
+
+import numpy as np
+import torch
+import torch.distributed as dist
+from numpy.typing import NDArray
+from torch import Tensor
+
+from embank import Job, Unavailable
+from embank.torch.ranks._ranks import Arrivals, default_store
+
+# Along an axis each rank sends a message to every other. A longer one is split in two, at two more hops.
+_LONGEST_AXIS = 32
+# A rank that has waited so long says that it has come, so that a timeout can name the others.
+_LONG_WAIT_S = 1.0
+
+
+class Layout(NamedTuple):
+    """It is the same on all of a job's ranks."""
+
+    hosts: tuple[int, ...]
+    """Each rank's."""
+    is_exact: bool
+    """Whether floats travel in 32 bits, and not as bfloat16."""
+    uses_nccl: bool
+
+    def axes(self) -> list[int]:
+        within = math.gcd(*Counter(self.hosts).values())
+        across = len(self.hosts) // within
+        divisors = (it for it in range(math.isqrt(across), 0, -1) if across % it == 0)
+        first = next(divisors) if across > _LONGEST_AXIS else 1
+        return [it for it in (within, first, across // first) if it > 1]
+
+
+def uses_nccl(group: dist.ProcessGroup | None, device: torch.device) -> bool:
+    """Whether the model's own gradients travel by NCCL."""
+    return device.type == "cuda" and "cuda:nccl" in dist.get_backend_config(group)
+
+
+def add_up(floats: Tensor, groups: Sequence[Any], dtype: torch.dtype, device: torch.device) -> Tensor:
+    """The sum over a grid, given this rank's group along each axis. A sum of flags is 0 only if all are."""
+
+    def exchange(slices: Tensor, group: Any) -> Tensor:
+        received = torch.empty_like(slices)
+        group.alltoall_base(received, slices, [], [], dist.AllToAllOptions()).wait()
+        return received
+
+    length = len(floats)
+    part = torch.empty(length + -length % math.prod(it.size() for it in groups), dtype=dtype, device=device)
+    part[:length], part[length:] = floats.to(device), 0
+    for group in groups:
+        part = exchange(part.view(group.size(), -1), group).sum(0, dtype=torch.float32).to(dtype)
+    for group in reversed(groups):
+        part = exchange(part.repeat(group.size(), 1), group).view(-1)
+    return part[:length].cpu()
+
+
+class _Sum:
+    """One all-reduce. It uses a plain lock, which a signal handler's exception cannot leave in disorder."""
+
+    def __init__(self, key: object, number: int, floats: Tensor) -> None:
+        self.key, self.number, self.floats = key, number, [floats]
+        self.outcome: Tensor | Exception | None = None
+        self.running = threading.Lock()
+        self.running.acquire()
+
+    def wait(self, seconds: float) -> bool:
+        return self.outcome is not None or self.running.acquire(timeout=min(seconds, threading.TIMEOUT_MAX))
+
+
+class Grid:
+    """Process groups of their own, and a thread, so that a sum goes on when its caller has timed out.
+
+    All of a job's ranks make it at the same point, with the same new ``name``. It outlives their job.
+    """
+
+    def __init__(self, name: str, layout: Layout, rank: int, device: torch.device) -> None:
+        self.name, self.layout, self._arrivals = (
+            name,
+            layout,
+            Arrivals(f"{name}-sum", rank, len(layout.hosts)),
+        )
+        place = sorted(range(len(layout.hosts)), key=layout.hosts.__getitem__).index(rank)
+        groups, spacing = [], 1
+        for axis, size in enumerate(layout.axes()):
+            own = place // spacing % size
+            store = torch._C._distributed_c10d.PrefixStore(
+                f"embank/{name}/grid/{axis}/{place - own * spacing}", default_store()
+            )
+            groups.append(_new_group(store, own, size, layout.uses_nccl))
+            spacing *= size
+        how = groups, torch.float32 if layout.is_exact else torch.bfloat16
+        device = device if layout.uses_nccl else torch.device("cpu")
+        add_up(torch.zeros(1, device="cpu"), *how, device)  # NCCL connects only now.
+        self._latest: _Sum | None = None
+        self._queue: SimpleQueue[_Sum | None] = SimpleQueue()
+        thread = threading.Thread(
+            target=_serve, args=(self._queue, *how, device), name="embank-sum", daemon=True
+        )
+        thread.start()
+        finalize(self, self._queue.put, None).atexit = False
+
+    def progress(self) -> tuple[str, int] | None:
+        """If it is the same on all ranks, their next job can use the grid too."""
+        if self._latest is None:
+            return self.name, 0
+        return (self.name, self._latest.number) if isinstance(self._latest.outcome, Tensor) else None
+
+    def sum(self, floats: Tensor, key: object, timeout: float) -> None:
+        """In place. A call with the ``key`` of the last one awaits that one's sum."""
+        if (latest := self._latest) is None or latest.key != key:
+            latest = self._latest = _Sum(key, latest.number + 1 if latest else 1, floats)
+        self._queue.put(latest)
+        if not latest.wait(patience := min(_LONG_WAIT_S, timeout / 2)):
+            self._arrivals.note(latest.number)
+            if not latest.wait(timeout - patience):
+                raise Unavailable(
+                    f"this step still waits for the ranks {self._arrivals.late(latest.number)[:8]} to sum "
+                    "the hot rows' gradients. Every rank must call step() equally often."
+                )
+        if not isinstance(latest.outcome, Tensor):
+            raise Unavailable(
+                f"the ranks cannot sum the hot rows' gradients, as when one has exited: {latest.outcome}"
+            ) from latest.outcome
+        floats.copy_(latest.outcome)
+
+
+class AllReduce:
+    """One job's ``all_reduce``. A job that can never enter windows is not connected, and never calls it."""
+
+    def connect(self, job: Job, grid: Grid) -> None:
+        self._job, self._grid = proxy(job), grid
+
+    def __call__(self, floats: NDArray[np.float32]) -> None:
+        # A signal handler may raise after the sum is back, so only the job can say whether it has taken that.
+        key, client = (self._job.name, self._job.stats().floats_summed), self._job.tables[0].client
+        self._grid.sum(torch.from_numpy(floats), key, client._options["timeout"])
+
+
+def _new_group(store: Any, rank: int, size: int, is_nccl: bool) -> Any:
+    if is_nccl:
+        nccl: Any = dist.ProcessGroupNCCL
+        return nccl(store, rank, size, nccl.Options())
+    return dist.ProcessGroupGloo(store, rank, size, dist.default_pg_timeout)
+
+
+def _serve(
+    queue: SimpleQueue[_Sum | None], groups: list[Any], dtype: torch.dtype, device: torch.device
+) -> None:
+    # On the model's stream, a sum that waits for a rank would hold up all of the GPU's later work.
+    cuda: Any = torch.cuda
+    with cuda.stream(cuda.Stream(device)) if device.type == "cuda" else nullcontext():
+        while wanted := queue.get():
+            if wanted.floats:
+                try:
+                    wanted.outcome = add_up(wanted.floats.pop(), groups, dtype, device)
+                except Exception as error:
+                    wanted.outcome = error
+                wanted.running.release()
