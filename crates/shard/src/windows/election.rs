@@ -6,7 +6,7 @@
 use std::hint::select_unpredictable;
 
 use embank_rows::{RowId, TableId};
-use embank_wire::{HotRows, Nominees, Rates, RowList, Stride};
+use embank_wire::{Nominees, Rates, RowList, Stride};
 
 use super::{moves, rule};
 use crate::apply::mentions::hash_of_row;
@@ -46,16 +46,11 @@ impl Shard {
             (a.table.salt.0, a.id).cmp(&(b.table.salt.0, b.id)).then_with(|| name(a).cmp(&name(b)))
         };
         hot.sort_unstable_by(|a, b| b.0.total_cmp(&a.0).then_with(|| in_order(a.1, b.1)));
-        let shards = self.config.shards as usize;
-        let mut rows_left = rule::MAX_HOT_ROWS.div_ceil(shards);
-        let mut bytes_left = (rule::MAX_HOT_BYTES / shards).min(HotRows::MAX_LIST_BYTES);
+        let mut floats_left = rule::HOT_FLOATS.div_ceil(self.config.shards as usize);
         hot.retain(|(_, row)| {
-            let bytes = HotRows::row_bytes(row.table.spec.row_floats());
-            let fits = rows_left > 0 && bytes <= bytes_left;
-            if fits {
-                (rows_left, bytes_left) = (rows_left - 1, bytes_left - bytes);
-            }
-            fits
+            let has_room = floats_left > 0;
+            floats_left = floats_left.saturating_sub(row.table.spec.dim.max(rule::LEAST_HOT_WIDTH));
+            has_room
         });
         hot.sort_unstable_by(|a, b| in_order(a.1, b.1));
         hot.iter().map(|(_, row)| (row.table.id, row.id)).collect()

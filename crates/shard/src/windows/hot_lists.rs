@@ -13,7 +13,7 @@ use super::WindowRound;
 use crate::shard::Shard;
 use crate::table::{RowBatch, current_floats};
 
-/// A job that dies leaves its lists behind, so the oldest go at this size. One job's take about 260 kB on all shards
+/// A job that dies leaves its lists behind, so the oldest go at this size. One job's take at most 70 kB on all shards
 /// together.
 const MAX_BYTES: usize = 4 << 20;
 const MAX_JOBS: usize = 1024;

@@ -9,10 +9,11 @@ use embank_wire::{Staleness, Stride};
 
 /// A row is hot if its [`heat`] is above this, times the steps of a window, under the default slack.
 const HEAT_FOR_A_STEP: f32 = 1.0 / 64.0;
-/// A job has at most so many hot rows in a window. Each shard has an equal share.
-pub const MAX_HOT_ROWS: usize = 16_384;
-/// The same for their values and optimizer's state.
-pub const MAX_HOT_BYTES: usize = 16 << 20;
+/// A job's hot rows have about so many floats in all, which every trainer sums in every step. Each shard takes its
+/// hottest rows until it has reached an equal share.
+pub const HOT_FLOATS: usize = 65_536;
+/// A narrower row counts as this wide, since finding and telling it cost no less.
+pub const LEAST_HOT_WIDTH: usize = 16;
 /// A table whose first steps are shorter than this gets no fewer hot rows for it.
 const LEAST_REACH: f32 = 0.16;
 /// See [`damped`].

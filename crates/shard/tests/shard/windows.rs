@@ -152,7 +152,7 @@ fn a_row_that_has_cooled_is_told_once_more_and_only_the_jobs_own_rounds_end_the_
 fn a_shard_keeps_its_share_of_the_hottest_rows_whatever_the_ids_of_their_tables() {
     let elect = |names: [&str; 2], hash_seed| {
         let mut job =
-            Job::of(Logged::new(ShardConfig::new(ShardId(0), 2048, hash_seed), ADAGRAD, Default::default()));
+            Job::of(Logged::new(ShardConfig::new(ShardId(0), 512, hash_seed), ADAGRAD, Default::default()));
         job.logged.change_catalog(|catalog| {
             let named =
                 |(id, name): (u32, &str)| TableInfo::new(TableId(id), name.into(), catalog.tables[0].spec);
@@ -165,17 +165,24 @@ fn a_shard_keeps_its_share_of_the_hottest_rows_whatever_the_ids_of_their_tables(
         Vec::from_iter(rows.iter().map(|(row, _)| (names[row.table.0 as usize - 2].to_string(), row.id.0)))
     };
     let elected = elect(["users", "items"], 0);
-    assert_eq!((elected.len(), elected.iter().filter(|it| it.1 == 19).count()), (16_384 / 2048, 2));
+    assert_eq!((elected.len(), elected.iter().filter(|it| it.1 == 19).count()), (4096 / 512, 2));
     assert_eq!(elected, elect(["items", "users"], 1));
 }
 
 #[test]
-fn wide_hot_rows_are_bounded_in_bytes() {
-    let mut job = Job::new();
-    let spec = TableSpec::new(1024, Optimizer::adagrad(0.001), Init::Zeros);
-    job.logged.change_catalog(|it| it.tables.push(TableInfo::new(TableId(2), "wide".into(), spec)));
-    job.end_window(1, &[], [nominating(&Vec::from_iter((0..1000).map(|id| (TableId(2), id, 9)))), quiet()]);
-    assert_eq!(job.hot().len(), HotRows::MAX_LIST_BYTES / HotRows::row_bytes(2048));
+fn the_hot_rows_are_bounded_in_floats_but_each_shard_may_have_one() {
+    let widest = embank_rows::MAX_DIM;
+    let cases = [(1, 1, 4096), (1, 64, 1024), (120, 64, 9), (1, widest, 65_536 / widest), (2048, widest, 1)];
+    for (shards, dim, expected) in cases {
+        let mut job =
+            Job::of(Logged::new(ShardConfig::new(ShardId(0), shards, 0), ADAGRAD, Default::default()));
+        let spec = TableSpec::new(dim, Optimizer::adagrad(0.001), Init::Zeros);
+        job.logged.change_catalog(|it| it.tables.push(TableInfo::new(TableId(2), "wide".into(), spec)));
+        let rows = Vec::from_iter((0..5000).map(|id| (TableId(2), id, 9)));
+        job.end_window(1, &[], [nominating(&rows), quiet()]);
+        assert_eq!(job.hot().len(), expected);
+        assert!((expected + 1) * HotRows::row_bytes(2 * dim) <= HotRows::MAX_LIST_BYTES);
+    }
 }
 
 #[test]
@@ -414,7 +421,7 @@ fn a_fuzzy_scan_and_the_log_since_give_the_same_bits_in_windows() {
 #[test]
 fn the_lists_of_dead_jobs_are_bounded_and_the_oldest_go_first() {
     let mut job = Job::new();
-    let (many, writer) = (Vec::from_iter((0..16_384).map(|id| (TABLE, id, 9))), job.logged.open());
+    let (many, writer) = (Vec::from_iter((0..4096).map(|id| (TABLE, id, 9))), job.logged.open());
     let mut others = 2..;
     let mut crowd = |job: &mut Job, count| {
         for other in others.by_ref().take(count) {
@@ -425,10 +432,10 @@ fn the_lists_of_dead_jobs_are_bounded_and_the_oldest_go_first() {
     };
     for _ in 0..2 {
         job.nominate(&[(1, 9)]);
-        crowd(&mut job, 20);
+        crowd(&mut job, 80);
         assert_eq!(job.hot(), [(1, true)]);
     }
-    crowd(&mut job, 20);
+    crowd(&mut job, 80);
     assert_eq!(told(&job.logged.shard), None);
 }
 
