@@ -2,6 +2,8 @@
 
 import os
 import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from functools import partial
 
@@ -15,6 +17,7 @@ from embank import _packed
 from embank._holders import Holder
 from harness import Cluster, wait_until
 from harness.process import is_running
+from harness.signals import Alarm, raise_alarm
 
 pytestmark = pytest.mark.filterwarnings("error::embank.StalenessWarning")
 
@@ -94,6 +97,41 @@ def test_evaluation_and_an_all_reduce_that_fails_change_no_step(connect, name):
     assert alone.job.next_step == entry + 6
     team.train(6)
     assert_follows_the_rule(team, first_rows, entry)
+
+
+def test_next_step_rises_only_in_a_step_that_is_accepted(connect, name, request):
+    """A signal cuts entering short, so the next step has to take its empty steps first."""
+
+    def sum_and_linger(floats):
+        team.sum(1, floats)
+        may_go_on.wait()
+
+    def interrupt_once_accepted():
+        wait_until(lambda: job.tables[0].stats().updates_accepted, "the step is accepted")
+        signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+
+    usual = signal.signal(signal.SIGUSR1, lambda *_: raise_alarm())
+    request.addfinalizer(partial(signal.signal, signal.SIGUSR1, usual))
+    team, may_go_on = Team(connect, name, [1, 1]), threading.Event()
+    (first, second), job = team.trainers, team.job
+    second.all_reduce, updates = sum_and_linger, first.updates()
+    with ThreadPoolExecutor(2) as pool:
+        helpers = pool.submit(second.train, 1), pool.submit(interrupt_once_accepted)
+        with pytest.raises(Alarm):
+            job.step(updates)
+        before = job.next_step
+        may_go_on.set()
+        first.all_reduce = lambda floats: raise_alarm()
+        with pytest.raises(Alarm):
+            job.step()
+        assert [it.result() for it in helpers] == [None, None]
+    assert 0 < before == job.next_step < second.job.next_step
+
+    first.all_reduce = partial(team.sum, 0)
+    team.each(lambda it: it.job.step())
+    assert job.next_step == second.job.next_step
+    team.finish()
+    assert_counted_once(team, [1, 1])
 
 
 @pytest.mark.parametrize("wire", ["f32", "compact"])

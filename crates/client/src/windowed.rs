@@ -38,7 +38,15 @@ pub(crate) struct Windowed {
     driver: ReentrantMutex<Cell<Option<OwningAllReduce>>>,
     /// An error that came after a step was accepted, and that no later call would meet by itself.
     untold: Mutex<Option<Error>>,
+    /// Where the trainer stood when it first tried its latest step, unless it has drained since.
+    before_step: Mutex<Option<Position>>,
     interrupted: fn() -> bool,
+}
+
+#[derive(Clone, Copy)]
+struct Position {
+    steps_taken: u64,
+    empty_steps: u64,
 }
 
 /// The right to carry out tasks.
@@ -55,7 +63,8 @@ impl Windowed {
         interrupted: fn() -> bool,
     ) -> Self {
         let driver = ReentrantMutex::new(Cell::new(Some(all_reduce)));
-        Self { cache, windows: Mutex::new(windows), driver, untold: Mutex::default(), interrupted }
+        let (untold, before_step) = Default::default();
+        Self { cache, windows: Mutex::new(windows), driver, untold, before_step, interrupted }
     }
 
     pub fn stats(&self) -> WindowStats {
@@ -79,9 +88,16 @@ impl Windowed {
         self.windows.lock().forgo(why)
     }
 
-    /// How many empty steps the job has taken to enter and leave windows.
+    /// How many empty steps the job has taken to enter and leave windows. Those that a step has had to take first count
+    /// only once that step is accepted, since the rise of the job's `next_step` tells an interrupted trainer that it was.
     pub fn empty_steps(&self) -> u64 {
-        self.windows.lock().empty_steps()
+        self.position().empty_steps
+    }
+
+    fn position(&self) -> Position {
+        let windows = self.windows.lock();
+        let now = Position { steps_taken: windows.steps_taken(), empty_steps: windows.empty_steps() };
+        self.before_step.lock().filter(|it| it.steps_taken == now.steps_taken).unwrap_or(now)
     }
 
     /// See [`Windows::end`].
@@ -133,14 +149,15 @@ impl Windowed {
     /// leaving windows, the trainer's next call goes on with that.
     fn step(&self, objection: Objection, operands: &mut [Operand], timeout: Duration) -> Result<Answer> {
         let mut driver = self.driver(timeout)?;
+        let earlier = self.position();
+        *self.before_step.lock() = Some(earlier);
         let untold = self.untold.lock().take();
         let prepared = untold.map_or_else(|| self.drive(&mut driver, Purpose::Lookup, &mut [], timeout), Err);
-        let earlier = self.windows.lock().steps_taken();
         let stepped = prepared.map_err(|error| with_updates_of(operands, error)).and_then(|()| {
             self.windows.lock().begin_step(Given::of(operands)?.gradients, objection)?;
             self.drive(&mut driver, Purpose::Step, operands, timeout)
         });
-        let is_accepted = self.windows.lock().steps_taken() > earlier;
+        let is_accepted = self.windows.lock().steps_taken() > earlier.steps_taken;
         match stepped {
             Err(told_once @ (Error::UpdatesLost(_) | Error::HistoryChanged)) if is_accepted => {
                 *self.untold.lock() = Some(told_once);
@@ -159,6 +176,7 @@ impl Windowed {
     fn drain(&self, timeout: Duration) -> Result<Answer> {
         let mut driver = self.driver(timeout)?;
         self.windows.lock().begin_drain()?;
+        *self.before_step.lock() = None;
         self.drive(&mut driver, Purpose::Drain, &mut [], timeout)?;
         let steps = self.steps_to_drain(timeout)?;
         let answer = self.cache.call(&Operation::Drain, &mut [], timeout)?;
