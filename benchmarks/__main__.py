@@ -24,6 +24,10 @@ CASES = {
     "delays": {
         "delay": "What distance, pauses, a killed server and many servers cost a step, in windows or not"
     },
+    "far_servers": {
+        "far": "DeepFM under DDP with its servers 5 ms away, in windows and not, against free rows",
+        "sums": "The hot rows' all-reduce on many ranks, against Gloo's ring and halving and doubling",
+    },
     "speed": {
         "native": "64 native workers on capped links, against PyTorch RPC and with each part turned off",
         "host": "The wait between two steps, and the CPU of a host, a lone worker and the servers",
@@ -38,7 +42,7 @@ CASES = {
         "quality": "The gate: held-out loss over synchronous training's, and the rows saved",
         "labels": "Whether each workload's loss exposes a system that cheats",
     },
-    "windows_gate": {"windows": "The same gate for native jobs in windows, with their hot rows and bytes"},
+    "windows_gate": {"windows": "The same gate for jobs in windows, with their hot rows and bytes"},
     "evaluation": {"evaluation": "The held-out loss of a job of several hosts, before a drain and after it"},
     "grown_table": {"grown": "What leases save and cost after 40,000 steps of 64 hosts, while ids drift"},
     "recovery": {

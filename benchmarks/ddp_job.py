@@ -62,6 +62,12 @@ class Job:
     seed: int
     all_reduce: str  # "direct" or "ring" in 16 bits, or "direct-f32".
     table: str = "clicks"
+    timed_steps: int | None = None  # The last ones. By default they are half of all.
+    model_ms: float = 0  # Around the timed steps, a sleep makes the dense layers take so long.
+
+    @property
+    def halfway(self):
+        return self.steps - self.timed_steps if self.timed_steps else self.steps // 2
 
     @property
     def all_ranks(self):
@@ -91,6 +97,8 @@ class Contender:
     wire: str = "f32"
     hops: int | None = None
     slack: float | None = None
+    stride: int | None = None
+    skip_ramp: bool = False
 
     @property
     def is_ours(self):
@@ -98,6 +106,7 @@ class Contender:
 
     def __str__(self):
         details = f", hops={self.hops}" * bool(self.hops) + f", slack={self.slack}" * (self.slack is not None)
+        details += f", stride={self.stride}" * (self.stride is not None) + ", no ramp" * self.skip_ramp
         return self.kind if self.kind == "free" else f"{self.kind}, {self.wire}{details}"
 
 
@@ -138,6 +147,25 @@ def write_weights(job, table, ids):
     return numbers
 
 
+def prepare_without_weights(job, ranks):
+    """Enough for embank and for free rows, and much quicker for a long run. Other ranks' parts are holes."""
+    steps = job.steps + job.heldout_steps
+    ids, labels = (
+        np.lib.format.open_memmap(job.folder / f"{name}.npy", "w+", kind, (job.all_ranks, steps, *shape))
+        for name, kind, shape in [
+            ("ids", np.int64, (job.batch, *WORKLOADS[job.workload])),
+            ("labels", np.float32, (job.batch,)),
+        ]
+    )
+    for rank in ranks:
+        own = Stream(job.workload, seed=job.seed, worker=rank).take(job.steps * job.batch)
+        stream = Stream(job.workload, seed=job.seed, worker=None)
+        heldout = [stream.take(job.heldout_steps * job.batch) for _ in range(rank + 1)][-1]
+        for array, parts in zip((ids, labels), zip(own, heldout, strict=True), strict=True):
+            array[rank] = np.concatenate(parts).view(array.dtype).reshape(array.shape[1:])
+    (job.folder / "numbers.npy").symlink_to("ids.npy")
+
+
 def load_batches(job, rank, is_renumbered):
     ids = job.load("numbers" if is_renumbered else "ids")[rank]
     if not job.is_ragged:
@@ -146,13 +174,14 @@ def load_batches(job, rank, is_renumbered):
     return list(map(lay_out, ids, many_tables.table_of(job.load("ids")[rank])))
 
 
-def open_table(client, job, name, width, slack=None):
+def open_table(client, job, name, width, slack=None, stride=None):
+    windows = {} if stride is None else {"stride": stride}  # Release 0.5 has none.
     return client.table(
         name,
         dim=int(width),
         optimizer=embank.RowwiseAdagrad(lr=job.lr, eps=EPS, initial_accumulator=0.0),
         init=embank.Uniform(-0.01, 0.01, seed=job.seed),
-        staleness=embank.Staleness(slack=slack),
+        staleness=embank.Staleness(slack=slack, **windows),
     )
 
 
@@ -252,18 +281,29 @@ def train(job, contender, address=None, counters=dict):
 
     def note(moment):
         readings[moment] = {"seconds": time.monotonic(), **laps.totals, **counters()}
+        stats = sparse.job.stats() if hasattr(getattr(sparse, "job", None), "stats") else None
+        readings[moment] |= {it: getattr(stats, it, 0) for it in ("steps_in_windows", "stride", "hot_rows")}
+
+    def take_the_models_time(_rows, _ids, output):
+        """The sleep comes after the dense layers' backward pass, so DDP's all-reduce overlaps it."""
+        deadline = time.monotonic() + job.model_ms / 1e3
+        if step >= job.halfway - 32:
+            output.register_hook(lambda _: time.sleep(max(0, deadline - time.monotonic())))
 
     with ExitStack() as stack:
         rows = make_rows(job, contender, address, stack, batches)
         rows.register_forward_pre_hook(lambda *_: laps.end("forward"))
         rows.register_forward_hook(lambda *_: laps.end("rows"))
+        if job.model_ms:
+            rows.register_forward_hook(take_the_models_time)
         torch.manual_seed(job.seed)
         model = MODELS[job.model](rows, job.dim, fields)
         towers = [it for name, it in model.named_parameters() if not name.startswith("embedding.")]
         dense = torch.optim.Adam(towers, lr=DENSE_LR, fused=True)
         sparse = rows if contender.kind == "embank.torchrec" else None
         if contender.kind == "embank":
-            sparse = embank.torch.Optimizer(model, average=True, in_backward=True)
+            ramp = {"skip_ramp": True} if contender.skip_ramp else {}
+            sparse = embank.torch.Optimizer(model, average=True, in_backward=True, **ramp)
         parallel = distribute(job, model)
 
         # Importing PyTorch leaves a full collection nearly due, which would stop one rank in one early step.
@@ -273,7 +313,7 @@ def train(job, contender, address=None, counters=dict):
         note("start")
         for step, batch in enumerate(rows.batches(batches[: job.steps])):
             laps.end("loader")
-            if step == job.steps // 2:
+            if step == job.halfway:
                 note("halfway")
             loss = nn.functional.binary_cross_entropy_with_logits(parallel(numbers, batch), labels[step])
             dense.zero_grad()
@@ -320,7 +360,10 @@ def make_rows(job, contender, address, stack, batches):
     named = (
         zip(many_tables.NAMES, many_tables.WIDTHS, strict=True) if job.is_ragged else [(job.table, job.dim)]
     )
-    tables = [open_table(client, job, f"embedding_bags.{name}", dim, contender.slack) for name, dim in named]
+    tables = [
+        open_table(client, job, f"embedding_bags.{name}", dim, contender.slack, contender.stride)
+        for name, dim in named
+    ]
     direct = EmbankCollection(tables) if job.is_ragged else EmbankRows(job, *tables)
     if contender.kind == "embank":
         return direct

@@ -5,8 +5,10 @@ Each rank has a cache of its own, and so counts as a host.
 """
 
 import argparse
+import itertools
 import json
 import tempfile
+from collections import Counter
 from pathlib import Path
 
 import numpy as np
@@ -16,6 +18,7 @@ from torch import nn
 
 import embank
 import embank.torch
+from embank.workloads import Stream
 
 OPTIMIZERS = {
     "sgd": embank.Sgd,
@@ -24,6 +27,7 @@ OPTIMIZERS = {
     "adam": embank.Adam,
 }
 COUNTERS = "host_rows", "rows_pulled", "rows_pushed", "rows_peeked"
+HELDOUT = 400_000
 
 
 class DeepFM(nn.Module):
@@ -72,26 +76,32 @@ class PlainTable(nn.Module):
         self.values[used] -= lr * move
 
 
-def load(options, name):
-    ids, labels = (np.load(options.trace / f"{name}.{part}.npy") for part in ("ids", "labels"))
+def load(options, rank):
+    """A rank's samples, or with None the held-out ones."""
+    if options.workload:
+        count = HELDOUT if rank is None else options.steps * options.batch
+        ids, labels = Stream(options.workload, seed=options.seed, worker=rank).take(count)
+    else:
+        name = "heldout" if rank is None else f"worker-{rank:05}"
+        ids, labels = (np.load(options.trace / f"{name}.{part}.npy") for part in ("ids", "labels"))
     return torch.from_numpy(ids.view(np.int64)), torch.from_numpy(labels)
 
 
 def batches(options, rank):
-    ids, labels = load(options, f"worker-{rank:05}")
+    ids, labels = load(options, rank)
     whole = len(labels) // options.batch * options.batch
     return list(zip(ids[:whole].split(options.batch), labels[:whole].split(options.batch), strict=True))
 
 
 def open_table(client, options):
-    staleness = embank.Staleness(slack=options.slack)
+    staleness = embank.Staleness(slack=options.slack, stride=options.stride)
     optimizer, init = OPTIMIZERS[options.optimizer](lr=options.lr), embank.Normal(0, 0.01, options.seed)
     return client.table("rows", dim=options.dim, optimizer=optimizer, init=init, staleness=staleness)
 
 
-def new_model(embedding, options):
+def new_model(embedding, fields, options):
     torch.manual_seed(options.seed)
-    model = DeepFM(embedding, load(options, "heldout")[0].shape[1], options.dim)
+    model = DeepFM(embedding, fields, options.dim)
     return model, torch.optim.Adam(model.tower.parameters(), lr=1e-3, fused=True)
 
 
@@ -103,13 +113,13 @@ def schedule(options, step, steps):
 def train_synchronously(options):
     ranks = [batches(options, rank) for rank in range(options.workers)]
     joint = [[torch.cat(part) for part in zip(*step, strict=True)] for step in zip(*ranks, strict=True)]
-    ids, labels = zip(*joint, load(options, "heldout"), strict=True)
+    ids, labels = zip(*joint, load(options, None), strict=True)
     vocabulary, indices = torch.cat(ids).unique(return_inverse=True)
     *steps, heldout = zip(indices.split([len(it) for it in ids]), labels, strict=True)
     with embank.local() as client:  # A table that nobody has trained has the first values.
         table = open_table(client, options)
         rows = PlainTable(torch.from_numpy(table.read(vocabulary.numpy())[0]), table.optimizer)
-    model, dense = new_model(rows, options)
+    model, dense = new_model(rows, indices.shape[1], options)
     for step, batch in enumerate(steps):
         dense.zero_grad()
         model(*batch).backward()
@@ -126,11 +136,16 @@ def train_rank(options, rank, meeting_place, report):
     dist.broadcast_object_list(address)
     with cluster or embank.connect(address[0], cache=cache) as client:
         table = open_table(client, options)
-        model, dense = new_model(embank.torch.Embedding(table), options)
-        parallel, sparse = nn.parallel.DistributedDataParallel(model), embank.torch.Optimizer(model)
-        own, inputs = batches(options, rank), {model.embedding: lambda batch: batch[0]}
+        own, strides, hot_rows = batches(options, rank), [], []
+        model, dense = new_model(embank.torch.Embedding(table), own[0][0].shape[1], options)
+        parallel = nn.parallel.DistributedDataParallel(model)
+        sparse = embank.torch.Optimizer(model, skip_ramp=options.no_ramp)
+        inputs, length = {model.embedding: lambda batch: batch[0]}, options.epoch_steps or len(own)
+        epochs = (embank.torch.prefetch(own[at : at + length], inputs) for at in range(0, len(own), length))
         scheduler = torch.optim.lr_scheduler.LambdaLR(sparse, lambda step: schedule(options, step, len(own)))
-        for batch in embank.torch.prefetch(own, inputs):
+        for batch in itertools.chain.from_iterable(epochs):
+            strides.append((windows := sparse.job.stats()).stride)
+            hot_rows.append(windows.hot_rows)
             loss = parallel(*batch)
             dense.zero_grad()
             sparse.zero_grad()
@@ -145,7 +160,13 @@ def train_rank(options, rank, meeting_place, report):
             updates, *totals = counts.tolist()
             assert client.table_stats(table.name)[1] == updates, "not exactly once"
             figures = dict(zip(COUNTERS, totals, strict=True))
-            ids, labels = load(options, "heldout")
+            # As in `embank bench --warmup 50%`, these two are of the second half.
+            late = strides[len(own) // 2 :]
+            figures["counters"] = Counter(f"steps_at_stride_{it}" for it in late) | Counter(steps=len(late))
+            figures["hot_rows"] = np.mean(hot_rows[len(own) // 2 :])
+            figures["steps_in_windows"] = sparse.job.stats().steps_in_windows
+            ids, labels = load(options, None)
+            del model.embedding
             model.embedding = nn.Identity()
             loss = model(torch.from_numpy(table.read(ids)[0]), labels).item()
             report.put({"heldout_log_loss": loss, **figures})
@@ -167,7 +188,11 @@ def train_under_ddp(options):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     add = parser.add_argument
-    add("--trace", type=Path, required=True)
+    samples = parser.add_mutually_exclusive_group(required=True)
+    samples.add_argument("--trace", type=Path)
+    samples.add_argument("--workload", choices=["clicks", "shop"])
+    add("--steps", type=int, default=3000, help="of a workload")
+    add("--epoch-steps", type=int, help="begin a new loop over prefetch after so many steps")
     add("--workers", type=int, default=8)
     add("--batch", type=int, default=128)
     add("--dim", type=int, default=16)
@@ -179,6 +204,8 @@ def main():
     # crates/wire/src/staleness.rs.
     add("--wire", choices=["f32", "int8", "compact"])
     add("--slack", type=float)
+    add("--stride", type=int, help="the table's; 0 keeps the job out of windows")
+    add("--no-ramp", action="store_true", help="enter windows at once, which is only for timing")
     add("--lr-warmup", type=int, default=0, help="steps over which the rows' rate rises evenly")
     add("--lr-decay", action="store_true", help="let the rows' rate fall evenly to zero")
     options = parser.parse_args()

@@ -42,8 +42,16 @@ def machines():
     parser.add("--run", "run", "the name of this run")
     parser.add("--flags", "", "more for `embank bench`, or for `embank coordinator`")
     parser.add("--server-flags", "")
-    parser.add("--contenders", ["synchronous", "free", "two-hops", "embank"], "also one-hop")
+    parser.add(
+        "--contenders",
+        ["synchronous", "free", "two-hops", "embank"],
+        "also one-hop, and embank-rounds at stride 0",
+    )
     parser.add("--steps", 100, "of the PyTorch job")
+    parser.add("--timed-steps", None, "its last ones (default: half)", type=int)
+    parser.add("--model-ms", 0.0, "a sleep makes its dense layers take so long, around the timed steps")
+    parser.add("--stride", None, "of either job's table; 0 keeps it out of windows", type=int)
+    parser.add("--no-ramp", False, "enter windows at once. That is only for timing, and harms the loss")
     parser.add("--seed", 0)
     parser.add("--seconds", 240)
     options = parser.parse(PARTS, default=["report"])
@@ -97,6 +105,9 @@ def native(options, layout):
         if layout.role == "first":
             flags = f"--cluster {layout.address} --listen {meeting} --json {NATIVE} {options.flags}"
             flags += f" --hosts {hosts} --workers {hosts * options.workers}"
+            flags += (
+                f" --stride {options.stride}" * (options.stride is not None) + " --no-ramp" * options.no_ramp
+            )
             report = subprocess.check_output([*EMBANK, "bench", "--insecure", *flags.split()])
             (layout.folder / "native.json").write_bytes(report)
         elif layout.role == "host":

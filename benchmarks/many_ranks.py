@@ -21,7 +21,6 @@ from torch import nn
 
 import embank
 import embank.torch
-from embank.workloads import Stream
 
 CONTENDERS = {
     "synchronous": Contender("all-to-all", "f32", hops=2),
@@ -29,6 +28,7 @@ CONTENDERS = {
     "two-hops": Contender("all-to-all", "int8", hops=2),
     "free": Contender("free"),
     "embank": Contender("embank", "compact"),
+    "embank-rounds": Contender("embank", "compact", stride=0),
 }
 BATCH, DIM, LR, TIMEOUT_S = 512, 64, 0.02, 5
 
@@ -59,16 +59,26 @@ def compete(options, layout, local_rank):
     with tempfile.TemporaryDirectory() as folder:
         shape = hosts, options.workers, options.steps, 2, BATCH, DIM
         job = Job(Path(folder), "clicks", "deepfm", *shape, LR, options.seed, "direct")
-        prepare_own_share(job, layout.address)
+        job = replace(job, timed_steps=options.timed_steps, model_ms=options.model_ms)
+        ddp_job.prepare_without_weights(job, [rank])
+        if any(CONTENDERS[it].kind == "all-to-all" for it in options.contenders):
+            prepare_own_share(job, layout.address)
         for number, name in enumerate(options.contenders):
             job = replace(job, table=f"{options.run}-{number}")
-            logits, labels, readings = ddp_job.train(job, CONTENDERS[name], layout.address)
+            contender = CONTENDERS[name]
+            if name == "embank":
+                contender = replace(contender, stride=options.stride, skip_ramp=options.no_ramp)
+            logits, labels, readings = ddp_job.train(job, contender, layout.address)
             loss = nn.functional.binary_cross_entropy_with_logits(logits.double(), labels.double())
             spent = [readings["end"][it] - readings["halfway"][it] for it in ("seconds", *PHASES)]
             dist.all_reduce(sums := torch.tensor([loss, *spent], dtype=torch.float64))
             loss, *spent = (sums / job.all_ranks).tolist()
-            ms = [round(1e3 * it / (job.steps - job.steps // 2), 1) for it in spent]
+            ms = [round(1e3 * it / (job.steps - job.halfway), 1) for it in spent]
             row = {"Run": options.run, "Rows": name, "Ranks": job.all_ranks, "Loss": f"{loss:.6f}"}
+            row |= {"Loss": "no ramp"} if contender.skip_ramp else {}
+            row |= {"Stride": readings["end"]["stride"], "Hot rows": readings["end"]["hot_rows"]}
+            in_windows = readings["end"]["steps_in_windows"] - readings["halfway"]["steps_in_windows"]
+            row["In windows"] = round(in_windows / (job.steps - job.halfway), 2)
             if rank == 0:
                 with (layout.folder / "ranks.jsonl").open("a") as file:
                     print(json.dumps(row | dict(zip(("Step, ms", *PHASES), ms, strict=True))), file=file)
@@ -78,10 +88,7 @@ def compete(options, layout, local_rank):
 def prepare_own_share(job, address):
     """Like `ddp_job.prepare`, which is too large for one machine here. Other ranks' parts are holes."""
     rank, everyone = dist.get_rank(), job.all_ranks
-    heldout = Stream(job.workload, seed=job.seed, worker=None)
-    parts = [heldout.take(job.heldout_steps * job.batch) for _ in range(rank + 1)][-1]
-    parts = Stream(job.workload, seed=job.seed, worker=rank).take(job.steps * job.batch), parts
-    ids, labels = map(np.concatenate, zip(*parts, strict=True))
+    ids = np.array(job.load("ids")[rank]).view(np.uint64)
 
     # Each id goes to the rank that its hash names, which numbers the ids of that shard.
     batch = embank.Batch(ids)
@@ -103,10 +110,8 @@ def prepare_own_share(job, address):
             values.ravel()
         )
 
-    shape = job.steps + job.heldout_steps, job.batch
-    write("labels", labels.reshape(shape))
-    write("ids", ids.view(np.int64).reshape(*shape, -1))
-    write("numbers", numbers.astype(np.int32)[batch.inverse].reshape(*shape, -1))
+    (job.folder / "numbers.npy").unlink()
+    write("numbers", numbers.astype(np.int32)[batch.inverse].reshape(ids.shape))
 
     # In two hops a rank holds another shard than in one.
     shards = [shard_of(job, it) for it in range(everyone)]

@@ -108,6 +108,8 @@ def scoreboard():
     parser.add("--rivals", RIVALS, choices=[*RIVALS, "usual-torchrec", "embank.torchrec", "none"])
     parser.add("--all-reduce", "direct", "of the dense gradients, in 16 bits", choices=["direct", "ring"])
     parser.add("--lr", None, "of the rows, in place of the best for synchronous training", type=float)
+    parser.add("--stride", None, "of embank's tables; 0 keeps the job out of windows", type=int)
+    parser.add("--no-ramp", False, "enter windows at once. That is only for timing, so no loss is shown")
     parser.add("--why", False, "also show how full the links are, and the parts of a rank's step")
     for name, default in {"--hosts": 4, "--servers": 4, "--dim": 64}.items():
         parser.add(name, default)
@@ -123,6 +125,8 @@ def scoreboard():
     os.environ |= {"PATH": PATH, "OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "eth0"}
     multiprocessing.set_forkserver_preload(["torch", "torch._dynamo"])
     lines = {name: LINES[name]._replace(ranks=options.ranks or LINES[name].ranks) for name in options.names}
+    for name, line in lines.items():
+        lines[name] = line._replace(ours=replace(line.ours, stride=options.stride, skip_ramp=options.no_ramp))
     testbed, results = Testbed(options), defaultdict(list)
     for seed in options.seeds:
         for kind, ranks in sorted({(line.job, line.ranks) for line in lines.values()}):
@@ -177,7 +181,8 @@ def describe_line(name, seeds):
         return run.ms / runs["embank"].ms
 
     def rise(run, runs):
-        return run.log_loss / runs["synchronous"].log_loss - 1 if "synchronous" in runs else None
+        is_known = "synchronous" in runs and not run.contender.skip_ramp
+        return run.log_loss / runs["synchronous"].log_loss - 1 if is_known else None
 
     forms = [runs["all-to-all"].contender for runs in seeds if "all-to-all" in runs]
     return {
@@ -189,6 +194,7 @@ def describe_line(name, seeds):
         "Over TorchRec": cell("torchrec", lead, "{:.2f}", spread),
         "Loss": cell("embank", rise, "{:+.3%}", spread),
         "Bytes a sample": cell("embank", lambda run, _: run.bytes_per_sample, "{:.0f}"),
+        "Steps in windows": cell("embank", lambda run, _: run.details["in_windows"] or None, "{:.0%}"),
         "All-to-all's wire/hops": " ".join(sorted({f"{it.wire}/{it.hops}" for it in forms})),
         "Its loss": cell("all-to-all", rise, "{:+.3%}"),
         "Its bytes": cell("all-to-all", lambda run, _: run.bytes_per_sample, "{:.0f}"),
@@ -263,7 +269,7 @@ class Testbed:
             return readings[0][last][counter] - readings[0][first][counter]
 
         def per_step(counter, its=readings[0]):
-            return (its["end"][counter] - its["halfway"].get(counter, 0)) / (job.steps - job.steps // 2)
+            return (its["end"][counter] - its["halfway"].get(counter, 0)) / (job.steps - job.halfway)
 
         details = {}
         for role, machines in ("host", hosts), ("server", servers):
@@ -275,6 +281,7 @@ class Testbed:
         details["agent_cpu_ms"] = round(1e3 * per_step("agent_cpu") / len(hosts), 1)
         for phase in (it + suffix for it in PHASES for suffix in ("", "_cpu")):
             details[f"{phase}_ms"] = round(1e3 * statistics.mean(per_step(phase, it) for it in readings), 2)
+        details["in_windows"] = round(per_step("steps_in_windows"), 2)
 
         samples, seconds = job.batch * job.all_ranks, rise("seconds", "halfway", "end")
         ms = 1e3 * per_step("seconds")

@@ -259,8 +259,13 @@ def train(line, seed, flags, data):
     with samples_of(line, seed, data) as samples:
         if not line.is_deepfm:
             return bench(f"{samples} {setup} {flags}")
-        command = [sys.executable, ROOT / "benchmarks/deepfm.py", *samples.split(), *flags.split()]
-        return json.loads(subprocess.check_output(command))
+        return deepfm(f"{samples} {flags}")
+
+
+def deepfm(flags):
+    return json.loads(
+        subprocess.check_output([sys.executable, ROOT / "benchmarks/deepfm.py", *flags.split()])
+    )
 
 
 @contextlib.contextmanager

@@ -1,4 +1,4 @@
-"""What do long rounds cost in model quality? Native jobs in windows, against synchronous training."""
+"""What do long rounds cost in model quality? Jobs in windows, against synchronous training."""
 
 import contextlib
 import functools
@@ -9,7 +9,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from quality import MAX_MEAN, RATE_SEEDS, REAL_DATA, Line, best_rate, samples_of
+from quality import MAX_MEAN, RATE_SEEDS, REAL_DATA, Line, best_rate, deepfm, samples_of
 from runner import Options, bench, load, print_table, save
 
 STEPS = "--steps 3000"
@@ -36,15 +36,22 @@ LINES = [
     Line("crowded sessions", "crowded-sessions", 8, 2048, 0.07),
     Line("clicks, 65,536 samples a step", "clicks", 8, 8192, 0.05, "--steps 2500"),
 ]
+# In PyTorch, under DDP. Each new epoch takes the job out of windows until a later vote.
+LINES += [
+    Line(f"{name}, DeepFM{epochs}", name.lower(), 8, batch, 0.05, flags, is_deepfm=True)
+    for name, batch in {"MovieLens": 40, "clicks": 128, "sessions": 256}.items()
+    for epochs, flags in {"": "", ", epochs of 300 steps": "--epoch-steps 300"}.items()
+]
 
 
 def windows():
-    """The quality gate for native jobs that train in windows, with the real ramp and the compact wire.
+    """The quality gate for jobs that train in windows, with the real ramp and the compact wire.
 
     Each run has about 3,000 steps, and is paired with synchronous training from the same seed, at the rate
     that is best for that. A line passes if the mean rise in held-out log loss is at most 0.05%, and all of
-    the second half of each run was at the full stride. The first seed is also run with a round in every
-    step, to compare the loss and the bytes. The exit status is 1 if a line fails or cannot be run.
+    the second half of each run was at the full stride, or with epochs half of that. The first seed is also
+    run with a round in every step, to compare the loss and the bytes. The lines of DeepFM run in PyTorch.
+    The exit status is 1 if a line fails or cannot be run.
 
     Runs go into results/windows_gate.csv. The help of the case `quality` describes the real data.
     """
@@ -82,7 +89,7 @@ def judge(runs, line, options):
     reference, first = pairs[0]
     if not line.limits:
         verdict = "reported"
-    elif any(own["at_stride"] < 1 for _, own in pairs):
+    elif any(own["at_stride"] < (0.5 if "--epoch" in line.flags else 1) for _, own in pairs):
         verdict = "NOT AT THE STRIDE"
     else:
         verdict = "passed" if statistics.fmean(rises) <= MAX_MEAN else "FAILED"
@@ -93,8 +100,8 @@ def judge(runs, line, options):
         "Each seed": ", ".join(f"{100 * it:+.3f}" for it in rises),
         "Without windows": f"{without['log_loss'] / reference['log_loss'] - 1:+.3%}",
         "Hot rows": f"{first['hot_rows']:,.0f}",
-        "Bytes a sample": f"{first['bytes']:,.0f}",
-        "Over those without": f"{first['bytes'] / without['bytes']:.2f}",
+        "Bytes a sample": f"{first['bytes']:,.0f}" if first["bytes"] else "",
+        "Over those without": f"{first['bytes'] / without['bytes']:.2f}" if without["bytes"] else "",
         "Verdict": verdict,
     }
 
@@ -117,17 +124,23 @@ class Runs:
 
     def one(self, line, seed, samples, lr, stride):
         flags = f"--workers {line.hosts} --batch {line.batch} --lr {lr} --seed {seed} {line.flags}".strip()
-        flags += " --peer synchronous" if stride is None else f" --barrier --stride {stride}"
-        key = f"{line.data} {flags}"
+        flags += (
+            " --peer synchronous"
+            if stride is None
+            else " --barrier" * (not line.is_deepfm) + f" --stride {stride}"
+        )
+        # The reference has no epochs.
+        flags = re.sub(r" --epoch-steps \d+", "", flags) if stride is None else flags
+        key = f"{line.data} {flags}" + " DeepFM" * line.is_deepfm
         if key in self.known and (stride is None or self.options.resume):
             return self.known[key]
-        report = bench(f"{samples()} {SETUP} {flags}")
-        counters = report["counters"]
+        report = deepfm(f"{samples()} {flags}") if line.is_deepfm else bench(f"{samples()} {SETUP} {flags}")
+        counters = report.get("counters", {})
         figures = {
             # JSON has no number for the loss of a run that diverged.
             "log_loss": report["heldout_log_loss"] or math.inf,
-            "bytes": report["bytes_per_sample"] or 0,
-            "hot_rows": report["hot_rows"] or 0,
+            "bytes": report.get("bytes_per_sample") or 0,
+            "hot_rows": report.get("hot_rows") or 0,
             "at_stride": counters.get(f"steps_at_stride_{stride}", 0) / counters.get("steps", 1),
         }
         with self.lock:
