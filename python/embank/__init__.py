@@ -61,6 +61,7 @@ from embank._errors import (
     Unavailable,
     UpdatesLost,
 )
+from embank._hashing import hash_ids
 from embank._imports import Import, Receipt
 from embank._job import Job
 from embank._local import local
@@ -126,6 +127,7 @@ __all__ = [
     "Zeros",
     "__version__",
     "connect",
+    "hash_ids",
     "list_checkpoints",
     "local",
     "prune_checkpoints",

@@ -5,7 +5,7 @@
 
 import os
 import re
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from copy import deepcopy
 from datetime import datetime, timezone
 from typing import Any
@@ -49,6 +49,8 @@ class Reader:
             other parts' files are not read.
         deltas: Where an export's deltas appear, if not in its folder. They may follow an earlier full export
             of the table, since those which this one includes are passed over.
+        version: Hold only the version with this number. By default it takes the latest, or the one that
+            `embank pin` has named.
 
     Raises:
         FileError: A file is missing or damaged. The message names it.
@@ -63,6 +65,7 @@ class Reader:
         ids: ArrayLike | Mapping[str, ArrayLike] | None = None,
         part: tuple[int, int] | None = None,
         deltas: Url | None = None,
+        version: int | None = None,
     ) -> None:
         tables: dict[str, NDArray[np.uint64] | None] | None = None if table is None else {table: None}
         if isinstance(ids, Mapping):
@@ -73,7 +76,9 @@ class Reader:
         number, parts = (0, 1) if part is None else part
         chosen = tables, None if ids is None else as_ids(ids).reshape(-1), (number, parts)
         deltas = None if deltas is None else os.fspath(deltas)
-        self._reader = _native.Reader(location, deltas, checkpoint, *chosen)
+        self._reader = _native.Reader(location, deltas, checkpoint, *chosen, version)
+        if version is not None and not self.versions:
+            raise ValueError(f"{location} has no version {version}")
         # A URL that has only saves or checkpoints so far may gain versions.
         self._awaited = None
         if not isinstance(url, Save) and self._reader.is_checkpoint():
@@ -154,20 +159,50 @@ class Reader:
         row_ids = as_ids(ids)
         return self._reader.covers(row_ids.reshape(-1), table).reshape(row_ids.shape)
 
+    def scan(
+        self, *, table: str | None = None, version: int | None = None, batch: int = 65_536
+    ) -> Iterator[tuple[NDArray[np.uint64], Values]]:
+        """Yield each trained id of a table once, with the row that `lookup` gives, up to `batch` at a time.
+
+        The order is arbitrary. All batches are of one `version`, by default the newest at this call, even if
+        the reader is refreshed meanwhile. An export has no versions, so each of its rows is as it is when
+        the scan gets there. A padding id that gives zeros is left out.
+
+        Raises:
+            ValueError: It holds several tables and none is named, or it does not hold the version. That may
+                happen in the middle, after two refreshes.
+        """
+        if batch < 1:
+            raise ValueError(f"batch must be at least 1; got {batch}")
+        reader = self._reader
+        version = max(reader.versions(), default=None) if version is None else version
+        reader.contains(
+            np.zeros(0, np.uint64), table, version
+        )  # A generator would raise only when it is run.
+
+        def batches() -> Iterator[tuple[NDArray[np.uint64], Values]]:
+            place: int | None = 0
+            while place is not None:
+                ids, values, place = reader.scan(table, version, place, batch)
+                for at in range(0, len(ids), batch):
+                    yield ids[at : at + batch], values.reshape(len(ids), -1)[at : at + batch]
+
+        return batches()
+
     def dense(self, version: int | None = None) -> dict[str, NDArray[Any]]:
         """Return a copy of the dense weights of a `version`, by default the newest."""
         return {name: from_tensor(*tensor) for name, tensor in self._reader.dense(version)}
 
     def refresh(self) -> int:
-        """Take the latest version if that is new, or apply the new deltas in order. Return how many it took.
+        """Take the latest or the pinned version, or apply the new deltas in order. Return how many it took.
 
         It raises as `apply` does at the first that is bad, and keeps those before that one. The reader goes
         on serving, and a later call tries again.
         """
         if (awaited := self._awaited) and _has(awaited[0], r"version-\d+"):
-            self._reader, self._awaited = _native.Reader(awaited[0], None, None, *awaited[1]), None
+            self._reader, self._awaited = _native.Reader(awaited[0], None, None, *awaited[1], None), None
             return 1
-        return self._reader.refresh()
+        return self._reader.refresh(None)
 
     def apply(self, index: Url) -> None:
         """Apply one delta, given its index, such as `ads/delta-000007.json`. An error changes nothing.

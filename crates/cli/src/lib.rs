@@ -17,6 +17,7 @@ mod forget;
 mod import;
 mod init;
 mod logs;
+mod pin;
 mod restore;
 mod rewrite_map;
 mod salvage;
@@ -87,6 +88,7 @@ enum Command {
     Restore(restore::Args),
     Export(export::Args),
     Serve(serve::Args),
+    Pin(pin::Args),
     Import(import::Args),
     Drain(drain::Args),
     Tolerate(tolerate::Args),
@@ -121,6 +123,7 @@ pub fn run(args: impl IntoIterator<Item = OsString>, respawn: Respawn) -> u8 {
         Command::Restore(args) => restore::run(args),
         Command::Export(args) => export::run(args),
         Command::Serve(args) => serve::run(args),
+        Command::Pin(args) => pin::run(args),
         Command::Import(args) => import::run(args),
         Command::Drain(args) => drain::run(args),
         Command::Tolerate(args) => tolerate::run(args),

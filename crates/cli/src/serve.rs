@@ -1,12 +1,16 @@
 //! `embank serve`.
 
+use std::fmt;
+use std::net::TcpListener;
 use std::num::NonZeroUsize;
+use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use embank_link::SecurityArgs;
-use embank_node::{RunState, host};
+use embank_node::metrics::{MetricType, MetricsPage, Observable};
+use embank_node::{RunState, host, http};
 use embank_serving::TablePart;
-use embank_serving::grpc::{ServeConfig, serve};
+use embank_serving::grpc::{Monitor, ServeConfig, serve};
 use embank_wire::size;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -46,6 +50,12 @@ pub(crate) struct Args {
     /// Where to listen. Port 0 takes any free one [default: its own address in --peers, or 127.0.0.1:0]
     #[arg(long, env = "EMBANK_LISTEN", value_name = "HOST:PORT")]
     listen: Option<String>,
+    /// Serve /metrics, /healthz and /readyz here, over plain HTTP
+    #[arg(long, env = "EMBANK_METRICS_LISTEN", value_name = "HOST:PORT")]
+    metrics_listen: Option<String>,
+    /// Serve only the version with this number. Unlike `embank pin`, this does not keep it from being pruned
+    #[arg(long, env = "EMBANK_PIN", value_name = "NUMBER")]
+    pin: Option<u64>,
     /// How many of the latest versions it answers for. Each older one takes memory for the rows that changed since
     #[arg(long, default_value = "2", value_name = "N", value_parser = clap::value_parser!(u8).range(1..=64))]
     versions: u8,
@@ -63,7 +73,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(
-    Args { url, part, peers, listen, versions, memory, threads, security, shutdown }: Args,
+    Args { url, part, peers, listen, metrics_listen, pin, versions, memory, threads, security, shutdown }: Args,
 ) -> Result<()> {
     let config = ServeConfig {
         listen: listen.or(peers.get(part.number() as usize).cloned()).unwrap_or("127.0.0.1:0".into()),
@@ -71,9 +81,12 @@ pub(crate) fn run(
         part,
         peers,
         versions: versions.into(),
+        pin,
         memory_bytes: memory.unwrap_or_else(host::default_memory_budget),
         security: security.load()?.for_reading_only(),
     };
+    let bind = |it: String| TcpListener::bind(&it).with_context(|| format!("cannot listen on {it}"));
+    let for_metrics = metrics_listen.map(bind).transpose()?;
     let most_files = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: most_files, maximum: most_files });
     let threads = threads.map_or_else(std::thread::available_parallelism, Ok)?;
@@ -82,8 +95,37 @@ pub(crate) fn run(
         tokio::runtime::Builder::new_multi_thread().worker_threads(threads.get()).enable_all().build()?;
     let outcome = shutdown.run(async |mut run_state| {
         let stop = async move { drop(run_state.wait_for(|it| *it != RunState::Run).await) };
-        Ok(callers.spawn(serve(config, stop, print_ready)).await??)
+        let endpoints = for_metrics.map(|it| http::start(it, http::MAX_CALLERS)).transpose()?;
+        let show = move |monitor| endpoints.unwrap_or_default().show(Arc::new(Metrics(monitor)));
+        Ok(callers.spawn(serve(config, stop, show, print_ready)).await??)
     });
     callers.shutdown_background();
     outcome
+}
+
+/// Tables are not named, since anyone may read the metrics.
+struct Metrics(Monitor);
+
+impl Observable for Metrics {
+    fn describe(&self, page: &mut MetricsPage) -> fmt::Result {
+        let (held, calls) = (self.0.versions().held(), self.0.calls());
+        page.gauge("embank_reader_versions", "The versions that it holds.", held.len())?;
+        page.gauge("embank_reader_stale", "Whether its answers say is_stale.", self.0.is_stale())?;
+        page.gauge("embank_reader_pinned", "Whether a pin is in force.", self.0.versions().pin().is_some())?;
+        if let Some(newest) = held.last() {
+            let (version, rows) = (&newest.version, newest.tables.iter().map(|it| it.count()).sum::<u64>());
+            page.gauge("embank_reader_version", "The number of its newest version.", version.number)?;
+            page.gauge("embank_reader_version_step", "That version's step.", version.step.unwrap_or(0))?;
+            page.gauge("embank_reader_version_timestamp_seconds", "When it was published.", version.created)?;
+            page.gauge("embank_reader_rows", "The rows of its part.", rows)?;
+        }
+        let about = ("embank_reader_calls", "Calls for rows or dense weights, by their gRPC status.");
+        page.family(MetricType::Counter, about, "status", calls.by_status())?;
+        page.counter("embank_reader_ids", "Ids that it has given rows for.", calls.ids)?;
+        page.histogram("embank_reader_call_seconds", "How long those calls took.", &calls.microseconds, 1e6)
+    }
+
+    fn readiness(&self) -> Result<(), String> {
+        if self.0.versions().held().is_empty() { Err("it holds no version yet".into()) } else { Ok(()) }
+    }
 }

@@ -22,7 +22,8 @@ use tokio::task::JoinHandle;
 
 use crate::metrics::{Observable, scrape};
 
-pub(crate) const MAX_CALLERS: usize = 64;
+/// How many callers may wait, if the process has files enough.
+pub const MAX_CALLERS: usize = 64;
 const MAX_REQUEST_BYTES: usize = 8 << 10;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -31,16 +32,17 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 
 /// Endpoints that are up. Until they are shown a node, it is alive, has no metrics and is not ready.
 #[derive(Clone, Default)]
-pub(crate) struct Endpoints(Arc<OnceLock<Arc<dyn Observable>>>);
+pub struct Endpoints(Arc<OnceLock<Arc<dyn Observable>>>);
 
 impl Endpoints {
+    /// From now on they tell of this `node`.
     pub fn show(&self, node: Arc<dyn Observable>) {
         self.0.get_or_init(|| node);
     }
 }
 
 /// Answers requests on `listener`, on the current runtime, for as long as that lives.
-pub(crate) fn start(listener: std::net::TcpListener, max_callers: usize) -> std::io::Result<Endpoints> {
+pub fn start(listener: std::net::TcpListener, max_callers: usize) -> std::io::Result<Endpoints> {
     listener.set_nonblocking(true)?;
     let endpoints = Endpoints::default();
     tokio::spawn(serve(TcpListener::from_std(listener)?, endpoints.clone(), max_callers));

@@ -7,11 +7,11 @@ pub mod coordinator;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 pub mod host;
-mod http;
+pub mod http;
 mod listeners;
 mod locked_dir;
 mod messages;
-mod metrics;
+pub mod metrics;
 mod open_files;
 mod pings;
 mod planted_bugs;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet};
-use prometheus_client::metrics::MetricType;
+pub use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
@@ -14,7 +14,7 @@ use prometheus_client::registry::Registry;
 use crate::host;
 
 /// What a node shows of itself.
-pub(crate) trait Observable: Send + Sync + 'static {
+pub trait Observable: Send + Sync + 'static {
     /// Writes the node's metrics.
     fn describe(&self, page: &mut MetricsPage) -> fmt::Result;
     /// Why the node is not ready, if it is not.
@@ -22,18 +22,20 @@ pub(crate) trait Observable: Send + Sync + 'static {
 }
 
 /// One scrape's output. The names of counters get `_total` added.
-pub(crate) struct MetricsPage<'a>(DescriptorEncoder<'a>);
+pub struct MetricsPage<'a>(DescriptorEncoder<'a>);
 
 impl MetricsPage<'_> {
+    /// A value that may fall.
     pub fn gauge(&mut self, name: &str, help: &str, value: impl MetricValue) -> fmt::Result {
         self.single(name, help, &ConstGauge::new(value.float()))
     }
 
+    /// A value that only rises.
     pub fn counter(&mut self, name: &str, help: &str, value: impl MetricValue) -> fmt::Result {
         self.single(name, help, &ConstCounter::new(value.float()))
     }
 
-    pub fn single(&mut self, name: &str, help: &str, metric: &impl EncodeMetric) -> fmt::Result {
+    pub(crate) fn single(&mut self, name: &str, help: &str, metric: &impl EncodeMetric) -> fmt::Result {
         metric.encode(self.0.encode_descriptor(name, help, None, metric.metric_type())?)
     }
 
@@ -89,7 +91,8 @@ impl MetricsPage<'_> {
 }
 
 /// Anything that Prometheus can take for a number.
-pub(crate) trait MetricValue {
+pub trait MetricValue {
+    /// The number.
     fn float(self) -> f64;
 }
 

@@ -12,6 +12,7 @@ mod client;
 mod config;
 mod errors;
 mod fork_gate;
+mod hashing;
 mod imports;
 mod inputs;
 mod job;
@@ -62,6 +63,7 @@ mod _native {
         client::{Client, Listing},
         config::{check_lr, default_table, defaults, round_as_stored},
         fork_gate::{after_fork_in_child, after_fork_in_parent, before_fork},
+        hashing::hash_strings,
         imports::Import,
         inputs::{bag_lengths, fingerprint},
         job::Job,

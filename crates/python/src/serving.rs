@@ -21,6 +21,8 @@ use crate::fork_gate::{Work, between_forks};
 const VERSIONS: usize = 2;
 
 type IdArray<'py> = PyReadonlyArray1<'py, u64>;
+/// Ids, their rows one after another, and where the next batch begins.
+type Batch<'py> = (Bound<'py, PyArray1<u64>>, Bound<'py, PyArray1<f32>>, Option<usize>);
 /// A tensor's name, its type as safetensors calls it, its shape and its bytes.
 type Dense<'py> = (String, (String, Vec<u64>, Bound<'py, PyByteArray>));
 
@@ -39,6 +41,7 @@ enum Source {
 #[pymethods]
 impl Reader {
     #[new]
+    #[expect(clippy::too_many_arguments, reason = "those of the Python class")]
     fn new(
         py: Python<'_>,
         url: &str,
@@ -47,6 +50,7 @@ impl Reader {
         tables: Option<BTreeMap<String, Option<IdArray<'_>>>>,
         ids: Option<IdArray<'_>>,
         part: (i64, i64),
+        pin: Option<u64>,
     ) -> PyResult<Self> {
         let set =
             |ids: IdArray<'_>| -> Ids { Arc::new(ids.as_array().iter().map(|&id| RowId(id)).collect()) };
@@ -56,7 +60,7 @@ impl Reader {
             let selection = Selection { tables, ids, part: TablePart::new(part.0, part.1)? };
             let location = Location::open(url)?.interrupted_by(interrupted);
             Ok(Self {
-                source: Source::open(&location, deltas_url, checkpoint, selection)?,
+                source: Source::open(&location, deltas_url, checkpoint, selection, pin)?,
                 url: location.to_string(),
             })
         })
@@ -162,6 +166,23 @@ impl Reader {
         Ok(PyArray1::from_vec(py, found?))
     }
 
+    fn scan<'py>(
+        &self,
+        py: Python<'py>,
+        table: Option<&str>,
+        version: Option<u64>,
+        from: usize,
+        rows: usize,
+    ) -> PyResult<Batch<'py>> {
+        let batch =
+            self.with_tables(py, version, |tables, held| match (Table::find(tables, table)?, held) {
+                (table, Some(held)) => held.scan(table, from, rows),
+                (table, None) => Ok(table.scan(from, rows)),
+            })?;
+        let ids = PyArray1::from_iter(py, batch.ids.iter().map(|it| it.0));
+        Ok((ids, PyArray1::from_vec(py, batch.values), batch.next))
+    }
+
     fn covers<'py>(
         &self,
         py: Python<'py>,
@@ -175,12 +196,18 @@ impl Reader {
         Ok(PyArray1::from_vec(py, found?))
     }
 
-    fn refresh(&self, py: Python<'_>) -> PyResult<usize> {
+    /// It holds on to the version `in_use`, if one is given, in place of the last but one.
+    fn refresh(&self, py: Python<'_>, in_use: Option<u64>) -> PyResult<usize> {
         detached(py, || match &self.source {
             Source::Export(export) => export.refresh(interrupted),
             Source::Versions(versions) => {
                 let location = Location::open(&self.url)?.interrupted_by(interrupted);
-                versions.skip_to_latest(&location, VERSIONS).map(usize::from)
+                let is_new = versions.skip_to_latest(&location, VERSIONS + usize::from(in_use.is_some()))?;
+                let newest =
+                    between_forks(Work::Lookup, || versions.held().pop().map(|it| it.version.number));
+                versions
+                    .release(|it| in_use.is_some() && ![in_use, newest].contains(&Some(it.version.number)));
+                Ok(is_new.into())
             }
             Source::Checkpoint { .. } => Ok(0),
         })
@@ -239,10 +266,11 @@ impl Source {
         deltas_url: Option<&str>,
         checkpoint: Option<u64>,
         selection: Selection,
+        pin: Option<u64>,
     ) -> Result<Self> {
         let guard = |step: &mut dyn FnMut()| between_forks(Work::Delta, step);
         if checkpoint.is_some() || deltas_url.is_none() {
-            let versions = Versions::new(selection.clone(), u64::MAX, guard);
+            let versions = Versions::new(selection.clone(), u64::MAX, guard).pinned_to(pin);
             if checkpoint.is_none() && versions.skip_to_latest(location, VERSIONS)? {
                 return Ok(Self::Versions(versions));
             }

@@ -18,6 +18,6 @@ mod versions;
 pub use exports::{Export, Latest};
 pub use saves::read_checkpoint;
 pub use selection::{Ids, Selection, TablePart};
-pub use table::Table;
+pub use table::{Scanned, Table};
 pub use threads::Guard;
 pub use versions::{DenseTensor, HeldVersion, Versions};

@@ -108,6 +108,20 @@ impl Rows {
         self.stripes.iter().flat_map(|stripe| stripe.keys().copied())
     }
 
+    pub fn stripes(&self) -> usize {
+        self.stripes.len()
+    }
+
+    /// The ids that had a row in one `stripe` when layer `as_of` began.
+    pub fn ids_in(&self, stripe: usize, as_of: Layer) -> Vec<RowId> {
+        let since = self.replaced.iter().filter(|(layer, _)| *layer >= as_of);
+        let mut changed = Replaced::new();
+        // The oldest layer that has an id tells how that was.
+        since.rev().filter_map(|(_, stripes)| stripes.get(stripe)).for_each(|it| changed.extend(it));
+        let unchanged = self.stripes[stripe].keys().filter(|&id| !changed.contains_key(id));
+        unchanged.chain(changed.iter().filter_map(|(id, place)| place.and(Some(id)))).copied().collect()
+    }
+
     pub fn contains(&self, id: RowId, as_of: Layer) -> bool {
         self.find(id, as_of).is_some()
     }
@@ -288,6 +302,8 @@ mod tests {
                     ([f32::NAN; 4], past[as_of as usize].get(&id).copied().flatten());
                 rows.read(&[id], &[0], &mut values, Layer(as_of));
                 assert_eq!(rows.contains(id, Layer(as_of)).then_some(values[0] as u64), expected);
+                let listed = rows.ids_in(rows.stripe_of(id), Layer(as_of)).into_iter().filter(|&it| it == id);
+                assert_eq!(listed.count(), expected.iter().count());
             }
         }
         assert!(copies(&rows) <= 4 * IDS);

@@ -63,6 +63,17 @@ impl SpecialIds {
     }
 }
 
+/// One batch of a [scan](Table::scan).
+#[derive(Default)]
+pub struct Scanned {
+    /// In no order.
+    pub ids: Vec<RowId>,
+    /// A row for each id.
+    pub values: Vec<f32>,
+    /// Where the next batch begins, if there is one.
+    pub next: Option<usize>,
+}
+
 impl Table {
     /// One of a reader's so many `tables`, with no rows yet.
     pub(crate) fn new(
@@ -136,6 +147,32 @@ impl Table {
     /// Whether it holds a row for each id.
     pub fn contains(&self, ids: &[RowId]) -> Result<Vec<bool>> {
         self.contains_as_of(Layer::PRESENT, ids)
+    }
+
+    /// The next batch of all the rows that a lookup can give. The first begins `from` 0.
+    ///
+    /// It has at most so many `rows`, unless it is a single stripe of the index, which has some thousands.
+    pub fn scan(&self, from: usize, rows: usize) -> Scanned {
+        let special_ids = *self.special_ids.read();
+        self.scan_as_of(Layer::PRESENT, special_ids, from, rows)
+    }
+
+    pub(crate) fn scan_as_of(&self, layer: Layer, special: SpecialIds, from: usize, most: usize) -> Scanned {
+        let is_padding = |id: RowId| special.padding.is_some_and(|it| it.id == id.0 && !it.yields_to_row);
+        let (mut batch, stripes) = (Scanned::default(), self.shards[0].read().stripes());
+        for place in from..stripes * self.shards.len() {
+            let rows = self.shards[place / stripes].read();
+            let mut ids = rows.ids_in(place % stripes, layer);
+            ids.retain(|&id| special.row_for(id) == id && !is_padding(id));
+            let (start, end) = (batch.ids.len(), batch.ids.len() + ids.len());
+            if start > 0 && end > most {
+                return Scanned { next: Some(place), ..batch };
+            }
+            batch.ids.extend(ids);
+            batch.values.resize(end * self.dim(), 0.0);
+            rows.read(&batch.ids, &Vec::from_iter(start..end), &mut batch.values, layer);
+        }
+        batch
     }
 
     pub(crate) fn lookup_as_of(

@@ -12,6 +12,7 @@
 
 mod index;
 mod part;
+pub mod pin;
 pub mod version;
 
 pub use embank_rows::{Dtype, StoredRow};

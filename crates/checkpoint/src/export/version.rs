@@ -3,6 +3,7 @@
 //! ```text
 //! version-1800000060000.json                     the manifest, which is written last
 //! number-1800000000001.taken                     its id: only one version may follow 1800000000000
+//! pin-0-1800000000000                            if readers are to stay at an earlier version
 //! files/1800000060000-9be01c44-00003-5d1f.rows   shard 3's rows that changed, and the ids that it removed
 //! files/1800000060000-9be01c44-dense.safetensors
 //! ```
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Dtype;
 use super::index::{seal, unseal};
+use super::pin::pinned_among;
 use crate::{FileInfo, INVITATION, Location, Result};
 
 /// The folder that holds all but the manifests.
@@ -112,13 +114,18 @@ pub struct ChainFile {
 impl Version {
     /// The numbers of the versions in `location`, oldest first, with their manifests.
     pub fn list(location: &Location) -> Result<Vec<(u64, FileInfo)>> {
+        Ok(Self::among(location.list("")?))
+    }
+
+    /// The same, given the `files` at the top of the location.
+    pub fn among(files: Vec<FileInfo>) -> Vec<(u64, FileInfo)> {
         let numbered = |file: FileInfo| {
             let number = file.name.strip_prefix("version-")?.strip_suffix(".json")?.parse().ok()?;
             (file.name == Self::name(number) && number < u64::MAX).then_some((number, file))
         };
-        let mut found = Vec::from_iter(location.list("")?.into_iter().filter_map(numbered));
+        let mut found = Vec::from_iter(files.into_iter().filter_map(numbered));
         found.sort_unstable_by_key(|&(number, _)| number);
-        Ok(found)
+        found
     }
 
     /// The name of the manifest of the version with this `number`.
@@ -199,14 +206,19 @@ impl Version {
         self.shards.iter().flatten().map(|it| &it.file).chain(&self.dense)
     }
 
-    /// Removes all but the last `keep` versions, and the files that only they, or the `failed` attempts after them, needed.
+    /// Removes all but the last `keep` versions and the pinned one, and the files that only they, or the `failed` attempts
+    /// after them, needed.
     pub fn prune(location: &Location, keep: u64, failed: Range<u64>) -> Result<()> {
-        let listed = Self::list(location)?;
+        let files = location.list("")?;
+        let (pin, listed) = (pinned_among(&files), Self::among(files));
         let (earlier, kept) = listed.split_at(listed.len().saturating_sub(keep.max(1) as usize));
         // A later version has inherited its older files by way of this one.
         let oldest = kept.first().map(|&(number, _)| Self::read(location, number)).transpose()?;
+        let (pinned, earlier): (Vec<_>, Vec<_>) = earlier.iter().partition(|it| Some(it.0) == pin);
+        let pinned = pinned.first().map(|it| Self::read(location, it.0)).transpose()?;
         earlier.iter().try_for_each(|(_, manifest)| location.remove(&manifest.name))?;
-        let needed = BTreeSet::from_iter(oldest.iter().flat_map(Self::files).map(|file| &file.name));
+        let needed =
+            BTreeSet::from_iter(oldest.iter().chain(&pinned).flat_map(Self::files).map(|file| &file.name));
         let taken = taken_numbers(location)?;
         let is_outside_kept = |number: u64| {
             kept.first().is_some_and(|it| number <= it.0)

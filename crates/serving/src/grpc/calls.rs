@@ -85,7 +85,7 @@ pub(super) async fn answer(
         }
         ("ModelReady", _) => unary(request, |model| verdict(call.is_ready(&model).into())).await,
         ("ModelMetadata", _) => unary(request, |model| std::future::ready(call.describe(model))).await,
-        ("ModelInfer", _) => unary(request, |request| call.infer(request)).await,
+        ("ModelInfer", _) => unary(request, |request| call.infer_and_count(request)).await,
         (other, _) => {
             Status::unimplemented(format!("{other:.200} is not a call of the Open Inference Protocol"))
                 .into_http()
@@ -178,6 +178,20 @@ impl Call<'_> {
         Ok(ModelMetadata { inputs, outputs, ..metadata })
     }
 
+    async fn infer_and_count(&self, request: InferRequest) -> Result<InferResponse, Status> {
+        let began = Instant::now();
+        let outcome = self.infer(request).await;
+        if self.forwarded.is_none() {
+            let mut calls = self.reader.calls.lock();
+            calls.count(outcome.as_ref().map_or_else(Status::code, |_| Code::Ok), began.elapsed());
+            let rows = outcome.iter().filter(|it| it.model == ROWS).flat_map(|it| &it.outputs);
+            calls.ids += rows
+                .map(|it| it.shape.iter().rev().skip(1).fold(1u64, |all, &it| all.wrapping_mul(it as u64)))
+                .sum::<u64>();
+        }
+        outcome
+    }
+
     async fn infer(&self, request: InferRequest) -> Result<InferResponse, Status> {
         check_model(&request.model)?;
         let mut options = request.outputs.iter().flat_map(|output| output.parameters.keys());
@@ -230,11 +244,10 @@ impl Call<'_> {
             Some(inputs) => self.rows(&held, inputs).await?,
             None => self.dense(&held, request)?,
         };
-        let is_stale = self.reader.versions.is_stale() || self.reader.peers.iter().any(|it| it.is_stuck());
         let facts = [
             ("step", held.version.step),
             ("created_ms", Some(held.version.created_ms())),
-            ("is_stale", Some(is_stale.into())),
+            ("is_stale", Some(self.reader.is_stale().into())),
         ];
         let parameter = |(name, value): (&str, Option<u64>)| {
             Some((name.into(), Parameter { int64: Some(value? as i64) }))
@@ -322,7 +335,8 @@ impl Call<'_> {
         let Some(newest) = held.last().map(|it| &it.version) else {
             return Err(Status::aborted(loading()));
         };
-        let may_come = number > newest.number.max(newest.created_ms());
+        let is_later = number > newest.number.max(newest.created_ms());
+        let may_come = self.reader.versions.pin().map_or(is_later, |pin| pin == number);
         let why = format!(
             "version {number} is not held, but {numbers:?}: take the dense weights of the newest, and name that"
         );

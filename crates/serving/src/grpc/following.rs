@@ -31,7 +31,8 @@ pub(super) fn follow(reader: &Reader, location: &Location, started: oneshot::Sen
     loop {
         release_old(reader);
         let (held, peers) = (held(reader), Vec::from_iter(reader.peers.iter().map(|peer| peer.standing())));
-        if let Some(stranded) = stranded(&held, &peers).filter(|_| Instant::now() >= may_go_back_at) {
+        let may_go_back = reader.versions.pin().is_none() && Instant::now() >= may_go_back_at;
+        if let Some(stranded) = stranded(&held, &peers).filter(|_| may_go_back) {
             let found = Version::read(location, stranded.0).ok().filter(|it| it.id == stranded.1);
             let _ = found.map(|version| reader.versions.go_back(location, version));
             may_go_back_at = Instant::now() + RETRY_INTERVAL;
@@ -104,11 +105,12 @@ fn chosen_in_front(ahead: &[u64], peers: &[Standing]) -> Option<u64> {
     peers.iter().map(numbers).max_by_key(|it| (it.last().copied(), it.first().copied()))?.first().copied()
 }
 
-/// A reader that a bad file has left with no version takes the newest that is sound.
+/// A reader that a bad file has left with no version takes the newest that is sound, unless another is pinned.
 fn or_earlier(reader: &Reader, location: &Location, outcome: Result<bool>) -> Result<bool> {
     if let Err(why @ Error::Refused(Cause::File { fault: FileFault::Missing | FileFault::Damaged, .. })) =
         &outcome
         && reader.versions.held().is_empty()
+        && reader.versions.pin().is_none()
     {
         for (number, _) in Version::list(location)?.into_iter().rev() {
             if Version::read(location, number).and_then(|it| reader.versions.go_back(location, it)).is_ok() {

@@ -10,6 +10,7 @@ mod inputs;
 mod listening;
 mod lookup;
 mod messages;
+mod monitor;
 mod peers;
 
 use std::sync::Arc;
@@ -17,8 +18,10 @@ use std::sync::Arc;
 use embank_checkpoint::Location;
 use embank_link::Security;
 use embank_wire::{Error, Result};
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 
+pub use self::monitor::{CallCounts, Monitor};
 use self::peers::Peer;
 use crate::{Selection, TablePart, Versions};
 
@@ -34,6 +37,8 @@ pub struct ServeConfig {
     pub listen: String,
     /// How many versions it answers for.
     pub versions: usize,
+    /// See [`Versions::pinned_to`].
+    pub pin: Option<u64>,
     /// See [`Versions::new`].
     pub memory_bytes: u64,
     /// Its tokens and certificates.
@@ -48,6 +53,13 @@ struct Reader {
     peers: Vec<Arc<Peer>>,
     /// A permit for each byte of the answers that may be under way.
     answer_room: Arc<Semaphore>,
+    calls: Mutex<CallCounts>,
+}
+
+impl Reader {
+    fn is_stale(&self) -> bool {
+        self.versions.is_stale() || self.peers.iter().any(|it| it.is_stuck())
+    }
 }
 
 /// Serves until `stop`, and then finishes the calls under way. It tells `on_ready` its address once it has loaded the latest
@@ -55,6 +67,7 @@ struct Reader {
 pub async fn serve(
     config: ServeConfig,
     stop: impl Future<Output = ()>,
+    on_start: impl FnOnce(Monitor),
     on_ready: impl FnOnce(&str),
 ) -> Result<()> {
     let ServeConfig { part, ref peers, ref security, .. } = config;
@@ -74,9 +87,11 @@ pub async fn serve(
     let address = socket.local_addr().map_err(|why| Error::Invalid(why.to_string()))?;
 
     let versions =
-        Versions::new(Selection { part, ..Selection::default() }, config.memory_bytes, |step| step());
+        Versions::new(Selection { part, ..Selection::default() }, config.memory_bytes, |step| step())
+            .pinned_to(config.pin);
     let answer_room = Arc::new(Semaphore::new(calls::ANSWER_ROOM_BYTES));
-    let reader = Arc::new(Reader { config, versions, peers, answer_room });
+    let reader = Arc::new(Reader { config, versions, peers, answer_room, calls: Mutex::default() });
+    on_start(Monitor(reader.clone()));
     let ((tell_started, started), follower) = (oneshot::channel(), reader.clone());
     std::thread::spawn(move || following::follow(&follower, &location, tell_started));
     let starting = async {

@@ -13,7 +13,7 @@ use embank_wire::{Error, Result, frame};
 
 use crate::Table;
 use crate::rows::Layer;
-use crate::table::SpecialIds;
+use crate::table::{Scanned, SpecialIds};
 
 /// One version that a reader answers for. It gives that version's rows or an error, whatever the reader does meanwhile.
 pub struct HeldVersion {
@@ -59,6 +59,12 @@ impl HeldVersion {
     pub fn contains(&self, table: &Table, ids: &[RowId]) -> Result<Vec<bool>> {
         let found = table.contains_as_of(self.layer, ids)?;
         self.check_still_held().map(|()| found)
+    }
+
+    /// As [`Table::scan`], in one of its tables.
+    pub fn scan(&self, table: &Table, from: usize, rows: usize) -> Result<Scanned> {
+        let scanned = table.scan_as_of(self.layer, self.special_ids(table), from, rows);
+        self.check_still_held().map(|()| scanned)
     }
 
     pub(crate) fn special_ids(&self, table: &Table) -> SpecialIds {

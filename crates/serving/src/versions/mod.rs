@@ -6,6 +6,9 @@
 //! Each shard stands at a position of its log, and takes those files of a version's chain that end after it. That one rule
 //! starts a reader, keeps it up, and lets it skip versions. A shard whose position is not known takes the whole chain,
 //! newest file first, so that no row is set back on the way.
+//!
+//! While a version is pinned, by the reader's owner or [in the location](embank_checkpoint::export::pin), it is the only
+//! one that the reader takes.
 
 mod held;
 mod step;
@@ -16,6 +19,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 use std::time::{Duration, SystemTime};
 
 use embank_checkpoint::Location;
+use embank_checkpoint::export::pin::{pinned_among, read_named};
 use embank_checkpoint::export::version::{ChainFile, ServedTable, Version};
 use embank_checkpoint::row_file;
 use embank_wire::transfer::RowFile;
@@ -39,6 +43,10 @@ pub struct Versions {
     selection: Selection,
     memory_bytes: u64,
     guard: Guard,
+    /// It overrules the location's pin.
+    own_pin: Option<u64>,
+    /// The pin that was in force at the last attempt to advance.
+    pin: RwLock<Option<u64>>,
     /// Oldest first.
     held: RwLock<VecDeque<Arc<HeldVersion>>>,
     newest_rows: Mutex<NewestRows>,
@@ -69,7 +77,29 @@ impl Versions {
     pub fn new(selection: Selection, memory_bytes: u64, guard: Guard) -> Self {
         let (held, newest_rows, has_failed, advancing_in) = Default::default();
         let arrivals = Arrivals::of_versions().into();
-        Self { selection, memory_bytes, guard, held, newest_rows, arrivals, has_failed, advancing_in }
+        let (own_pin, pin) = Default::default();
+        Self {
+            selection,
+            memory_bytes,
+            guard,
+            own_pin,
+            pin,
+            held,
+            newest_rows,
+            arrivals,
+            has_failed,
+            advancing_in,
+        }
+    }
+
+    /// Has it take only the version with this `number`, if one is given.
+    pub fn pinned_to(self, number: Option<u64>) -> Self {
+        Self { own_pin: number, ..self }
+    }
+
+    /// The number of the version that it holds to, or is trying to load for that reason.
+    pub fn pin(&self) -> Option<u64> {
+        *self.pin.read()
     }
 
     /// The versions that it answers for, oldest first.
@@ -105,7 +135,7 @@ impl Versions {
 
     /// Whether the next version cannot be loaded, or is long overdue.
     pub fn is_stale(&self) -> bool {
-        self.has_failed.load(SeqCst) || self.arrivals.read().is_overdue()
+        self.has_failed.load(SeqCst) || self.pin().is_none() && self.arrivals.read().is_overdue()
     }
 
     /// The version that it is loading, and whether the last attempt failed.
@@ -133,7 +163,13 @@ impl Versions {
         location: &Location,
         choose: impl Fn(&[u64], Option<u64>) -> Option<u64>,
     ) -> Result<bool> {
-        let mut listed = Version::list(location)?;
+        let files = location.list("")?;
+        let (pin, mut listed) = (self.own_pin.or(pinned_among(&files)), Version::among(files));
+        let was_pinned = guarded(self.guard, || std::mem::replace(&mut *self.pin.write(), pin)).is_some();
+        // The versions between a pin and the latest are those that somebody has taken back.
+        if let Some(number) = pin.or(listed.last().filter(|_| was_pinned).map(|it| it.0)) {
+            return self.jump_to(location, number);
+        }
         if guarded(self.guard, || self.arrivals.write().note(listed.iter().map(|it| it.1.modified))) {
             warn_of_silence(location);
         }
@@ -167,6 +203,18 @@ impl Versions {
                 return outcome;
             }
         }
+    }
+
+    /// Makes that version the newest, whether it is earlier or later.
+    fn jump_to(&self, location: &Location, number: u64) -> Result<bool> {
+        let is_there = guarded(self.guard, || self.held.read().back().is_some_and(|it| it.key().0 == number));
+        let outcome = match is_there {
+            true => Ok(false),
+            false => read_named(location, number).and_then(|it| self.add(location, it)).map(|()| true),
+        };
+        self.with_rows(|rows| rows.manifest = outcome.is_ok().then_some((number, SystemTime::UNIX_EPOCH)));
+        self.has_failed.store(outcome.is_err(), SeqCst);
+        outcome
     }
 
     /// It may be, when a listing has missed the latest.
