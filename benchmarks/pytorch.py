@@ -387,7 +387,13 @@ def step():
         if train.has_bags(options):
             sys.exit("this times one id in each field; the scoreboard takes bags")
         torch.set_float32_matmul_precision("high")
-        batches = list(train.training_data(options, 0, 1))
+        data = (
+            train.clicks.read(options.data, options.batch)
+            if options.data
+            else train.training_data(options, 0)
+        )
+        batches = [it for it, _ in zip(data, range(options.steps or sys.maxsize), strict=False)]
+        depth = {} if options.prefetch is None else {"depth": options.prefetch}
         warm_up, timed = batches[: len(batches) // 2], batches[len(batches) // 2 :]
 
         free = FreeRows(*timed[0].ids.shape, options.dim, device=options.device)
@@ -397,7 +403,7 @@ def step():
         embedding = embank.torch.Embedding(table)
         for part in warm_up, timed:
             before = table.stats()
-            loader = embank.torch.prefetch(part, {embedding: lambda it: it.ids}, depth=options.prefetch)
+            loader = embank.torch.prefetch(part, {embedding: lambda it: it.ids}, **depth)
             watch = time_steps(options, embedding, loader)
         waited = table.stats().wait_seconds - before.wait_seconds
 

@@ -1,17 +1,20 @@
 """Reads Criteo's files: text with tabs, commas or semicolons, gzipped or not, and Parquet.
 
-A sample is a label, 13 counts and 26 ids. An id is hexadecimal if it is text, and otherwise a number.
-Columns go by their names, such as label, I1 to I13 and C1 to C26, and by position in text without a header.
+A sample is a label, 13 counts and 26 ids. Columns go by their names, such as label, I1 to I13 and C1 to C26,
+and by position in text without a header. One table holds all fields, with no vocabulary:
+
+    a string in field f, counted from 0, has the id    embank.hash_ids([string], seed=f)
+    a gap has that of the empty string
+    a number n, which only Parquet has, has the id     n ^ (f << 56)
 """
 
 import csv
-import gzip
 import io
 import re
-import zlib
 from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from functools import partial
-from itertools import chain, islice
+from itertools import accumulate, islice
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -22,47 +25,88 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
+import embank
+
 COUNTS, IDS = 13, 26
 COLUMNS = 1 + COUNTS + IDS
 LABEL_NAMES = ("label", "labels", "click", "target")
-MISSING_ID = 1 << 55
+PIECE_BYTES = 16 << 20
+# Decoding has a cost for each column, so it takes this many samples at a time.
+CHUNK = 4096
+_BLANK, _BOM = b" \t,;\r\n", b"\xef\xbb\xbf"
 
 
 class BadData(ValueError):
     """A file is not Criteo data. The message says where."""
 
 
-class Chunk(NamedTuple):
-    """Samples that are found but not decoded, so that a rank can skip the others' cheaply."""
+class Piece(NamedTuple):
+    """A file, or those lines of plain text that begin within some of its bytes."""
 
     path: Path
-    numbers: Sequence[int]  # Of its lines or records, from 1.
+    start: int = 0
+    end: int | None = None
+
+
+class Chunk(NamedTuple):
+    """Samples that are found but not decoded."""
+
+    piece: Piece
+    numbers: Sequence[int]  # Of its lines or records in the piece, from 1.
     records: Any  # Lines of text, or a pyarrow.RecordBatch.
     order: Sequence[int]  # The file's columns that hold the label, the counts and the ids.
     delimiter: str = ""
     width: int = 0  # The number of cells in each line.
 
+    def where(self, number: int) -> str:
+        with open(self.piece.path, "rb") as file:
+            while file.tell() < self.piece.start and file.readline():
+                number += 1
+        return f"{self.piece.path}:{number}"
 
-def chunks(path: Path, size: int) -> Iterator[Chunk]:
-    """A file's samples, `size` at a time."""
-    last = 0
-    try:
-        for chunk in (_parquet if _is_parquet(path) else _text)(path, size):
-            last = chunk.numbers[-1]
-            yield chunk
-    except UnicodeDecodeError as error:
-        raise BadData(f"{path}: not UTF-8 text, gzipped or not, and not Parquet: {error}") from error
-    except (OSError, EOFError, zlib.error, csv.Error, pa.ArrowException) as error:
-        raise BadData(f"{path}:{last + 1}: {error}") from error
-    if not last:
+
+def pieces(path: Path) -> list[Piece]:
+    """Ranks can count these side by side. Parquet needs no counting, and gzip has only one way in."""
+    with _naming(path):
+        if _is_parquet(path) or _is_gzip(path):
+            return [Piece(path)]
+        return [Piece(path, it, it + PIECE_BYTES) for it in range(0, path.stat().st_size or 1, PIECE_BYTES)]
+
+
+def check(path: Path) -> None:
+    """Reads the first sample, so that a wrong or empty file is found before hours of training."""
+    if not (first := next(chunks(Piece(path), 0, 1), None)):
         raise BadData(f"{path} is empty: it has no samples")
+    decode(first)
+
+
+def count(piece: Piece) -> int:
+    """Its samples."""
+    if not piece.start:
+        check(piece.path)
+    with _naming(piece.path):
+        if _is_parquet(piece.path):
+            return int(pq.read_metadata(piece.path).num_rows)
+        return sum(1 for _ in _text(piece)[1])
+
+
+def chunks(piece: Piece, first: int, end: int) -> Iterator[Chunk]:
+    """A piece's samples from the `first`, counted from 0, up to the `end`."""
+    with _naming(piece.path):
+        if _is_parquet(piece.path):
+            yield from _parquet(piece, first, end)
+        else:
+            layout, lines = _text(piece)
+            own = islice(lines, first, end)
+            while group := list(islice(own, CHUNK)):
+                yield Chunk(piece, *zip(*group, strict=True), *layout)
 
 
 def decode(chunk: Chunk) -> tuple[NDArray[np.float32], NDArray[np.float64], NDArray[np.int64]]:
-    """The labels, the counts with 0 for a gap, and the ids with `MISSING_ID` for one."""
+    """The labels, the counts with 0 for a gap, and the ids."""
     table = _split(chunk) if chunk.delimiter else chunk.records
-    columns, ids = [], partial(_ids, digits=8 if chunk.delimiter else 16)
-    for at, convert in zip(chunk.order, [_labels, *[_counts] * COUNTS, *[ids] * IDS], strict=True):
+    columns, ids = [], [partial(_ids, field=it) for it in range(IDS)]
+    for at, convert in zip(chunk.order, [_labels, *[_counts] * COUNTS, *ids], strict=True):
         try:
             columns.append(convert(_plain(table.column(at))))
         except (ValueError, pa.ArrowException) as error:
@@ -73,9 +117,19 @@ def decode(chunk: Chunk) -> tuple[NDArray[np.float32], NDArray[np.float64], NDAr
                 except (ValueError, pa.ArrowException) as cause:
                     why = f"cannot be read ({cause}):" if isinstance(cause, pa.ArrowException) else cause
                     value = repr(cell[0].as_py())[:40]
-                    raise BadData(f"{chunk.path}:{number}: column {at + 1} {why} {value}") from error
+                    raise BadData(f"{chunk.where(number)}: column {at + 1} {why} {value}") from error
             raise
     return columns[0], np.stack(columns[1:-IDS], axis=1), np.stack(columns[-IDS:], axis=1)
+
+
+@contextmanager
+def _naming(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except UnicodeDecodeError as error:
+        raise BadData(f"{path}: not UTF-8 text, gzipped or not, and not Parquet: {error}") from error
+    except (OSError, csv.Error, pa.ArrowException) as error:
+        raise BadData(f"{path}: {error}") from error
 
 
 def _begins_with(path: Path, magic: bytes) -> bool:
@@ -88,32 +142,54 @@ def _is_parquet(path: Path) -> bool:
     return _begins_with(path, b"PAR1") or path.suffix.lower() in (".parquet", ".pq")
 
 
-def _parquet(path: Path, size: int) -> Iterator[Chunk]:
-    with pq.ParquetFile(path) as file:
-        order, first = _order(path, file.schema_arrow.names), 1
-        for records in file.iter_batches(size):
-            yield Chunk(path, range(first, first + len(records)), records, order)
-            first += len(records)
+def _is_gzip(path: Path) -> bool:
+    return _begins_with(path, b"\x1f\x8b")
 
 
-def _text(path: Path, size: int) -> Iterator[Chunk]:
-    with (gzip.open if _begins_with(path, b"\x1f\x8b") else open)(path, "rt", encoding="utf-8-sig") as file:
-        lines = ((number, line) for number, line in enumerate(file, 1) if line.strip(" \t,;\n"))
-        number, top = next(lines, (0, ""))
-        if not top:
-            return
-        delimiter = max("\t,;", key=top.count)
-        cells = next(csv.reader([top], delimiter=delimiter))
-        if len(cells) < COLUMNS:
-            raise _wrong_width(path, number, len(cells), delimiter, COLUMNS)
-        if _is_header(cells):
-            order, width = _order(path, cells), len(cells)
-        else:
-            order, width, lines = range(COLUMNS), COLUMNS, chain([(number, top)], lines)
-            if cells[COLUMNS:] == [""]:  # Its writer ends every cell with the delimiter.
-                lines = ((at, line.rstrip("\n").removesuffix(delimiter) + "\n") for at, line in lines)
-        while group := list(islice(lines, size)):
-            yield Chunk(path, *zip(*group, strict=True), order, delimiter, width)
+def _parquet(piece: Piece, first: int, end: int) -> Iterator[Chunk]:
+    """It reads only the row groups that have some of those samples."""
+    with pq.ParquetFile(piece.path, buffer_size=1 << 16, pre_buffer=False) as file:
+        order = _order(piece.path, file.schema_arrow.names)
+        starts = [0, *accumulate(file.metadata.row_group(it).num_rows for it in range(file.num_row_groups))]
+        groups = [it for it in range(file.num_row_groups) if starts[it] < end and starts[it + 1] > first]
+        at = starts[groups[0]] if groups else end
+        for records in file.iter_batches(CHUNK, groups, use_threads=False) if groups else ():
+            if own := range(max(at, first), min(at + len(records), end)):
+                numbers = range(own.start + 1, own.stop + 1)
+                yield Chunk(piece, numbers, records.slice(own.start - at, len(own)), order)
+            if (at := at + len(records)) >= end:
+                return
+
+
+def _text(piece: Piece) -> tuple[tuple[Sequence[int], str, int], Iterator[tuple[int, bytes]]]:
+    """The file's order of columns, delimiter and width, and the piece's samples with their lines' numbers."""
+    number, top = next(_lines(Piece(piece.path)), (0, b""))
+    delimiter, lines = max("\t,;", key=top.decode().count), _lines(piece)
+    cells = next(csv.reader([top.decode()], delimiter=delimiter))
+    if top and len(cells) < COLUMNS:
+        raise _wrong_width(f"{piece.path}:{number}", len(cells), delimiter, COLUMNS)
+    if _is_header(cells):
+        return (_order(piece.path, cells), delimiter, len(cells)), islice(lines, not piece.start, None)
+    if cells[COLUMNS:] == [""]:  # Its writer ends every cell with the delimiter.
+        lines = ((at, line.rstrip(b"\r\n").removesuffix(delimiter.encode()) + b"\n") for at, line in lines)
+    return (range(COLUMNS), delimiter, COLUMNS), lines
+
+
+def _lines(piece: Piece) -> Iterator[tuple[int, bytes]]:
+    """Those that are not blank."""
+    stream = pa.input_stream(piece.path, compression="gzip" if _is_gzip(piece.path) else None)
+    with io.BufferedReader(stream, 1 << 16) as file:
+        if at := piece.start:
+            file.seek(at - 1)
+            at += len(file.readline()) - 1
+        elif file.peek().startswith(_BOM):
+            at = len(file.read(len(_BOM)))
+        for number, line in enumerate(file, 1):
+            if piece.end and at >= piece.end:
+                return
+            at += len(line)
+            if line.strip(_BLANK):
+                yield number, line
 
 
 def _is_header(cells: list[str]) -> bool:
@@ -147,7 +223,7 @@ def _split(chunk: Chunk) -> Any:
     types = {str(at): pa.string() for at in range(chunk.width)}
     try:
         table = pyarrow.csv.read_csv(
-            io.BytesIO("".join([*chunk.records, "\n"]).encode()),
+            io.BytesIO(b"".join([*chunk.records, b"\n"])),
             pyarrow.csv.ReadOptions(column_names=list(types), use_threads=False),
             pyarrow.csv.ParseOptions(delimiter=chunk.delimiter),
             pyarrow.csv.ConvertOptions(column_types=types, strings_can_be_null=True),
@@ -162,17 +238,19 @@ def _split(chunk: Chunk) -> Any:
 def _first_bad_line(chunk: Chunk) -> BadData:
     for number, line in zip(chunk.numbers, chunk.records, strict=True):
         try:
-            cells = next(csv.reader([line], delimiter=chunk.delimiter, strict=True))
+            cells = next(csv.reader([line.decode()], delimiter=chunk.delimiter, strict=True))
+        except UnicodeDecodeError as error:
+            return BadData(f"{chunk.where(number)}: not UTF-8 text: {error}")
         except csv.Error as error:
-            return BadData(f"{chunk.path}:{number}: a quote is misplaced: {error}")
+            return BadData(f"{chunk.where(number)}: a quote is misplaced: {error}")
         if len(cells) != chunk.width:
-            return _wrong_width(chunk.path, number, len(cells), chunk.delimiter, chunk.width)
-    return BadData(f"{chunk.path}:{chunk.numbers[0]}: the lines from here on cannot be split into columns")
+            return _wrong_width(chunk.where(number), len(cells), chunk.delimiter, chunk.width)
+    return BadData(f"{chunk.where(chunk.numbers[0])}: the lines from here on cannot be split into columns")
 
 
-def _wrong_width(path: Path, number: int, found: int, delimiter: str, wanted: int) -> BadData:
+def _wrong_width(where: str, found: int, delimiter: str, wanted: int) -> BadData:
     name = {"\t": "tab", ",": "comma", ";": "semicolon"}[delimiter]
-    return BadData(f"{path}:{number}: {found} {name}-separated columns, where there must be {wanted}")
+    return BadData(f"{where}: {found} {name}-separated columns, where there must be {wanted}")
 
 
 def _plain(column: Any) -> Any:
@@ -184,7 +262,7 @@ def _plain(column: Any) -> Any:
     if pa.types.is_primitive(column.type) or pa.types.is_decimal(column.type):
         return column
     text = pc.utf8_trim_whitespace(column.cast("string"))
-    return pc.if_else(pc.equal(text, ""), None, text)
+    return pc.if_else(is_gap, None, text) if pc.any(is_gap := pc.equal(text, "")).as_py() else text
 
 
 def _require(is_right: Any, wanted: str) -> None:
@@ -202,7 +280,7 @@ def _labels(column: Any) -> NDArray[np.float32]:
 
 
 def _counts(column: Any) -> NDArray[np.float64]:
-    if column.type == pa.string():
+    if column.type == pa.string() and not pc.all(pc.ascii_is_decimal(column)).as_py():
         # pandas writes 292.0 in a column with a gap. But 1.000 may be a thousand.
         _require(pc.match_substring_regex(column, r"^[-+]?\d+(\.00?)?$"), "an integer or empty")
     column = column.cast("float64", safe=False).fill_null(0)
@@ -212,15 +290,13 @@ def _counts(column: Any) -> NDArray[np.float64]:
     return column.to_numpy()
 
 
-def _ids(column: Any, digits: int) -> NDArray[np.int64]:
+def _ids(column: Any, field: int) -> NDArray[np.int64]:
     if column.type == pa.string():
-        _require(
-            pc.match_substring_regex(column, f"^[0-9a-fA-F]{{1,{digits}}}$"), f"up to {digits} hex digits"
-        )
-        column = pc.binary_join_element_wise("0x", column, "")
-    elif pa.types.is_floating(column.type):
+        return embank.hash_ids(column, seed=field)
+    if pa.types.is_floating(column.type):
         # pandas stores integers with a gap as floats, which round the larger ones.
         bits = np.finfo(f"float{column.type.bit_width}").nmant + 1
         is_exact = pc.and_(pc.equal(pc.floor(column), column), pc.less(pc.abs(column), 2.0**bits))
         _require(is_exact, f"stored as an integer, or else be a whole number under 2**{bits}")
-    return column.cast("int64", safe=not pa.types.is_integer(column.type)).fill_null(MISSING_ID).to_numpy()
+    ids = pc.bit_wise_xor(column.cast("int64", safe=not pa.types.is_integer(column.type)), field << 56)
+    return ids.fill_null(int(embank.hash_ids("", seed=field))).to_numpy()

@@ -32,7 +32,7 @@ def main() -> None:
         table = train.open_table(client, options)
         print(f"Training DeepFM on {demo.workers} workers for {demo.seconds:.0f} seconds.", flush=True)
         with launch.Job(demo.workers, arguments) as job:
-            first_ids = next(train.training_data(options, 0, demo.workers)).ids
+            first_ids = next(train.training_data(options, 0)).ids
             while job.process.poll() is None and not table.read(first_ids)[1].any():
                 time.sleep(0.1)
             try:
@@ -90,7 +90,7 @@ def check_updates(table: embank.Table, options: argparse.Namespace, report: dict
     applied one update for each distinct row of each worker's batches."""
     workers = len(report["ranks"])
     rows_of_steps, made = [], 0
-    for batches in zip(*(train.training_data(options, it, workers) for it in range(workers)), strict=True):
+    for batches in zip(*(train.training_data(options, it) for it in range(workers)), strict=True):
         rows = np.concatenate([embank.Batch(batch.ids).distinct for batch in batches])
         rows_of_steps.append(embank.Batch(rows).distinct)
         made += len(rows)

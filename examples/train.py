@@ -6,6 +6,10 @@
 On many hosts, run the second line on each, with torchrun's --nnodes and --rdzv-endpoint in place
 of --standalone. With --checkpoints, and torchrun's --max-restarts, the job outlives its workers: it
 saves the dense weights every few seconds, and after a restart goes on with the rows as they are.
+
+To train on each day's files as they come, and hand each day's model to scorers, add:
+
+    --data days/ --follow --checkpoints runs/clicks --publish served/clicks
 """
 
 import argparse
@@ -18,7 +22,7 @@ import re
 import signal
 import sys
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import islice
 from pathlib import Path
 from typing import Any
@@ -27,6 +31,7 @@ import clicks
 import process_group
 import torch
 import torch.distributed as dist
+from days import Days
 from models import MODELS, Bags
 from scores import evaluate
 from torch import nn
@@ -43,8 +48,12 @@ def parse(arguments: Sequence[str] | None = None) -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     add = parser.add_argument
     add("address", help="the cluster's coordinator, HOST:PORT")
-    add("--data", type=Path, nargs="+", help="Criteo's TSV, CSV or Parquet files (default: generate clicks)")
-    add("--streams", type=int, help="files to read side by side; 1 keeps their order (default: many)")
+    add("--data", type=Path, nargs="+", help="days of Criteo's TSV, CSV or Parquet, or folders of days")
+    # Off by default, since the job then never ends by itself. Journal: journal/design/daily-training.md.
+    add("--follow", action="store_true", help="wait for new days in those folders")
+    add("--publish", metavar="URL", help="add a version there after each day, and at the end")
+    add("--publish-every", type=int, metavar="STEPS", help="and in between")
+    add("--publish-dtype", choices=["f32", "f16", "int8"], default="int8")
     add("--workload", choices=clicks.WORKLOADS, default="clicks", help="to generate: 26 ids, or 200 in bags")
     add("--heldout", type=Path, nargs="+", help="files to score the model on, with --data")
     add("--heldout-samples", type=int, default=1 << 18, help="at most (default: %(default)s)")
@@ -71,7 +80,7 @@ def parse(arguments: Sequence[str] | None = None) -> argparse.Namespace:
     # Turn this on to accumulate or clip gradients. For the overlap's gain, see `in_backward` in
     # python/embank/torch/training/_optimizer.py.
     add("--no-overlap", action="store_true", help="push the rows' gradients in step(), not in backward()")
-    add("--prefetch", type=int, default=2, help="steps to look ahead (default: %(default)s)")
+    add("--prefetch", type=int, help="steps to look ahead (default: as many as the job needs)")
     # Off by default, since it needs a folder. Give one for a run that must resume. Gain not measured. No
     # journal entry.
     add("--checkpoints", type=Path, help="save in this folder, and resume from it")
@@ -93,8 +102,10 @@ def parse(arguments: Sequence[str] | None = None) -> argparse.Namespace:
         parser.error("--workload is for generated data, and cannot go with --data")
     if re.match(r"\w+:/", str(options.checkpoints)):
         parser.error("--checkpoints must be a folder. To keep the rows at a URL, add --tables-url")
-    if options.streams is not None and not 1 <= options.streams <= len(options.data or ()):
-        parser.error("--streams must be from 1 to the number of files")
+    if options.follow and not any(it.is_dir() for it in options.data or ()):
+        parser.error("--follow needs a folder as --data")
+    if options.publish_every and not options.publish:
+        parser.error("--publish-every needs --publish")
     if options.steps is None and options.seconds is None and options.data is None:
         options.steps = 1000
     return options
@@ -116,34 +127,51 @@ def train(options: argparse.Namespace, device: torch.device) -> dict[str, Any] |
         )
         parallel = distribute(options, model)
 
-        state = {"model": model, "dense": dense, "sparse": sparse}
-        step, batches = resume(options, state)
-        progress = Progress(options, step, device)
-        loader = training_data(options, dist.get_rank(), dist.get_world_size(), step, batches)
+        days = Days(options.data, options.batch, dist.get_rank(), gather) if options.data else None
+        state: dict[str, Any] = {"model": model, "dense": dense, "sparse": sparse}
         inputs = {embedding: lambda batch: batch.ids}
-        for batch in embank.torch.prefetch(loader, inputs, depth=options.prefetch):
-            loss = loss_of(parallel, batch, device)
-            dense.zero_grad()
-            loss.backward()
-            dense.step()
-            sparse.step()
+        depth = {} if options.prefetch is None else {"depth": options.prefetch}
+        if days:  # Its place goes into every save, and `resume` has it skip what the rows have seen.
+            state["days"] = embank.torch.prefetch(days, inputs, **depth)
+        step = resume(options, state)
+        progress = Progress(options, step, device)
 
-            step, batches = step + 1, batches + dist.get_world_size()
-            if step % options.save_every == 0:
-                save(options, state, step, batches)
-            elif step % options.save_dense_every == 0 and options.on_restart != "roll back":
-                save(options, state, step, batches, tables=False)
-            if not progress.advance(len(batch.labels), loss):
-                break
-        sparse.drain()
+        def passes() -> Iterator[Iterable[clicks.Clicks]]:
+            if not days:
+                generated = training_data(options, dist.get_rank(), first_step=step)
+                yield embank.torch.prefetch(generated, inputs, **depth)
+            may_wait = progress.may_wait if options.follow else None
+            while days and progress.goes_on(step) and days.open_next(may_wait):
+                yield state["days"]
+
+        for batches in passes():
+            for batch in batches:
+                loss = loss_of(parallel, batch, device)
+                dense.zero_grad()
+                loss.backward()
+                dense.step()
+                sparse.step()
+
+                step += 1
+                if options.publish_every and step % options.publish_every == 0:
+                    embank.torch.publish(options.publish, model, dtype=options.publish_dtype, wait=False)
+                if step % options.save_every == 0:
+                    save(options, state, step)
+                elif step % options.save_dense_every == 0 and options.on_restart != "roll back":
+                    save(options, state, step, tables=False)
+                progress.advance(len(batch.labels), loss)
+                if not progress.goes_on(step):
+                    break
+            sparse.drain()
+            if options.publish:  # Before the save, so that no restart leaves a day without its version.
+                embank.torch.publish(options.publish, model, dtype=options.publish_dtype)
+            if days or step % options.save_every:
+                save(options, state, step)
+
         # The ranks that share a cache all see its counts, so only the first of them reports those.
         is_first_of_host = sparse.job is None or sparse.job.trainer == 0
         counts = progress.finish(), dataclasses.asdict(table.stats()) if is_first_of_host else None
-        if step % options.save_every:
-            save(options, state, step, batches)
-
-        gathered: list[Any] = [None] * dist.get_world_size()
-        dist.all_gather_object(gathered, counts)
+        gathered = gather(counts)
         if dist.get_rank() != 0:
             return None
         heldout = list(heldout_data(options))
@@ -178,7 +206,7 @@ def distribute(options: argparse.Namespace, model: nn.Module) -> nn.Module:
 
 def loss_of(model: nn.Module, batch: clicks.Clicks, device: torch.device) -> torch.Tensor:
     logits = model(batch.numbers.to(device, non_blocking=True), batch.ids)
-    if not len(logits):  # This rank's files have ended before the others'.
+    if not len(logits):  # This rank's share of the day was one sample short of the others'.
         return logits.sum()
     return nn.functional.binary_cross_entropy_with_logits(logits, batch.labels.to(device, non_blocking=True))
 
@@ -200,27 +228,16 @@ def open_table(client: embank.Client, options: argparse.Namespace) -> embank.Tab
     )
 
 
-def training_data(
-    options: argparse.Namespace, rank: int, ranks: int, first_step: int = 0, done: int = 0
-) -> Iterator[clicks.Clicks]:
-    """`done` counts the batches of all ranks before `first_step`. Their number may have changed."""
-    if not options.data:
-        batches = clicks.generate(options.batch, seed=options.seed, rank=rank, workload=options.workload)
-        return islice(batches, first_step, options.steps)
-    place = {"rank": rank, "ranks": ranks, "skip": done}
-    if (options.streams or 1) == 1:
-        batches = clicks.read(options.data, options.batch, **place)
-    else:
-        batches = clicks.read_streams(
-            options.data, options.batch, streams=options.streams, most_of_any_rank=most_of_any_rank, **place
-        )
-    return islice(batches, None if options.steps is None else max(0, options.steps - first_step))
+def training_data(options: argparse.Namespace, rank: int, *, first_step: int = 0) -> Iterator[clicks.Clicks]:
+    """Generated clicks, whose place is simply the step."""
+    batches = clicks.generate(options.batch, seed=options.seed, rank=rank, workload=options.workload)
+    return islice(batches, first_step, options.steps)
 
 
-def most_of_any_rank(number: int) -> int:
-    numbers: list[Any] = [None] * dist.get_world_size()
-    dist.all_gather_object(numbers, number)
-    return int(max(numbers))
+def gather(value: Any) -> list[Any]:
+    values: list[Any] = [None] * dist.get_world_size()
+    dist.all_gather_object(values, value)
+    return values
 
 
 def heldout_data(options: argparse.Namespace) -> Iterator[clicks.Clicks]:
@@ -231,41 +248,29 @@ def heldout_data(options: argparse.Namespace) -> Iterator[clicks.Clicks]:
     return islice(batches, math.ceil(options.heldout_samples / HELDOUT_BATCH))
 
 
-def save(
-    options: argparse.Namespace, state: dict[str, Any], step: int, batches: int, tables: bool = True
-) -> None:
+def save(options: argparse.Namespace, state: dict[str, Any], step: int, tables: bool = True) -> None:
     if options.checkpoints:
-        place = {"step": step, "batches": batches, "ranks": dist.get_world_size()}
-        place |= {"batch": options.batch, "streams": options.streams}
+        place = {"step": step, "ranks": dist.get_world_size()}
         embank.torch.save(options.checkpoints, state | place, tables=tables, tables_url=options.tables_url)
 
 
-def resume(options: argparse.Namespace, state: dict[str, Any]) -> tuple[int, int]:
-    """Returns the number of steps that are done already, and that of all ranks' batches in them."""
-    options.streams = options.streams or clicks.count_streams(
-        len(options.data or [None]), dist.get_world_size()
-    )
+def resume(options: argparse.Namespace, state: dict[str, Any]) -> int:
+    """Returns the number of steps that are done already."""
     if not options.checkpoints:
-        return 0, 0
+        return 0
     saved = embank.torch.resume(options.checkpoints, state, tables=options.on_restart, trains=[options.table])
     if saved is None:
-        save(options, state, 0, 0)  # So that a crash before the first save can be rolled back too.
-        return 0, 0
-    if options.data and saved["step"] and saved.get("batch", options.batch) != options.batch:
-        sys.exit(
-            f"error: the save counts its place in the data in batches, so it needs --batch {saved['batch']}"
-        )
+        save(options, state, 0)  # So that a crash before the first save can be rolled back too.
+        return 0
     # Rows that were not rolled back have seen the labels of the steps since the save. Training on those
     # again would teach the dense model to trust the rows too much.
     step, ranks = saved["step"] + saved.steps_ahead, saved.get("ranks", dist.get_world_size())
-    batches = saved.get("batches", saved["step"] * ranks) + saved.steps_ahead * ranks
-    options.streams = saved.get("streams", 1)  # The place in the data goes by them.
     if saved.steps_ahead or (ranks != dist.get_world_size() and options.on_restart != "roll back"):
         has_skipped_a_save = step // options.save_every > saved["step"] // options.save_every
-        save(options, state, step, batches, tables=has_skipped_a_save)  # The next restart counts from here.
+        save(options, state, step, tables=has_skipped_a_save)  # The next restart counts from here.
     if dist.get_rank() == 0:
         print(f"resumed at step {step}", file=sys.stderr)
-    return step, batches
+    return step
 
 
 class Progress:
@@ -274,7 +279,8 @@ class Progress:
     REPORT_EVERY = 16
 
     def __init__(self, options: argparse.Namespace, step: int, device: torch.device) -> None:
-        self.limit, self.device = options.seconds, device
+        self.limit, self.last_step, self.device = options.seconds, options.steps, device
+        self.is_time_up = False
         self.steps = self.samples = 0
         self.longest_step = 0.0
         self.laps: list[tuple[int, float]] = []
@@ -287,14 +293,21 @@ class Progress:
             bar_format="{l_bar}{bar}| {elapsed}<{remaining}{postfix}" if self.limit else None,
         )
 
-    def advance(self, samples: int, loss: torch.Tensor) -> bool:
-        """Counts a step, and returns whether to go on."""
+    def goes_on(self, step: int) -> bool:
+        return not self.is_time_up and (self.last_step is None or step < self.last_step)
+
+    def may_wait(self) -> bool:
+        """For another day. That is no part of a step."""
+        self.last = time.monotonic()
+        return self.limit is None or max(gather(self.last - self.began)) < self.limit
+
+    def advance(self, samples: int, loss: torch.Tensor) -> None:
         now = time.monotonic()
         if self.steps:  # The first step pays for PyTorch's lazy set-up.
             self.longest_step = max(self.longest_step, now - self.last)
         self.steps, self.samples, self.last = self.steps + 1, self.samples + samples, now
         if self.steps % self.REPORT_EVERY:
-            return True
+            return
         totals = torch.tensor([loss.item(), now - self.began], device=self.device)
         dist.all_reduce(totals)
         mean_loss, seconds = (totals / dist.get_world_size()).tolist()
@@ -302,7 +315,7 @@ class Progress:
         speed = self.samples * dist.get_world_size() / seconds
         self.bar.set_postfix_str(f"loss {mean_loss:.4f}, {speed:,.0f} samples/s", refresh=False)
         self.bar.update(min(seconds, self.limit) - self.bar.n if self.limit else self.REPORT_EVERY)
-        return self.limit is None or bool(seconds < self.limit)
+        self.is_time_up = self.limit is not None and seconds >= self.limit
 
     def finish(self) -> dict[str, Any]:
         if not self.limit:
@@ -326,7 +339,7 @@ def main() -> None:
         torch.cuda.set_device(int(os.environ.get("LOCAL_RANK", 0)))
     process_group.join("nccl" if options.device == "cuda" else "gloo")
     try:
-        clicks.check([*(options.data or []), *(options.heldout or [])])
+        clicks.check([it for it in options.data or [] if not it.is_dir()] + (options.heldout or []))
         report = train(options, device)
     except (clicks.BadData, embank.Error) as error:
         sys.exit(f"error: {error}")

@@ -1,20 +1,17 @@
 """The examples' readers of Criteo's and MovieLens's files."""
 
-import collections
 import gzip
-import itertools
 import math
-import threading
-from concurrent.futures import ThreadPoolExecutor
 
 import clicks
-import criteo
 import movielens
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import torch
 from scores import auc
+
+from embank import hash_ids
 
 
 def record(number):
@@ -40,54 +37,8 @@ def test_every_format_gives_the_same_tensors(tmp_path, name):
     [batch] = clicks.read([write(tmp_path / name, map(record, range(30)))], 32)
     assert batch.labels.tolist() == [0, 1] * 15
     assert batch.numbers[29, :4].tolist() == pytest.approx([math.log(30), 0, 0, math.log(2)])
-    assert batch.ids[29, :3].tolist() == [29, 1 << 56 | 1 << 55, 2 << 56 | 0xFFFFFFFF]
+    assert batch.ids[29, :3].tolist() == [hash_ids("0000001d", 0), hash_ids("", 1), hash_ids("ffffffff", 2)]
     assert len(batch.ids[0].unique()) == clicks.FIELDS
-
-
-@pytest.mark.parametrize("name", FORMATS)
-def test_ranks_get_equal_shares_and_can_start_late(tmp_path, name):
-    paths = [write(tmp_path / f"{day}{name}", map(record, range(day, day + 10))) for day in (0, 10)]
-
-    def firsts(**options):
-        return [batch.ids[0, 0].item() for batch in clicks.read(paths, 2, ranks=3, **options)]
-
-    assert [firsts(rank=rank) for rank in range(3)] == [[0, 6, 12], [2, 8, 14], [4, 10, 16]]
-    assert firsts(rank=1, first_step=1) == [8, 14]
-
-
-@pytest.mark.parametrize(("ranks", "skip"), [(3, 0), (6, 0), (2, 0), (4, 7), (1, 50)])
-def test_streams_give_every_batch_once_and_a_rank_opens_only_its_own(tmp_path, monkeypatch, ranks, skip):
-    days = [range(0, 100), range(100, 104), range(200, 260), range(300, 310)]
-    paths = [write(tmp_path / f"{it.start}.tsv.gz", map(record, it)) for it in days]
-    meeting, offers, opened = threading.Barrier(ranks), [0] * ranks, collections.defaultdict(set)
-
-    def chunks(path, size, original=criteo.chunks):
-        opened[threading.current_thread()].add(path)
-        return original(path, size)
-
-    def read(rank):
-        def most(number):
-            offers[rank] = number
-            meeting.wait()
-            found = max(offers)
-            meeting.wait()
-            return found
-
-        place = {"streams": 3, "rank": rank, "ranks": ranks, "skip": skip}
-        batches = clicks.read_streams(paths, 2, most_of_any_rank=most, **place)
-        return [it.ids[0, 0].item() if len(it.ids) else None for it in batches]
-
-    monkeypatch.setattr(criteo, "chunks", chunks)
-    with ThreadPoolExecutor(ranks) as pool:
-        steps = list(zip(*pool.map(read, range(ranks)), strict=True))
-    streams = [*days[0][::2], *days[3][::2]], days[1][::2], days[2][::2]
-    in_order = [it for turn in itertools.zip_longest(*streams) for it in turn][skip:]
-    assert [it for step in steps for it in step if it is not None] == [
-        it for it in in_order if it is not None
-    ]
-    assert any(it is not None for it in steps[-1])
-    if ranks % 3 == 0:
-        assert sum(map(len, opened.values())) == len(paths) * ranks // 3
 
 
 @pytest.mark.parametrize(
@@ -96,15 +47,13 @@ def test_streams_give_every_batch_once_and_a_rank_opens_only_its_own(tmp_path, m
         ("day.tsv", 0, "2", "column 1 must be 0 or 1, not '2'"),
         ("day.tsv", 3, "1.5", "column 4 must be an integer"),
         ("day.tsv", 3, "1.000", "column 4 must be an integer"),
-        ("day.tsv", 20, "1.2E+71", "column 21 must be up to 8 hex digits"),
         ("day.tsv", 39, '"ab', "a quote is misplaced"),
         ("day.parquet", 3, math.inf, "column 4 must be finite"),
         ("day.parquet", 3, -0.75, "column 4 must be a raw count"),
         ("day.tsv", 0, "truer", "column 1 cannot be read"),
-        ("day.gz", 20, "xyz", "column 21 must be up to 8 hex digits"),
+        ("day.gz", 5, "xyz", "column 6 must be an integer"),
         ("day.tsv", 20, "a\tb", "41 tab-separated columns"),
         ("day.parquet", 0, None, "column 1 must be 0 or 1, not None"),
-        ("day.parquet", 20, "xyz", ".*xyz"),
     ],
 )
 def test_a_malformed_line_is_named(tmp_path, name, column, value, message):
@@ -130,13 +79,16 @@ CELLS = [
 ]
 
 
-def assert_reads_the_cells(path):
+def assert_reads_the_cells(path, as_text=False):
     [batch] = clicks.read([path], 64)
     assert batch.labels.tolist() == [row[0] for row in CELLS]
     counts = torch.tensor([[it or 0 for it in row[1:14]] for row in CELLS])
     assert batch.numbers.double().expm1().round().long().equal(counts)
-    ids = [[field << 56 | (it or 1 << 55) for field, it in enumerate(row[14:])] for row in CELLS]
-    assert batch.ids.tolist() == ids
+
+    def id_of(field, cell):
+        return hash_ids(cell and f"{cell:08x}", field) if as_text or cell is None else field << 56 | cell
+
+    assert batch.ids.tolist() == [[id_of(*it) for it in enumerate(row[14:])] for row in CELLS]
 
 
 def parquet(folder, ids=lambda it: it, reshape=lambda it: it):
@@ -165,11 +117,18 @@ def cases(name, **values):
     floats=lambda it: it.cast("float64"),
     floats_with_nan=lambda it: it.cast("float32").fill_null(math.nan),
     decimals=lambda it: it.cast(pa.decimal128(20)),
-    categories=lambda it: pa.array([at and f"{at:X}" for at in it.to_pylist()]).dictionary_encode(),
-    bytes=lambda it: pa.array([b"%x" % at if at else b"" for at in it.to_pylist()]),
 )
 def test_an_id_is_the_same_whatever_type_parquet_stores_it_in(tmp_path, ids):
     assert_reads_the_cells(parquet(tmp_path, ids))
+
+
+@cases(
+    "ids",
+    categories=lambda it: pa.array([at and f"{at:08x}" for at in it.to_pylist()]).dictionary_encode(),
+    bytes=lambda it: pa.array([b"%08x" % at if at else b"" for at in it.to_pylist()]),
+)
+def test_so_is_a_string(tmp_path, ids):
+    assert_reads_the_cells(parquet(tmp_path, ids), as_text=True)
 
 
 @pytest.mark.parametrize(("kind", "value"), [("float32", 2.0**24), ("float64", -(2.0**53)), ("float64", 0.5)])
@@ -217,7 +176,7 @@ def test_names_that_do_not_give_the_roles_are_refused(tmp_path, reshape):
 @pytest.mark.parametrize("name", ["day.txt", "DAY.GZ"])
 def test_text_is_read_as_people_save_it(tmp_path, saved, name):
     (tmp_path / name).write_bytes(gzip.compress(saved.encode()) if "GZ" in name else saved.encode())
-    assert_reads_the_cells(tmp_path / name)
+    assert_reads_the_cells(tmp_path / name, as_text=True)
 
 
 @pytest.mark.parametrize(
@@ -226,7 +185,7 @@ def test_text_is_read_as_people_save_it(tmp_path, saved, name):
         ("bad.tsv", b"", "is empty"),
         ("bad.csv", ",".join(NAMES).encode(), "is empty"),
         ("bad.gz", gzip.compress(b"\n"), "is empty"),
-        ("bad.gz", gzip.compress(b"")[:10] + b"\xff" * 20, "decompressing"),
+        ("bad.gz", gzip.compress(b"")[:10] + b"\xff" * 20, "inflate"),
         ("bad.parquet", b"", "0 bytes"),
         ("bad.tsv", text().encode("utf-16"), "not UTF-8"),
     ],
@@ -250,16 +209,17 @@ def test_a_file_is_known_by_its_first_bytes(tmp_path, written, name):
     assert_same_samples(tmp_path / name, path)
 
 
+def test_gzipped_files_that_were_joined_are_read_whole(tmp_path):
+    parts = [write(tmp_path / f"{it}.gz", map(record, range(it, it + 10))).read_bytes() for it in (0, 10)]
+    (tmp_path / "day.gz").write_bytes(b"".join(parts))
+    assert_same_samples(tmp_path / "day.gz", write(tmp_path / "day.tsv", map(record, range(20))))
+
+
 @pytest.mark.parametrize("words", [("False", "True"), ("false", "true"), ("FALSE", "TRUE")])
 def test_labels_may_be_words(tmp_path, words):
     records = [record(it) for it in range(20)]
     worded = write(tmp_path / "words.tsv", [[words[label], *rest] for label, *rest in records])
     assert_same_samples(worded, write(tmp_path / "numbers.tsv", records))
-
-
-def test_data_that_is_too_little_for_one_step_is_refused(tmp_path):
-    with pytest.raises(clicks.BadData, match="2 batches for 3 ranks"):
-        next(clicks.read([parquet(tmp_path)], 20, ranks=3))
 
 
 def test_ratings_are_read_as_people_save_them(tmp_path):

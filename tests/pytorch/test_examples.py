@@ -103,9 +103,8 @@ def test_training_on_files_goes_on_from_its_place_with_another_number_of_ranks(c
         str(tmp_path / "run"),
     ]
     assert run("train.py", *arguments, "--batch", 10, "--steps", 4).returncode == 0
-    with launch.Job(2, [*arguments, "--batch", "10"]) as job:
+    with launch.Job(2, [*arguments, "--batch", "20"]) as job:
         assert [it["samples"] for it in job.report()["ranks"]] == [30, 30]
-    assert "needs --batch 10" in run("train.py", *arguments, "--batch", 20).stderr
 
 
 def test_a_job_that_torchrun_restarts_trains_on_each_batch_once(cluster, tmp_path, monkeypatch, capfd):
@@ -116,7 +115,7 @@ def test_a_job_that_torchrun_restarts_trains_on_each_batch_once(cluster, tmp_pat
     arguments += ["--device", "cpu", "--checkpoints", str(tmp_path / "run"), "--save-every", "200"]
     arguments += ["--on-restart", "roll back"]
     options = train.parse(arguments)
-    steps = list(zip(*(train.training_data(options, rank, 2) for rank in range(2)), strict=True))
+    steps = list(zip(*(train.training_data(options, rank) for rank in range(2)), strict=True))
     updates = sum(len(embank.Batch(batch.ids)) for step in steps for batch in step)
     rows = [embank.Batch(np.concatenate([batch.ids for batch in step])).distinct for step in steps]
     expected = embank.Batch(np.concatenate(rows))  # A row's version counts the steps that use it.
@@ -153,12 +152,12 @@ def test_keeping_going_skips_the_data_that_the_rows_have_seen(cluster, tmp_path)
     assert [it["samples"] for it in json.loads(report.read_text())["ranks"]] == [30]
 
 
-def test_ranks_whose_files_end_early_wait_for_the_others_with_empty_batches(cluster, tmp_path):
-    data = [write(tmp_path / f"{it}.tsv.gz", map(record, range(it))) for it in (100, 30)]
+def test_a_rank_whose_share_ends_early_waits_for_the_others_with_an_empty_batch(cluster, tmp_path):
+    data = [write(tmp_path / f"{it}.tsv.gz", map(record, range(it))) for it in (101, 1)]
     with launch.Job(
         2, [cluster.address, "--device", "cpu", "--batch", "10", "--data", *map(str, data)]
     ) as job:
-        assert [it["samples"] for it in job.report()["ranks"]] == [100, 30]
+        assert [it["samples"] for it in job.report()["ranks"]] == [50, 52]
 
 
 def test_a_job_that_torchrun_restarts_keeps_its_rows_and_shows_them_no_batch_twice(
@@ -170,7 +169,7 @@ def test_a_job_that_torchrun_restarts_keeps_its_rows_and_shows_them_no_batch_twi
     arguments = [cluster.address, "--steps", "600", "--batch", "64", "--heldout-samples", "0", "--no-sharing"]
     arguments += ["--device", "cpu", "--checkpoints", str(tmp_path / "run"), "--save-dense-every", "100"]
     options = train.parse(arguments)
-    steps = list(zip(*(train.training_data(options, rank, 2) for rank in range(2)), strict=True))
+    steps = list(zip(*(train.training_data(options, rank) for rank in range(2)), strict=True))
     rows = embank.Batch(np.concatenate([embank.Batch(it.ids).distinct for step in steps for it in step]))
     used_once = rows.distinct[rows.counts == 1]
 
@@ -217,7 +216,7 @@ def test_hosts_that_are_killed_in_saves_and_in_a_resume_end_with_a_calm_runs_bit
             options = train.parse(arguments := [*arguments, "--on-restart", "roll back", "--no-sharing"])
             with launch.Job(ranks, arguments) as job:
                 assert len(job.report()["hosts"]) == ranks
-            ids = np.unique([it.ids for at in range(ranks) for it in train.training_data(options, at, ranks)])
+            ids = np.unique([it.ids for at in range(ranks) for it in train.training_data(options, at)])
             with embank.connect(cluster.address) as client:
                 rows, versions = client.table(options.table).read(ids)
         [dense] = (torch.load(it)["stateful"]["model"] for it in (folder / "run").glob("*.pt"))

@@ -1,0 +1,162 @@
+"""A loader of daily files, with which any number of ranks train on every sample once, through any restarts.
+
+A day is a file, or a folder of files. Its samples are counted first, by all ranks side by side, and then
+dealt in equal stretches. So a rank reads only its own, and all take the same number of steps. The place in a
+day is how many samples each rank has had. Another number of ranks deals the rest anew.
+
+A day must appear whole. Write it under a name that begins with a dot or an underscore, and then rename it.
+"""
+
+import re
+import sys
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
+from itertools import accumulate, chain, repeat
+from pathlib import Path
+from typing import Any
+
+import clicks
+import criteo
+from criteo import BadData
+
+POLL_SECONDS = 1
+
+
+class Days:
+    """Each pass yields the rest of the day that `open_next` has opened. Every rank must make the same calls.
+
+    Args:
+        paths: Files, each of which is a day, and folders, in which each entry is one. Those go by name.
+        size: The samples in a batch. A day's last batches may be short, or empty.
+        gather: Returns the values that all ranks have given it.
+    """
+
+    def __init__(
+        self,
+        paths: Sequence[Path],
+        size: int,
+        rank: int = 0,
+        gather: Callable[[Any], list[Any]] = lambda it: [it],
+    ) -> None:
+        self.paths, self.size, self.rank, self.gather = paths, size, rank, gather
+        # `done` has the finished days' names, each after a slash: `prefetch` copies a list more slowly.
+        # `deals` has, for each number of ranks that the day has had, that and the samples that each took.
+        self.place: dict[str, Any] = {"done": "", "day": None, "bytes": 0, "deals": []}
+        self._batches: Iterator[clicks.Clicks] = iter(())
+
+    def state_dict(self) -> dict[str, Any]:
+        """It is the same on all ranks."""
+        return self.place
+
+    def load_state_dict(self, state: dict[str, Any]) -> None:
+        self.place, self._batches = dict(state), iter(())
+
+    def __iter__(self) -> Iterator[clicks.Clicks]:
+        return self._batches
+
+    def open_next(self, may_wait: Callable[[], bool] | None = None) -> bool:
+        """Opens the unfinished day, or else the first that is new. Returns whether there was one."""
+        while not (found := self._on_all(lambda: None if self.rank else self._find_next())[0]):
+            if may_wait is None and not self.place["done"]:
+                raise BadData(f"{self.paths[0]} is empty: it has no days")
+            if may_wait is None or not may_wait():
+                return False
+            time.sleep(POLL_SECONDS)
+        name, path, size, pieces = found
+        if name != self.place["day"]:
+            self.place |= {"day": name, "bytes": size, "deals": []}
+        ranks = len(self.gather(None))
+        counted = self._on_all(lambda: [criteo.count(it) for it in pieces[self.rank :: ranks]])
+        counts = [counted[at % ranks][at // ranks] for at in range(len(pieces))]
+
+        deals = self.place["deals"]
+        *earlier, (_, taken) = deals if deals and deals[-1][0] == ranks else [*deals, (ranks, 0)]
+        left = [range(sum(counts))]
+        for their_ranks, theirs in earlier:
+            left = [it for share in _deal(left, their_ranks) for it in _part(share, theirs, sys.maxsize)]
+        shares = _deal(left, ranks)
+        own = _chunks(pieces, counts, _part(shares[self.rank], taken, sys.maxsize))
+        batches, first = chain(clicks.batches(own, self.size), repeat(clicks.NO_CLICKS)), []
+        # Reaching its place in a gzipped file takes one rank longer than another, and the job must not wait.
+        self._on_all(lambda: first.append(next(batches)))
+        longest = max(sum(map(len, it)) for it in shares)
+
+        def rest() -> Iterator[clicks.Clicks]:
+            for at, batch in zip(range(taken, longest, self.size), chain(first, batches), strict=False):
+                self.place["deals"] = [*earlier, (ranks, at + self.size)]
+                yield batch
+            if not self.rank:
+                self._check_size(path)
+            self.place |= {"done": f"{self.place['done']}/{name}", "day": None, "deals": []}
+
+        self._batches = rest()
+        return True
+
+    def _find_next(self) -> tuple[str, Path, int, list[criteo.Piece]] | None:
+        days, seen, done = dict[str, Path](), Counter[str](), set(self.place["done"].split("/"))
+        for path in (it for given in self.paths for it in (_entries(given) if given.is_dir() else [given])):
+            days[f"{path.name}#{seen[path.name]}" if seen[path.name] else path.name] = path
+            seen[path.name] += 1
+        if (name := self.place["day"]) in days:
+            self._check_size(days[name])
+        else:
+            if name:
+                print(f"warning: the rest of {name} is not trained on, since it has gone", file=sys.stderr)
+                self.place["day"] = None
+            if (name := next((it for it in days if it not in done), None)) is None:
+                return None
+        if not (files := _files(days[name])):
+            raise BadData(f"{days[name]} is empty: it has no files")
+        return name, days[name], _size(files), [it for file in files for it in criteo.pieces(file)]
+
+    def _check_size(self, day: Path) -> None:
+        if _size(_files(day)) != self.place["bytes"]:
+            raise BadData(f"{day} has changed since training on it began. To train on all of it, rename it")
+
+    def _on_all(self, work: Callable[[], Any]) -> list[Any]:
+        """All ranks' results. If one finds bad data, all raise."""
+        try:
+            result = work()
+        except (BadData, OSError) as error:
+            result = BadData(str(error))
+        for it in (results := self.gather(result)):
+            if isinstance(it, BadData):
+                raise it
+        return results
+
+
+def _entries(folder: Path) -> list[Path]:
+    """In the order of their names, with day_2 before day_10."""
+    visible = [it for it in folder.iterdir() if not it.name.startswith((".", "_"))]
+    return sorted(visible, key=lambda it: (re.sub(r"\d+", lambda at: at[0].zfill(20), it.name), it.name))
+
+
+def _files(day: Path) -> list[Path]:
+    return [it for entry in _entries(day) for it in _files(entry)] if day.is_dir() else [day]
+
+
+def _size(files: Sequence[Path]) -> int:
+    return sum(it.stat().st_size for it in files)
+
+
+def _part(stretches: Sequence[range], first: int, end: int) -> list[range]:
+    """Their samples from the `first` to the `end`, as if they lay in a row."""
+    starts = accumulate(map(len, stretches), initial=0)
+    parts = (it[max(0, first - at) : max(0, end - at)] for it, at in zip(stretches, starts, strict=False))
+    return [it for it in parts if it]
+
+
+def _deal(stretches: Sequence[range], ranks: int) -> list[list[range]]:
+    """Into shares that differ by one sample at most."""
+    total = sum(map(len, stretches))
+    return [_part(stretches, total * it // ranks, total * (it + 1) // ranks) for it in range(ranks)]
+
+
+def _chunks(
+    pieces: Sequence[criteo.Piece], counts: Sequence[int], stretches: Sequence[range]
+) -> Iterator[criteo.Chunk]:
+    for wanted in stretches:
+        for piece, at, count in zip(pieces, accumulate(counts, initial=0), counts, strict=False):
+            if own := range(count)[max(0, wanted.start - at) : max(0, wanted.stop - at)]:
+                yield from criteo.chunks(piece, own.start, own.stop)

@@ -1,0 +1,125 @@
+"""The example's loader of daily files."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from copy import deepcopy
+from itertools import islice
+
+import criteo
+import pytest
+from days import Days
+from test_clicks import record, write
+
+
+@pytest.fixture
+def folder(tmp_path, monkeypatch):
+    """Three days of 230 samples, whose first counts are their numbers."""
+    monkeypatch.setattr(criteo, "PIECE_BYTES", 1000)
+    monkeypatch.setattr(criteo, "CHUNK", 6)
+    (tmp_path / "day_10").mkdir()
+    files = {"day_1.parquet": (0, 61), "day_2.tsv": (61, 150), "_day_3.tsv": (900, 901)}
+    files |= {"day_10/a.gz": (150, 187), "day_10/b.parquet": (187, 230), "day_10/_SUCCESS": (0, 0)}
+    for name, numbers in files.items():
+        write(tmp_path / name, map(record, range(*numbers)))
+    return tmp_path
+
+
+def run(folder, ranks, size, place=None, steps=None):
+    """Returns the samples of each step and rank, and the place after them."""
+    meeting, offers = threading.Barrier(ranks, timeout=60), [None] * ranks
+
+    def on_rank(rank):
+        def gather(value):
+            offers[rank] = value
+            meeting.wait()
+            found = offers.copy()
+            meeting.wait()
+            return found
+
+        def batches():
+            while days.open_next():
+                yield from days
+
+        days = Days([folder], size, rank, gather)
+        if place:
+            days.load_state_dict(deepcopy(place))
+        seen = [it.numbers[:, 0].double().expm1().round().long().tolist() for it in islice(batches(), steps)]
+        return seen, days.state_dict()
+
+    with ThreadPoolExecutor(ranks) as pool:
+        seen, places = zip(*pool.map(on_rank, range(ranks)), strict=True)
+    assert all(it == places[0] for it in places)
+    return list(zip(*seen, strict=True)), places[0]
+
+
+def flat(steps):
+    return [it for step in steps for batch in step for it in batch]
+
+
+def test_one_rank_reads_the_days_in_order_and_later_only_the_new_ones(folder):
+    steps, place = run(folder, 1, 8)
+    assert flat(steps) == [*range(230)]
+    write(folder / "day_0.tsv", map(record, [230]))  # It is late.
+    (folder / "_day_3.tsv").rename(folder / "day_3.tsv")
+    assert flat(run(folder, 1, 8, place)[0]) == [230, 900]
+
+
+@pytest.mark.parametrize("steps", [1, 2, 3, 5])
+@pytest.mark.parametrize("jobs", [[(3, 4)], [(2, 5), (3, 4), (3, 2), (7, 1), (1, 9)], [(70, 1)]])
+def test_every_sample_comes_once_through_restarts_with_other_ranks_and_batches(folder, jobs, steps):
+    seen, place = [], None
+    for ranks, size in jobs * 100:
+        taken, place = run(folder, ranks, size, place, steps)
+        seen += flat(taken)
+        if not taken:
+            break
+    assert sorted(seen) == [*range(230)]
+
+
+def test_a_restart_gives_the_batches_of_a_calm_run(folder):
+    first, place = run(folder, 3, 4, steps=8)
+    assert first + run(folder, 3, 4, place)[0] == run(folder, 3, 4)[0]
+
+
+def test_the_ranks_together_read_plain_text_twice_and_parquet_about_once(tmp_path, monkeypatch):
+    def counting(read, counts):
+        return lambda *args, **options: (counts.append(it) or it for it in read(*args, **options))
+
+    monkeypatch.setattr(criteo, "PIECE_BYTES", 10_000)
+    lines, batches = [], []
+    monkeypatch.setattr(criteo, "_lines", counting(criteo._lines, lines))
+    monkeypatch.setattr(
+        criteo.pq.ParquetFile, "iter_batches", counting(criteo.pq.ParquetFile.iter_batches, batches)
+    )
+    for name in "day.tsv", "day.parquet":
+        write(tmp_path / name, map(record, range(2000)))
+    assert len(flat(run(tmp_path, 10, 50)[0])) == 4000
+    assert 4000 <= len(lines) < 4600 and 2000 <= sum(map(len, batches)) < 2200
+
+
+def test_a_bad_line_of_a_later_piece_is_named_on_every_rank_that_has_yet_to_start(folder):
+    records = [record(it) for it in range(60)]
+    records[31][0] = 7
+    write(folder / "day_0.tsv", records)
+    with pytest.raises(criteo.BadData, match=r"day_0\.tsv:32: column 1 must be 0 or 1"):
+        run(folder, 2, 4)
+
+
+def test_a_day_that_changes_is_refused_and_one_that_has_gone_is_left(folder, capsys):
+    _, place = run(folder, 2, 10, steps=5)
+    write(folder / "day_2.tsv", map(record, range(61, 170)))
+    with pytest.raises(criteo.BadData, match=r"day_2\.tsv has changed"):
+        run(folder, 2, 10, place)
+    (folder / "day_2.tsv").unlink()
+    assert sorted(flat(run(folder, 2, 10, place)[0])) == [*range(150, 230)]
+    assert "the rest of day_2.tsv is not trained on" in capsys.readouterr().err
+
+
+def test_so_is_one_that_grows_while_it_is_read_and_an_empty_folder(tmp_path):
+    with pytest.raises(criteo.BadData, match="has no days"):
+        run(tmp_path, 1, 4)
+    write(tmp_path / "day.tsv", map(record, range(10)))
+    (days := Days([tmp_path], 4)).open_next()
+    write(tmp_path / "day.tsv", map(record, range(20)))
+    with pytest.raises(criteo.BadData, match="has changed"):
+        list(days)
