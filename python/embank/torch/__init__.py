@@ -27,6 +27,9 @@ from embank.torch.saves._resume import resume
 from embank.torch.saves._saved import Saved
 from embank.torch.saves._saving import Saving
 from embank.torch.saves._table_checkpoint import restore_tables, save_tables
+from embank.torch.scoring._export import Exported, export
+from embank.torch.scoring._loading import LoadedVersion, load_version
+from embank.torch.scoring._modules import ServedTable
 from embank.torch.training._clipping import clip_grad_norm_
 from embank.torch.training._dense import dense_parameters
 from embank.torch.training._optimizer import Optimizer
@@ -35,16 +38,21 @@ __all__ = [
     "Embedding",
     "EmbeddingBag",
     "EmbeddingBagCollection",
+    "Exported",
     "KeyedTensor",
+    "LoadedVersion",
     "Optimizer",
     "RowsMismatch",
     "Saved",
     "Saving",
+    "ServedTable",
     "WeightError",
     "accept_current_rows",
     "clip_grad_norm_",
     "convert",
     "dense_parameters",
+    "export",
+    "load_version",
     "prefetch",
     "publish",
     "replace_current_rows",

@@ -67,8 +67,8 @@ def refuse_export() -> None:
     if _is_exporting() or _is_tracing():
         raise WeightError(
             "an exported or traced program would not hold the rows of embank's tables. If all their "
-            "num_embeddings rows fit in memory, call embank.torch.revert first. Otherwise serve the rows "
-            "from embank.torch.publish or Client.export, and export only the layers after the lookups."
+            "num_embeddings rows fit in memory, call embank.torch.revert first. Otherwise publish the model, "
+            "and use embank.torch.load_version and embank.torch.export."
         )
 
 

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import re
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from typing import Any
@@ -12,7 +11,7 @@ from torchrec.modules.embedding_modules import get_embedding_names_by_table
 
 from embank import Client, Staleness
 from embank._config import Init, Storage
-from embank.torch.modules._convertible import warn_of_eviction
+from embank.torch.modules._convertible import table_name, warn_of_eviction
 from embank.torch.modules._creating import NewTable, create_tables
 from embank.torch.modules._first_values import traced_init
 from embank.torch.modules._takeover import taking_over
@@ -45,7 +44,7 @@ class Maker:
         wanted: list[tuple[NewTable, Any, list[str], Mapping[str, Any]]] = []
         for config, outputs in zip(configs, get_embedding_names_by_table(configs), strict=True):
             if self.include(config):
-                name = self.prefix + re.sub(r"[^\w.-]", "_", f"{path}.{holder}.{config.name}".lstrip("."))
+                name = table_name(self.prefix, f"{path}.{holder}.{config.name}".lstrip("."))
                 settings = fused_settings(config.name, modules[config.name].weight, fused)
                 wanted.append(
                     (self._plan(name, config, modules[config.name], settings), config, outputs, settings)

@@ -253,8 +253,8 @@ def _read_whole(banks: list[Bank]) -> dict[Bank, tuple[Any, bool]]:
     largest = max(banks, key=sizes.__getitem__)
     raise ValueError(
         f"revert needs {sum(sizes.values()) / 2**30:,.1f} GiB, which this process cannot have: PyTorch's "
-        f"module for {largest.names[0]!r} would hold all its {largest.height:,} rows, used or not. Serve the "
-        "rows from embank.torch.publish or Client.export, and export only the layers after the lookups."
+        f"module for {largest.names[0]!r} would hold all its {largest.height:,} rows, used or not. Publish "
+        "the model, and use embank.torch.load_version and embank.torch.export."
     )
 
 

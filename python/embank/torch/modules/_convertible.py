@@ -46,9 +46,8 @@ def find_tables(
         is_plain = isinstance(module, Plain) and not isinstance(module, TableModule)
         if is_plain and (include is None or include(name, module)):
             _check_movable(name, module)
-            table_name = prefix + (re.sub(r"[^\w.-]", "_", name) or "embedding")
-            warn_of_eviction(table_name, configs.get(module))
-            weight = NewTable(table_name, module.weight, init or _own_init(name, module, configs.get(module)))
+            warn_of_eviction(table := table_name(prefix, name), configs.get(module))
+            weight = NewTable(table, module.weight, init or _own_init(name, module, configs.get(module)))
             weight.optimizer = _attached_rule(name, module.weight, optimizer)
             weights.setdefault(id(module.weight), weight).modules.append(module)
     if not weights:
@@ -71,6 +70,10 @@ def find_tables(
                     "Convert both or, with `include`, neither."
                 )
     return list(weights.values())
+
+
+def table_name(prefix: str, module_name: str) -> str:
+    return prefix + (re.sub(r"[^\w.-]", "_", module_name) or "embedding")
 
 
 def _memory_of(tensor: torch.Tensor) -> tuple[object, int]:

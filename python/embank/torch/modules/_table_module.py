@@ -11,6 +11,7 @@ from weakref import WeakValueDictionary
 import torch
 from torch import Tensor, nn
 from torch.nn.parallel import DistributedDataParallel
+from typing_extensions import Self
 
 from embank import Client, Job, Table
 from embank.torch import _device
@@ -44,6 +45,13 @@ class TableModule(BankModule):
     """Whether its tables are named after its place in a model, so that another model may get them too."""
     _follows_padding = False
     """Whether a lookup may change that, when a compiled graph is already running."""
+
+    def __new__(cls, *args: Any, **options: Any) -> Self:
+        """Given a scorer's ``ServedTable``, this makes a module that needs no cluster."""
+        given = args[0] if args else options.get("table") or options.get("features")
+        table: Any = next(iter(given.values()), None) if isinstance(given, Mapping) else given
+        make = table._stand_in_for(cls) if hasattr(type(table), "_stand_in_for") else None
+        return make(*args, **options) if make else super().__new__(cls)
 
     def __init__(
         self, banks: Mapping[str, Bank], device: torch.device | str | None, dtype: torch.dtype | None

@@ -1,0 +1,1 @@
+"""Scoring with a published version: the model itself, or a graph of it."""

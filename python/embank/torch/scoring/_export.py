@@ -1,0 +1,116 @@
+"""A loaded model as two graphs with no rows: one gives the ids to look up, and one takes their rows."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+from torch.export import Dim, ExportedProgram
+from torch.utils._pytree import tree_map
+
+from embank.torch.scoring._loading import LoadedVersion
+from embank.torch.scoring._modules import RowsOf, Served
+
+
+@dataclass(frozen=True)
+class Exported:
+    """What :func:`export` returns. ``inputs`` is the tuple of the model's arguments.
+
+    Attributes:
+        tables: The names of the tables that the model reads.
+        ids: The program ``ids(inputs)``. It gives a list with a flat tensor of ids for each of ``tables``.
+        program: The program ``program(inputs, rows)``, with the model's result. ``rows`` is a list with the
+            float32 rows of each of those tensors, as a reader gives them.
+        version: The number of the version whose dense weights it has. Name that in the lookups.
+    """
+
+    __module__ = "embank.torch"
+
+    tables: list[str]
+    ids: ExportedProgram
+    program: ExportedProgram
+    version: int
+
+
+def export(model: nn.Module, example: Any) -> Exported:
+    """Makes ``torch.export`` programs of a model that has a version, for runtimes such as ONNX's.
+
+    The rows are inputs, so one call of ``embank serve`` fetches those of all tables. The dense weights are
+    part of the program, so export each version that you deploy.
+
+    Args:
+        model: One that has been given to :func:`load_version`.
+        example: The tuple of its arguments, or its only one. Every size may vary later, unless the model
+            fixes it or it is 0 or 1 here.
+
+    Raises:
+        ValueError: The model computes ids from rows, which would take a second round of lookups.
+
+    Example::
+
+        exported = embank.torch.export(model, (numbers, ids))
+        torch.onnx.export(exported.program, f="model.onnx")
+    """
+    found = (getattr(it.rows_of, "__self__", None) for it in model.modules() if isinstance(it, Served))
+    if not isinstance(loaded := next(found, None), LoadedVersion):
+        raise ValueError("publish the model, and export a new one that load_version has given that version")
+    inputs = example if type(example) is tuple else (example,)
+    with loaded.held() as number, torch.no_grad():
+        asked = _Ids(model, loaded).record(inputs, loaded._look_up)
+        ids = _export(_Ids(model, loaded), inputs)
+        if not all(map(torch.equal, ids.module()(inputs), asked.values())):
+            raise ValueError("the model computes some ids from other rows. Export the two parts apart.")
+        dims = {it.name: it.dim for it in loaded._tables}
+        rows = [loaded._look_up(table, dims[table], it) for table, it in asked.items()]
+        return Exported([*asked], ids, _export(_Scores(model, loaded), inputs, rows), number)
+
+
+def _export(module: nn.Module, *arguments: Any) -> ExportedProgram:
+    sizes = tree_map(lambda it: [Dim.AUTO] * it.dim() if isinstance(it, Tensor) else None, arguments)
+    program = torch.export.export(module.eval(), arguments, dynamic_shapes=sizes, strict=False)
+    program.graph.eliminate_dead_code()
+    program.graph_module.recompile()
+    return program
+
+
+class _Fed(nn.Module):
+    def __init__(self, model: nn.Module, loaded: LoadedVersion) -> None:
+        super().__init__()
+        self.model, self._thread = model, loaded._thread
+
+    def run(self, inputs: tuple[Any, ...], rows_of: RowsOf) -> Any:
+        self._thread.rows_of = rows_of
+        try:
+            return self.model(*inputs)
+        finally:
+            self._thread.rows_of = None
+
+
+class _Ids(_Fed):
+    def forward(self, inputs: tuple[Any, ...]) -> list[Tensor]:
+        return [*self.record(inputs, lambda _, dim, ids: torch.zeros(*ids.shape, dim)).values()]
+
+    def record(self, inputs: tuple[Any, ...], rows_of: RowsOf) -> dict[str, Tensor]:
+        """The ids of each table, in the order of their lookups."""
+        asked: dict[str, list[Tensor]] = {}
+
+        def note(table: str, dim: int, ids: Tensor) -> Tensor:
+            asked.setdefault(table, []).append(ids.flatten().long().clone())
+            return rows_of(table, dim, ids)
+
+        self.run(inputs, note)
+        return {table: torch.cat(it) for table, it in asked.items()}
+
+
+class _Scores(_Fed):
+    def forward(self, inputs: tuple[Any, ...], rows: list[Tensor]) -> Any:
+        used: dict[str, Any] = {}
+
+        def take(table: str, dim: int, ids: Tensor) -> Tensor:
+            start = used.setdefault(table, 0)
+            used[table] = start + ids.numel()
+            return rows[[*used].index(table)].narrow(0, start, ids.numel()).reshape(*ids.shape, dim)
+
+        return self.run(inputs, take)

@@ -1,0 +1,308 @@
+"""Gives a model a version, and later ones. Calls share a lock, which a change of version takes alone."""
+
+from __future__ import annotations
+
+import logging
+import os
+import threading
+import time
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
+from functools import wraps
+from typing import Any
+from weakref import WeakSet, ref
+
+import torch
+from torch import Tensor, nn
+
+from embank.torch._errors import RowsMismatch
+from embank.torch.modules._convertible import table_name
+from embank.torch.modules._table_module import TableModule
+from embank.torch.scoring._modules import RowsOf, Served, ServedTable, serve_in_place
+from embank.torch.scoring._sources import Files, Service, Version, VersionGone, open_source
+from embank.torch.tensors._lookup import host_ids
+
+
+def load_version(
+    url: Any,
+    model: nn.Module,
+    *,
+    version: int | None = None,
+    # Off by default, so that an evaluation stays with one version. Turn it on in a scorer. Gain not measured.
+    # Journal: journal/design/daily-training.md.
+    follow: float | None = None,
+    prefix: str = "",
+    tables: Mapping[str, str] | None = None,
+    strict: bool = True,
+    token: str | None = None,
+    timeout: float = 30.0,
+) -> LoadedVersion:
+    """Gives ``model`` the dense weights and the rows of a version that :func:`publish` wrote.
+
+    It needs no cluster. The model then computes what the trained one did in ``eval()`` mode, with the same
+    pooling, padding and first values for untrained ids. Any number of threads may call it.
+
+    Args:
+        url: The folder or ``s3://bucket/prefix`` of the versions, whose rows this process then holds. Or
+            ``grpc://HOST:PORT`` of ``embank serve``, which needs ``tritonclient[grpc]``, and takes a round
+            trip for each lookup. For TLS, give a ``tritonclient.grpc.InferenceServerClient`` of your own.
+        model: A new instance of the trained model, before any ``convert``, sharding or ``torch.compile``.
+            Make its large embeddings on the ``meta`` device, and give embank's own modules a
+            :class:`ServedTable`. It is changed in place, and set to ``eval()`` with no gradients.
+        version: The number of the one to stay with. By default the latest, or the one that is pinned.
+        follow: Look for another version every so many seconds, in a thread. One that cannot be loaded is
+            logged, and the model goes on with the one that it has.
+        prefix: As it was given to :func:`convert` or ``embank.torchrec.Rows``.
+        tables: The tables' names by their modules', for those that were not named after their modules.
+        strict: Turn it off if the version has weights or tables that the model leaves out on purpose.
+        token, timeout: For the calls of ``embank serve``. The timeout is in seconds.
+
+    Raises:
+        RowsMismatch: The version is not of this model. The model is as it was.
+
+    Example::
+
+        model = Ranker(device="meta")
+        embank.torch.load_version("s3://models/ads", model, follow=10)
+        scores = model(ids)
+    """
+    if follow is not None and (version is not None or not 0 < follow < float("inf")):
+        raise ValueError("follow must be a positive number of seconds, and cannot go with `version`")
+    if not isinstance(model, nn.Module):
+        raise TypeError(f"pass the model itself, not {type(model).__name__}")
+    if any(isinstance(it, TableModule) or getattr(it, "rows_of", None) for it in model.modules()):
+        raise ValueError(
+            "this model has rows already. Make a new one, without convert, and give embank's own modules an "
+            "embank.torch.ServedTable. To give a loaded model the latest version, call refresh()."
+        )
+    source = open_source(url, version, token, timeout)
+    first = source.other_than(None)
+    assert first is not None
+    return LoadedVersion(model, source, first, _tables_of(model, first, prefix, tables or {}), strict, follow)
+
+
+class LoadedVersion:
+    """What :func:`load_version` returns. The model keeps it alive.
+
+    A call of the model never mixes two versions. If the readers have given its version up, a model that
+    follows takes the next and repeats the call, and any other raises :class:`embank.Unavailable`.
+
+    Attributes:
+        number: That of the version which the model has now.
+        step: That version's.
+    """
+
+    __module__ = "embank.torch"
+    _holders: int
+
+    def __init__(
+        self,
+        model: nn.Module,
+        source: Files | Service,
+        first: Version,
+        tables: dict[nn.Module, ServedTable],
+        strict: bool,
+        follow: float | None,
+    ) -> None:
+        self._model, self._source, self._strict, self._interval = model, source, strict, follow
+        self._tables, self._failure = set(tables.values()), ""
+        moved = {
+            f"{name}.weight".lstrip(".")
+            for name, it in model.named_modules(remove_duplicate=False)
+            if it in tables
+        }
+        own = {name: it for name, it in model.state_dict().items() if isinstance(it, Tensor)}
+        self._dense = {name: tuple(it.shape) for name, it in own.items() if name not in moved}
+        if lacking := [name for name, it in model.named_buffers() if it.is_meta and name not in own]:
+            raise RowsMismatch(f"no version has the buffers {lacking}. Do not make those on the meta device.")
+        device = next((it.device for it in own.values() if not it.is_meta), torch.device("cpu"))
+        weights = self._weights_of(first, device)
+        for module, table in tables.items():
+            if not isinstance(module, Served):
+                serve_in_place(module, table, device)
+            vars(module)["rows_of"] = self._rows_of
+        self._start_afresh()
+        self._set(first, weights)
+        model.eval().requires_grad_(False)
+        vars(model)["forward"] = self._holding(model.forward)
+        _ALL.add(self)
+        self._keep_following()
+
+    @property
+    def is_stale(self) -> bool:
+        """Whether the last attempt to take a version failed, or the readers say that theirs is stale."""
+        return bool(self._failure) or self._source.is_stale
+
+    def refresh(self) -> bool:
+        """Takes the latest or the pinned version, and returns whether that was another."""
+        if self._thread.holds:
+            raise RuntimeError("refresh() would wait for ever inside held(), or inside a call of the model")
+        with self._refreshing:
+            try:
+                found = self._source.other_than(self.number)
+                weights = self._weights_of(found, torch.device("cpu")) if found else {}
+            except Exception as error:
+                self._failure = str(error)
+                raise
+            self._failure = ""
+            if found:
+                with self._lock:
+                    self._is_changing = True
+                    try:
+                        self._lock.wait_for(lambda: not self._holders)
+                        self._set(found, weights)
+                    finally:
+                        self._is_changing = False
+                        self._lock.notify_all()
+            return found is not None
+
+    @contextmanager
+    def held(self) -> Iterator[int]:
+        """Keeps the model at one version inside this block, and gives its number.
+
+        A model that follows needs this around any use but its own call, such as ``model.user_tower(ids)``.
+        """
+        self._keep_following()
+        with self._lock:
+            self._lock.wait_for(lambda: self._thread.holds or not self._is_changing)
+            self._holders, self._thread.holds = self._holders + 1, self._thread.holds + 1
+        try:
+            yield self.number
+        finally:
+            with self._lock:
+                self._holders, self._thread.holds = self._holders - 1, self._thread.holds - 1
+                self._lock.notify_all()
+
+    def _holding(self, forward: Callable[..., Any]) -> Callable[..., Any]:
+        @wraps(forward)
+        def call(*args: Any, **options: Any) -> Any:
+            while True:
+                try:
+                    with self.held() as number:
+                        return forward(*args, **options)
+                except VersionGone:
+                    if self._interval is None or self._thread.holds:
+                        raise
+                    if self.number == number and not self.refresh() and self.number == number:
+                        raise
+
+        return call
+
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def _rows_of(self, table: str, dim: int, ids: Tensor) -> Tensor:
+        if self._thread.rows_of:
+            return self._thread.rows_of(table, dim, ids)
+        if self._interval and not self._thread.holds:
+            raise RuntimeError(
+                "a part of a model that follows versions was called by itself, so it could mix two of them. "
+                "Call it inside `with loaded.held():`, where `loaded` is what load_version returned."
+            )
+        return self._look_up(table, dim, ids)
+
+    def _look_up(self, table: str, dim: int, ids: Tensor) -> Tensor:
+        return torch.from_numpy(self._source.rows(self.number, table, host_ids(ids))).view(*ids.shape, dim)
+
+    def _weights_of(self, version: Version, device: torch.device) -> dict[str, Tensor]:
+        """Raises unless the version fits the model."""
+        dense, dims = _unwrapped(version.dense, self._dense), {it.name: it.dim for it in self._tables}
+        ours = {("weight", name): it for name, it in self._dense.items()}
+        theirs = {("weight", name): it.shape for name, it in dense.items()}
+        ours |= {("table", name): (it,) for name, it in dims.items()}
+        theirs |= {("table", name): (it,) for name, it in version.dims.items()}
+        faults = [
+            f"the {key[0]} {key[1]!r} is {ours.get(key, 'missing')} in the model and "
+            f"{theirs.get(key, 'missing')} there"
+            for key in sorted(ours.keys() | theirs.keys() if self._strict else ours)
+            if ours.get(key) != theirs.get(key)
+        ]
+        faults += [
+            f"the model has the table {it.name!r} in two widths"
+            for it in self._tables
+            if it.dim != dims[it.name]
+        ]
+        if faults:
+            raise RowsMismatch(
+                f"version {version.number} is not of this model: {'; '.join(faults[:8])}. If only tables' "
+                "names differ, pass `prefix` or `tables`. To leave parts out, pass strict=False."
+            )
+        present = self._model.state_dict()
+        like = {
+            name: (device if present[name].is_meta else present[name].device, present[name].dtype)
+            for name in self._dense
+        }
+        return {name: torch.from_numpy(dense[name]).to(*it) for name, it in like.items()}
+
+    def _set(self, version: Version, weights: dict[str, Tensor]) -> None:
+        """The model gets new tensors, so that an exported program keeps those that it has."""
+        with _CHANGE:
+            self._model.load_state_dict(weights, strict=False, assign=True)
+            self.number, self.step = version.number, version.step
+
+    def _start_afresh(self) -> None:
+        """Also in a forked process, which has none of the other threads."""
+        self._thread: _Thread = getattr(self, "_thread", None) or _Thread()
+        self._lock, self._refreshing, self._has_follower = threading.Condition(), threading.Lock(), False
+        self._holders, self._is_changing = self._thread.holds, False
+
+    def _keep_following(self) -> None:
+        with self._lock:
+            if self._interval and not self._has_follower:
+                self._has_follower = True
+                arguments = ref(self), self._interval
+                threading.Thread(target=_follow, args=arguments, name="embank-follow", daemon=True).start()
+
+
+class _Thread(threading.local):
+    holds = 0
+    rows_of: RowsOf | None = None
+    """Takes the version's place while this thread exports the model."""
+
+
+def _follow(alive: Callable[[], LoadedVersion | None], interval: float) -> None:
+    logged = ""
+    while not time.sleep(interval) and (loaded := alive()):  # type: ignore[func-returns-value]
+        try:
+            loaded.refresh()
+        except Exception as error:
+            if logged != str(error):
+                logging.getLogger("embank").warning("the model stays at version %s: %s", loaded.number, error)
+        logged = loaded._failure
+        del loaded
+
+
+def _tables_of(
+    model: nn.Module, version: Version, prefix: str, given: Mapping[str, str]
+) -> dict[nn.Module, ServedTable]:
+    """The modules whose weight is not among the dense ones. Tied ones have the table of the first."""
+    found, by_weight = dict[nn.Module, ServedTable](), dict[int, str]()
+    dense = _unwrapped(version.dense, model.state_dict())
+    for name, module in model.named_modules():
+        if isinstance(module, Served):
+            found[module] = module.table
+        elif isinstance(module, nn.Embedding | nn.EmbeddingBag) and f"{name}.weight".lstrip(".") not in dense:
+            if type(module).forward not in (nn.Embedding.forward, nn.EmbeddingBag.forward):
+                raise RowsMismatch(f"the embedding {name!r} has a forward of its own, and no dense weight")
+            table = by_weight.setdefault(id(module.weight), given.get(name, table_name(prefix, name)))
+            found[module] = ServedTable(table, module.embedding_dim)
+    if unused := given.keys() - {name for name, it in model.named_modules() if it in found}:
+        raise ValueError(f"`tables` names {sorted(unused)}, which are not embeddings that need a table")
+    return found
+
+
+def _unwrapped(dense: dict[str, Any], own: Mapping[str, Any]) -> dict[str, Any]:
+    """Without what DDP and ``torch.compile`` add to the names."""
+    dense = {name.replace("_orig_mod.", ""): it for name, it in dense.items()}
+    is_wrapped = dense.keys().isdisjoint(own) and all(it.startswith("module.") for it in dense)
+    return {name.removeprefix("module."): it for name, it in dense.items()} if is_wrapped else dense
+
+
+def _after_fork() -> None:
+    _CHANGE.release()
+    for it in _ALL:
+        it._start_afresh()
+
+
+_ALL: WeakSet[LoadedVersion] = WeakSet()
+_CHANGE = threading.Lock()
+"""Keeps a fork out of a change of weights."""
+os.register_at_fork(before=_CHANGE.acquire, after_in_parent=_CHANGE.release, after_in_child=_after_fork)

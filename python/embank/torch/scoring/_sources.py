@@ -1,0 +1,106 @@
+"""Where a loaded model's versions come from: files that this process reads, or ``embank serve``."""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from embank import Batch, Denied, Error, Unavailable
+from embank._batch import Values
+from embank.serving import Reader
+
+_MOST_IDS = 1 << 18
+"""In one call of ``embank serve``."""
+
+
+class VersionGone(Unavailable):
+    """The readers have given the version up, for a later one or for a pin."""
+
+
+@dataclass
+class Version:
+    number: int
+    step: int | None
+    dims: dict[str, int]
+    dense: dict[str, NDArray[Any]]
+
+
+class Files:
+    def __init__(self, url: str, number: int | None) -> None:
+        self._reader = Reader(url, version=number)
+        if not self._reader.versions:
+            raise ValueError(f"{url} has no versions: write them with embank.torch.publish")
+
+    @property
+    def is_stale(self) -> bool:
+        return self._reader.is_stale
+
+    def other_than(self, in_use: int | None) -> Version | None:
+        """The version to score with, unless that is the one ``in_use``. One thread at a time calls this."""
+        reader = self._reader
+        if in_use is not None:
+            reader._reader.refresh(in_use)
+        number = reader.versions[-1]
+        return None if number == in_use else Version(number, reader.step, reader.tables, reader.dense())
+
+    def rows(self, version: int, table: str, ids: NDArray[np.int64]) -> Values:
+        try:
+            return self._reader.lookup(ids, table=table, version=version)
+        except ValueError as error:
+            raise (error if version in self._reader.versions else VersionGone(str(error))) from None
+
+
+class Service:
+    def __init__(self, client: Any, number: int | None, token: str | None, timeout: float) -> None:
+        import tritonclient.grpc as triton
+
+        self._triton, self._named, self.is_stale = triton, "" if number is None else str(number), False
+        self._client = triton.InferenceServerClient(client) if isinstance(client, str) else client
+        headers = {"authorization": f"Bearer {token}"} if token else None
+        self._options = {"headers": headers, "client_timeout": timeout}
+
+    def other_than(self, in_use: int | None) -> Version | None:
+        describe = partial(self._call, self._client.get_model_metadata)
+        number = int(self._named or max(map(int, describe("dense").versions)))
+        if number == in_use:
+            return None
+        dims = {it.name: it.shape[-1] for it in describe("rows", str(number)).outputs}
+        found = (answer := self._infer("dense", [], number)).get_response()
+        step = found.parameters["step"].int64_param if "step" in found.parameters else None
+        return Version(number, step, dims, {it.name: answer.as_numpy(it.name).copy() for it in found.outputs})
+
+    def rows(self, version: int, table: str, ids: NDArray[np.int64]) -> Values:
+        batch, parts = Batch(ids), []
+        for part in np.array_split(batch.distinct, len(batch) // _MOST_IDS + 1):
+            tensor = self._triton.InferInput(table, part.shape, "UINT64").set_data_from_numpy(part)
+            parts.append(self._infer("rows", [tensor], version).as_numpy(table))
+        rows: Values = (parts[0] if len(parts) == 1 else np.concatenate(parts)).take(batch.inverse, axis=0)
+        return rows
+
+    def _infer(self, model: str, inputs: list[Any], version: int) -> Any:
+        answer = self._call(self._client.infer, model, inputs, str(version))
+        self.is_stale = bool(answer.get_response().parameters["is_stale"].int64_param)
+        return answer
+
+    def _call(self, method: Callable[..., Any], *args: Any) -> Any:
+        try:
+            return method(*args, **self._options)
+        except self._triton.InferenceServerException as error:
+            kinds = {"NOT_FOUND": VersionGone, "UNAUTHENTICATED": Denied, "PERMISSION_DENIED": Denied}
+            kinds |= dict.fromkeys(["UNAVAILABLE", "DEADLINE_EXCEEDED", "RESOURCE_EXHAUSTED"], Unavailable)
+            kind = kinds.get(str(error.status()).removeprefix("StatusCode."), Error)
+            raise kind(f"embank serve: {error.message()}") from None
+
+
+def open_source(url: Any, number: int | None, token: str | None, timeout: float) -> Files | Service:
+    if hasattr(url, "infer"):
+        return Service(url, number, token, timeout)
+    if (url := os.fspath(url)).startswith("grpc://"):
+        return Service(url.removeprefix("grpc://"), number, token, timeout)
+    return Files(url, number)
