@@ -74,6 +74,7 @@ CASES = {
     "versions": {
         "versions": "Four readers that follow two tables at a version a second, under Triton's client"
     },
+    "daily_work": {"daily": "The example's reader on one core, `load_version`, and a scan of a version"},
     "whole_tables": {
         "moving": "Importing 20 million rows with their state from one rank and from four, and reading them",
         "rollback": "A roll-back at 80% of --memory: its memory and log, and 20 kills",
