@@ -108,6 +108,7 @@ def score(folder, rows, dim, rng):
         for samples in 1, 512:
             found[f"call_{samples}_ms"] = milliseconds(local, samples)
             found[f"served_call_{samples}_ms"] = milliseconds(remote, samples)
+        found["served_by_field_ms"] = milliseconds(lambda ids: [remote[0](it) for it in ids.T], 1)
     finally:
         node.kill()
     return found

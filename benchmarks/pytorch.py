@@ -393,7 +393,6 @@ def step():
             else train.training_data(options, 0)
         )
         batches = [it for it, _ in zip(data, range(options.steps or sys.maxsize), strict=False)]
-        depth = {} if options.prefetch is None else {"depth": options.prefetch}
         warm_up, timed = batches[: len(batches) // 2], batches[len(batches) // 2 :]
 
         free = FreeRows(*timed[0].ids.shape, options.dim, device=options.device)
@@ -403,7 +402,7 @@ def step():
         embedding = embank.torch.Embedding(table)
         for part in warm_up, timed:
             before = table.stats()
-            loader = embank.torch.prefetch(part, {embedding: lambda it: it.ids}, **depth)
+            loader = embank.torch.prefetch(part, {embedding: lambda it: it.ids}, depth=options.prefetch)
             watch = time_steps(options, embedding, loader)
         waited = table.stats().wait_seconds - before.wait_seconds
 

@@ -72,10 +72,11 @@ def parse(arguments: Sequence[str] | None = None) -> argparse.Namespace:
         default=embank.CacheConfig.bytes,
         help="on each host, like 8GiB; 0 turns the cache off",
     )
-    # For the modes that these three turn on, see `CacheConfig` and `Staleness` in python/embank/_config.py.
+    # For the modes that these four turn on, see `CacheConfig` and `Staleness` in python/embank/_config.py.
     add("--no-sharing", action="store_true", help="give each rank a cache of its own")
     add("--wire", choices=["f32", "int8", "compact"], help="default: f32 on one host, and else compact")
     add("--slack", type=float, help="how stale rows may get on several hosts; 0 is exact")
+    add("--stride", type=int, help="the most steps in a window; 0 has none (default: embank chooses)")
     add("--all-reduce", choices=["f16", "f32"], default="f16", help="how the dense gradients travel")
     # Turn this on to accumulate or clip gradients. For the overlap's gain, see `in_backward` in
     # python/embank/torch/training/_optimizer.py.
@@ -130,16 +131,18 @@ def train(options: argparse.Namespace, device: torch.device) -> dict[str, Any] |
         days = Days(options.data, options.batch, dist.get_rank(), gather) if options.data else None
         state: dict[str, Any] = {"model": model, "dense": dense, "sparse": sparse}
         inputs = {embedding: lambda batch: batch.ids}
-        depth = {} if options.prefetch is None else {"depth": options.prefetch}
         if days:  # Its place goes into every save, and `resume` has it skip what the rows have seen.
-            state["days"] = embank.torch.prefetch(days, inputs, **depth)
+            state["days"] = embank.torch.prefetch(days, inputs, depth=options.prefetch)
         step = resume(options, state)
         progress = Progress(options, step, device)
+        jobs: dict[
+            embank.Job, embank.JobStats
+        ] = {}  # Those in windows. Each save of the rows begins another.
 
         def passes() -> Iterator[Iterable[clicks.Clicks]]:
             if not days:
                 generated = training_data(options, dist.get_rank(), first_step=step)
-                yield embank.torch.prefetch(generated, inputs, **depth)
+                yield embank.torch.prefetch(generated, inputs, depth=options.prefetch)
             may_wait = progress.may_wait if options.follow else None
             while days and progress.goes_on(step) and days.open_next(may_wait):
                 yield state["days"]
@@ -153,6 +156,8 @@ def train(options: argparse.Namespace, device: torch.device) -> dict[str, Any] |
                 sparse.step()
 
                 step += 1
+                if sparse.job and (stats := sparse.job.stats()).stride:
+                    jobs[sparse.job] = stats
                 if options.publish_every and step % options.publish_every == 0:
                     embank.torch.publish(options.publish, model, dtype=options.publish_dtype, wait=False)
                 if step % options.save_every == 0:
@@ -177,7 +182,11 @@ def train(options: argparse.Namespace, device: torch.device) -> dict[str, Any] |
         heldout = list(heldout_data(options))
         scores = evaluate(model, heldout, device)._asdict() if heldout else {}
         ranks, hosts = zip(*gathered, strict=True)
-        return {"steps": step, "ranks": ranks, "hosts": [it for it in hosts if it]} | scores
+        windows = {
+            "stride": max((it.stride for it in jobs.values()), default=0),
+            "steps_in_windows": sum(it.steps_in_windows for it in jobs.values()),
+        }
+        return {"steps": step, "ranks": ranks, "hosts": [it for it in hosts if it]} | windows | scores
 
 
 def has_bags(options: argparse.Namespace) -> bool:
@@ -219,12 +228,13 @@ def connect(options: argparse.Namespace) -> embank.Client:
 
 
 def open_table(client: embank.Client, options: argparse.Namespace) -> embank.Table:
+    named = {it: vars(options)[it] for it in ("slack", "stride") if vars(options)[it] is not None}
     return client.table(
         options.table,
         dim=options.dim,
         optimizer=embank.RowwiseAdagrad(lr=options.lr),
         init=embank.Uniform(-0.01, 0.01, seed=options.seed),
-        staleness=None if options.slack is None else embank.Staleness(slack=options.slack),
+        staleness=embank.Staleness(**named) if named else None,
     )
 
 
