@@ -19,8 +19,9 @@ use crate::stream::{Outgoing, Pushes};
 const FLUSH_WAVES: u64 = 16;
 /// A smaller wave would not be worth its round trip.
 const LEAST_WAVE_ROWS: usize = 1024;
-/// Under a `max_read_delay` that would need news more often than this, lookups ask for it themselves.
-const SHORTEST_NEWS_INTERVAL: Duration = Duration::from_millis(100);
+/// In windows, news is renewed at every other tick, of which `max_read_delay` has four. Under a delay that would need
+/// shorter ticks than this, lookups ask for news themselves.
+const SHORTEST_TICK: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(crate) struct Flushes {
@@ -132,13 +133,16 @@ impl Shard {
     /// A row in use must not be removed because its updates are being held, so even a host that pauses hears of a new
     /// retention. And in windows a lookup must find news within `max_read_delay`, however long a step or a round takes.
     pub(super) fn news_deadline(&self, lane: &Common) -> Option<Time> {
-        let interval = match self.windows {
-            Some(_) => (lane.config.cache.max_read_delay / 2).clamp(SHORTEST_NEWS_INTERVAL, NEWS_INTERVAL),
-            None if self.watermark.holds_any() => NEWS_INTERVAL,
-            None => return None,
-        };
         let since = self.news.as_of.unwrap_or_default().max(self.flushes.asked_at);
-        self.stepping.is_none().then(|| since + interval)
+        match self.windows {
+            _ if self.stepping.is_some() => None,
+            Some(_) => {
+                // All shards go by the same ticks, so that those of one server share a frame.
+                let tick = (lane.config.cache.max_read_delay / 4).clamp(SHORTEST_TICK, NEWS_INTERVAL / 2);
+                Some(Time((since + tick * 3 / 2).0.next_multiple_of(tick.as_nanos() as u64)))
+            }
+            None => self.watermark.holds_any().then(|| since + NEWS_INTERVAL),
+        }
     }
 
     pub(super) fn heed_retentions(&mut self, lane: &mut Common) {
