@@ -69,6 +69,10 @@ PLANTED_IN_JOBS = {
     "acknowledged-but-dropped:rough": ("1", ["kill_server"]),
     "no-dedup:rough": ("2", ["lose_acknowledgements", "lose_acknowledgements_then_fail_over"]),
     "acknowledged-but-dropped:large": ("1", ["kill_server"]),
+    "sums-beside-move:windowed_counts": ("2", ["kill_server"]),
+    # Only under fixed leases do its rows hold sums for long, and the third attempt's table has those.
+    "hot-row-keeps-earlier-sums:windowed_counts": ("1", ["kill_trainer:windowed_counts"] * 2),
+    "answer-used-on-arrival:windowed": ("10", ["fail_over_amid_entering:windowed"]),
 }
 """The same for bugs that the records of one job must show, whatever the other workers' do."""
 

@@ -59,6 +59,15 @@ class Episode:
     def terminate_server(self) -> None:
         self._hold(self._faults.terminate(self._server))
 
+    def restart_servers_in_turn(self) -> None:
+        """A copy waits for a restart only if it would take a while, so a first round slows the copies."""
+        cluster = self._cluster
+        for flags in (["--copy-rate", f"{8 * cluster.scale}MiB"], []):
+            for server in cluster.servers:
+                server.more_flags = flags
+                self._hold(self._faults.terminate(server), 1.0)
+                cluster.operator.await_redundancy(cluster.supervise)
+
     def pause_server(self) -> None:
         self._hold(self._faults.pause(self._server))
 

@@ -14,6 +14,7 @@ from testing.audit import oracle
 from testing.audit.cluster import Cluster
 from testing.audit.faults import Faults
 from testing.audit.hosts import Process
+from testing.audit.jobs.trainers import Passage, gate_file
 from testing.audit.liveness import SLACK_S
 
 _TROUBLES = ["pause_trainer", "pause_host", "isolate_host", "kill_trainer", "kill_agent", "kill_host"]
@@ -28,6 +29,8 @@ SCENARIOS = [
     *("linger:free", "kill_beside_lingerer:leased", "kill_after_a_peek:leased"),
     *("pause_trainer:windowed", "isolate_host:windowed", "pause_host:windowed_counts"),
     *("kill_trainer:windowed_counts", "kill_host:windowed_counts", "kill_amid_failover:windowed_counts"),
+    *("fail_over_amid_entering:windowed", "fail_over_amid_leaving:windowed"),
+    *("kill_amid_entering:windowed_counts", "kill_amid_leaving:windowed_counts"),
 ]
 
 _PATIENCE_S = 30.0
@@ -137,6 +140,41 @@ class JobEpisode:
                     time.sleep(self._attempt.timeout + SLACK_S)
                 self._team.on_host(late)[0].send(signal.SIGUSR2)
                 time.sleep(SLACK_S)
+
+    def fail_over_amid_entering(self) -> None:
+        self._strike_amid("entering", kills_host=False)
+
+    def fail_over_amid_leaving(self) -> None:
+        self._strike_amid("leaving", kills_host=False)
+
+    def kill_amid_entering(self) -> None:
+        self._strike_amid("entering", kills_host=True)
+
+    def kill_amid_leaving(self) -> None:
+        self._strike_amid("leaving", kills_host=True)
+
+    def _strike_amid(self, passage: Passage, kills_host: bool) -> None:
+        """Entering and leaving windows take milliseconds, so a paused server holds the job in the middle."""
+        cluster, host = self._cluster, self._any_host
+        server = self._draw.choice([each for holders in cluster.holders().values() for each in holders])
+        gate = gate_file(cluster.plan.out, self._attempt, passage)
+        name = f"{'kill' if kills_host else 'fail_over'}_amid_{passage}:{self._attempt.job}"
+        with cluster.recorder.call("episode", name=name):
+            gate.touch()
+            _wait_until(lambda: bool(gate.read_text()))
+            time.sleep(0.2)  # For the other trainers.
+            if gate.read_text():
+                cluster.recorder.note("copying", name=f"{passage} windows")
+            gate.unlink()
+            time.sleep(self._draw.uniform(0, 0.01))
+            with self._faults.pause(server):
+                time.sleep(0.2)
+                if kills_host:
+                    with self._killed(host, self._team.on_host(host), cache=True):
+                        time.sleep(self._draw.uniform(0, 0.3))
+                with self._faults.kill(server):
+                    time.sleep(self._draw.uniform(0, 3))
+            cluster.operator.await_redundancy(cluster.supervise)
 
     def _hold(
         self, name: str, host: int, fault: AbstractContextManager[object], trainer: Process | None = None

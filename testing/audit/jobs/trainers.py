@@ -6,6 +6,7 @@ No barrier joins the trainers, so only embank keeps them in step, unless their j
 
 SIGUSR1 makes a trainer name a last batch, after which all drain and leave. SIGTERM makes it leave at once.
 SIGUSR2 makes it linger between two steps, with the next two batches prefetched, until the next SIGUSR2.
+While its `gate_file` exists, it waits before the drain that leaves windows, or the step that enters them.
 """
 
 import hashlib
@@ -18,7 +19,7 @@ from contextlib import suppress
 from dataclasses import asdict
 from functools import partial
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, Literal, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -31,6 +32,7 @@ from testing.audit.record import Recorder
 from testing.audit.workers import Rows
 
 T = TypeVar("T")
+Passage = Literal["entering", "leaving"]
 
 COUNTERS = ("unrepeatable_events", "host_rows", "rows_pushed", "rows_peeked", "evictions", "retries")
 """Those of `stats()` that a trainer records at its end. Most only show which paths a run has taken."""
@@ -51,6 +53,10 @@ class _ToldToLeave(Exception):
 
 def last_batch_file(out: Path, attempt: Attempt) -> Path:
     return out / "logs" / f"{attempt.job}-{attempt.number}.last-batch"
+
+
+def gate_file(out: Path, attempt: Attempt, passage: Passage) -> Path:
+    return out / "logs" / f"{attempt.name}.before-{passage}"
 
 
 def open_table(client: embank.Client, attempt: Attempt) -> embank.Table:
@@ -154,7 +160,7 @@ class Trainer(_Member):
     def run(self, address: str, out: Path) -> None:
         attempt, self._batch, self._blind_until = self._attempt, 0, 0
         assert self._place
-        self._last_batch = last_batch_file(out, attempt)
+        self._last_batch, self._gate = last_batch_file(out, attempt), partial(gate_file, out, attempt)
         signal.signal(signal.SIGUSR1, lambda *_: self._name_last_batch())
         self._told_to_linger = self._place == (attempt.late_host, 0)
         signal.signal(signal.SIGUSR2, lambda *_: setattr(self, "_told_to_linger", not self._told_to_linger))
@@ -194,6 +200,7 @@ class Trainer(_Member):
             self._take_step()
             self._batch += 1
             if self._batch % _BATCHES_BETWEEN_DRAINS == 0:
+                self._wait_before("leaving")
                 self._again(partial(self._settle, "drain", self._job.drain))
             self._pause()
         if not self._attempt.kind.hosts_meet:
@@ -243,11 +250,21 @@ class Trainer(_Member):
                 if self._job.next_step > first + 1:  # It has entered or left windows.
                     got["steps_taken"] = self._job.next_step - first
 
+        if self._batch % _BATCHES_BETWEEN_DRAINS == 0:
+            self._wait_before("entering")
         self._again(step)
         if lingers:
             print("lingering", flush=True)
             while self._told_to_linger and not self._leaving:
                 time.sleep(0.01)
+
+    def _wait_before(self, passage: Passage) -> None:
+        """It leaves the word "here" in the gate's file."""
+        gate = self._gate(passage)
+        with suppress(FileNotFoundError), gate.open("r+") as file:
+            file.write("here")
+        while gate.exists() and not self._leaving:
+            time.sleep(0.001)
 
     def _announcements(self, draw: np.random.Generator, lingers: bool) -> list[int]:
         """How many steps ahead the batches are that it announces now. A few are never announced."""
