@@ -2,6 +2,29 @@
 
 [The verdicts](../../testing/audit/verdicts.md) have the latest.
 
+## The first audit of 0.5
+
+Random faults seldom hit the few milliseconds in which a job enters or leaves windows. So four trainer processes waited at a gate before a chosen stage, a paused server or a cut link held them in it, and the fault came then.
+Each job trained a table that counts every trainer's updates, and one under Adagrad whose bits were compared with a calm run's. That rig is not in the repository. Its gates became four scenarios of `make chaos`.
+
+| What | Result |
+|---|---|
+| 194 short jobs with one of 22 kinds of fault each, while entering, inside a window, inside the all-reduce or while leaving. About a third of them hit the first or last step of their stage | No violation |
+| 16 cases of other calls in the middle of a window, such as a delete, a restore or a second job | `next_step` rose in a step that accepted nothing. We had guessed that from reading, and storms of signals had not hit it |
+| 60 losses of a pair of 6 servers under such a job and a plain writer. Three pairs shared no shard. 12 more on two shards, at 4 MB a write | No violation |
+| 54 losses of one or two servers, each as soon as the status allowed it; 18 changes of `--tolerate` amid faults | No violation |
+| 12 rolling restarts; 27 faults amid a restart | No violation. Three restarts with shards of 1 MB copied 7 times the table, since a wait is bounded by the copy that it saves. With larger shards or a low `--copy-rate`, nothing was copied |
+| 4 upgrades of a cluster of `6778d184`: after SIGTERM, after a crash, amid a rebuild, and with crashes during the first start | Every row and version as before. The run amid a rebuild was not followed to its end, since its slow copies outlasted the rig's patience |
+| 67 faults of `make chaos` with the jobs in windows: seed 7300 with archives, 7311 with three full copies, and 7324 with two copies under TLS | No violation |
+
+The rig caught all five planted bugs that it was given: `sums-beside-move`, `moves-count-after-flush`, `hot-row-keeps-earlier-sums`, `acknowledged-but-dropped`, and `trims-archive-early`, the last as a server's crash.
+`make chaos-planted` first missed `hot-row-keeps-earlier-sums`. Bursts of ids did not help, and fixed leases did, so its trial now reaches a table with those.
+
+Two of our own rules were wrong. A lookup need not hold a trainer's *first* updates of a row, since a row that has just turned hot lacks a window and has later steps. And a restore gives rows other versions.
+One job did not reach step 1,023 within the rig's minute, before any fault, at a load average of 100. The same trial passed when it was replayed, and others took up to 73 s.
+
+## Earlier audits
+
 **After the last fixes of version 0.2,** on one busy machine. These commits differ only in `embank.torch`, tests and documents.
 
 | What | Commit | Result | Repeat it |

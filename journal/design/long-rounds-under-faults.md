@@ -64,4 +64,4 @@ Not covered: the cap on hot rows, which needs thousands of them; a job that leav
 
 ## The audit
 
-The jobs `windowed` and `windowed_counts` sum through files. Three runs with 27 faults, at strides of 2, 4 and 16, broke no promise. No planted bug was tried on them, and the short runs in CI do not have them yet.
+The jobs `windowed` and `windowed_counts` sum through files. Three runs with 27 faults, at strides of 2, 4 and 16, broke no promise. [A later audit](audit-runs.md#the-first-audit-of-05) added planted bugs and aimed faults. The short runs in CI do not have these jobs.
