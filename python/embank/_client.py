@@ -57,6 +57,7 @@ def connect(
     token: str | None = None,
     token_file: _Path | None = None,
     tls_ca: _Path | None = None,
+    namespace: str | None = None,
 ) -> "Client":
     """Connect to a cluster. Use the result in a `with` block, which flushes when it is left.
 
@@ -68,13 +69,23 @@ def connect(
         token_file: A file that holds the token. By default `EMBANK_TOKEN_FILE`.
         tls_ca: The PEM file of the authority that signed the nodes' certificates. Giving it turns
             TLS on. By default `EMBANK_TLS_CA`; `""` overrides that.
+        namespace: Gives the client table and job names of its own, as in `"exp/1234"`. A team's token
+            holds only in its namespaces. See `docs/guide/teams.md`.
 
     Raises:
         Unavailable: No coordinator answered within the timeout.
         Denied: The token, a certificate or the protocol version is wrong.
     """
     joined = address if isinstance(address, str) else ",".join(address)
-    client = Client(joined, timeout=timeout, cache=cache, token=token, token_file=token_file, tls_ca=tls_ca)
+    client = Client(
+        joined,
+        timeout=timeout,
+        cache=cache,
+        token=token,
+        token_file=token_file,
+        tls_ca=tls_ca,
+        namespace=namespace,
+    )
     client._connect()
     return client
 
@@ -98,6 +109,7 @@ class Client:
         token: str | None = None,
         token_file: _Path | None = None,
         tls_ca: _Path | None = None,
+        namespace: str | None = None,
         on_close: Callable[[], None] | None = None,
     ) -> None:
         self._address = address
@@ -106,6 +118,7 @@ class Client:
             "cache": CacheConfig() if cache is None else cache,
             "token_file": token_file,
             "tls_ca": tls_ca,
+            "namespace": None if namespace == "/" else namespace,
         }
         self._token = token
         self._on_close = on_close
@@ -134,6 +147,17 @@ class Client:
     def address(self) -> str:
         """The coordinators' addresses, joined by commas."""
         return self._address
+
+    @property
+    def namespace(self) -> str | None:
+        """As given to `connect`."""
+        namespace: str | None = self._options["namespace"]
+        return namespace
+
+    @property
+    def _place(self) -> tuple[str, str | None]:
+        """Equal for clients that mean the same table by the same name."""
+        return self._address, self.namespace
 
     @property
     def closed(self) -> bool:
@@ -366,7 +390,7 @@ class Client:
         return job
 
     def tables(self) -> list[TableInfo]:
-        """Return the settings of the cluster's tables. It waits while etcd is down, or the map is lost."""
+        """Return the settings of its namespace's tables. It waits while etcd is down, or the map is lost."""
         return self._connect().tables(None)
 
     def _tables_among(self, names: Iterable[str]) -> dict[str, TableInfo]:
@@ -392,7 +416,7 @@ class Client:
         ]
 
     def drop_table(self, name: str) -> None:
-        """Delete a table and all its rows. This needs the operator's token.
+        """Delete a table and all its rows. This needs the operator's token, or one that owns the namespace.
 
         If a shard is silent, and so may still be serving the table, it raises `Unavailable` at the
         `timeout`. The drop may be stored all the same.
@@ -401,12 +425,22 @@ class Client:
         self._last_paddings.pop(name, None)
         self._num_embeddings.pop(name, None)
 
+    def drop_namespace(self) -> None:
+        """Delete all tables of this client's namespace, and of those below it, in one change.
+
+        Its saves stay. It needs the same token as `drop_table`, and raises `ValueError` without a namespace.
+        """
+        self._connect().drop_namespace()
+        self._last_paddings.clear()
+        self._num_embeddings.clear()
+
     # `full` is off by default: see `SaveOptions` in crates/admin/src/save.rs.
     def checkpoint(self, url: Url, *, full: bool = False, progress: bool = True) -> Checkpoint:
-        """Flush this client, then save all of the cluster's tables while training goes on.
+        """Flush this client, then save all tables in and below its namespace while training goes on.
 
         The checkpoint holds every update acknowledged before the call. Like restoring, exporting and
-        importing, it needs the operator's token, and draws a bar on a terminal if `progress` is true.
+        importing, it needs the operator's token or one that owns the namespace, and draws a bar on a terminal
+        if `progress` is true.
 
         Args:
             url: A folder, or `s3://bucket/prefix` with the usual `AWS_` variables set.
@@ -435,8 +469,8 @@ class Client:
         This starts a new history: open tables, this client's too, raise `HistoryChanged` until they are
         opened again. Tables that the checkpoint lacks keep their rows.
 
-        Given the names of some `tables`, it loads only those and starts no new history. Their old handles
-        raise `TableDropped`, as after an import, and the workers of other tables notice nothing.
+        Given the names of some `tables`, it loads only those. Then, or in a namespace, it starts no new
+        history. Old handles raise `TableDropped`, as after an import, and other tables' workers go on.
         Every rank of a job may make the same call. With `tables={"ads": "trial.ads"}` a table gets another
         name. `min_updates` leaves out the rows that have taken fewer optimizer steps.
 
@@ -704,7 +738,8 @@ class Client:
         return partial(Client, **self._options), (self._address,)
 
     def __repr__(self) -> str:
-        return f"Client({self._address!r})"
+        namespace = f", namespace={self.namespace!r}" if self.namespace else ""
+        return f"Client({self._address!r}{namespace})"
 
     def _note_replaced(self, names: list[str]) -> None:
         self._replacements.update(names)

@@ -102,5 +102,5 @@ def find(tables: Sequence["Table"], among: Sequence[Peers]) -> dict[Peers, list[
     return found
 
 
-def _key(table: "Table") -> tuple[str, str]:
-    return table.client.address, table.name
+def _key(table: "Table") -> tuple[object, str]:
+    return table.client._place, table.name

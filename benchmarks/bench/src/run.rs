@@ -107,7 +107,7 @@ fn measure(options: &Options, launcher: &Launcher) -> Result<()> {
 fn join(collector: &str, options: &Options, launcher: &Launcher, security: &Security) -> Result<()> {
     if options.training.workers == 1 {
         let embank_link::SecurityArgs { token_file, tls_ca, .. } = options.security.clone();
-        let credentials = Credentials { token: None, token_file, tls_ca };
+        let credentials = Credentials { token_file, tls_ca, ..Credentials::default() };
         let agent = AgentCommand { command: options.embank.clone(), credentials };
         return worker::work_with_all_reduce(collector, security, |job, index, all_reduce| {
             EmbankStore::join(job, index, all_reduce, &agent, security)

@@ -133,6 +133,7 @@ impl Transfers {
         if_too_old: IfTooOld,
     ) -> Result<ExportIndex> {
         let created = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64();
+        embank_wire::Namespace::check_is_own(name)?;
         let catalog = self.open_catalog(|table| table.name == name)?;
         let table = catalog.named(name).ok_or_else(|| Cause::TableNotFound { table: name.into() })?;
         let positions = vec![LogIndex(0); self.shards as usize];

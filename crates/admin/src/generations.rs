@@ -75,6 +75,7 @@ impl Operator {
     }
 
     fn try_table_states(&self, names: &[impl AsRef<str>]) -> Result<Vec<TableState>> {
+        names.iter().try_for_each(|name| embank_wire::Namespace::check_is_own(name.as_ref()))?;
         let status = self.status()?;
         let find = |name: &str| match status.tables.iter().find(|it| it.name == name && !it.is_hidden()) {
             Some(info) => Ok(info.clone()),

@@ -23,7 +23,9 @@ mod save;
 mod staging;
 mod state;
 mod task_pool;
+mod teams;
 mod transfers;
+mod warm_start;
 
 pub use embank_checkpoint::export::{Dtype, ExportIndex};
 pub use embank_checkpoint::{Checkpoint, Location};
@@ -40,3 +42,4 @@ pub use save::{Needed, SaveOptions};
 pub use state::{Rows, StateField};
 pub use task_pool::{TaskPool, advances};
 pub use transfers::Transfers;
+pub use warm_start::WarmStart;

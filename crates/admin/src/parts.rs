@@ -113,6 +113,7 @@ impl Transfers {
     }
 
     fn open_table(&self, name: &str) -> Result<(TableInfo, History)> {
+        embank_wire::Namespace::check_is_own(name)?;
         let catalog = self.open_catalog(|table| table.name == name)?;
         let table = catalog.named(name).ok_or_else(|| Cause::TableNotFound { table: name.into() })?;
         Ok((table.clone(), catalog.history))

@@ -19,7 +19,7 @@ use embank_wire::{Catalog, Cause, TableInfo, frame};
 
 use crate::staging::{Loader, check_free, name_to_be};
 use crate::transfers::{MAX_DIRECT_SHARDS, MAX_RELAYED_SHARDS, Transfers, totals};
-use crate::{Error, Result};
+use crate::{Error, Result, WarmStart};
 
 /// Each table can have 20 kB of learning rates, and those of all would not fit in a frame.
 const TABLES_PER_RESUME: usize = 256;
@@ -55,6 +55,8 @@ pub struct RestoreOptions {
     pub storage: Option<Storage>,
     /// Exceptions to that, by the tables' new names.
     pub storage_of: BTreeMap<String, Storage>,
+    /// Copy into live tables, which keep their own settings, and write nothing to the checkpoint's location.
+    pub warm_start: Option<WarmStart>,
 }
 
 impl RestoreOptions {
@@ -64,6 +66,7 @@ impl RestoreOptions {
         let renamed = renamed.map(|(from, to)| ShardSalt::of_table(&format!("{from} {to}")).0);
         renamed
             .chain(self.is_partial().then(|| mix(self.min_updates)))
+            .chain(self.warm_start.map(|it| mix(!(it as u64))))
             .fold(restored.identity(), u64::wrapping_add)
     }
 
@@ -100,7 +103,9 @@ impl RestoreOptions {
     }
 
     fn table_to_be(&self, checkpoint: &Checkpoint, saved: SavedTable, name: &str) -> Result<SavedTable> {
-        TableInfo::check_name(name)?;
+        if self.tables.is_some() {
+            TableInfo::check_name(name)?;
+        }
         let salt = Some(saved.shard_salt()).filter(|&salt| salt != ShardSalt::of_table(name));
         let mut moment = checkpoint.moment_of(&saved);
         if self.is_partial() {
@@ -145,15 +150,28 @@ impl Transfers {
     pub fn restore(&self, location: &Location, options: RestoreOptions) -> Result<Checkpoint> {
         self.control.call(embank_wire::control::Call::ProveOperator)?;
         let is_direct = !options.relay && self.is_direct(location)?;
-        let Selection { checkpoints, mut left_out } = options.select(location)?;
+        let Selection { mut checkpoints, mut left_out } = options.select(location)?;
         checkpoints.iter().try_for_each(|it| it.check_present(location))?;
+        let (before, mut saved_floats) = (self.catalog()?, BTreeMap::new());
+        if let Some(warm_start) = options.warm_start {
+            for checkpoint in &mut checkpoints {
+                saved_floats.extend(warm_start.adapt(checkpoint, &before)?);
+            }
+        }
         let tables = checkpoints.iter().flat_map(|it| it.tables.clone()).collect();
         let mut whole = Checkpoint { tables, ..checkpoints[0].clone() };
 
-        let (sources, options) = (&checkpoints[..], &options);
-        let restore = Restore { transfers: self, location, checkpoint: &whole, sources, options, is_direct };
+        let (sources, options, saved_floats) = (&checkpoints[..], &options, &saved_floats);
+        let restore = Restore {
+            transfers: self,
+            location,
+            checkpoint: &whole,
+            sources,
+            options,
+            saved_floats,
+            is_direct,
+        };
         // A restore that is refused has nothing to repeat, and must leave no hold.
-        let before = self.catalog()?;
         check_free(&before, &restore.names(), options.overwrite)?;
         for Checkpoint { id, tables, .. } in &sources[1..] {
             let (count, name) = (tables.len(), &tables[0].name);
@@ -162,13 +180,16 @@ impl Transfers {
             );
         }
         // The others may be next. Whoever may not write is warned below.
-        left_out.retain(|(_, name)| before.named(name).is_none());
+        left_out.retain(|(_, name)| before.named(name).is_none() && options.warm_start.is_none());
         for id in BTreeSet::from_iter(left_out.iter().map(|it| it.0)) {
             let _ = location.hold(id);
         }
         let key = frame::checksum(format!("{:?} {:?}", self.id, options.tables).as_bytes());
         let ids = Vec::from_iter(sources.iter().map(|it| it.id));
-        let counts = location.with_hold(&ids, key, || restore.run(&before))?;
+        let counts = match options.warm_start {
+            Some(_) => restore.run(&before)?,
+            None => location.with_hold(&ids, key, || restore.run(&before))?,
+        };
         whole.tables.iter_mut().zip(counts).for_each(|(table, rows)| table.rows = rows);
         Ok(whole)
     }
@@ -183,13 +204,15 @@ struct Restore<'a> {
     /// See [`Selection::checkpoints`].
     sources: &'a [Checkpoint],
     options: &'a RestoreOptions,
+    /// See [`WarmStart::adapt`].
+    saved_floats: &'a BTreeMap<String, u32>,
     is_direct: bool,
 }
 
 impl Restore<'_> {
     /// Returns how many rows each table has.
     fn run(&self, before: &Catalog) -> Result<Vec<u64>> {
-        let loader = if self.options.tables.is_some() { Loader::Restore } else { Loader::WholeRestore };
+        let loader = if self.is_whole() { Loader::WholeRestore } else { Loader::Restore };
         match self.replace_tables(before, loader) {
             Err(error @ Error::Refused(Cause::Conflict(_))) => self.await_same_restore(before)?.ok_or(error),
             outcome => outcome,
@@ -237,6 +260,11 @@ impl Restore<'_> {
             Err(Error::Refused(Cause::TableDropped { .. })) => Err(Cause::Conflict(TAKEN_OVER.into()).into()),
             Err(error) => Err(error),
         }
+    }
+
+    /// A history is the whole cluster's, so a namespace starts none.
+    fn is_whole(&self) -> bool {
+        self.options.tables.is_none() && self.transfers.control.options().security.namespace().is_root()
     }
 
     fn names(&self) -> BTreeSet<&str> {
@@ -322,7 +350,7 @@ impl Restore<'_> {
         loop {
             let now = self.transfers.await_restores(|_, tables| tables.iter().any(is_ours))?;
             // A restore of all tables promises a new history, which another's restore may not have started.
-            if self.options.tables.is_none() && now.history == before.history {
+            if self.is_whole() && now.history == before.history {
                 return Ok(None);
             }
             let new_id = |saved: &SavedTable| {
@@ -375,9 +403,15 @@ impl Restore<'_> {
         let sources = &saved[overlapping(shard, shards, saved.len())];
         let tables = tables.iter().zip(hidden).flat_map(|(table, &TableInfo { id: to, .. })| {
             let (from, salt) = (table.id, table.shard_salt());
-            let rows = RestoredTable { from, to, salt, floats: table.spec.row_floats() as u32 };
-            let candidates = RestoredTable { from: from.candidates(), to: to.candidates(), salt, floats: 0 };
-            let has_candidates = table.retention.has_admission() && !self.options.is_partial();
+            let (floats, anew) = match self.saved_floats.get(&table.name) {
+                Some(&floats) => (floats, Some(table.spec)),
+                None => (table.spec.row_floats() as u32, None),
+            };
+            let rows = RestoredTable { from, to, salt, floats, anew };
+            let candidates =
+                RestoredTable { from: from.candidates(), to: to.candidates(), floats: 0, ..rows };
+            let has_candidates =
+                table.retention.has_admission() && !self.options.is_partial() && anew.is_none();
             [rows].into_iter().chain(has_candidates.then_some(candidates))
         });
         // A shard that gets only its own rows goes on from its own time.

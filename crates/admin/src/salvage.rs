@@ -37,7 +37,9 @@ pub fn salvage(folders: &[PathBuf], location: &Location) -> Result<Salvaged> {
     let mut tables = Vec::new();
     for table in replayed.catalog().tables.iter() {
         let name = name_to_be(table).unwrap_or(&table.name);
-        TableInfo::check_name(name)?;
+        embank_wire::Namespace::check_path(name)?;
+        // Each gets a folder, which must not lie in another's.
+        let name = &*name.replace('/', "+");
         // It may share its name with the table that it was to replace.
         let name = match table.loading {
             true => format!("{name}@unfinished-{}", table.id.0),

@@ -7,7 +7,7 @@ use std::num::NonZeroUsize;
 use std::sync::mpsc::{RecvTimeoutError, channel};
 
 use embank_wire::timings::RESTORE_HEARTBEAT;
-use embank_wire::{Catalog, Cause, History, TableInfo};
+use embank_wire::{Catalog, Cause, History, Namespace, TableInfo};
 
 use crate::catalog::{add_loading, change_catalog, check_loading, with_outcome};
 use crate::{Error, Result, Transfers};
@@ -54,7 +54,9 @@ impl Transfers {
     /// tables too, since nobody would load those. An import that may not `overwrite` waits for any restore of them.
     pub(crate) fn stage(&self, tables: &[TableInfo], overwrite: bool, loader: Loader) -> Result<Staged> {
         for table in tables {
-            TableInfo::check_name(&table.name)?;
+            // A namespace's checkpoint has the tables of those below it too.
+            let check = if loader == Loader::Import { TableInfo::check_name } else { Namespace::check_path };
+            check(&table.name)?;
             table.spec.check().and(table.staleness.check()).and(table.retention.check())?;
         }
         let names = BTreeSet::from_iter(tables.iter().map(|table| &*table.name));

@@ -269,7 +269,7 @@ impl Checkpoint {
             serde_json::from_str(envelope.checkpoint.get()).map_err(|why| why.to_string())?;
         let (mut names, mut ids) = (BTreeSet::new(), BTreeSet::new());
         for SavedTable { id, name, spec, .. } in &checkpoint.tables {
-            TableInfo::check_name(name)
+            embank_wire::Namespace::check_path(name)
                 .and(spec.check())
                 .map_err(|why| format!("table {name:?}: {}", why.0))?;
             if !(names.insert(name) && ids.insert(id)) {

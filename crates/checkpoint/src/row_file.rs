@@ -164,6 +164,7 @@ pub fn restore(
     (load, count): (Load<'_>, Count<'_>),
     on_progress: OnProgress<'_>,
 ) -> Result<()> {
+    check_plan(plan)?;
     let (queue, queued) = sync_channel(1);
     let (queued, failure) = (Mutex::new(queued), Mutex::new(None));
     // Each block on its way holds a sender, so the receiver can tell when there are none.
@@ -190,6 +191,7 @@ pub fn restore(
         *most = (*most).max(*from_file);
         let block = match passed * RowBlock::row_bytes(table.floats as usize) {
             0 => return Ok(()),
+            _ if let Some(spec) = &table.anew => as_imported(ours, spec),
             bytes if bytes == block.bytes() && lag_ms == 0 => block.clone(),
             bytes => {
                 let mut part = RowBlockBuilder::new(bytes);
@@ -231,6 +233,37 @@ pub fn restore(
         }
     }
     Ok(())
+}
+
+/// A plan comes from a caller.
+fn check_plan(plan: &RestorePlan) -> Result<()> {
+    let fits = |table: &embank_wire::transfer::RestoredTable| {
+        table.anew.is_none_or(|spec| spec.check().is_ok() && spec.dim <= table.floats as usize)
+    };
+    match plan.shards > 0 && plan.tables.iter().all(fits) {
+        true => Ok(()),
+        false => Err(Error::Invalid("the restore's plan is impossible".into())),
+    }
+}
+
+/// The values of these `rows` with the first state of a table's optimizer, and no past.
+fn as_imported<'a>(
+    rows: impl Iterator<Item = embank_shard::BlockRow<'a>>,
+    spec: &embank_rows::TableSpec,
+) -> RowBlock {
+    let (mut floats, mut block) = (vec![0.0f32; spec.row_floats()], RowBlockBuilder::default());
+    spec.optimizer.reset(&mut floats[spec.dim..]);
+    for row in rows {
+        let values = floats[..spec.dim].as_mut_bytes();
+        values.copy_from_slice(&row.floats[..values.len()]);
+        let header = embank_shard::RowHeader {
+            id: row.header.id,
+            version: embank_rows::Version(1),
+            ..Default::default()
+        };
+        block.add(&header, floats.as_bytes());
+    }
+    block.finish()
 }
 
 struct Reader<'a> {

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use embank_admin::{Operator, Options};
-use embank_link::SecurityArgs;
+use embank_link::{Security, SecurityArgs};
 use embank_node::Addresses;
 use embank_node::coordinator::{EtcdConfig, NewClusterConfig};
 use embank_placement::Durability;
-use embank_wire::ThirdRole;
+use embank_wire::{Namespace, ThirdRole};
 
 /// The cluster that an operator's command is about.
 #[derive(clap::Args)]
@@ -19,14 +19,21 @@ pub(crate) struct ClusterArgs {
     /// How long to keep trying while the cluster does not answer
     #[arg(long, env = "EMBANK_TIMEOUT", default_value = "10", value_name = "SECONDS", value_parser = seconds)]
     pub timeout: Duration,
+    /// Act on this namespace and those below it, and call tables by their names there
+    #[arg(long, default_value = "/", value_name = "NAMESPACE")]
+    pub namespace: Namespace,
     #[command(flatten)]
     pub security: SecurityArgs,
 }
 
 impl ClusterArgs {
+    pub(crate) fn load_security(&self) -> Result<Security> {
+        Ok(self.security.load()?.in_namespace(self.namespace.clone()))
+    }
+
     pub(crate) fn operator(&self) -> Result<Operator> {
         let options =
-            Options { timeout: self.timeout, security: self.security.load()?, ..Options::default() };
+            Options { timeout: self.timeout, security: self.load_security()?, ..Options::default() };
         Ok(Operator::new(&self.address, options)?)
     }
 }

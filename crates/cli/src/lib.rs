@@ -17,6 +17,7 @@ mod forget;
 mod import;
 mod init;
 mod logs;
+mod namespace;
 mod pin;
 mod restore;
 mod rewrite_map;
@@ -26,6 +27,7 @@ mod server;
 mod shutdown;
 mod status;
 mod tables;
+mod token;
 mod tolerate;
 mod top;
 mod up;
@@ -83,6 +85,8 @@ enum Command {
     Status(status::Args),
     Top(top::Args),
     Tables(tables::Args),
+    Namespace(namespace::Args),
+    Token(token::Args),
     Checkpoint(checkpoint::Args),
     Checkpoints(checkpoints::Args),
     Restore(restore::Args),
@@ -118,6 +122,8 @@ pub fn run(args: impl IntoIterator<Item = OsString>, respawn: Respawn) -> u8 {
         Command::Status(args) => status::run(args),
         Command::Top(args) => top::run(args),
         Command::Tables(args) => tables::run(args),
+        Command::Namespace(args) => namespace::run(args),
+        Command::Token(args) => token::run(args),
         Command::Checkpoint(args) => checkpoint::run(args),
         Command::Checkpoints(args) => checkpoints::run(args),
         Command::Restore(args) => restore::run(args),

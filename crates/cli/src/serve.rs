@@ -66,6 +66,15 @@ pub(crate) struct Args {
     /// Threads that answer calls [default: the machine's cores]
     #[arg(long, env = "EMBANK_THREADS", value_name = "N")]
     threads: Option<NonZeroUsize>,
+    // Off by default, since a reader needs no cluster. Turn it on where teams have tokens of their own. Gain not
+    // measured. Journal: journal/design/teams.md.
+    /// Also take the teams' tokens that may read --namespace, as these coordinators say: HOST:PORT, with commas
+    #[arg(long, value_name = "ADDRESS", value_delimiter = ',', requires = "namespace")]
+    #[arg(value_parser = embank_link::parse_address)]
+    cluster: Vec<String>,
+    /// The namespace that the model belongs to
+    #[arg(long, value_name = "NAMESPACE", requires = "cluster")]
+    namespace: Option<embank_wire::Namespace>,
     #[command(flatten)]
     security: SecurityArgs,
     #[command(flatten)]
@@ -73,7 +82,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(
-    Args { url, part, peers, listen, metrics_listen, pin, versions, memory, threads, security, shutdown }: Args,
+Args { url, part, peers, listen, metrics_listen, pin, versions, memory, threads, cluster, namespace, security, shutdown }: Args,
 ) -> Result<()> {
     let config = ServeConfig {
         listen: listen.or(peers.get(part.number() as usize).cloned()).unwrap_or("127.0.0.1:0".into()),
@@ -83,7 +92,8 @@ pub(crate) fn run(
         versions: versions.into(),
         pin,
         memory_bytes: memory.unwrap_or_else(host::default_memory_budget),
-        security: security.load()?.for_reading_only(),
+        security: security.load()?.for_reading_only().in_namespace(namespace.unwrap_or_default()),
+        coordinators: cluster,
     };
     let bind = |it: String| TcpListener::bind(&it).with_context(|| format!("cannot listen on {it}"));
     let for_metrics = metrics_listen.map(bind).transpose()?;

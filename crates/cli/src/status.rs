@@ -61,6 +61,9 @@ fn describe(status: &Status, address: &str) -> String {
     let mut parts = vec![summary, columns(server_titles, servers.iter().map(server_row))];
     parts.extend((!listed.is_empty()).then(|| columns(shard_titles, listed)));
     parts.extend(describe_expiry(shards));
+    let limits =
+        status.byte_limits.iter().map(|(namespace, &bytes)| [namespace.to_string(), size::show(bytes)]);
+    parts.extend((!status.byte_limits.is_empty()).then(|| columns(["NAMESPACE", "LIMIT"], limits)));
     parts.extend(Some(advice(status, address).join("\n")).filter(|advice| !advice.is_empty()));
     parts.join("\n\n")
 }

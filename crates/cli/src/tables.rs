@@ -9,6 +9,8 @@ use crate::columns::columns;
 use crate::flags::ClusterArgs;
 use crate::print_line;
 
+const SHARD_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
+
 /// List, describe or drop tables
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -27,7 +29,7 @@ pub(crate) struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Show every table's settings
+    /// Show every table's namespace, size and settings, and when it was last trained
     List(ClusterArgs),
     /// Show one table's settings, and count its rows and updates on the shards
     Describe(OneTable),
@@ -46,11 +48,7 @@ struct OneTable {
 
 pub(crate) fn run(args: Args) -> Result<()> {
     let (text, json) = match args.action {
-        Action::List(cluster) => {
-            let tables = cluster.operator()?.tables()?;
-            let titles = ["NAME", "DIM", "READ BOUND", "WRITE BOUND", "OPTIMIZER"];
-            (columns(titles, tables.iter().map(row)), json!(tables))
-        }
+        Action::List(cluster) => list(&cluster)?,
         Action::Describe(OneTable { cluster, name }) => {
             let operator = cluster.operator()?;
             let (table, table_stats) = (operator.table(&name)?, operator.table_stats(&name)?);
@@ -92,8 +90,44 @@ pub(crate) fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-fn row(table @ TableInfo { name, spec, staleness, .. }: &TableInfo) -> [String; 5] {
-    let (read, write) = (staleness.read_bound.to_string(), staleness.write_bound.to_string());
-    let name = if table.is_closed() { format!("{name} (closed until restored)") } else { name.clone() };
-    [name, spec.dim.to_string(), read, write, spec.optimizer.to_string()]
+fn list(cluster: &ClusterArgs) -> Result<(String, serde_json::Value)> {
+    let operator = cluster.operator()?;
+    let tables = operator.tables()?;
+    let ids = Vec::from_iter(tables.iter().map(|table| table.id));
+    // The list is wanted most when a shard is down.
+    let footprints = operator.with_timeout(SHARD_TIMEOUT)?.footprints(&ids).ok();
+    let (mut rows, mut all) = (Vec::new(), Vec::new());
+    for (place, table @ TableInfo { spec, staleness, .. }) in tables.iter().enumerate() {
+        let (path, footprint) =
+            (cluster.namespace.path_of(&table.name), footprints.as_ref().map(|it| it[place]));
+        let (namespace, name) = path.rsplit_once('/').unwrap_or(("/", &path));
+        let idle_s = footprint.and_then(|it| it.idle_ms).map(|ms| ms / 1000);
+        let trained = idle_s.map_or("never".into(), |seconds| format!("{} ago", describe_time(seconds)));
+        let [size, trained] =
+            footprint.map_or(["?", "?"].map(String::from), |it| [size::show(it.bytes), trained]);
+        rows.push([
+            if table.is_closed() { format!("{name} (closed until restored)") } else { name.into() },
+            spec.dim.to_string(),
+            namespace.into(),
+            size,
+            trained,
+            staleness.read_bound.to_string(),
+            staleness.write_bound.to_string(),
+            spec.optimizer.to_string(),
+        ]);
+        let mut json = json!(table);
+        (json["name"], json["namespace"]) = (name.into(), namespace.into());
+        (json["bytes"], json["idle_seconds"]) = (footprint.map(|it| it.bytes).into(), idle_s.into());
+        all.push(json);
+    }
+    let titles =
+        ["NAME", "DIM", "NAMESPACE", "SIZE", "LAST TRAINED", "READ BOUND", "WRITE BOUND", "OPTIMIZER"];
+    Ok((columns(titles, rows), all.into()))
+}
+
+/// In its largest unit, roughly.
+pub(crate) fn describe_time(seconds: u64) -> String {
+    let units = [("d", 86_400), ("h", 3_600), ("min", 60)];
+    let (unit, length) = units.into_iter().find(|(_, length)| seconds >= 2 * length).unwrap_or(("s", 1));
+    format!("{} {unit}", (seconds + length / 2) / length)
 }

@@ -172,7 +172,12 @@ impl Client {
 
     /// Deletes a table from the cluster, and with it any updates to it that this client's caches still hold.
     pub fn drop_table(&self, name: &str) -> Result<()> {
-        self.caches.abandon(self.control().drop_table(name)?.id, None, true)
+        self.note_dropped(self.control().drop_table(name)?.id)
+    }
+
+    /// Gives up the updates that this client's caches hold for a `table` which it has itself had dropped.
+    pub fn note_dropped(&self, table: embank_rows::TableId) -> Result<()> {
+        self.caches.abandon(table, None, true)
     }
 
     /// Calls that are off the data path, made with this client's address and token.

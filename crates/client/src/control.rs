@@ -18,7 +18,9 @@ use embank_wire::control::{
 };
 use embank_wire::status::Status;
 use embank_wire::timings::{COORDINATOR_TIMEOUT, DENIAL_GRACE, SERVER_TIMEOUT};
-use embank_wire::{Cause, ClusterId, History, Outage, Retention, Role, Routes, Staleness, TableInfo};
+use embank_wire::{
+    Cause, ClusterId, History, Namespace, Outage, Retention, Role, Routes, Staleness, TableInfo,
+};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -163,6 +165,7 @@ impl ControlClient {
 
     /// The table called `name`.
     pub fn table(&self, name: &str) -> Result<TableInfo> {
+        Namespace::check_is_own(name)?;
         match self.call(Call::FindTable { name: name.into() })? {
             Answer::Table(table, _) => Ok(*table),
             other => Err(unexpected(other)),
@@ -225,6 +228,7 @@ impl ControlClient {
 
     /// Deletes the table called `name`, and returns what it was.
     pub fn drop_table(&self, name: &str) -> Result<TableInfo> {
+        Namespace::check_is_own(name)?;
         // An old map would name a table that has been replaced, and dropping that does nothing.
         let table = match self.call(Call::Catalog)? {
             Answer::Catalog(catalog) => catalog.tables.into_iter().find(|table| table.name == name),
@@ -518,6 +522,7 @@ impl ControlClient {
         }
         match answer {
             ServerAnswer::Refused(why) => Err(Error::Refused(why)),
+            ServerAnswer::Denied(why) => Err(Error::Denied(why)),
             ServerAnswer::Unavailable(why) => Err(Error::unavailable(format!("shard {shard}: {why}"))),
             answer => Ok(answer),
         }

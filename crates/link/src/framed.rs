@@ -84,6 +84,12 @@ impl Receiver {
         Self { stream: Box::new(stream), arrived: BytesMut::new(), usual_bytes: 0, bytes_received: 0 }
     }
 
+    /// Has every read fail once the `lapse` of the caller's token has come.
+    pub(crate) fn end_at(&mut self, lapse: impl Future<Output = Error> + Send + Sync + 'static) {
+        let stream = std::mem::replace(&mut self.stream, Box::new(tokio::io::empty()));
+        self.stream = Box::new(crate::lapsing::Lapsing::new(stream, lapse));
+    }
+
     /// The value in the next frame. If it is cancelled, nothing is lost.
     pub async fn receive<T: DeserializeOwned>(&mut self) -> Result<T, Error> {
         self.receive_at_most(MAX_BODY_BYTES).await

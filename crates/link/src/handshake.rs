@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use embank_wire::frame::{self, HEADER_BYTES, Header};
-use embank_wire::{Hello, Malformed, Role, Welcome};
+use embank_wire::{Hello, Malformed, Permit, Role, Welcome};
 use socket2::{SockRef, Socket, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpStream, lookup_host};
@@ -35,6 +35,9 @@ const NODE_ACK_TIMEOUT: Duration = Duration::from_secs(4);
 /// rustls asks its socket for one record or less at a time, which is too many system calls.
 pub(crate) const TLS_READ_BYTES: usize = 128 << 10;
 
+const ONLY_OWN_USER: &str = "a cluster with no token admits only the user who started it: to share it, start it with \
+                             EMBANK_TOKEN set, or with EMBANK_INSECURE=true";
+
 /// Connects to the node at `address`, a `host:port`, and proves the right to `role`.
 pub async fn connect(address: &str, security: &Security, role: Role) -> Result<Link, Error> {
     with_timeout(handshake_as_client(address, security, role)).await.map_err(|error| match error {
@@ -50,12 +53,13 @@ pub(crate) async fn accept(stream: TcpStream, peer: SocketAddr, security: &Secur
 }
 
 async fn handshake_as_client(address: &str, security: &Security, role: Role) -> Result<Link, Error> {
+    let secrets = security.source.fresh_secrets().await;
     let mut stream = dial(address).await?;
     let peer = stream.peer_addr()?;
     let socket = SockRef::from(&stream).try_clone()?;
     crate::forks::keep_from_children(&socket);
     set_socket_options(&socket, WAITING_KEEPALIVE, Some(NETWORK_TIMEOUT))?;
-    let (mut sender, mut receiver) = match (read_greeting(&mut stream).await?, &security.tls_client) {
+    let (mut sender, mut receiver) = match (read_greeting(&mut stream).await?, &secrets.tls_client) {
         (false, None) => plain(stream),
         (true, Some(config)) => {
             let stream = BufReader::with_capacity(TLS_READ_BYTES, stream);
@@ -66,7 +70,8 @@ async fn handshake_as_client(address: &str, security: &Security, role: Role) -> 
         (false, Some(_)) => return Err(Error::Denied("it does not use TLS, and this process does".into())),
     };
     let opened = Instant::now();
-    sender.send(&Hello { role, token: security.token.clone().unwrap_or_default() }).await?;
+    let (token, namespace) = (secrets.own.first().cloned().unwrap_or_default(), security.namespace().clone());
+    sender.send(&Hello { role, token, namespace: namespace.clone() }).await?;
     match receiver.receive_at_most(MAX_HELLO_BYTES).await? {
         Welcome::Accepted => {
             match role {
@@ -76,7 +81,15 @@ async fn handshake_as_client(address: &str, security: &Security, role: Role) -> 
             }
             let progress =
                 if role == Role::Worker { SendProgress::of(socket) } else { SendProgress::default() };
-            Ok(Link { sender, receiver, role, access: role.access(), peer, opened, progress })
+            Ok(Link {
+                sender,
+                receiver,
+                role,
+                permit: Permit::plain(role.access(), namespace),
+                peer,
+                opened,
+                progress,
+            })
         }
         Welcome::Denied(why) => Err(Error::Denied(why)),
     }
@@ -89,11 +102,12 @@ async fn handshake_as_server(
 ) -> Result<Link, Error> {
     set_socket_options(&SockRef::from(&stream), KEEPALIVE, None)?;
     let (own, mut greeting) = (stream.local_addr()?, Vec::new());
-    frame::encode(&security.tls_server.is_some(), &mut greeting)?;
+    let secrets = security.source.fresh_secrets().await;
+    frame::encode(&secrets.tls_server.is_some(), &mut greeting)?;
     stream.write_all(&greeting).await?;
     // A caller that stays silent is given no buffers.
     stream.readable().await?;
-    let (mut sender, mut receiver) = match &security.tls_server {
+    let (mut sender, mut receiver) = match &secrets.tls_server {
         None => plain(stream),
         Some(config) => {
             let (read, write) = stream.into_split();
@@ -108,24 +122,19 @@ async fn handshake_as_server(
     };
     let hello: Hello = receiver.receive_at_most(MAX_HELLO_BYTES).await?;
     let opened = Instant::now();
-    match security.authenticate(&hello, peer, own) {
-        Ok(access) => {
-            sender.send(&Welcome::Accepted).await?;
-            Ok(Link {
-                sender,
-                receiver,
-                role: hello.role,
-                access,
-                peer,
-                opened,
-                progress: SendProgress::default(),
-            })
-        }
-        Err(why) => {
-            sender.send(&Welcome::Denied(why.into())).await?;
-            Err(Error::Denied(why.into()))
-        }
+    let verdict = match security.admits_user(peer, own) {
+        true => security.authenticate(&hello),
+        false => Err(Error::Denied(ONLY_OWN_USER.into())),
+    };
+    if let Err(Error::Denied(why)) = &verdict {
+        sender.send(&Welcome::Denied(why.clone())).await?;
     }
+    let (permit, role) = (verdict?, hello.role);
+    sender.send(&Welcome::Accepted).await?;
+    if let Some(lapse) = security.lapse_of(hello, &permit) {
+        receiver.end_at(lapse);
+    }
+    Ok(Link { sender, receiver, role, permit, peer, opened, progress: SendProgress::default() })
 }
 
 /// Whether the node uses TLS. It reads no further than that frame, since TLS may take over the stream.

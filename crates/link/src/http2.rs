@@ -19,7 +19,9 @@ impl Security {
     /// Proves this process to a caller, if it has a certificate.
     pub async fn accept_http2(&self, stream: TcpStream) -> io::Result<Box<dyn Stream>> {
         stream.set_nodelay(true)?;
-        let Some(mut config) = self.tls_server.as_deref().cloned() else { return Ok(Box::new(stream)) };
+        let Some(mut config) = self.source.fresh_secrets().await.tls_server.as_deref().cloned() else {
+            return Ok(Box::new(stream));
+        };
         config.alpn_protocols = vec![b"h2".into()];
         Ok(Box::new(TlsAcceptor::from(Arc::new(config)).accept(stream).await?))
     }
@@ -28,7 +30,9 @@ impl Security {
     pub async fn connect_http2(&self, address: &str) -> Result<Box<dyn Stream>, Error> {
         let stream = dial(address).await?;
         stream.set_nodelay(true)?;
-        let Some(mut config) = self.tls_client.as_deref().cloned() else { return Ok(Box::new(stream)) };
+        let Some(mut config) = self.source.fresh_secrets().await.tls_client.as_deref().cloned() else {
+            return Ok(Box::new(stream));
+        };
         config.alpn_protocols = vec![b"h2".into()];
         let stream = BufReader::with_capacity(TLS_READ_BYTES, stream);
         Ok(Box::new(TlsConnector::from(Arc::new(config)).connect(tls::server_name(address)?, stream).await?))

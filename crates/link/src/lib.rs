@@ -16,18 +16,21 @@ mod forks;
 mod framed;
 mod handshake;
 mod http2;
+mod lapsing;
 mod listener;
 #[cfg(target_os = "linux")]
 mod local_user;
 mod pending;
 mod progress;
+mod secrets;
 mod security;
 mod tls;
+mod tokens;
 
 use std::net::SocketAddr;
 use std::time::Instant;
 
-use embank_wire::{Access, Malformed, Role};
+use embank_wire::{Malformed, Permit, Role};
 
 pub use entropy::{random, random_range};
 pub use framed::{Receiver, Sender};
@@ -37,6 +40,7 @@ pub use listener::{Listener, listen};
 pub use progress::SendProgress;
 pub use security::{Security, SecurityArgs};
 pub use tls::{crypto_provider, read_pem};
+pub use tokens::{claims_of, unix_seconds};
 
 /// A connection whose handshake has succeeded. Its halves may go to different tasks.
 pub struct Link {
@@ -47,7 +51,7 @@ pub struct Link {
     /// What the connecting side has proved that it may do.
     pub role: Role,
     /// What its token is good for. Only the node's end knows.
-    pub access: Access,
+    pub permit: Permit,
     /// The other end.
     pub peer: SocketAddr,
     /// When the handshake was about to end. Whatever arrives was sent later, however long it has been on its way.
@@ -91,6 +95,6 @@ pub enum Error {
 impl Error {
     /// Whether the node passed this side's checks, and then refused its token.
     pub fn is_token_refused(&self) -> bool {
-        matches!(self, Self::Denied(why) if security::TOKEN_REFUSALS.iter().any(|it| why.ends_with(it)))
+        matches!(self, Self::Denied(why) if security::TOKEN_REFUSALS.iter().any(|it| why.contains(it)))
     }
 }

@@ -1,22 +1,22 @@
 //! A process's tokens and certificates, and the rules that they imply.
 //!
-//! There is a token for each [`Access`]. Nodes and operators hold the operator's, trainers the workers', and whoever
-//! only looks rows up the readers'.
+//! There are three plain tokens. Nodes and operators hold the operator's, trainers the workers', and whoever only looks
+//! rows up the readers'. A team has a [signed one](crate::tokens), which holds only in some namespaces.
 
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
-use embank_wire::{Access, Hello, Secret};
-use rustls::pki_types::CertificateDer;
-use rustls::{ClientConfig, ServerConfig};
-use subtle::ConstantTimeEq;
+use embank_wire::{Access, Denial, Grant, Hello, Message, Namespace, Permit, Reach, Secret, TokenId};
 
-use crate::{Error, tls};
+use crate::secrets::{MAX_TOKEN_BYTES, Secrets, Source, parse_tokens};
+use crate::{Error, tls, tokens};
 
 /// The largest frame that is read from a peer who has not proved anything yet.
 pub(crate) const MAX_HELLO_BYTES: usize = 4 << 10;
-const MAX_TOKEN_BYTES: usize = MAX_HELLO_BYTES / 2;
+/// How often the token of an open connection is judged anew.
+const RECHECK_INTERVAL: Duration = Duration::from_secs(3);
 
 /// Where to find tokens and certificates. There is no flag for a token itself, because everyone on a
 /// machine can read its command lines.
@@ -75,166 +75,192 @@ pub struct SecurityArgs {
 /// What a process proves itself with and checks others against. The default has nothing.
 #[derive(Clone, Default)]
 pub struct Security {
-    pub(crate) token: Option<Secret>,
-    worker_token: Option<Secret>,
-    reader_token: Option<Secret>,
-    pub(crate) tls_client: Option<Arc<ClientConfig>>,
-    pub(crate) tls_server: Option<Arc<ServerConfig>>,
-    certificate: Option<CertificateDer<'static>>,
-    insecure: bool,
+    pub(crate) source: Arc<Source>,
+    namespace: Namespace,
 }
 
 impl SecurityArgs {
-    /// Reads the files named. A token that has no file comes from the environment.
+    /// Reads the files named, which it does again whenever they are needed. A token that has no file comes from the
+    /// environment.
     pub fn load(&self) -> Result<Security, Error> {
-        let files = self.tls_cert.as_deref().zip(self.tls_key.as_deref());
-        let (tls_server, certificate) =
-            files.map(|(cert, key)| tls::server_config(cert, key)).transpose()?.unzip();
         Ok(Security {
-            token: find_token(self.token_file.as_deref(), "EMBANK_TOKEN")?,
-            worker_token: find_token(self.worker_token_file.as_deref(), "EMBANK_WORKER_TOKEN")?,
-            reader_token: find_token(self.reader_token_file.as_deref(), "EMBANK_READER_TOKEN")?,
-            tls_client: self.tls_ca.as_deref().map(tls::client_config).transpose()?,
-            tls_server,
-            certificate,
-            insecure: self.insecure,
+            source: Source::new(self.clone(), Secrets::load(self)?),
+            namespace: Namespace::default(),
         })
+    }
+
+    pub(crate) fn files(&mut self) -> impl Iterator<Item = &mut PathBuf> {
+        let Self { token_file, worker_token_file, reader_token_file, tls_ca, tls_cert, tls_key, .. } = self;
+        [token_file, worker_token_file, reader_token_file, tls_ca, tls_cert, tls_key].into_iter().flatten()
     }
 }
 
 impl Security {
     /// The same, but calling with `token`.
     pub fn with_token(self, token: &str) -> Result<Self, Error> {
-        Ok(Self { token: Some(checked_token(token, "the token")?), ..self })
+        let own = parse_tokens(token, "the token")?;
+        Ok(self.changed(|args, secrets| (args.token_file, secrets.own) = (None, own)))
+    }
+
+    /// The same, but calling in `namespace`.
+    pub fn in_namespace(self, namespace: Namespace) -> Self {
+        Self { namespace, ..self }
+    }
+
+    /// The one that it calls in.
+    pub fn namespace(&self) -> &Namespace {
+        &self.namespace
     }
 
     /// The same for a process that changes nothing, and so needs no operator's token in order to ask for another.
-    pub fn for_reading_only(mut self) -> Self {
-        self.token = self.token.or_else(|| self.worker_token.take()).or_else(|| self.reader_token.take());
-        self
+    pub fn for_reading_only(self) -> Self {
+        self.changed(|args, Secrets { own, workers, readers, .. }| {
+            for (tokens, file) in
+                [(workers, &mut args.worker_token_file), (readers, &mut args.reader_token_file)]
+            {
+                if own.is_empty() {
+                    (*own, args.token_file) = (std::mem::take(tokens), file.take());
+                }
+            }
+        })
     }
 
-    /// Whether a caller with this `token` may look rows up.
-    pub fn may_read(&self, token: &str) -> bool {
-        self.access_of(&Secret(token.into())).is_some()
+    /// Whether `token` is one of its own, each of which may look rows up.
+    pub async fn may_read(&self, token: &str) -> bool {
+        self.source.fresh_secrets().await.access_of(&Secret(token.into())).is_some()
     }
 
     /// That one of its tokens which is good for the least.
-    pub fn weakest_token(&self) -> Option<&Secret> {
-        self.reader_token.as_ref().or(self.worker_token.as_ref()).or(self.token.as_ref())
+    pub fn weakest_token(&self) -> Option<Secret> {
+        let secrets = self.source.secrets();
+        secrets.readers.first().or(secrets.workers.first()).or(secrets.own.first()).cloned()
     }
 
-    /// Refuses a certificate that those who dial this node at `address` would refuse for its names.
+    /// A team's token, signed with this process's own. Nodes take it only if that is the operator's.
+    pub fn sign(&self, grant: &Grant) -> Result<Secret, Error> {
+        const LEAST_SIGNER_BYTES: usize = 24;
+        let secrets = self.source.secrets();
+        let signer =
+            secrets.own.first().filter(|it| tokens::claims_of(&it.0).is_none()).ok_or_else(|| {
+                Error::Settings(
+                    "the operator's token signs the others: put it in EMBANK_TOKEN, or pass --token-file"
+                        .into(),
+                )
+            })?;
+        if signer.0.len() < LEAST_SIGNER_BYTES {
+            tracing::warn!(
+                "the operator's token is short, and whoever has a token that it has signed can try to guess it"
+            );
+        }
+        Some(tokens::sign(grant, signer))
+            .filter(|token| token.0.len() <= MAX_TOKEN_BYTES)
+            .ok_or_else(|| Error::Settings("the token would be too long: name fewer namespaces".into()))
+    }
+
+    /// Takes the map's list. A node admits no signed token before it has had one.
+    pub fn set_revoked(&self, revoked: impl IntoIterator<Item = TokenId>) {
+        *self.source.revoked.lock() = Some(revoked.into_iter().collect());
+    }
+
+    /// Refuses a certificate, now or later, that those who dial this node at `address` would refuse for its names.
     pub fn check_advertised(&self, address: &str) -> Result<(), Error> {
-        self.certificate.as_ref().map_or(Ok(()), |own| tls::check_name(own, address))
+        let _ = self.source.advertised.set(address.into());
+        self.source.secrets().certificate.as_ref().map_or(Ok(()), |own| tls::check_name(own, address))
     }
 
     pub(crate) fn check_listening(&self, address: SocketAddr) -> Result<(), Error> {
-        let refuse = |why: &str| Err(Error::Settings(why.into()));
-        let protected = self.token.is_some() && self.tls_server.is_some();
-        if self.tls_client.is_some() && self.tls_server.is_none() {
-            refuse("a node that uses TLS needs --tls-cert and --tls-key as well as --tls-ca")
-        } else if self
-            .worker_token
-            .as_ref()
-            .is_some_and(|it| self.token.is_none() || is_same(&self.token, it))
-        {
-            refuse("a workers' token restricts nothing unless EMBANK_TOKEN is set to a different one")
-        } else if self.reader_token.as_ref().is_some_and(|it| self.access_of(it) != Some(Access::Reader)) {
-            refuse(
-                "a readers' token restricts nothing unless EMBANK_TOKEN is set, and no other token is the same",
-            )
-        } else if !(protected || self.insecure || address.ip().is_loopback()) {
-            refuse(&format!(
+        let (refuse, secrets) = (|why: &str| Err(Error::Settings(why.into())), self.source.secrets());
+        let protected = !secrets.own.is_empty() && secrets.tls_server.is_some();
+        if secrets.tls_client.is_some() && secrets.tls_server.is_none() {
+            return refuse("a node that uses TLS needs --tls-cert and --tls-key as well as --tls-ca");
+        }
+        secrets.check_tokens()?;
+        if !(protected || self.source.args.insecure || address.ip().is_loopback()) {
+            return refuse(&format!(
                 "anyone who can reach {address} could use every table: set EMBANK_TOKEN and \
                  pass --tls-cert, --tls-key and --tls-ca, or pass --insecure if the network is yours alone"
-            ))
-        } else {
-            Ok(())
+            ));
         }
+        Ok(())
     }
 
     /// With no token, only this process's user and root may call. The caller at `peer` has dialled `own`.
     #[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
     pub fn admits_user(&self, peer: SocketAddr, own: SocketAddr) -> bool {
         #[cfg(target_os = "linux")]
-        if self.token.is_none() && !self.insecure {
+        if self.source.secrets().own.is_empty() && !self.source.args.insecure {
             return crate::local_user::is_trusted(peer, own);
         }
         true
     }
 
     /// What the caller may do, or why it may not have the role that it asks for.
-    pub(crate) fn authenticate(
-        &self,
-        hello: &Hello,
-        peer: SocketAddr,
-        own: SocketAddr,
-    ) -> Result<Access, &'static str> {
-        if !self.admits_user(peer, own) {
-            return Err(
-                "a cluster with no token admits only the user who started it: to share it, start it with \
-                 EMBANK_TOKEN set, or with EMBANK_INSECURE=true",
-            );
-        }
-        let [readers, workers, missing, wrong] = TOKEN_REFUSALS;
-        match self.access_of(&hello.token) {
-            Some(access) if access >= hello.role.access() => Ok(access),
-            Some(Access::Reader) => Err(readers),
-            Some(_) => Err(workers),
-            None if hello.token.0.is_empty() => Err(missing),
-            None => Err(wrong),
+    pub(crate) fn authenticate(&self, Hello { role, token, namespace }: &Hello) -> Result<Permit, Error> {
+        let [readers, workers, missing, wrong, expired, revoked, _] = TOKEN_REFUSALS;
+        let (deny, secrets) = (|why: &str| Error::Denied(why.into()), self.source.secrets());
+        let permit = match secrets.access_of(token) {
+            Some(access) => Permit::plain(access, namespace.clone()),
+            None if token.0.is_empty() => return Err(deny(missing)),
+            None => {
+                let grant =
+                    secrets.own.iter().find_map(|it| tokens::verify(token, it)).ok_or_else(|| deny(wrong))?;
+                match &*self.source.revoked.lock() {
+                    _ if grant.id.expires <= tokens::unix_seconds() => return Err(deny(expired)),
+                    Some(ids) if ids.contains(&grant.id) => return Err(deny(revoked)),
+                    Some(_) => Permit::granted(grant, namespace.clone()),
+                    // The caller dials again, by when the map may have come.
+                    None => return Err(Error::Closed),
+                }
+            }
+        };
+        match permit.check(Message::Hello(*role), &Reach::default()) {
+            Ok(()) => Ok(permit),
+            Err(Denial::Forbidden(why)) if permit.grant.is_some() => Err(Error::Denied(why)),
+            Err(_) => Err(deny(if permit.access == Access::Reader { readers } else { workers })),
         }
     }
 
-    fn access_of(&self, token: &Secret) -> Option<Access> {
-        if self.token.is_none() || is_same(&self.token, token) {
-            Some(Access::Operator)
-        } else if is_same(&self.worker_token, token) {
-            Some(Access::Worker)
-        } else {
-            is_same(&self.reader_token, token).then_some(Access::Reader)
-        }
+    /// Ends once a caller who has said `hello` would no longer be admitted, if that can ever be so.
+    pub(crate) fn lapse_of(
+        &self,
+        hello: Hello,
+        permit: &Permit,
+    ) -> Option<impl Future<Output = Error> + use<>> {
+        let (security, mut args) = (self.clone(), self.source.args.clone());
+        let can_lapse = permit.grant.is_some() || args.files().next().is_some();
+        can_lapse.then_some(async move {
+            loop {
+                tokio::time::sleep(RECHECK_INTERVAL).await;
+                security.source.fresh_secrets().await;
+                if let Err(why) = security.authenticate(&hello) {
+                    return why;
+                }
+            }
+        })
+    }
+
+    fn changed(self, change: impl FnOnce(&mut SecurityArgs, &mut Secrets)) -> Self {
+        let (mut args, mut secrets) = (self.source.args.clone(), Secrets::clone(&self.source.secrets()));
+        change(&mut args, &mut secrets);
+        Self { source: Source::new(args, secrets), ..self }
     }
 }
 
 impl std::fmt::Debug for Security {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let (token, tls) = (self.token.is_some(), self.tls_client.is_some());
+        let secrets = self.source.secrets();
+        let (token, tls) = (!secrets.own.is_empty(), secrets.tls_client.is_some());
         f.debug_struct("Security").field("token", &token).field("tls", &tls).finish_non_exhaustive()
     }
 }
 
-/// All that a node says when it refuses a token.
-pub(crate) const TOKEN_REFUSALS: [&str; 4] = [
+/// Whatever a node says when it refuses a token has one of these in it.
+pub(crate) const TOKEN_REFUSALS: [&str; 7] = [
     "this token may only read",
     "this needs the operator's token, and the workers' token was given",
     "the cluster needs a token: set EMBANK_TOKEN",
     "the token is wrong",
+    "the token has expired",
+    "the token has been revoked",
+    "this token may not",
 ];
-
-/// Takes as long wherever the tokens first differ.
-fn is_same(expected: &Option<Secret>, given: &Secret) -> bool {
-    expected.as_ref().is_some_and(|expected| expected.0.as_bytes().ct_eq(given.0.as_bytes()).into())
-}
-
-fn find_token(file: Option<&Path>, variable: &str) -> Result<Option<Secret>, Error> {
-    let Some(file) = file else {
-        return std::env::var_os(variable)
-            .map(|token| checked_token(&token.to_string_lossy(), variable))
-            .transpose();
-    };
-    let name = file.display().to_string();
-    let token = std::fs::read_to_string(file)
-        .map_err(|error| Error::Settings(format!("cannot read {name}: {error}")))?;
-    checked_token(&token, &name).map(Some)
-}
-
-/// An empty token is an error, not "no token": a secret that failed to load must not open a cluster.
-fn checked_token(token: &str, source: &str) -> Result<Secret, Error> {
-    let token = token.trim_start_matches('\u{feff}').trim();
-    if token.is_empty() || token.len() > MAX_TOKEN_BYTES {
-        return Err(Error::Settings(format!("{source} must hold from 1 to {MAX_TOKEN_BYTES} bytes")));
-    }
-    Ok(Secret(token.into()))
-}

@@ -6,6 +6,7 @@
 pub mod coordinator;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
+mod guard;
 pub mod host;
 pub mod http;
 mod listeners;

@@ -23,7 +23,11 @@ pub(crate) enum Use {
 
 impl Use {
     pub fn calls_of(link: &Link) -> Self {
-        if link.access == embank_wire::Access::Operator { Self::OperatorsCalls } else { Self::WorkersCalls }
+        if link.permit.access == embank_wire::Access::Operator {
+            Self::OperatorsCalls
+        } else {
+            Self::WorkersCalls
+        }
     }
 }
 

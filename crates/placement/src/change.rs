@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 
 use embank_rows::{ShardId, TableId, TableSpec};
 use embank_wire::{
-    Catalog, Cause, ClusterId, Epoch, Error, Full, Retention, ServerId, Staleness, TableInfo, ThirdRole,
+    Catalog, Cause, ClusterId, Epoch, Error, Full, Namespace, Retention, ServerId, Staleness, TableInfo,
+    ThirdRole, TokenId,
 };
 
 use crate::free_space::FreeSpace;
@@ -28,6 +29,9 @@ const BYTES_PER_THIRD: usize = 48;
 const BYTES_BESIDE_CONTACT: usize = 32;
 /// And this is for more servers, and the map's other lists.
 const RESERVED_BYTES: usize = 96 << 10;
+/// Each takes 20 bytes.
+const MAX_REVOKED: usize = 768;
+const BYTE_LIMITS_BYTES: usize = 8 << 10;
 /// No table takes more than this beside its name. A catalog that is far from full need not be measured.
 const MAX_SETTINGS_BYTES: usize = 256;
 /// New tables leave this much more, so that those that exist can still be renamed or given other settings.
@@ -63,6 +67,10 @@ pub enum Change {
     AcceptLoss { shard: ShardId },
     /// Has every shard take on a third holder in this role, or give its third holder up.
     SetThirdHolder(Option<ThirdRole>),
+    /// Adds a `token` to those that are revoked, and forgets any that expired before `forget_before`.
+    Revoke { token: TokenId, forget_before: u64 },
+    /// Sets or lifts a namespace's limit of bytes.
+    LimitBytes { namespace: Namespace, bytes: Option<u64> },
 }
 
 /// Whether `change` only opens a table as it is. Every trainer does that with every table, so it must cost little.
@@ -87,6 +95,19 @@ pub(crate) fn apply(
     let made = match change {
         &Change::Init { cluster, third_holder } => return init(map, monitor, cluster, third_holder),
         Change::SetThirdHolder(role) => set_third_holder(map, *role),
+        &Change::Revoke { token, forget_before } => {
+            if map.revoked.insert(token) {
+                map.revoked.retain(|it| it.expires >= forget_before);
+            }
+            check_room_for_teams(map, before)
+        }
+        Change::LimitBytes { namespace, bytes } => {
+            match bytes {
+                Some(bytes) => map.byte_limits.insert(namespace.clone(), *bytes),
+                None => map.byte_limits.remove(namespace),
+            };
+            check_room_for_teams(map, before)
+        }
         Change::OpenTable { name, spec, staleness, retention, by_operator } => {
             map.catalog.check_not_reserved(name)?;
             let before = map.catalog.named(name).map(|table| table.retention);
@@ -137,6 +158,18 @@ pub(crate) fn apply(
         check_room(map, &before.catalog)?;
     }
     Ok(())
+}
+
+/// They take a part of [`RESERVED_BYTES`]. Limits get less, so that they never keep a token from being revoked.
+fn check_room_for_teams(map: &ClusterMap, before: &ClusterMap) -> Result<(), Cause> {
+    ensure(map.revoked == before.revoked || map.revoked.len() <= MAX_REVOKED, || {
+        format!(
+            "{MAX_REVOKED} tokens are revoked and have yet to expire: retire the operator's token that signed this one"
+        )
+    })?;
+    ensure(stored(&(&map.byte_limits,)).len() <= BYTE_LIMITS_BYTES, || {
+        "the map has no room for more limits: lift those of namespaces that are gone".to_owned()
+    })
 }
 
 /// The room in the stored map that all but the tables may need.
@@ -193,7 +226,7 @@ fn open_table(
     retention: Option<Retention>,
     by_operator: bool,
 ) -> Result<(), Cause> {
-    TableInfo::check_name(name)
+    Namespace::check_path(name)
         .and(spec.check())
         .and(staleness.iter().try_for_each(Staleness::check))
         .and(retention.iter().try_for_each(Retention::check))

@@ -304,6 +304,10 @@ impl Coordinator {
         }
         let mut next = ClusterMap::clone(&self.map);
         change::apply(&mut next, &self.map, &self.monitor, change)?;
+        if next.alias_key == 0 && next.catalog.tables.iter().any(|table| table.name.contains('/')) {
+            // It is random, and only nodes know it.
+            next.alias_key = self.run.0.max(1);
+        }
         let is_creation = match change {
             Change::Init { .. } => true,
             Change::OpenTable { name, .. } => self.map.catalog.named(name).is_none(),

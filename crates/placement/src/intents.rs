@@ -40,6 +40,8 @@ impl Intent {
             Change::SetThirdHolder(_) => Some(Self::ThirdHolder),
             Change::Init { .. }
             | Change::SetSpecialIds(_)
+            | Change::Revoke { .. }
+            | Change::LimitBytes { .. }
             | Change::ReplaceCatalog(_)
             | Change::AcceptLoss { .. } => None,
         }

@@ -40,6 +40,8 @@ impl MapChange {
                 given_up: new.given_up.clone(),
                 intents: new.intents.clone(),
                 cold_starts: new.cold_starts.clone(),
+                revoked: new.revoked.clone(),
+                byte_limits: new.byte_limits.clone(),
                 ..*new
             },
             servers: servers.map(|(&id, entry)| (id, entry.clone())).collect(),

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use embank_admin::{
     Checkpoint, ExportOptions, ImportOptions, Location, Needed, Operator, PublishOptions, RestoreOptions,
-    SaveOptions, StateField, TaskPool,
+    SaveOptions, StateField, TaskPool, WarmStart,
 };
 use embank_client::Error;
 use embank_rows::{RowId, TableId};
@@ -122,10 +122,37 @@ impl Transfers {
         let storage = storage.as_deref().map(config::storage).transpose()?;
         let storage_of = storage_of.into_iter().map(|(table, it)| Ok((table, config::storage(&it)?)));
         let (storage_of, transfers) = (storage_of.collect::<PyResult<_>>()?, self.0.get()?);
-        let options =
-            RestoreOptions { checkpoint, tables, overwrite, relay: false, min_updates, storage, storage_of };
+        let options = RestoreOptions {
+            checkpoint,
+            tables,
+            overwrite,
+            min_updates,
+            storage,
+            storage_of,
+            ..Default::default()
+        };
         let restored = with_warnings(py, || transfers.restore(&open(url)?, options.clone()))?;
         Ok((json!(restored.summary()).to_string(), options.identity(&restored)))
+    }
+
+    /// Copies each pair's saved table into its live one.
+    fn warm_start(
+        &self,
+        py: Python<'_>,
+        url: &str,
+        checkpoint: u64,
+        tables: Vec<(String, String)>,
+        with_state: bool,
+    ) -> PyResult<()> {
+        let options = RestoreOptions {
+            checkpoint: Some(checkpoint),
+            tables: Some(tables),
+            overwrite: true,
+            warm_start: Some(if with_state { WarmStart::ValuesAndState } else { WarmStart::Values }),
+            ..Default::default()
+        };
+        let transfers = self.0.get()?;
+        with_warnings(py, || transfers.restore(&open(url)?, options).map(drop))
     }
 
     fn export(

@@ -45,6 +45,7 @@ impl Client {
         token: Option<String>,
         token_file: Option<PathBuf>,
         tls_ca: Option<PathBuf>,
+        namespace: Option<&str>,
         command: Vec<OsString>,
     ) -> PyResult<Self> {
         let cache_threads: Option<usize> =
@@ -59,7 +60,11 @@ impl Client {
             return Err(PyValueError::new_err("timeout must be more than 0 seconds"));
         }
         let from_environment = |name| std::env::var_os(name).map(PathBuf::from);
+        let namespace = namespace.map(str::parse).transpose();
         let credentials = Credentials {
+            namespace: namespace
+                .map_err(|embank_rows::Invalid(why)| PyValueError::new_err(why))?
+                .unwrap_or_default(),
             token,
             token_file: token_file.or_else(|| from_environment("EMBANK_TOKEN_FILE")),
             tls_ca: tls_ca
@@ -151,7 +156,11 @@ impl Client {
             Some(names) => client.control().tables_among(&names.into_iter().collect()),
             None => client.control().tables(),
         })?;
-        tables.iter().filter(|table| !table.is_hidden()).map(|table| config::info(py, table)).collect()
+        tables
+            .iter()
+            .filter(|table| !table.is_hidden() && !table.name.contains('/'))
+            .map(|table| config::info(py, table))
+            .collect()
     }
 
     /// As JSON.
@@ -271,6 +280,13 @@ impl Client {
     fn drop_table(&self, py: Python<'_>, name: &str) -> PyResult<()> {
         let client = self.0.get()?;
         detached(py, || client.drop_table(name))
+    }
+
+    fn drop_namespace(&self, py: Python<'_>) -> PyResult<()> {
+        let client = self.0.get()?;
+        self.operate(py, |operator| {
+            operator.drop_namespace()?.iter().try_for_each(|it| client.note_dropped(it.id))
+        })
     }
 
     fn flush(&self, py: Python<'_>) -> PyResult<()> {

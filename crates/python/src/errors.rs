@@ -137,6 +137,7 @@ fn describe(cause: Cause, attributes: &Bound<'_, PyDict>) -> PyResult<&'static s
                 Full::Rows => ("rows", None),
                 Full::Writers => ("writers", None),
                 Full::Tables => ("tables", None),
+                Full::Namespace => ("namespace", None),
             };
             attributes.set_item("resource", resource)?;
             attributes.set_item("server", server).map(|()| "Full")

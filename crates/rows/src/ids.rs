@@ -110,6 +110,8 @@ pub struct ShardSalt(pub u64);
 impl ShardSalt {
     /// The salt of the table called `name`. A restore keeps a table's name, though not its id, and so keeps this.
     pub fn of_table(name: &str) -> Self {
+        // It is the same in every namespace.
+        let name = name.rsplit_once('/').map_or(name, |(_, own)| own);
         Self(name.bytes().fold(name.len() as u64, |hash, byte| mix(hash ^ u64::from(byte))))
     }
 }

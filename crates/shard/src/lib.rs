@@ -17,6 +17,7 @@
 mod apply;
 mod catalog;
 mod config;
+mod footprint;
 mod heirs;
 mod persist;
 mod planted_bugs;

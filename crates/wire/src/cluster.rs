@@ -76,7 +76,7 @@ impl Fingerprint {
 pub struct TableInfo {
     /// What messages call it.
     pub id: TableId,
-    /// What people call it.
+    /// What people call it. In the map, that is its [path](crate::Namespace).
     pub name: String,
     /// Its [fixed part](TableSpec::fixed_part) never changes.
     pub spec: TableSpec,

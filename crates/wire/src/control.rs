@@ -66,7 +66,7 @@ pub enum Call {
     FindTable { name: String },
     /// Places the shards of a new cluster. It names the cluster, so that a late copy cannot create another.
     Init { cluster: ClusterId, third_holder: Option<ThirdRole> },
-    /// Does nothing but need the operator's token: [`Answer::Done`].
+    /// Does nothing but need a token that owns the namespace, as the operator's does: [`Answer::Done`].
     ProveOperator,
     /// For [`Answer::Listing`].
     ListTables,
@@ -85,6 +85,12 @@ pub enum Call {
     AllTables,
     /// Has every shard take on a third holder in this `role`, or give its third holder up.
     SetThirdHolder { role: Option<ThirdRole> },
+    /// For [`Answer::Grant`]. So `embank serve` learns what a caller's token is good for.
+    Grant,
+    /// Has all nodes refuse a signed token from now on.
+    Revoke { token: crate::TokenId },
+    /// Limits the bytes of the rows in a namespace, or lifts that limit.
+    LimitBytes { namespace: crate::Namespace, bytes: Option<u64> },
 }
 
 /// From a coordinator.
@@ -127,6 +133,8 @@ pub enum Answer {
         /// Their numbers in it, and how each has left.
         hosts: Vec<(u32, Departure)>,
     },
+    /// That of the caller's token, if it is a signed one.
+    Grant(Option<crate::Grant>),
 }
 
 /// How a host has left its seat at a coordinator.
@@ -218,6 +226,8 @@ pub enum ServerCall {
     Tables { cluster: ClusterId },
     /// For the hosts that hold gradients of any of these `tables` for one shard: [`ServerAnswer::Holders`].
     Holders { cluster: ClusterId, shard: ShardId, tables: Vec<TableId> },
+    /// For [`ServerAnswer::Footprints`].
+    Footprints { cluster: ClusterId, shard: ShardId, tables: Vec<TableId> },
 }
 
 impl ServerCall {
@@ -276,6 +286,19 @@ pub enum ServerAnswer {
     Tables(CatalogOutline),
     /// One for each such host.
     Holders(Vec<GradientHolder>),
+    /// In the order asked for.
+    Footprints(Vec<Footprint>),
+    /// The caller's token does not allow the call.
+    Denied(String),
+}
+
+/// What a table takes of a shard, or of all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Footprint {
+    /// One copy of its rows and candidates, with their headers. A namespace's limit counts these.
+    pub bytes: u64,
+    /// For how long the shard has served since the table was last trained, if it ever was.
+    pub idle_ms: Option<u64>,
 }
 
 /// A host of a synchronous job that has accepted gradients which a shard has yet to apply.
@@ -341,6 +364,7 @@ impl From<Error> for ServerAnswer {
         match error {
             Error::Unavailable(outage) => Self::Unavailable(outage.detail),
             Error::Refused(cause) => Self::Refused(cause),
+            Error::Denied(why) => Self::Denied(why),
             Error::HistoryChanged => {
                 Self::Refused(Cause::Conflict("the cluster has started a new history".into()))
             }

@@ -165,6 +165,11 @@ pub enum Full {
         "the cluster has as many tables as it can hold: drop one first. An import or a restore needs room beside the tables that it replaces, so drop those, or load a few at a time"
     )]
     Tables,
+    /// The bytes that the operator allows a namespace.
+    #[error(
+        "the namespace has reached its limit of bytes: drop a table, or have the operator raise the limit"
+    )]
+    Namespace,
 }
 
 /// Updates that were accepted and will never be acknowledged. Each is reported once.

@@ -36,6 +36,8 @@ pub struct Hello {
     pub role: Role,
     /// Proves the right to that role. Empty if the cluster has no tokens.
     pub token: Secret,
+    /// Whose names it uses.
+    pub namespace: crate::Namespace,
 }
 
 /// The answer to a [`Hello`].

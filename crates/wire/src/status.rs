@@ -41,6 +41,8 @@ pub struct Status {
     pub tolerates_now: u32,
     /// What each shard's third holder keeps, if it is to have one.
     pub third_holder: Option<ThirdRole>,
+    /// The most bytes of rows that each of these namespaces may have.
+    pub byte_limits: std::collections::BTreeMap<crate::Namespace, u64>,
 }
 
 impl Status {

@@ -54,6 +54,13 @@ impl<T: Copy + PartialEq> TableMap<T> {
         self.get(table).is_some()
     }
 
+    /// Whether any table from `first` to `last` has one.
+    #[inline]
+    pub fn has_any_in(&self, first: TableId, last: TableId) -> bool {
+        let runs = self.as_slice();
+        runs.get(runs.partition_point(|run| run.1 < first)).is_some_and(|run| run.0 <= last)
+    }
+
     /// Whether no table has one.
     pub fn is_empty(&self) -> bool {
         self.as_slice().is_empty()

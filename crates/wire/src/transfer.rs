@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use embank_rows::{Dtype, RowId, ShardSalt, TableId, mix, number};
+use embank_rows::{Dtype, RowId, ShardSalt, TableId, TableSpec, mix, number};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::{History, LogIndex};
@@ -167,7 +167,7 @@ pub struct RowFile {
 }
 
 /// What one shard has to read in a restore.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RestorePlan {
     /// All that may hold rows of this shard.
     pub files: Vec<RowFile>,
@@ -201,7 +201,7 @@ impl TimeLags {
 }
 
 /// Where one table's rows go in a restore.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RestoredTable {
     /// What the files call it.
     pub from: TableId,
@@ -211,6 +211,9 @@ pub struct RestoredTable {
     pub salt: ShardSalt,
     /// The floats in a row, with its optimizer's state.
     pub floats: u32,
+    /// If only the rows' values are wanted: the spec of the table that is being loaded. They then start as imported rows do.
+    #[serde(deserialize_with = "crate::strict")]
+    pub anew: Option<TableSpec>,
 }
 
 /// What a table holds.

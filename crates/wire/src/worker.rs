@@ -28,6 +28,16 @@ number! {
     WriterId(u64)
 }
 
+impl WriterId {
+    /// A host in a namespace knows its writers only by numbers that have this bit, and are in no order.
+    pub const ALIAS: u64 = 1 << 63;
+
+    /// Whether it is such a number.
+    pub fn is_alias(self) -> bool {
+        self.0 & Self::ALIAS != 0
+    }
+}
+
 number! {
     /// A push's place in its writer's stream, from 1.
     Sequence(u64)

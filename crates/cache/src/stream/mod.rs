@@ -103,7 +103,7 @@ impl<D> Stream<D> {
         }
         match reply {
             ReplyBody::Opened { id, writer } => {
-                self.pushes.handle_opened(now, id, writer);
+                self.pushes.handle_opened(now, id, writer, at.position);
                 // The shard knows no watermark of a new writer.
                 self.heartbeat.spoke_at = None;
             }

@@ -176,9 +176,15 @@ impl Pushes {
         is_due && self.writer.open_id().is_some() && now - self.confirmed_at > LONGEST_SILENCE
     }
 
-    pub(super) fn handle_opened(&mut self, now: Time, request: RequestId, id: WriterId) {
+    pub(super) fn handle_opened(
+        &mut self,
+        now: Time,
+        request: RequestId,
+        id: WriterId,
+        at: embank_wire::LogIndex,
+    ) {
         if self.writer.awaits(Subject::Open(request)) {
-            let has_gone_back = self.writer.open(id);
+            let has_gone_back = self.writer.open(id, at);
             self.events.extend(has_gone_back.then_some(StreamEvent::GoneBack));
             self.made_progress(now);
         }

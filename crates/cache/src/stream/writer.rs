@@ -1,6 +1,6 @@
 //! The writer that a host's pushes to one shard are sent under: opening it, closing it, and going on to the next.
 
-use embank_wire::{Error, RequestBody, RequestId, Sequence, Subject, WriterId};
+use embank_wire::{Error, LogIndex, RequestBody, RequestId, Sequence, Subject, WriterId};
 
 #[derive(Default)]
 pub(super) struct Writer {
@@ -9,8 +9,8 @@ pub(super) struct Writer {
     ended: u64,
     /// How many of this one's pushes are acknowledged.
     pub acknowledged: Sequence,
-    /// The last writer that was opened. The next is named by a later entry of the log.
-    last_opened: Option<WriterId>,
+    /// Where the last writer was opened. The next is opened by a later entry of the log.
+    last_opened: Option<LogIndex>,
     retired: Option<Retired>,
 }
 
@@ -101,10 +101,11 @@ impl Writer {
         }
     }
 
-    /// Returns whether this `id` shows that the shard's log has gone back.
-    pub fn open(&mut self, id: WriterId) -> bool {
+    /// Returns whether this `id`, told `at` that position, shows that the shard's log has gone back.
+    pub fn open(&mut self, id: WriterId, at: LogIndex) -> bool {
         self.state = State::Open(id);
-        self.last_opened.replace(id).is_some_and(|last| id <= last)
+        let opened = if id.is_alias() { at } else { LogIndex(id.0) };
+        self.last_opened.replace(opened).is_some_and(|last| opened <= last && opened > LogIndex(0))
     }
 
     /// Has the shard settle for good which of the pushes count.

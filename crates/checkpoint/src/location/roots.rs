@@ -3,14 +3,14 @@
 use std::io;
 use std::path::{Component, Path, PathBuf};
 
-use embank_wire::{Cause, FileFault};
+use embank_wire::{Cause, FileFault, Namespace};
 
 use super::{Location, Url, check_name};
 use crate::{Error, Result};
 
 /// The folders and S3 prefixes under which a server may use files. With none, it uses no files at all.
 #[derive(Clone, Debug, Default)]
-pub struct CheckpointRoots(Vec<Url>);
+pub struct CheckpointRoots(Vec<Url>, Option<Vec<Namespace>>);
 
 impl CheckpointRoots {
     /// Allows all that lies under these URLs.
@@ -21,7 +21,12 @@ impl CheckpointRoots {
             }
             root => Ok(root),
         });
-        roots.collect::<Result<_>>().map(Self)
+        roots.collect::<Result<_>>().map(|roots| Self(roots, None))
+    }
+
+    /// Allows only the folders of these `namespaces`, if any are given: `ROOT/exp/1234` for `exp/1234`.
+    pub(crate) fn within(&self, namespaces: Option<Vec<Namespace>>) -> Self {
+        Self(self.0.clone(), namespaces)
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -44,7 +49,10 @@ impl CheckpointRoots {
     /// Where `path` leads now, if that is under a root. Use the result without following any link.
     pub(super) fn resolve(&self, path: &Path) -> io::Result<PathBuf> {
         let is_allowed = |path: &PathBuf| {
-            self.0.iter().any(|it| matches!(it, Url::Folder(root) if resolve(root).is_some_and(|root| path.starts_with(root))))
+            let below = |root| path.strip_prefix(resolve(root)?).ok();
+            self.0
+                .iter()
+                .any(|it| matches!(it, Url::Folder(root) if below(root).is_some_and(|it| self.allows(it))))
         };
         resolve(path)
             .filter(is_allowed)
@@ -52,24 +60,43 @@ impl CheckpointRoots {
     }
 
     fn check(&self, url: &Url) -> Result<()> {
-        if self.0.iter().any(|root| contains(root, url)) {
+        if self.0.iter().any(|root| below(root, url).is_some_and(|it| self.allows(&it))) {
             return Ok(());
         }
         let roots: Vec<_> = self.0.iter().map(Url::to_string).collect();
+        if let Some(namespaces) = &self.1 {
+            let folders = roots
+                .iter()
+                .flat_map(|root| namespaces.iter().map(move |it| Path::new(root).join(it.as_str())));
+            let folders = Vec::from_iter(folders.map(|it| it.display().to_string())).join(", ");
+            return Err(Error::Denied(format!(
+                "this token may not use {url} in that way, but only what is under {folders}"
+            )));
+        }
         let detail = format!("{url} is outside the server's --checkpoint-root ({})", roots.join(", "));
         Err(Cause::File { path: url.to_string(), fault: FileFault::Inaccessible, detail }.into())
+    }
+
+    /// The `path` is below a root, and has no links. So a namespace's folder cannot be a link to another's.
+    fn allows(&self, path: &Path) -> bool {
+        self.1.as_ref().is_none_or(|namespaces| namespaces.iter().any(|it| path.starts_with(it.as_str())))
     }
 }
 
 pub(super) fn contains(root: &Url, url: &Url) -> bool {
+    below(root, url).is_some()
+}
+
+/// Where `url` leads from `root`, unless that is outside it.
+fn below(root: &Url, url: &Url) -> Option<PathBuf> {
     match (root, url) {
         (Url::Folder(root), Url::Folder(path)) => {
-            resolve(root).zip(resolve(path)).is_some_and(|(root, path)| path.starts_with(root))
+            Some(resolve(path)?.strip_prefix(resolve(root)?).ok()?.into())
         }
-        (Url::S3 { bucket: allowed, prefix: root }, Url::S3 { bucket, prefix }) => {
-            bucket == allowed && Path::new(prefix).starts_with(root)
+        (Url::S3 { bucket: allowed, prefix: root }, Url::S3 { bucket, prefix }) if bucket == allowed => {
+            Some(Path::new(prefix).strip_prefix(root).ok()?.into())
         }
-        _ => false,
+        _ => None,
     }
 }
 
@@ -138,6 +165,24 @@ mod tests {
         location.create("inner/1-a-new").unwrap().finish().unwrap();
         assert_eq!(location.size("inner/1-a-new").unwrap(), 0);
         assert!(!location.exists("inner/absent").unwrap() && !location.exists("absent/absent").unwrap());
+    }
+
+    #[test]
+    fn a_team_is_kept_to_the_folders_of_its_namespaces() {
+        let top = tempfile::tempdir().unwrap();
+        let at = |path: &str| format!("{}/{path}", top.path().display());
+        ["exp", "prod"].iter().for_each(|it| std::fs::create_dir(at(it)).unwrap());
+        ["exp/link", "linked"].iter().for_each(|it| symlink(at("prod"), at(it)).unwrap());
+        let roots = CheckpointRoots::new(&[at(""), "s3://models/ads".into()]).unwrap();
+        let roots = roots.within(Some(["exp", "linked"].map(|it| it.parse().unwrap()).into()));
+        let allows = |url: &str| Url::parse(url).and_then(|url| roots.check(&url)).is_ok();
+
+        assert!([&at("exp"), &at("exp/1/run"), "s3://models/ads/exp/1"].into_iter().all(allows));
+        for path in ["", "prod", "exp2", "exp/../prod", "exp/link", "linked"] {
+            assert!(!allows(&at(path)) && roots.resolve(Path::new(&at(path))).is_err(), "{path}");
+        }
+        assert!(!["s3://models/ads", "s3://models/ads/exp2", "s3://models/exp"].into_iter().any(allows));
+        assert!(roots.open(&at("exp"), ["link/rows"]).is_err());
     }
 
     #[test]

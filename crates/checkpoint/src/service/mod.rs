@@ -19,7 +19,7 @@ use embank_rows::{ShardId, TableId};
 use embank_shard::{LogEntry, RowBlock, Shard, Snapshot, SnapshotError};
 use embank_wire::control::ServerAnswer;
 use embank_wire::transfer::{JobId, SnapshotInfo, TableStats, TransferReply, TransferRequest};
-use embank_wire::{Cause, Full, History, LogIndex, Mark, Refusal};
+use embank_wire::{Cause, Full, History, LogIndex, Mark, Namespace, Refusal};
 use parking_lot::Mutex;
 
 use self::cuts::{Cuts, Held};
@@ -79,6 +79,17 @@ impl TransferService {
         primary: Arc<dyn PrimaryReplica>,
         transfer: TransferRequest,
     ) -> ServerAnswer {
+        self.answer_within(None, shard, primary, transfer)
+    }
+
+    /// The same for a caller who may use only the `folders` of some namespaces.
+    pub fn answer_within(
+        &self,
+        folders: Option<Vec<Namespace>>,
+        shard: ShardId,
+        primary: Arc<dyn PrimaryReplica>,
+        transfer: TransferRequest,
+    ) -> ServerAnswer {
         // Old routes may lead here although the job was begun on a successor, so only the primary may say that it is gone.
         let is_unknown = match &transfer {
             TransferRequest::Take { job, .. }
@@ -90,7 +101,7 @@ impl TransferService {
             return refused(Refusal::NotPrimary).into();
         }
         let needs_snapshot = matches!(transfer, TransferRequest::Take { .. } | TransferRequest::Save { .. });
-        match self.carry_out(shard, primary, transfer) {
+        match self.carry_out(self.roots.within(folders), shard, primary, transfer) {
             Ok(answer) => ServerAnswer::Transfer(answer),
             // Repeating such a call is no use, here or on another server: the snapshot is gone.
             Err(Error::Unavailable(outage)) if needs_snapshot => {
@@ -137,16 +148,15 @@ impl TransferService {
 
     fn carry_out(
         &self,
+        roots: CheckpointRoots,
         shard: ShardId,
         primary: Arc<dyn PrimaryReplica>,
         transfer: TransferRequest,
     ) -> Result<TransferReply> {
         match transfer {
-            TransferRequest::CheckLocation { .. } if self.roots.is_empty() => {
-                Ok(TransferReply::Direct(false))
-            }
+            TransferRequest::CheckLocation { .. } if roots.is_empty() => Ok(TransferReply::Direct(false)),
             TransferRequest::CheckLocation { url } => {
-                self.roots.open(&url, []).map(|_| TransferReply::Direct(true))
+                roots.open(&url, []).map(|_| TransferReply::Direct(true))
             }
             TransferRequest::Begin { job, history, tables, pace, mark, weights, cut } => {
                 let weights = weights.map(|dtype| WeightsOnly::new(dtype, &tables, primary.clone()));
@@ -172,7 +182,7 @@ impl TransferService {
                 self.find(job, position)?.take_once(&*primary, call).map(TransferReply::Rows)
             }
             TransferRequest::Save { job, url, name, position } => {
-                let (job, roots) = (self.find(job, position)?, self.roots.clone());
+                let job = self.find(job, position)?;
                 let turns = self.turns.clone();
                 job.clone().in_background(move |on_progress| {
                     let _turn = turns.take(|| !job.may_wait());
@@ -193,7 +203,7 @@ impl TransferService {
             TransferRequest::Restore { job: id, url, plan } => {
                 // `Working` starts the caller's timeout anew, so only a shard that can commit may say it.
                 primary.submit(LogEntry::Epoch).map_err(refused)?;
-                let (job, roots) = (self.add(id, Job::new(None))?, self.roots.clone());
+                let job = self.add(id, Job::new(None))?;
                 let outcome = job.in_background(move |on_progress| {
                     let location = roots.open(&url, plan.files.iter().map(|file| file.name.as_str()))?;
                     let load = |table, rows| submit(&*primary, LogEntry::Load { table, rows });
@@ -209,7 +219,7 @@ impl TransferService {
                 outcome.inspect_err(|_| self.end(id))
             }
             TransferRequest::Verify { job: id, url, files } => {
-                let (job, roots) = (self.add(id, Job::new(None))?, self.roots.clone());
+                let job = self.add(id, Job::new(None))?;
                 let turns = self.turns.clone();
                 let outcome = job.in_background(move |on_progress| {
                     let _turn = turns.take(|| on_progress(Default::default()).is_err());

@@ -101,7 +101,7 @@ impl Source {
     fn all(cluster: &ClusterArgs) -> Result<Vec<Self>> {
         let options = Options {
             timeout: Duration::from_secs(1),
-            security: cluster.security.load()?,
+            security: cluster.load_security()?,
             ..Options::default()
         };
         let start = |address| {
@@ -359,6 +359,7 @@ mod tests {
             tolerate: 1,
             tolerates_now: 1,
             third_holder: None,
+            byte_limits: Default::default(),
             updates_abandoned: 0,
             warnings: Vec::new(),
             cluster,

@@ -160,7 +160,11 @@ pub fn hello_and(requests: &[(&Request, usize)]) -> Vec<u8> {
     let sums = [body.len() as u32, frame::checksum(body)].map(u32::to_le_bytes);
     whole[4..frame::HEADER_BYTES].copy_from_slice(sums.as_flattened());
     let mut bytes = Vec::new();
-    frame::encode(&Hello { role: Role::Worker, token: Default::default() }, &mut bytes).unwrap();
+    frame::encode(
+        &Hello { role: Role::Worker, token: Default::default(), namespace: Default::default() },
+        &mut bytes,
+    )
+    .unwrap();
     [bytes, whole].concat()
 }
 

@@ -72,15 +72,17 @@ pub struct Credentials {
     pub token_file: Option<PathBuf>,
     /// The PEM file of the authority that signed the nodes' certificates.
     pub tls_ca: Option<PathBuf>,
+    /// The one that it calls in.
+    pub namespace: embank_wire::Namespace,
 }
 
 impl Credentials {
     /// Reads the files.
     pub fn load(&self) -> Result<Security> {
-        let Self { token, token_file, tls_ca } = self.clone();
+        let Self { token, token_file, tls_ca, namespace } = self.clone();
         let loaded = SecurityArgs { token_file, tls_ca, ..SecurityArgs::default() }.load();
         let security = loaded.and_then(|it| token.iter().try_fold(it, |it, token| it.with_token(token)));
-        security.map_err(|why| Error::Invalid(why.to_string()))
+        security.map(|it| it.in_namespace(namespace)).map_err(|why| Error::Invalid(why.to_string()))
     }
 }
 

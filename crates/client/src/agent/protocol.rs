@@ -29,6 +29,7 @@ pub(super) const FLOATS_FOR_AN_ID: usize = (size_of::<RowId>() + size_of::<u32>(
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Identity {
     pub cluster: ClusterId,
+    pub namespace: embank_wire::Namespace,
     pub job: String,
     /// The host's place when it joined. Another may have that number in a later term.
     pub term: u64,

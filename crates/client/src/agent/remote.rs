@@ -84,6 +84,7 @@ pub(crate) fn join(
     let hello = Hello {
         identity: Identity {
             cluster: caches.routes().cluster,
+            namespace: options.security.namespace().clone(),
             job: job.name.clone(),
             term: job.term().number,
             host: job.host,

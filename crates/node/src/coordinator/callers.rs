@@ -34,6 +34,7 @@ use embank_wire::{Access, Cause, Error, Role, Routes, ServerId, Time};
 
 use super::status::STORE_IS_SILENT;
 use super::{Coordinator, neighbours, removal};
+use crate::guard::Guard;
 use crate::host;
 use crate::seats::Seat;
 
@@ -50,18 +51,24 @@ const _: () = assert!(SERVERS_TIMEOUT.as_millis() < COORDINATOR_TIMEOUT.as_milli
 /// How long a new table waits to be written to the servers' links.
 const LINKS_TIMEOUT: Duration = Duration::from_millis(250);
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// A revoked token is remembered for this long after it has expired, since another node's clock may be behind.
+const CLOCK_SLACK_S: u64 = 24 * 3600;
 
 pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link, seat: &Seat) -> Result<()> {
     // The next call is sent after this, and nothing more is known of its age.
     let mut invited = link.opened;
+    let (mut guard, access) = (Guard::new(link.permit.clone()), link.permit.access);
     loop {
         let limit = if link.role == Role::Worker { MAX_WORKER_FRAME_BYTES } else { MAX_BODY_BYTES };
-        let call: Call = link.receiver.receive_at_most(limit).await?;
+        let mut call: Call = link.receiver.receive_at_most(limit).await?;
         let asked = Time(host::now().0.saturating_sub(invited.elapsed().as_nanos() as u64));
-        let answer = match call {
-            _ if let Err(why) = link.access.allows(call.access()) => Answer::Denied(why.into()),
+        guard.follow(|| Some(coordinator.map()));
+        let verdict = admit(coordinator, &guard, &mut call).await;
+        let mut answer = match call {
+            _ if let Err(error) = verdict => error.into(),
             Call::ProveOperator => Answer::Done,
-            Call::OpenTable { name, spec, staleness, retention, .. } if link.access == Access::Reader => {
+            Call::Grant => Answer::Grant(guard.permit.grant.as_deref().cloned()),
+            Call::OpenTable { name, spec, staleness, retention, .. } if access == Access::Reader => {
                 match find_table(coordinator, name).await.unwrap_or_else(Answer::from) {
                     Answer::Table(table, _) | Answer::OldTable(table, _)
                         if spec != table.spec
@@ -73,10 +80,13 @@ pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link, 
                             table.name
                         ))
                     }
+                    Answer::Refused(Cause::TableNotFound { .. }) if guard.permit.grant.is_some() => {
+                        Error::from(guard.permit.lacks(Access::Worker)).into()
+                    }
                     found => found,
                 }
             }
-            Call::Watch if seat.make_lasting() => return stream_routes(coordinator, link).await,
+            Call::Watch if seat.make_lasting() => return stream_routes(coordinator, link, guard).await,
             Call::Watch => return send_routes_once(coordinator, link).await,
             Call::Status => {
                 let is_read = refresh(coordinator).await;
@@ -95,14 +105,15 @@ pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link, 
                     Error::unavailable("no server runs at that address").into()
                 }
             }
-            Call::ListTables => Answer::Listing(list_tables(coordinator, link.access).await),
+            Call::ListTables => Answer::Listing(list_tables(coordinator, access).await),
             Call::AllTables => all_tables(coordinator).await.unwrap_or_else(Answer::from),
             Call::Workers => Answer::Workers(Box::new(coordinator.workers.sum(&coordinator.map()))),
             call => {
-                if call.access() == Access::Operator {
+                if call.access() >= Access::Owner {
                     // A restore sends the whole catalog with each heartbeat.
                     let call = format!("{:.2000}", format!("{call:?}"));
-                    tracing::info!(peer = %link.peer, %call, "an operator asks");
+                    let token = guard.permit.grant.as_ref().map(|it| it.id.to_string());
+                    tracing::info!(peer = %link.peer, %call, token, "an operator asks");
                 }
                 if removal::tightened(&coordinator.map(), &call).is_some() {
                     tracing::info!(peer = %link.peer, ?call, "a caller asks that a table keep fewer rows");
@@ -110,15 +121,28 @@ pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link, 
                 tokio::select! {
                     biased;
                     gone = hung_up(&mut link.receiver) => return Err(gone.into()),
-                    answer = change(coordinator, call, asked, link.access == Access::Operator) => answer.unwrap_or_else(Answer::from),
+                    answer = change(coordinator, call, asked, access >= Access::Owner) => answer.unwrap_or_else(Answer::from),
                 }
             }
         };
+        guard.present_answer(&mut answer, &coordinator.map().catalog);
         link.sender.queue(&answer)?;
         drop(answer);
         invited = Instant::now();
         tokio::time::timeout(SEND_TIMEOUT, link.sender.flush()).await??;
     }
+}
+
+/// Puts a `call` in the cluster's terms, unless it must not be carried out.
+async fn admit(coordinator: &Coordinator, guard: &Guard, call: &mut Call) -> Result<(), Error> {
+    guard.admit_call(call)?;
+    if let Call::ReplaceCatalog(next) = call
+        && !guard.permit.sees_all()
+    {
+        let now = &coordinator.jobs.read().await?.catalog;
+        *next = guard.merge(std::mem::take(next), now)?.unwrap_or_else(|| now.clone());
+    }
+    Ok(())
 }
 
 /// Returns once the caller has gone, after which its call must not be carried out.
@@ -178,7 +202,7 @@ async fn list_tables(coordinator: &Coordinator, access: Access) -> Listing {
     let mut tables =
         Vec::from_iter(map.catalog.tables.iter().filter(|it| is_settled && !it.loading).cloned());
     // For an operator to name such limits is a change.
-    tables.retain(|it| access != Access::Operator || !it.has_workers_limits());
+    tables.retain(|it| access < Access::Owner || !it.has_workers_limits());
     tables.sort_by(|a, b| a.name.cmp(&b.name));
     Listing { tables, routes: map.routes() }
 }
@@ -198,7 +222,7 @@ async fn send_routes_once(coordinator: &Coordinator, mut link: Link) -> Result<(
     Ok(())
 }
 
-async fn stream_routes(coordinator: &Coordinator, mut link: Link) -> Result<()> {
+async fn stream_routes(coordinator: &Coordinator, mut link: Link, mut guard: Guard) -> Result<()> {
     let mut routes = coordinator.routes.subscribe();
     routes.mark_changed();
     let (mut reporting, mut told_revision) = (coordinator.workers.join(link.peer), 0);
@@ -207,7 +231,10 @@ async fn stream_routes(coordinator: &Coordinator, mut link: Link) -> Result<()> 
         let changed = tokio::select! {
             changed = tokio::time::timeout(ROUTES_HEARTBEAT, routes.changed()) => changed,
             report = link.receiver.receive_at_most(MAX_WORKER_FRAME_BYTES) => {
-                reporting.add(report?, &coordinator.map());
+                let (mut report, map) = (report?, coordinator.map());
+                guard.follow(|| Some(map.clone()));
+                guard.admit_report(&mut report, &map.catalog);
+                reporting.add(report, &map);
                 continue;
             }
         };
@@ -231,7 +258,9 @@ async fn stream_routes(coordinator: &Coordinator, mut link: Link) -> Result<()> 
         if departed != told_departed {
             let withdrawn = told_departed.map(|(job, _)| (job, Vec::new()));
             if let Some((job, hosts)) = departed.clone().or(withdrawn) {
-                link.sender.queue(&Answer::Departed { job, hosts })?;
+                let mut answer = Answer::Departed { job, hosts };
+                guard.present_answer(&mut answer, &coordinator.map().catalog);
+                link.sender.queue(&answer)?;
             }
             told_departed = departed;
         }
@@ -472,7 +501,13 @@ fn planner(call: Call, by_operator: bool) -> impl Fn(&ClusterMap) -> Option<Chan
         Call::Drain { server, drained } => Some(Change::Drain { server, drained }),
         Call::Forget { server } => Some(Change::Forget { server }),
         Call::ReplaceCatalog(next) => Some(Change::ReplaceCatalog(next)),
+        Call::Revoke { token } => Some(Change::Revoke {
+            token,
+            forget_before: embank_link::unix_seconds().saturating_sub(CLOCK_SLACK_S),
+        }),
+        Call::LimitBytes { namespace, bytes } => Some(Change::LimitBytes { namespace, bytes }),
         Call::Catalog
+        | Call::Grant
         | Call::FindTable { .. }
         | Call::ListTables
         | Call::AllTables

@@ -304,6 +304,7 @@ impl MapSync {
         if (map.cluster, map.version()) == (before.cluster, before.version()) {
             return;
         }
+        self.coordinator.security.set_revoked(map.revoked.iter().copied());
         *self.coordinator.map.lock() = map.clone();
         match self.pace.handle_map(host::now(), map.clone()) {
             Some(due) => self.coordinator.for_servers.release(due),

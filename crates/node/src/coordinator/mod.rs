@@ -136,6 +136,7 @@ async fn serve(settings: CoordinatorConfig, ready: impl FnOnce(&str)) -> Result<
     };
 
     let map = store.map().clone();
+    settings.security.set_revoked(map.revoked.iter().copied());
     // The same after a restart, so that a coordinator that comes straight back still leads.
     let id =
         CoordinatorId(frame::checksum(format!("{} {}", host::name(), listeners.address).as_bytes()).into());

@@ -71,6 +71,7 @@ impl Coordinator {
             tolerate: map.settings.holders() - 1,
             tolerates_now: shards.iter().map(|it| it.tolerates_now).min().unwrap_or(0),
             third_holder: map.settings.third_holder,
+            byte_limits: map.byte_limits.clone(),
             shards,
             tables: map.catalog.tables.clone(),
             initialized: !map.is_blank(),

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use embank_rows::ShardId;
 use embank_wire::control::AcceptedLoss;
-use embank_wire::{Catalog, ClusterId, Epoch, LogIndex, Routes, ServerId};
+use embank_wire::{Catalog, ClusterId, Epoch, LogIndex, Namespace, Routes, ServerId, TokenId};
 use serde::{Deserialize, Serialize};
 
 pub use self::records::{ColdStart, GivenUp, Intent, NotedIntent, RetentionChange};
@@ -62,6 +62,12 @@ pub struct ClusterMap {
     pub intents: Vec<NotedIntent>,
     /// Where shards have lately gone on from their disks, newest first.
     pub cold_starts: Vec<ColdStart>,
+    /// The secret from which each namespace's numbers for jobs and writers follow. It is 0 until one has a table.
+    pub alias_key: u64,
+    /// The signed tokens that nodes refuse, although they may not have expired.
+    pub revoked: BTreeSet<TokenId>,
+    /// The most bytes of rows that each of these namespaces may have.
+    pub byte_limits: BTreeMap<Namespace, u64>,
 }
 
 impl ClusterMap {
@@ -85,6 +91,9 @@ impl ClusterMap {
             given_up: BTreeMap::new(),
             intents: Vec::new(),
             cold_starts: Vec::new(),
+            alias_key: 0,
+            revoked: BTreeSet::new(),
+            byte_limits: BTreeMap::new(),
         }
     }
 
@@ -323,6 +332,7 @@ impl ClusterMap {
     pub(crate) fn changes_shards_or_tables_of(&self, previous: &ClusterMap) -> bool {
         self.shards != previous.shards
             || self.catalog != previous.catalog
+            || (&self.revoked, &self.byte_limits) != (&previous.revoked, &previous.byte_limits)
             || self.settings.third_holder != previous.settings.third_holder
     }
 

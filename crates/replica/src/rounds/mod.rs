@@ -298,6 +298,11 @@ impl Rounds {
         self.open.get_mut(&job).expect("the job has an open round").fetch(shard)
     }
 
+    /// The table of each run of rows in a job's open round.
+    pub fn tables(&self, job: JobId) -> impl Iterator<Item = embank_rows::TableId> {
+        self.open[&job].tables()
+    }
+
     /// See [`OpenRound::refusals`].
     pub fn refusals(&self, job: JobId, shard: &Shard) -> Option<Vec<Refusal>> {
         self.open[&job].refusals(shard)

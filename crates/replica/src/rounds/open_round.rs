@@ -246,6 +246,11 @@ impl OpenRound {
         self.members.get(&tag_of(push).host).is_some_and(|member| member.writer != push.writer)
     }
 
+    /// The table of each run of its rows.
+    pub fn tables(&self) -> impl Iterator<Item = embank_rows::TableId> {
+        self.parts.iter().flat_map(|part| part.push.rows.runs()).map(|run| run.table)
+    }
+
     /// Why a round that is due may not be logged, for each of its parts. They must then come again.
     pub fn refusals(&self, shard: &Shard) -> Option<Vec<Refusal>> {
         if self.step.is_some() {

@@ -28,6 +28,7 @@ use crate::retention::watermarks::Watermarks;
 use crate::service::caller::Caller;
 use crate::service::reads::Reads;
 use crate::writes::Writes;
+use crate::writes::byte_limits::ByteLimits;
 use crate::writes::queue::Write;
 
 /// Counted for each held request on top of its rows.
@@ -55,7 +56,8 @@ pub(crate) struct WorkerService {
 
 impl WorkerService {
     pub fn new(map: &ClusterMap, is_first: bool, core: &Core) -> Self {
-        let (writes, mut reads) = (Writes::new(&core.config), Reads::default());
+        let (mut writes, mut reads) = (Writes::new(&core.config), Reads::default());
+        writes.byte_limits = ByteLimits::new(map);
         if !is_first {
             reads.notices.inherit(core.now);
         }
@@ -79,6 +81,7 @@ impl WorkerService {
         if map.retention_change.catalog != self.retention_changed {
             self.reads.notices.note_change(now);
         }
+        self.writes.byte_limits = ByteLimits::new(map);
         self.retention_changed = map.retention_change.catalog;
         self.is_change_pending = map.retention_change.is_pending;
         if map.catalog.revision > self.catalog.revision {

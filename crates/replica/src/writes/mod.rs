@@ -4,6 +4,7 @@
 //!
 //! The parts of rounds are counted by writer and sequence like any push. They wait in [`Rounds`], not in the queue.
 
+pub(crate) mod byte_limits;
 mod growth;
 pub(crate) mod queue;
 mod scheduler;
@@ -30,6 +31,7 @@ use crate::rounds::holders::Holders;
 use crate::rounds::open_round::{Budget, OpenRound, tag_of};
 use crate::rounds::timing::CommitTimer;
 use crate::service::caller::{Caller, HOLD_TIMEOUTS};
+use crate::writes::byte_limits::ByteLimits;
 use crate::writes::queue::{Write, WriteQueue};
 use crate::writes::scheduler::{Demands, Offer, Scheduler};
 use crate::writes::waiters::{Waiters, answer};
@@ -49,6 +51,7 @@ pub(crate) struct Writes {
     arrived_bytes: usize,
     pub rounds: Rounds,
     pub holders: Holders,
+    pub byte_limits: ByteLimits,
     pub watermarks: Watermarks,
     recent_writes: RecentWrites,
     admission: Admission,
@@ -282,6 +285,9 @@ impl Writes {
                     .take(job, core.now)
                     .callers()
                     .for_each(|it| it.refuse(full.clone(), &mut core.out));
+            } else if let Err(refusal) = self.byte_limits.admit(self.rounds.tables(job), growth, shard) {
+                let round = self.rounds.take(job, core.now);
+                round.callers().for_each(|it| it.refuse(refusal.clone(), &mut core.out));
             } else if !self.scheduler.growth.delays(growth, ready_bytes) {
                 self.log_round(job, growth, primary, core);
             }
@@ -405,14 +411,17 @@ impl Writes {
                 shard.check_claims(push, &write.attempt.claims)?;
                 self.recent_writes.check(push, &write.attempt.alone_since, shard)?;
                 primary.check_headroom(core)?;
+                let tables = push.rows.runs().map(|run| run.table);
+                self.byte_limits.admit(tables, shard.max_push_growth_bytes(push), shard)?;
             }
             LogEntry::Close { writer } => match self.writers.see(shard, *writer, core.now) {
                 None => return Ok(Decision::Reply),
                 Some((_, writer)) if writer.is_closing => return Ok(Decision::Wait),
                 Some(_) => {}
             },
-            LogEntry::Load { .. } => {
+            LogEntry::Load { table, rows } => {
                 shard.check(&write.entry)?;
+                self.byte_limits.admit([*table].into_iter(), rows.bytes() as u64, shard)?;
                 primary.check_headroom(core)?;
                 primary.check_room_for_loads(core)?;
             }

@@ -48,18 +48,9 @@ pub(super) fn check_user(reader: &Reader, peer: SocketAddr, own: SocketAddr) -> 
     }
 }
 
-pub(super) fn check_token(reader: &Reader, headers: &HeaderMap) -> Result<(), Status> {
+pub(super) fn token_in(headers: &HeaderMap) -> &str {
     let given = headers.get(AUTHORIZATION).and_then(|it| it.to_str().ok()?.split_once(' '));
-    match given
-        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
-        .map_or("", |(_, token)| token.trim())
-    {
-        token if reader.config.security.may_read(token) => Ok(()),
-        "" => Err(Status::unauthenticated(
-            "this reader needs a token: send the header `authorization: Bearer TOKEN`",
-        )),
-        _ => Err(Status::unauthenticated("the token is wrong")),
-    }
+    given.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map_or("", |(_, token)| token.trim())
 }
 
 pub(super) async fn answer(

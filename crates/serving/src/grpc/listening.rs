@@ -3,12 +3,12 @@
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use hyper::server::conn::http2;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -23,7 +23,7 @@ const MAX_CALLS_PER_CONNECTION: u32 = 1024;
 /// A reader that stalls finds calls in its socket whose callers have given up meanwhile. HTTP/2 takes more
 /// than this many for a flood, and closes the connection with all its other calls. Its default is only 20.
 const MAX_UNREAD_CANCELLED_CALLS: usize = 4 * MAX_CALLS_PER_CONNECTION as usize;
-/// A connection is closed unless a call on it has shown a token within this time.
+/// A connection is closed unless a call on it has shown a token within this time. That is judged anew as often.
 const PROOF_TIMEOUT: Duration = Duration::from_secs(10);
 /// What the calls under way still get on a connection that is being closed.
 const CLOSING_TIMEOUT: Duration = Duration::from_secs(3);
@@ -54,16 +54,33 @@ async fn serve_connection(reader: Arc<Reader>, stream: TcpStream, mut stopped: w
     let Ok(Ok(stream)) = timeout(PROOF_TIMEOUT, reader.config.security.accept_http2(stream)).await else {
         return;
     };
-    let is_proven = AtomicBool::new(admission.is_ok() && reader.config.security.may_read(""));
-    let checks = HealthChecks::new();
-    let service = service_fn(|request| {
-        let permission = admission.clone().and_then(|()| calls::check_token(&reader, request.headers()));
-        let reader = reader.clone();
-        is_proven.fetch_or(permission.is_ok(), Relaxed);
-        // Only callers without a token take turns.
-        let checks = if permission.is_ok() { HealthChecks::new() } else { checks.clone() };
-        async move { Ok::<_, Infallible>(calls::answer(&reader, request, permission, checks).await) }
+    let (checks, proof) = (HealthChecks::new(), Arc::new(Mutex::new(String::new())));
+    let service = service_fn(|request: hyper::Request<_>| {
+        let (reader, admission, checks, proof) =
+            (reader.clone(), admission.clone(), checks.clone(), proof.clone());
+        async move {
+            let token = calls::token_in(request.headers());
+            let permission = match admission {
+                Ok(()) => reader.admission.check(token).await,
+                refusal => refusal,
+            };
+            if permission.is_ok() {
+                token.clone_into(&mut proof.lock());
+            }
+            // Only callers without a token take turns.
+            let checks = if permission.is_ok() { HealthChecks::new() } else { checks };
+            Ok::<_, Infallible>(calls::answer(&reader, request, permission, checks).await)
+        }
     });
+    let lapse = async {
+        loop {
+            sleep(PROOF_TIMEOUT).await;
+            let token = proof.lock().clone();
+            if admission.is_err() || reader.admission.check(&token).await.is_err() {
+                break;
+            }
+        }
+    };
     let mut http = http2::Builder::new(TokioExecutor::new());
     http.timer(TokioTimer::new())
         .keep_alive_interval(KEEPALIVE)
@@ -73,7 +90,7 @@ async fn serve_connection(reader: Arc<Reader>, stream: TcpStream, mut stopped: w
     tokio::select! {
         _ = &mut connection => return,
         _ = stopped.changed() => {}
-        false = async { sleep(PROOF_TIMEOUT).await; is_proven.load(Relaxed) } => {}
+        () = lapse => {}
     }
     connection.as_mut().graceful_shutdown();
     let _ = timeout(CLOSING_TIMEOUT, connection).await;

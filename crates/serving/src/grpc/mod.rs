@@ -3,6 +3,7 @@
 //! There are two models. `rows` takes a tensor of ids for each table, and gives their rows. `dense` gives the dense weights.
 //! A call is answered from one version: the reader that takes it chooses that, and names it to the readers of the other parts.
 
+mod admission;
 mod calls;
 mod following;
 mod health;
@@ -41,13 +42,16 @@ pub struct ServeConfig {
     pub pin: Option<u64>,
     /// See [`Versions::new`].
     pub memory_bytes: u64,
-    /// Its tokens and certificates.
+    /// Its tokens and certificates, in the namespace whose model it serves.
     pub security: Security,
+    /// The `host:port` of the coordinators that judge teams' tokens, if it takes any.
+    pub coordinators: Vec<String>,
 }
 
 /// What all calls share.
 struct Reader {
     config: ServeConfig,
+    admission: Arc<admission::Admission>,
     versions: Versions,
     /// The readers of the other parts, if it knows of them.
     peers: Vec<Arc<Peer>>,
@@ -90,7 +94,8 @@ pub async fn serve(
         Versions::new(Selection { part, ..Selection::default() }, config.memory_bytes, |step| step())
             .pinned_to(config.pin);
     let answer_room = Arc::new(Semaphore::new(calls::ANSWER_ROOM_BYTES));
-    let reader = Arc::new(Reader { config, versions, peers, answer_room, calls: Mutex::default() });
+    let admission = admission::Admission::new(config.security.clone(), config.coordinators.clone());
+    let reader = Arc::new(Reader { config, admission, versions, peers, answer_room, calls: Mutex::default() });
     on_start(Monitor(reader.clone()));
     let ((tell_started, started), follower) = (oneshot::channel(), reader.clone());
     std::thread::spawn(move || following::follow(&follower, &location, tell_started));

@@ -50,7 +50,7 @@ pub(super) struct Peer {
     pub part: TablePart,
     pub address: String,
     channel: Channel,
-    headers: MetadataMap,
+    security: Security,
     standing: Mutex<Standing>,
     last_held: Mutex<(Vec<VersionKey>, Instant)>,
     lookups: Arc<Semaphore>,
@@ -58,12 +58,7 @@ pub(super) struct Peer {
 
 impl Peer {
     pub fn start(part: TablePart, address: &str, security: &Security) -> Result<Arc<Self>> {
-        let mut headers = MetadataMap::new();
-        if let Some(token) = security.weakest_token() {
-            let unfit =
-                |_| Error::Invalid("the token must be printable ASCII, as it goes in a header".into());
-            headers.insert("authorization", format!("Bearer {}", token.0).parse().map_err(unfit)?);
-        }
+        headers_of(security)?;
         let target = Arc::new((address.to_owned(), security.clone()));
         let dial = tower::service_fn(move |_| {
             let target = target.clone();
@@ -82,7 +77,7 @@ impl Peer {
             part,
             address: address.into(),
             channel,
-            headers,
+            security: security.clone(),
             standing: Mutex::default(),
             last_held: Mutex::new((Vec::new(), Instant::now())),
             lookups: Arc::new(Semaphore::new(MAX_LOOKUPS)),
@@ -140,10 +135,21 @@ impl Peer {
         question: impl Message + 'static,
         id: u64,
     ) -> Result<A, Status> {
-        let mut request = Request::from_parts(self.headers.clone(), Default::default(), question);
+        let headers = headers_of(&self.security).map_err(|why| Status::unavailable(why.to_string()))?;
+        let mut request = Request::from_parts(headers, Default::default(), question);
         request.metadata_mut().insert(FORWARDED, id.into());
         let mut grpc = Grpc::new(self.channel.clone()).max_decoding_message_size(2 * MAX_ANSWER_BYTES);
         grpc.ready().await.map_err(|why| Status::unavailable(why.to_string()))?;
         Ok(grpc.unary(request, PathAndQuery::from_static(path), ProstCodec::default()).await?.into_inner())
     }
+}
+
+/// For each call, since the token may have been changed.
+fn headers_of(security: &Security) -> Result<MetadataMap> {
+    let mut headers = MetadataMap::new();
+    if let Some(token) = security.weakest_token() {
+        let unfit = |_| Error::Invalid("the token must be printable ASCII, as it goes in a header".into());
+        headers.insert("authorization", format!("Bearer {}", token.0).parse().map_err(unfit)?);
+    }
+    Ok(headers)
 }

@@ -54,6 +54,11 @@ impl Pauses {
         }
     }
 
+    /// How long the present break has lasted.
+    pub fn idle_ms(&self, now_ms: u64) -> u64 {
+        self.idle_since_ms.map_or(0, |since_ms| now_ms.saturating_sub(since_ms))
+    }
+
     /// Notes that nobody has trained the table after this time of the shard's.
     pub fn note_idle(&mut self, since_ms: u64) {
         self.idle_since_ms.get_or_insert(since_ms);

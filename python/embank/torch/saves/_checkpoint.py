@@ -201,7 +201,7 @@ def _gather_dense_state(
     states: dict[str, Any] = {}
 
     def moment_of(table: Table) -> str:
-        is_saved = table.client.address == client.address and table.name in notes.moments
+        is_saved = table.client._place == client._place and table.name in notes.moments
         return notes.moments[table.name] if is_saved else moments_of([table])[0]
 
     def collect() -> None:
@@ -263,11 +263,9 @@ def find_banks(state: Mapping[str, Any], ranks: Ranks) -> tuple[list[Bank], dict
 
 def without_guests(banks: Iterable[Bank], state: Mapping[str, Any]) -> list[Bank]:
     """Leaves out what an object holds on another cluster and does not train, such as a teacher."""
-    own = {it.client.address for it in banks_in(models_in(state))}
+    own = {it.client._place for it in banks_in(models_in(state))}
     return [
-        it
-        for it in banks
-        if not own or it.client.address in own or (it.trainer and it.weight().requires_grad)
+        it for it in banks if not own or it.client._place in own or (it.trainer and it.weight().requires_grad)
     ]
 
 

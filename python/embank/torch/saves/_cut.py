@@ -115,11 +115,11 @@ def between_jobs(banks: Sequence[Bank], *, rolls_back: bool = False) -> Iterator
 
 def tables_of(banks: Iterable[Bank]) -> list[Table]:
     tables = [table for bank in banks for table in bank.tables]
-    if len({table.client.address for table in tables}) > 1:
+    if len({table.client._place for table in tables}) > 1:
         raise ValueError(
-            "the tables of one save must be on one cluster. Save the others by a call of their own. An "
-            "object in `state` may hold a model of another cluster if that has no Optimizer, and the model "
-            "to be saved is itself in `state`."
+            "the tables of one save must be on one cluster, in one namespace. Save the others by a call of "
+            "their own. An object in `state` may hold a model from elsewhere if that has no Optimizer, and "
+            "the model to be saved is itself in `state`."
         )
     return tables
 

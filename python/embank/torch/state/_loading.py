@@ -206,7 +206,7 @@ def _is_own(bank: Bank, given: Tensor) -> bool:
         return False
     if (other := given.source.bank) is bank:
         return True
-    if other.client.closed or other.is_superseded or other.client.address != bank.client.address:
+    if other.client.closed or other.is_superseded or other.client._place != bank.client._place:
         return False
     return [it._open().identity() for it in other.tables] == [it._open().identity() for it in bank.tables]
 

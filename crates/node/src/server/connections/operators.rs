@@ -12,12 +12,13 @@ use embank_wire::control::{CatalogOutline, DeletionId, ServerAnswer, ServerCall}
 use embank_wire::frame::{MAX_BODY_BYTES, read_message};
 use embank_wire::timings::SERVER_TIMEOUT;
 use embank_wire::transfer::{JobId, TableStats, TransferReply, TransferRequest};
-use embank_wire::{ClusterId, Fence, FenceStage, History, LogIndex, Refusal, Role};
+use embank_wire::{ClusterId, Fence, FenceStage, History, LogIndex, Namespace, Refusal, Role};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use super::buffers::Pace;
+use crate::guard::Guard;
 use crate::server::Server;
 use crate::server::replica::HostedReplica;
 
@@ -38,18 +39,24 @@ pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<
         Role::Saver => MAX_SAVER_FRAME_BYTES,
         _ => MAX_COUNTER_FRAME_BYTES,
     };
+    let mut guard = Guard::new(link.permit.clone());
     loop {
         let frame = server.buffers.receive(&mut link.receiver, limit, &mut Pace::default(), || ()).await?;
-        let call: ServerCall = read_message(&frame.body)?;
+        let mut call: ServerCall = read_message(&frame.body)?;
         // A load may wait for its shard for seconds, which must not keep workers' frames out of the pool.
         drop(frame);
+        guard.follow(|| server.map());
+        let verdict = guard.admit_server_call(&mut call);
         let outcome = match call {
-            _ if let Err(why) = link.access.allows(call.access()) => Err(Refusal::Invalid(why.into())),
+            _ if let Err(denial) = verdict => Ok(embank_wire::Error::from(denial).into()),
+            ServerCall::Footprints { cluster, shard, tables } => {
+                footprints(server, cluster, shard, &tables).await
+            }
             ServerCall::TableStats { cluster, shard, tables } => {
                 table_stats(server, cluster, shard, &tables).await
             }
             ServerCall::Transfer { cluster, shard, transfer: call } => {
-                transfer(server, cluster, shard, call).await
+                transfer(server, cluster, shard, guard.permit.folders_for(&call), call).await
             }
             ServerCall::Delete { cluster, shard, table, ids, ticket, abandoned, fingerprint } => {
                 let deletion = Deletion { table, ids, ticket, abandoned, ..Deletion::default() };
@@ -95,7 +102,9 @@ pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<
                 has_catalog(server, cluster, shard, revision).await
             }
         };
-        link.sender.send(&outcome.unwrap_or_else(|refusal| refusal.into_error(None).into())).await?;
+        let mut answer = outcome.unwrap_or_else(|refusal| refusal.into_error(None).into());
+        guard.present_server_answer(&mut answer);
+        link.sender.send(&answer).await?;
     }
 }
 
@@ -115,6 +124,19 @@ async fn table_stats(
         tables.iter().map(|&table| shard.table_stats(table).ok_or(missing(table))).collect::<Result<_, _>>()
     });
     Ok(ServerAnswer::TableStats(counted.ok_or(Refusal::NotPrimary)??))
+}
+
+async fn footprints(
+    server: &Server,
+    cluster: ClusterId,
+    shard: ShardId,
+    tables: &[TableId],
+) -> Result<ServerAnswer, Refusal> {
+    let hosted = replica(server, cluster, shard)?;
+    hosted.confirm().await?;
+    let of = |shard: &Shard| tables.iter().map(|&table| shard.footprint(table)).collect();
+    let found = hosted.drive(|replica, _| replica.shard().map(of));
+    found.flatten().map(ServerAnswer::Footprints).ok_or(Refusal::NotPrimary)
 }
 
 async fn cut(
@@ -288,6 +310,7 @@ async fn transfer(
     server: &Server,
     cluster: ClusterId,
     shard: ShardId,
+    folders: Option<Vec<Namespace>>,
     call: TransferRequest,
 ) -> Result<ServerAnswer, Refusal> {
     let (transfers, primary) = (
@@ -298,7 +321,7 @@ async fn transfer(
     let permit = permit.map_err(|_| Refusal::Busy)?;
     let answer = move || {
         let _permit = permit;
-        transfers.answer(shard, primary, call)
+        transfers.answer_within(folders, shard, primary, call)
     };
     tokio::task::spawn_blocking(answer).await.map_err(|_| Refusal::Busy)
 }

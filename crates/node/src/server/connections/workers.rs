@@ -11,7 +11,7 @@ use embank_link::{Error, Link, Receiver, Sender};
 use embank_planted::planted;
 use embank_replica::{ConnectionId, Replica};
 use embank_wire::{
-    Access, Gatherer, MAX_REQUEST_FRAME_BYTES, Refusal, Reply, ReplyBody, Request, RequestBody, Requests,
+    Denial, Gatherer, MAX_REQUEST_FRAME_BYTES, Refusal, Reply, ReplyBody, Request, RequestBody, Requests,
     ServerEnd, frame,
 };
 use tokio::time::{Sleep, sleep};
@@ -19,6 +19,7 @@ use tokio::time::{Sleep, sleep};
 use super::buffers::{Frame, Pace, STALL_TIMEOUT};
 use super::mailbox::FRAME_BYTES;
 use super::replies::ReplyQueue;
+use crate::guard::Guard;
 use crate::planted_bugs::{note_request, stall_all};
 use crate::seats::Seat;
 use crate::server::Server;
@@ -28,7 +29,7 @@ const LONGEST_TURN: Duration = Duration::from_millis(5);
 
 pub(super) async fn serve_connection(
     server: &Server,
-    Link { sender, receiver, access, .. }: Link,
+    Link { sender, receiver, permit, .. }: Link,
     seat: &Seat,
 ) -> Result<(), Error> {
     let Some((id, replies)) = server.workers.open() else {
@@ -38,7 +39,7 @@ pub(super) async fn serve_connection(
     let connection = Connection {
         server,
         id,
-        access,
+        guard: Guard::new(permit),
         sender,
         end: ServerEnd::default(),
         replies,
@@ -57,7 +58,7 @@ pub(super) async fn serve_connection(
 struct Connection<'a> {
     server: &'a Server,
     id: ConnectionId,
-    access: Access,
+    guard: Guard,
     sender: Sender,
     end: ServerEnd,
     replies: Arc<ReplyQueue>,
@@ -124,7 +125,8 @@ impl<'a> Connection<'a> {
     async fn handle_frame(&mut self, mut frame: Frame<'a>) -> Result<(), Error> {
         let (began, body) = (Instant::now(), frame.body.clone());
         let (mut turn_began, mut requests) = (began, Requests::new(&body)?);
-        while let Some(request) = self.end.next(&mut requests)? {
+        self.guard.follow(|| self.server.map());
+        while let Some(mut request) = self.end.next(&mut requests)? {
             if turn_began.elapsed() >= LONGEST_TURN {
                 tokio::task::yield_now().await;
                 turn_began = Instant::now();
@@ -132,9 +134,10 @@ impl<'a> Connection<'a> {
             if !self.end.remembers() && request.body.is_compact() {
                 self.end.remember(self.server.buffers.ring_size(self.server.workers.count()));
             }
+            let verdict = self.guard.admit_request(&mut request);
             self.replies.gatherer.lock().expect(&request);
             planted!(Bug::WaitsForSlowWorker, note_request(self.id, &request));
-            self.handle(request);
+            self.handle(request, verdict);
             if self.replies.is_full() {
                 self.send_replies(Some(&mut frame)).await?;
             }
@@ -146,7 +149,8 @@ impl<'a> Connection<'a> {
 
     /// If it is cancelled, the next call carries on where it stopped.
     async fn send_replies(&mut self, mut in_hand: Option<&mut Frame<'a>>) -> Result<(), Error> {
-        let Self { server, sender, end, replies, sending_bytes, sending_since, told_revision, .. } = self;
+        let Self { server, guard, sender, end, replies, sending_bytes, sending_since, told_revision, .. } =
+            self;
         loop {
             if *sending_bytes == 0 {
                 let mut frame = Vec::new();
@@ -161,6 +165,7 @@ impl<'a> Connection<'a> {
                     *told_revision = map.revision;
                     frame.push(Reply::new(shard, ReplyBody::Routes(map.routes().into())));
                 }
+                guard.present_replies(&mut frame);
                 end.write(frame.into_iter(), sender.outgoing())?;
                 (*sending_bytes, *sending_since) = (bytes, Instant::now());
                 server.metrics.workers.count_sent(sender.queued_bytes());
@@ -177,9 +182,9 @@ impl<'a> Connection<'a> {
         }
     }
 
-    fn handle(&self, request: Request) {
-        if let Err(why) = self.access.allows(request.body.access()) {
-            return self.replies.post(request.refuse(Refusal::Invalid(why.into())));
+    fn handle(&self, request: Request, verdict: Result<(), Denial>) {
+        if let Err(denial) = verdict {
+            return self.replies.post(request.refuse(denial.into()));
         }
         if let RequestBody::Read(read) = &request.body {
             self.replies.note_job(read.author);

@@ -106,6 +106,7 @@ pub(super) async fn run(
         if let Some(map) = reporter.poll_map_to_obey() {
             pinger.set_targets(ping_targets(&map, coordinators, reporter), map.settings.ping_interval());
             server.metrics.note_map(&map, server.member);
+            server.security.set_revoked(map.revoked.iter().copied());
             server.map.send_replace(Some(map));
             server.open_all_in_map();
         }

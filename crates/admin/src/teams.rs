@@ -1,0 +1,53 @@
+//! An operator's calls about namespaces and teams' tokens.
+
+use embank_rows::TableId;
+use embank_wire::control::{Call, Footprint, ServerAnswer, ServerCall};
+use embank_wire::{Namespace, TableInfo, TokenId};
+
+use crate::catalog::{change_catalog, with_outcome};
+use crate::transfers::unexpected;
+use crate::{Error, Operator, Result};
+
+impl Operator {
+    /// Deletes all tables of the operator's namespace and of those below it, in one change, and returns what they were.
+    pub fn drop_namespace(&self) -> Result<Vec<TableInfo>> {
+        if self.control.options().security.namespace().is_root() {
+            return Err(Error::Invalid(
+                "the root namespace holds every table, and cannot be dropped: name another".into(),
+            ));
+        }
+        self.control.call(Call::ProveOperator)?;
+        let (transfers, mut dropped) = (self.transfers(false)?, std::collections::BTreeMap::new());
+        let catalog = change_catalog(&self.control, |catalog| {
+            dropped.extend(catalog.tables.drain(..).map(|table| (table.id, table)));
+            Ok(())
+        })?;
+        let outcome = "the namespace is dropped, but not every shard is known to go by that yet";
+        transfers.await_catalog(catalog.revision).map_err(|error| with_outcome(error, outcome))?;
+        Ok(dropped.into_values().collect())
+    }
+
+    /// What each of these `tables` takes, over all shards.
+    pub fn footprints(&self, tables: &[TableId]) -> Result<Vec<Footprint>> {
+        let mut sums = vec![Footprint::default(); tables.len()];
+        let ask = |cluster, shard| ServerCall::Footprints { cluster, shard, tables: tables.into() };
+        for answer in self.ask_all_shards(ask)? {
+            let ServerAnswer::Footprints(parts) = answer else { return Err(unexpected(answer)) };
+            for (sum, part) in sums.iter_mut().zip(parts) {
+                sum.bytes += part.bytes;
+                sum.idle_ms = sum.idle_ms.into_iter().chain(part.idle_ms).min();
+            }
+        }
+        Ok(sums)
+    }
+
+    /// Limits the bytes of the rows in a `namespace` and all below it, or lifts that limit.
+    pub fn limit_bytes(&self, namespace: Namespace, bytes: Option<u64>) -> Result<()> {
+        self.control.call(Call::LimitBytes { namespace, bytes }).map(drop)
+    }
+
+    /// Has all nodes refuse a signed token, and end its connections.
+    pub fn revoke(&self, token: TokenId) -> Result<()> {
+        self.control.call(Call::Revoke { token }).map(drop)
+    }
+}

@@ -1,0 +1,172 @@
+//! A process's tokens and certificates, which follow the files that they came from.
+//!
+//! A file may have several tokens, one on each line. The process accepts all of them, and shows the first. So a token is
+//! changed by adding the new one everywhere, then putting it first, and then removing the old one.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use embank_wire::{Access, Secret, TokenId};
+use parking_lot::Mutex;
+use rustls::pki_types::CertificateDer;
+use rustls::{ClientConfig, ServerConfig};
+use subtle::ConstantTimeEq;
+
+use crate::security::{MAX_HELLO_BYTES, SecurityArgs};
+use crate::{Error, tls};
+
+pub(crate) const MAX_TOKEN_BYTES: usize = MAX_HELLO_BYTES / 2;
+/// The end of a long token that a tool has wrapped must not pass for a token of its own.
+const LEAST_BYTES_AMONG_SEVERAL: usize = 12;
+/// The files are read again when they are needed, and were last read longer ago than this.
+const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
+/// A slow disk holds a handshake up for no longer.
+const RELOAD_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// What the files and the environment held at one time.
+#[derive(Clone, Default)]
+pub(crate) struct Secrets {
+    /// A caller's own, which on a node are the operator's.
+    pub own: Vec<Secret>,
+    pub workers: Vec<Secret>,
+    pub readers: Vec<Secret>,
+    pub tls_client: Option<Arc<ClientConfig>>,
+    pub tls_server: Option<Arc<ServerConfig>>,
+    pub certificate: Option<CertificateDer<'static>>,
+}
+
+/// All that the copies of one [`crate::Security`] share.
+#[derive(Default)]
+pub(crate) struct Source {
+    pub args: SecurityArgs,
+    secrets: Mutex<Arc<Secrets>>,
+    /// When the files were last read, and what was wrong with them. It is locked while they are.
+    last_reload: Arc<tokio::sync::Mutex<(Option<Instant>, Option<String>)>>,
+    /// What a new certificate has to name.
+    pub advertised: OnceLock<String>,
+    /// `None` until the node has a map.
+    pub revoked: Mutex<Option<Vec<TokenId>>>,
+}
+
+impl Secrets {
+    pub fn load(args: &SecurityArgs) -> Result<Self, Error> {
+        let from_environment = |file: &Option<PathBuf>, variable| match std::env::var_os(variable) {
+            Some(text) if file.is_none() => parse_tokens(&text.to_string_lossy(), variable),
+            _ => Ok(Vec::new()),
+        };
+        let unread = Self {
+            own: from_environment(&args.token_file, "EMBANK_TOKEN")?,
+            workers: from_environment(&args.worker_token_file, "EMBANK_WORKER_TOKEN")?,
+            readers: from_environment(&args.reader_token_file, "EMBANK_READER_TOKEN")?,
+            ..Self::default()
+        };
+        unread.with_files(args, |_| true)
+    }
+
+    /// What one of the plain tokens is good for. Without any, everybody is an operator.
+    pub fn access_of(&self, token: &Secret) -> Option<Access> {
+        // It takes as long wherever two tokens first differ.
+        let is_among = |all: &[Secret]| all.iter().any(|it| it.0.as_bytes().ct_eq(token.0.as_bytes()).into());
+        if self.own.is_empty() || is_among(&self.own) {
+            Some(Access::Operator)
+        } else if is_among(&self.workers) {
+            Some(Access::Worker)
+        } else {
+            is_among(&self.readers).then_some(Access::Reader)
+        }
+    }
+
+    /// Refuses tokens that are good for more than they seem to be.
+    pub fn check_tokens(&self) -> Result<(), Error> {
+        let exceeds = |all: &[Secret], access| all.iter().any(|it| self.access_of(it) != Some(access));
+        let why = if exceeds(&self.workers, Access::Worker) {
+            "a workers' token restricts nothing unless EMBANK_TOKEN is set to a different one"
+        } else if exceeds(&self.readers, Access::Reader) {
+            "a readers' token restricts nothing unless EMBANK_TOKEN is set, and no other token is the same"
+        } else {
+            return Ok(());
+        };
+        Err(Error::Settings(why.into()))
+    }
+
+    fn with_files(mut self, args: &SecurityArgs, may_read: fn(&Path) -> bool) -> Result<Self, Error> {
+        let file = |path: &Option<PathBuf>| path.clone().filter(|it| may_read(it));
+        for (tokens, path) in [
+            (&mut self.own, &args.token_file),
+            (&mut self.workers, &args.worker_token_file),
+            (&mut self.readers, &args.reader_token_file),
+        ] {
+            let Some(path) = file(path) else { continue };
+            let name = path.display().to_string();
+            let text = std::fs::read_to_string(&path)
+                .map_err(|error| Error::Settings(format!("cannot read {name}: {error}")))?;
+            *tokens = parse_tokens(&text, &name)?;
+        }
+        if let Some((cert, key)) = file(&args.tls_cert).zip(file(&args.tls_key)) {
+            (self.tls_server, self.certificate) = Some(tls::server_config(&cert, &key)?).unzip();
+        }
+        if let Some(authority) = file(&args.tls_ca) {
+            self.tls_client = Some(tls::client_config(&authority)?);
+        }
+        Ok(self)
+    }
+}
+
+impl Source {
+    pub fn new(mut args: SecurityArgs, secrets: Secrets) -> Arc<Self> {
+        // A trainer may change its working folder.
+        args.files().for_each(|path| *path = std::path::absolute(&path).unwrap_or(path.clone()));
+        let last_reload = args.files().next().map(|_| Instant::now());
+        let (secrets, last_reload) = (Mutex::new(secrets.into()), Arc::new((last_reload, None).into()));
+        Arc::new(Self { args, secrets, last_reload, ..Self::default() })
+    }
+
+    pub fn secrets(&self) -> Arc<Secrets> {
+        self.secrets.lock().clone()
+    }
+
+    /// The secrets, as the files had them a moment ago. While those cannot be used, the last sound ones hold.
+    pub async fn fresh_secrets(self: &Arc<Self>) -> Arc<Secrets> {
+        if let Ok(mut last) = self.last_reload.clone().try_lock_owned()
+            && last.0.is_some_and(|at| at.elapsed() >= RELOAD_INTERVAL)
+        {
+            let source = self.clone();
+            let reloading = tokio::task::spawn_blocking(move || {
+                let trouble = source.reload().err().map(|why| why.to_string());
+                if let Some(why) = trouble.as_ref().filter(|_| trouble != last.1) {
+                    tracing::warn!(why, "keeping the earlier tokens and certificates");
+                }
+                *last = (Some(Instant::now()), trouble);
+            });
+            let _ = tokio::time::timeout(RELOAD_TIMEOUT, reloading).await;
+        }
+        self.secrets()
+    }
+
+    fn reload(&self) -> Result<(), Error> {
+        // A pipe can be read only once, and a file that has been deleted since the start was meant to be.
+        let secrets = Secrets::clone(&self.secrets()).with_files(&self.args, Path::is_file)?;
+        secrets.check_tokens()?;
+        if let Some((certificate, address)) = secrets.certificate.as_ref().zip(self.advertised.get()) {
+            tls::check_name(certificate, address)?;
+        }
+        *self.secrets.lock() = secrets.into();
+        Ok(())
+    }
+}
+
+/// No token at all is an error: a secret that failed to load must not open a cluster.
+pub(crate) fn parse_tokens(text: &str, source: &str) -> Result<Vec<Secret>, Error> {
+    let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim).filter(|line| !line.is_empty());
+    let tokens = Vec::from_iter(lines.map(|line| Secret(line.into())));
+    if tokens.is_empty() || tokens.iter().any(|it| it.0.len() > MAX_TOKEN_BYTES) {
+        return Err(Error::Settings(format!("{source} must hold from 1 to {MAX_TOKEN_BYTES} bytes")));
+    }
+    if tokens.len() > 1 && tokens.iter().any(|it| it.0.len() < LEAST_BYTES_AMONG_SEVERAL) {
+        return Err(Error::Settings(format!(
+            "{source} has several lines, each of which is a token, and so must have {LEAST_BYTES_AMONG_SEVERAL} bytes or more"
+        )));
+    }
+    Ok(tokens)
+}
