@@ -52,7 +52,7 @@ class Peers(NamedTuple):
 
 
 # By cluster and table, and then by term. A model may outlive its client, so these belong to the process.
-_LEFT: dict[tuple[str, str], dict[int, Peers]] = {}
+_LEFT: dict[tuple[object, str], dict[int, Peers]] = {}
 
 
 def note_declared(job: "Job") -> None:

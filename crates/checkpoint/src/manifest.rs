@@ -18,7 +18,7 @@ use embank_rows::{ShardSalt, TableId, TableSpec};
 use embank_wire::transfer::{RoundHistory, RowFile, TableStats, TimeLags};
 use embank_wire::{
     Cause, ClusterId, FileFault, History, LogIndex, Mark, Moment, Retention, RetentionCounts, Staleness,
-    TableInfo, frame,
+    frame,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;

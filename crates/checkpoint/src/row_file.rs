@@ -259,6 +259,8 @@ fn as_imported<'a>(
         let header = embank_shard::RowHeader {
             id: row.header.id,
             version: embank_rows::Version(1),
+            // Without a stamp, an older copy in an earlier file would count as an import's second row for the id.
+            changed_at: embank_wire::LogIndex(embank_shard::RowHeader::STAMP),
             ..Default::default()
         };
         block.add(&header, floats.as_bytes());

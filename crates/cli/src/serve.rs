@@ -82,7 +82,21 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(
-Args { url, part, peers, listen, metrics_listen, pin, versions, memory, threads, cluster, namespace, security, shutdown }: Args,
+    Args {
+        url,
+        part,
+        peers,
+        listen,
+        metrics_listen,
+        pin,
+        versions,
+        memory,
+        threads,
+        cluster,
+        namespace,
+        security,
+        shutdown,
+    }: Args,
 ) -> Result<()> {
     let config = ServeConfig {
         listen: listen.or(peers.get(part.number() as usize).cloned()).unwrap_or("127.0.0.1:0".into()),

@@ -27,6 +27,7 @@ from embank.torch.saves._resume import resume
 from embank.torch.saves._saved import Saved
 from embank.torch.saves._saving import Saving
 from embank.torch.saves._table_checkpoint import restore_tables, save_tables
+from embank.torch.saves._warm_start import warm_start
 from embank.torch.scoring._export import Exported, export
 from embank.torch.scoring._loading import LoadedVersion, load_version
 from embank.torch.scoring._modules import ServedTable
@@ -61,4 +62,5 @@ __all__ = [
     "revert",
     "save",
     "save_tables",
+    "warm_start",
 ]

@@ -3,16 +3,16 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 import torch
 from torchrec.modules.embedding_modules import get_embedding_names_by_table
 
-from embank import Client, Staleness
+from embank import Client, Retention, Staleness
 from embank._config import Init, Storage
 from embank.torch.modules._convertible import table_name, warn_of_eviction
-from embank.torch.modules._creating import NewTable, create_tables
+from embank.torch.modules._creating import NewTable, create_tables, for_table
 from embank.torch.modules._first_values import traced_init
 from embank.torch.modules._takeover import taking_over
 from embank.torch.ranks._ranks import Ranks
@@ -32,7 +32,8 @@ class Maker:
     prefix: str
     init: Init | None
     staleness: Staleness | None
-    storage: Storage | None
+    retention: Retention | Callable[[Any], Retention | None] | None
+    storage: Storage | Callable[[Any], Storage | None] | None
     if_exists: str
     unbounded: bool
     used: dict[str, bool] = field(default_factory=dict)
@@ -63,15 +64,14 @@ class Maker:
             for new, config, _, _ in (it for it in filled if it[0].name not in kept):
                 limits = config.get_weight_init_min(), config.get_weight_init_max()
                 config.init_fn(weights := torch.empty(new.parameter.shape).uniform_(*limits))
-                self._create([NewTable(new.name, weights, None, optimizer=new.optimizer)])
+                self._create([replace(new, parameter=weights)])
 
-        given = {"staleness": self.staleness, "storage": self.storage}
-        forms = {it.name: {"dim": it.parameter.shape[1], "optimizer": it.optimizer} for it, *_ in wanted}
+        forms = {it.name: it.settings(self.staleness) for it, *_ in wanted}
         # No warning, since a script may well shard its model again to load a checkpoint.
         with taking_over(self.client, set(forms), self.if_exists.replace("warn", "keep"), ranks):
             ranks.on_first(create)
             self.used = ranks.from_first(self.used)
-            tables = self.client.table_many({name: it | given for name, it in forms.items()})
+            tables = self.client.table_many(forms)
         for new, config, _, _ in wanted:
             if self.unbounded:
                 self.client._num_embeddings.pop(new.name, None)
@@ -90,8 +90,9 @@ class Maker:
             raise refusal(config.name, what, "Give Rows the nearest, as in init=embank.Normal(0, 0.01)")
         if getattr(config, "enable_embedding_update", False):
             raise refusal(config.name, "enable_embedding_update", "Write with Table.overwrite")
-        return NewTable(name, module.weight, init, optimizer=rule_of(config.name, settings))
+        new = NewTable(name, module.weight, init, optimizer=rule_of(config.name, settings))
+        new.retention, new.storage = for_table(self.retention, config), for_table(self.storage, config)
+        return new
 
     def _create(self, tables: list[NewTable]) -> None:
-        settings = self.init, self.staleness, self.storage, self.if_exists
-        self.used |= create_tables(self.client, tables, None, *settings)
+        self.used |= create_tables(self.client, tables, self.init, self.staleness, self.if_exists)

@@ -13,7 +13,7 @@ from typing import Any, Literal
 from torch import nn
 
 import embank.torch
-from embank import Client, Job, Save, Staleness, Table, TableInfo
+from embank import Client, Job, Retention, Save, Staleness, Table, TableInfo
 from embank._config import Init, Storage
 from embank._tuning import can_become, tunable
 from embank.torch._errors import RowsMismatch, WeightError, is_accepting
@@ -21,6 +21,7 @@ from embank.torch.ranks._ranks import Ranks
 from embank.torch.saves._cut import between_jobs
 from embank.torch.saves._save_writer import sparing_the_last_save
 from embank.torch.saves._table_checkpoint import banks_of
+from embank.torch.saves._warm_start import WarmStart
 from embank.torch.state._earlier_run import refuse_on_all_ranks
 from embank.torch.tensors._moments import UNKNOWN, record_of
 from embank.torchrec import _moving, _saves
@@ -59,7 +60,8 @@ class Rows(nn.Module):
         client: The cluster.
         include: Takes a table's config, and says whether it moves. By default all do.
         init: Replaces the configs' ``init_fn``.
-        staleness, storage: For all the tables, as in :meth:`embank.Client.table`.
+        staleness: For all the tables, as in :meth:`embank.Client.table`.
+        retention, storage: The same, or a function that takes a table's config and returns its own.
         prefix: Goes before each table's name, to tell models on one cluster apart.
         if_exists: What to do about a table that has been trained before: ``"keep"`` its rows, ``"replace"``
             them, or keep them and ``"warn"``. Training or saving rows that were trained before then raises
@@ -79,8 +81,9 @@ class Rows(nn.Module):
         *,
         init: Init | None = None,
         staleness: Staleness | None = None,
+        retention: Retention | Callable[[Any], Retention | None] | None = None,
         # "int16" is off by default: see `Storage` in crates/rows/src/storage.rs.
-        storage: Storage | None = None,
+        storage: Storage | Callable[[Any], Storage | None] | None = None,
         prefix: str = "",
         # "keep" and "replace" are off by default: see `convert` in torch/modules/_convert.py.
         if_exists: Literal["warn", "keep", "replace"] = "warn",
@@ -95,7 +98,9 @@ class Rows(nn.Module):
             raise ValueError(f"if_exists must be 'warn', 'keep' or 'replace', not {if_exists!r}")
         super().__init__()
         self._include = include or (lambda _: True)
-        self._maker = Maker(client, self._include, prefix, init, staleness, storage, if_exists, unbounded)
+        self._maker = Maker(
+            client, self._include, prefix, init, staleness, retention, storage, if_exists, unbounded
+        )
         self.collections = nn.ModuleDict()
         self._awaits_optimizer = False
         self._restored: tuple[str, Callable[[Save], object]] | None = None
@@ -207,6 +212,27 @@ class Rows(nn.Module):
         self._awaits_optimizer = optimizer_state is None and bool(with_state)
         return saved
 
+    def warm_start(
+        self, folder: str | os.PathLike[str], *, skip: Collection[str] = (), optimizer_state: bool = False
+    ) -> None:
+        """Takes the rows that another model's :meth:`save` wrote, as :func:`embank.torch.warm_start` does.
+
+        Load that model's dense weights inside ``with embank.torch.accept_current_rows():``.
+        """
+        self._steps.abandon()
+        with self._steps.ranks.in_step():
+            start = WarmStart(_inside(folder), self, "rows", skip, self._steps.ranks)
+            start.copy_rows(optimizer_state)
+        self._restored = self._entries.importable = None
+        tables = [it for it in self.tables if it.name in start.sources]
+        for table in tables:
+            self._entries.awaited.pop(table, None)
+        self._entries.account_for(tables)
+        self._entries.was_loaded = True
+        self._load_from_state_dict(start.state, "")
+        for remote in () if optimizer_state else self._remotes.values():
+            remote.rates.set_optimizer_step(0)
+
     def import_from(
         self,
         source: Any,
@@ -216,7 +242,7 @@ class Rows(nn.Module):
         prefix: str | None = None,
         optimizer_prefix: str | None = None,
     ) -> None:
-        """Replaces the tables by those that TorchRec has trained, all or none. It needs the operator's token.
+        """Replaces the tables by those that TorchRec has trained, all or none, in a namespace of your own.
 
         All ranks work at once, in pieces of 16 MiB. Until the next step, the model then loads
         TorchRec's state dict or checkpoint, for its other weights.

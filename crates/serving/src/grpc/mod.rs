@@ -95,7 +95,8 @@ pub async fn serve(
             .pinned_to(config.pin);
     let answer_room = Arc::new(Semaphore::new(calls::ANSWER_ROOM_BYTES));
     let admission = admission::Admission::new(config.security.clone(), config.coordinators.clone());
-    let reader = Arc::new(Reader { config, admission, versions, peers, answer_room, calls: Mutex::default() });
+    let reader =
+        Arc::new(Reader { config, admission, versions, peers, answer_room, calls: Mutex::default() });
     on_start(Monitor(reader.clone()));
     let ((tell_started, started), follower) = (oneshot::channel(), reader.clone());
     std::thread::spawn(move || following::follow(&follower, &location, tell_started));

@@ -5,7 +5,6 @@ from __future__ import annotations
 import sys
 import warnings
 from collections.abc import Callable
-from dataclasses import replace
 from typing import Any, Literal, TypeVar
 
 import torch
@@ -13,7 +12,7 @@ import torch.distributed as dist
 from torch import nn
 
 import embank
-from embank import Client, Staleness
+from embank import Client, Retention, Staleness
 from embank._config import Init, Optimizer, Storage
 from embank.torch._errors import is_accepting
 from embank.torch.modules._converted import convert_in_place
@@ -34,12 +33,13 @@ def convert(
     model: M,
     client: Client,
     *,
-    optimizer: Optimizer | None = None,
+    optimizer: Optimizer | Callable[[str, Any], Optimizer | None] | None = None,
     include: Callable[[str, Any], bool] | None = None,
     init: Init | None = None,
     staleness: Staleness | None = None,
+    retention: Retention | Callable[[str, Any], Retention | None] | None = None,
     # "int16" is off by default: see `Storage` in crates/rows/src/storage.rs.
-    storage: Storage | None = None,
+    storage: Storage | Callable[[str, Any], Storage | None] | None = None,
     prefix: str = "",
     # "keep" and "replace" are off by default. Gain: no warning, and with "replace" the module's own weights.
     # Not measured.
@@ -69,8 +69,11 @@ def convert(
     ``docs/reference/pytorch-compatibility.md``.
 
     Call it on every rank, before wrapping the model and before making its optimizers. Of the ranks that
-    have a table, the first gives its weights. Moving weights needs the operator's token. Under NCCL, call
+    have a table, the first gives its weights. Moving weights needs a token that owns the namespace. Under NCCL, call
     ``torch.cuda.set_device`` first, as for any of PyTorch's collectives on objects.
+
+    ``optimizer``, ``retention`` and ``storage`` are each one for all tables, or a function like ``include``
+    that returns each table's, or ``None`` for the default.
 
     Args:
         model: It is changed in place.
@@ -83,6 +86,7 @@ def convert(
             ``meta`` device, and otherwise those beyond ``num_embeddings``. By default what a TorchRec
             config or a subclass's ``reset_parameters`` says, or else as for :meth:`embank.Client.table`.
         staleness: For all the tables.
+        retention: Which rows the servers keep, as for :meth:`embank.Client.table`.
         storage: With ``"int16"`` the servers keep the values in half the bytes, and round them to that.
         prefix: Goes before each table's name, to tell models on one cluster apart.
         if_exists: What to do about a table that exists with other rows than the module's. ``"keep"`` its
@@ -115,29 +119,26 @@ def convert(
     if if_exists not in ("warn", "keep", "replace"):
         raise ValueError(f"if_exists must be 'warn', 'keep' or 'replace', not {if_exists!r}")
     ranks, weights = Ranks(group), list[NewTable]()
-    ranks.on_all(lambda: weights.extend(find_tables(model, include, prefix, init, optimizer)))
+    ranks.on_all(
+        lambda: weights.extend(find_tables(model, include, prefix, init, (optimizer, retention, storage)))
+    )
     if step_all_rows:
         ranks.on_all(lambda: _refuse_large(weights, small_table_bytes))
         staleness = staleness or Staleness(slack=0)  # Or rare rows would seem popular, and earn leases.
     ours = _names_to_create(ranks, weights)
-    if isinstance(optimizer, embank.Adam) and not step_all_rows:
-        _warn_of_lazy_adam(weights)
+    if not step_all_rows:
+        _warn_of_lazy_adam([it for it in weights if isinstance(it.optimizer, embank.Adam)])
     taken = set() if is_accepting() and if_exists != "replace" else {it.name for it in weights}
     ranks.on_all(lambda: keep_last_rows(client, lambda it: it.height != UNBOUNDED and it.names[0] in taken))
     client._before_close.add(keep_last_rows)
 
-    is_dense_adam = isinstance(optimizer, embank.Adam) and step_all_rows
-    rule = replace(optimizer, corrects_eps=True) if is_dense_adam else optimizer  # type: ignore[type-var]
-    settings = rule, init, staleness, storage, if_exists
-    own, given = [it for it in weights if it.name in ours], {"staleness": staleness, "storage": storage}
+    own, settings = [it for it in weights if it.name in ours], (init, staleness, if_exists, step_all_rows)
     device = next((it.device for it in model.parameters() if not it.is_meta), torch.device("cpu"))
     used: dict[str, bool] = {}
     with taking_over(client, {it.name for it in weights}, if_exists, ranks):
         ranks.on_all(lambda: used.update(_warn_of_other_rows(create_tables(client, own, *settings))))
         trained = {name for theirs in ranks.gather(used) for name in theirs if theirs[name]}
-        tables = client.table_many(
-            {it.name: {"dim": it.parameter.shape[1], "optimizer": it.optimizer, **given} for it in weights}
-        )
+        tables = client.table_many({it.name: it.settings(staleness) for it in weights})
         if step_all_rows:
             _warn_of_sparse_eps(tables)
     for weight, table in zip(weights, tables, strict=True):

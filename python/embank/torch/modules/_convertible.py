@@ -14,7 +14,7 @@ from torch import nn
 
 from embank._config import Adagrad, Init, Optimizer, RowwiseAdagrad, Sgd
 from embank.torch.modules._converted import Plain
-from embank.torch.modules._creating import NewTable
+from embank.torch.modules._creating import NewTable, for_table
 from embank.torch.modules._first_values import traced_init
 from embank.torch.modules._modules import check_options
 from embank.torch.modules._table_module import TableModule
@@ -36,8 +36,9 @@ def find_tables(
     include: Callable[[str, Any], bool] | None,
     prefix: str,
     init: Init | None,
-    optimizer: Optimizer | None,
+    settings: tuple[Any, Any, Any],
 ) -> list[NewTable]:
+    """The ``settings`` are ``convert``'s optimizer, retention and storage."""
     weights: dict[int, NewTable] = {}
     configs, users = _torchrec_configs(model), defaultdict(list)
     for name, module in model.named_modules():
@@ -48,6 +49,7 @@ def find_tables(
             _check_movable(name, module)
             warn_of_eviction(table := table_name(prefix, name), configs.get(module))
             weight = NewTable(table, module.weight, init or _own_init(name, module, configs.get(module)))
+            optimizer, weight.retention, weight.storage = (for_table(it, name, module) for it in settings)
             weight.optimizer = _attached_rule(name, module.weight, optimizer)
             weights.setdefault(id(module.weight), weight).modules.append(module)
     if not weights:

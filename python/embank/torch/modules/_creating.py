@@ -4,22 +4,24 @@ from __future__ import annotations
 
 import time
 import warnings
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
-from dataclasses import astuple, dataclass, field
-from typing import Any
+from dataclasses import astuple, dataclass, field, replace
+from typing import Any, TypeVar
 
 import numpy as np
 import torch
 
 import embank
-from embank import Client, Staleness, Table, TableInfo
+from embank import Client, Retention, Staleness, Table, TableInfo
 from embank._batch import as_weights
 from embank._config import Init, Optimizer, Storage
 from embank._imports import import_converted, new_table
 from embank.torch._errors import is_accepting
 from embank.torch.modules._converted import Plain
 from embank.torch.tensors._moments import is_untrained, moments_of, record_by_name
+
+T = TypeVar("T")
 
 _VALUES_COMPARED_AT_ONCE = 4 << 20
 _FIRST_WAIT_S = 30.0
@@ -36,16 +38,27 @@ class NewTable:
     init: Init | None
     modules: list[Plain] = field(default_factory=list)
     optimizer: Optimizer | None = None
+    retention: Retention | None = None
+    storage: Storage | None = None
+
+    def settings(self, staleness: Staleness | None) -> dict[str, Any]:
+        """To open it with."""
+        own = {"optimizer": self.optimizer, "retention": self.retention, "storage": self.storage}
+        return {"dim": self.parameter.shape[1], "staleness": staleness, **own}
+
+
+def for_table(setting: T | Callable[..., T | None] | None, *table: Any) -> T | None:
+    """A setting is one for all tables, or a function that takes what ``include`` takes."""
+    return setting(*table) if callable(setting) else setting
 
 
 def create_tables(
     client: Client,
     weights: list[NewTable],
-    optimizer: Optimizer | None,
     init: Init | None,
     staleness: Staleness | None,
-    storage: Storage | None,
     if_exists: str,
+    is_adam_dense: bool = False,
 ) -> dict[str, bool]:
     """Imports many tables at once, since each import takes two changes of the cluster's catalog.
 
@@ -57,15 +70,10 @@ def create_tables(
     listed, overwrite = client._tables_among(it.name for it in weights), if_exists == "replace"
 
     def info_of(it: NewTable) -> TableInfo:
-        dim = it.parameter.shape[1]
-        return new_table(
-            it.name,
-            dim,
-            optimizer=optimizer or it.optimizer,
-            init=it.init,
-            staleness=staleness,
-            storage=storage,
-        )
+        settings = it.settings(staleness)
+        if is_adam_dense and isinstance(it.optimizer, embank.Adam):
+            settings["optimizer"] = replace(it.optimizer, corrects_eps=True)
+        return new_table(it.name, init=it.init, **settings)
 
     for group in _groups([it for it in weights if overwrite or it.name not in listed]):
         try:

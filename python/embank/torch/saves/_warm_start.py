@@ -1,0 +1,204 @@
+"""Starting a model from another's save. Unlike a resume, it takes only what was learned."""
+
+from __future__ import annotations
+
+import copy
+import io
+import os
+from collections.abc import Collection, Mapping, Sequence
+from contextlib import suppress
+from fnmatch import fnmatchcase
+from typing import Any
+
+import torch
+import torch.distributed as dist
+from torch import Tensor, nn
+
+from embank import CheckpointNotFound, Save, UpdatesLost, _native
+from embank._save_files import own_tables
+from embank.torch._errors import RowsMismatch
+from embank.torch.modules._table_module import TableModule
+from embank.torch.ranks import _sharded
+from embank.torch.ranks._job import end_jobs_of_other_models, refuse_declared_jobs, refuse_first_rank_alone
+from embank.torch.ranks._ranks import Ranks
+from embank.torch.saves._cut import between_jobs, tables_of
+from embank.torch.saves._renamed import features_of
+from embank.torch.saves._save_folder import SaveFolder
+from embank.torch.saves._table_checkpoint import banks_of, find_checkpoint
+from embank.torch.state._ownership import on_any_rank
+from embank.torch.tensors._moment_tensor import MomentTensor
+from embank.torch.tensors._moments import REPLACED, record_of
+from embank.torch.tensors._weight import Weight
+
+
+def warm_start(
+    save: str | os.PathLike[str] | Save,
+    model: nn.Module,
+    *,
+    skip: Collection[str] = (),
+    optimizer_state: bool = False,
+    key: str = "model",
+    group: dist.ProcessGroup | None = None,
+) -> None:
+    """Gives ``model`` the dense weights and the rows of another model's save. Every rank must call it.
+
+    The rows replace those of the model's own tables, which keep their names, optimizers, rates, staleness,
+    retention and storage. An id without a row gives what it gave the saved model. Tables go by their place in
+    the model, so the two may differ in namespace, prefix and cluster. Nothing is written to the save's folder.
+
+    Args:
+        save: A folder of :func:`save`, for its latest save with rows, or one of :func:`embank.saves`.
+        model: The converted model, wrapped as the saved one was.
+        skip: What to leave out, on either side: keys of the state dict or names of tables, with ``*`` for any
+            text. What the model skips stays as it is.
+        optimizer_state: Copies the rows' optimizer state too. The optimizers must be of the same kinds.
+        key: The model's key in the ``state`` that was saved.
+        group: The ranks that train together. By default, all of ``torch.distributed``.
+
+    Raises:
+        RowsMismatch: It names all that only one side has, or that has another shape, and is not in ``skip``.
+            Nothing has changed.
+
+    Example::
+
+        if not embank.torch.resume(own_folder, state, tables="roll back"):
+            embank.torch.warm_start("s3://models/prod/ads", model, skip=["new_head.*"])
+    """
+    ranks = Ranks(group, "warm_start()")
+    _sharded.refuse_unsupported(model)
+    refuse_first_rank_alone(banks_of(model), ranks, "warm_start()")
+    with ranks.in_step():
+        start = WarmStart(save, model, key, skip, ranks)
+        present = model.state_dict()
+        dense = start.pair_dense(present)
+        start.copy_rows(optimizer_state)
+        ranks.on_all(lambda: model.load_state_dict(_sharded.shard_for(model, dense, present), strict=False))
+
+
+class WarmStart:
+    """Making one reads the save, and pairs the tables. Only :meth:`copy_rows` changes anything."""
+
+    def __init__(
+        self,
+        save: str | os.PathLike[str] | Save,
+        model: nn.Module,
+        key: str,
+        skip: Collection[str],
+        ranks: Ranks,
+    ) -> None:
+        self._banks, self._ranks = banks_of(model), ranks
+        self._skip = [skip] if isinstance(skip, str) else list(skip)
+        self._url = _native.absolute_url(save.url if isinstance(save, Save) else os.fspath(save))
+        contents = ranks.on_first(lambda: self._read(save)) or b""
+        saved = torch.load(io.BytesIO(contents), map_location="cpu", weights_only=True)
+        if key not in saved["stateful"]:
+            raise ValueError(f"the save in {self._url} holds no {key!r}, only {list(saved['stateful'])}")
+        self.state: dict[str, Any] = saved["stateful"][key]
+        self._rows = saved["tables"] | {"url": saved["tables"]["url"] or own_tables(self._url)}
+        self._misfits: list[str] = []
+        self.sources: dict[str, str] = {}
+        """The saved table of each of the model's that gets one."""
+        self._pair_tables(model, saved.get("features", {}))
+
+    def pair_dense(self, present: Mapping[str, Any]) -> dict[str, Any]:
+        """The saved entries to load into a model with the ``present`` state dict."""
+        ours, theirs = (
+            {
+                key: it
+                for key, it in side.items()
+                if not (isinstance(it, Weight | MomentTensor) or self._skips(key))
+            }
+            for side in (present, self.state)
+        )
+        self._misfits += [f"the save lacks {key!r}" for key in ours if key not in theirs]
+        self._misfits += [f"the model lacks {key!r}" for key in theirs if key not in ours]
+        for key, it in ours.items():
+            if (
+                isinstance(it, Tensor)
+                and isinstance(saved := theirs.get(key), Tensor)
+                and it.shape != saved.shape
+            ):
+                self._misfits.append(f"{key!r} has the shape {list(it.shape)}, saved as {list(saved.shape)}")
+        dense = copy.copy(self.state)  # With the versions of its modules.
+        for key in self.state.keys() - theirs.keys():
+            del dense[key]
+        return dense
+
+    def copy_rows(self, with_state: bool) -> None:
+        ranks, client = self._ranks, self._banks[0].client
+        if misfits := on_any_rank(self._misfits, ranks):
+            raise RowsMismatch(
+                f"the save in {self._url} does not fit the model: {'; '.join(misfits)}. Name in `skip` what "
+                "is to be left out."
+            )
+        tables = [it for it in tables_of(self._banks) if it.name in self.sources]
+        pairs = on_any_rank(((saved, own) for own, saved in self.sources.items()), ranks)
+        ranks.on_all(lambda: refuse_declared_jobs(tables))
+
+        def flush() -> None:
+            with suppress(UpdatesLost, *REPLACED):
+                client.flush(tables)
+
+        def restore() -> None:
+            find_checkpoint(self._rows)
+            if pairs:
+                url, checkpoint = self._rows["url"], self._rows["checkpoint"]
+                client._transfers(True).warm_start(url, checkpoint, pairs, with_state)
+
+        def reopen() -> None:
+            client._note_replaced([it.name for it in tables])
+            with client._opening_together():
+                for table in tables:
+                    table.reopen()
+            for table in tables:
+                record_of(table).note_step()
+            for bank in self._banks:
+                bank.saved.of_earlier_run.difference_update(self.sources)
+                bank.rows_changed()
+
+        with between_jobs(self._banks):
+            ranks.on_all(flush, is_long=True)
+            ranks.on_first(restore)
+            end_jobs_of_other_models(tables, ranks)
+            ranks.on_all(reopen)
+
+    def _read(self, save: str | os.PathLike[str] | Save) -> bytes:
+        folder, number = SaveFolder(self._url), None
+        if isinstance(save, Save):
+            folder.check_is_not_replaced(save)
+            number = save.id
+        _, found, contents = folder.read(number, True, None)
+        if found is None:
+            raise CheckpointNotFound(f"{self._url} holds no save with rows")
+        return contents
+
+    def _skips(self, *names: str) -> bool:
+        return any(fnmatchcase(name, pattern) for name in names for pattern in self._skip)
+
+    def _pair_tables(self, model: nn.Module, saved_features: Mapping[str, Sequence[str]]) -> None:
+        """By their keys. A collection's tables share a key, and go by their features."""
+        saved = {key: it.source.names for key, it in self.state.items() if isinstance(it, MomentTensor)}
+        features, unpaired, taken = features_of(self._banks), list[str](), set[str]()
+        for path, module in model.named_modules(remove_duplicate=False):
+            for name, bank in (
+                zip(module._names, module._banks, strict=True) if isinstance(module, TableModule) else ()
+            ):
+                key = f"{path}.{name}".lstrip(".")
+                for own in bank.names:
+                    found = saved.get(key, [])
+                    if own in features:
+                        found = [it for it in found if set(features[own]) & set(saved_features.get(it, ()))]
+                    taken.update(found)
+                    if self._skips(key, own, *found):
+                        continue
+                    if len(found) != 1 or self.sources.setdefault(own, found[0]) != found[0]:
+                        unpaired.append(own)
+                    elif (dim := self.state[key].shape[-1]) != bank.shape[-1]:
+                        self._misfits.append(
+                            f"the table {own!r} has the dim {bank.shape[-1]}, saved as {dim}"
+                        )
+        taken = set(on_any_rank(taken, self._ranks))
+        self._misfits += [f"the save lacks the table {it!r}" for it in unpaired]
+        for key, names in saved.items():
+            unused = (it for it in names if it not in taken and not self._skips(key, it))
+            self._misfits += [f"the model lacks the table {it!r}" for it in unused]

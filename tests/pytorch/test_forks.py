@@ -1,0 +1,187 @@
+"""Experiments fork production's model on its own cluster, and nobody holds the operator's token."""
+
+import os
+import re
+import signal
+from pathlib import Path
+
+import pytest
+import torch
+import torch.distributed as dist
+from ranks import _let_other_threads_finish, spawn
+from torch import nn
+
+import embank
+import embank.serving
+import embank.torch
+from harness.teams import OPERATOR, Shared, replace_file
+
+
+class Model(nn.Module):
+    def __init__(self, dim=4):
+        super().__init__()
+        self.users, self.ads = nn.Embedding(100, dim), nn.Embedding(50, 4, device="meta")
+        self.top = nn.Linear(dim + 4, 1)
+
+    def forward(self, ids):
+        return self.top(torch.cat([self.users(ids), self.ads(ids % 50)], 1)).squeeze(1)
+
+
+def log_loss(model, seed):
+    ids = torch.randint(100, (32,), generator=torch.Generator().manual_seed(seed))
+    return nn.functional.binary_cross_entropy_with_logits(model(ids), (ids % 3 == 0).float())
+
+
+def train(model, optimizer, seeds):
+    for seed in seeds:
+        optimizer.zero_grad()
+        log_loss(model, seed).backward()
+        optimizer.step()
+
+
+def rows(model):
+    return torch.cat([model.users(torch.arange(100)), model.ads(torch.arange(50))]).detach()
+
+
+def converted(client, model=None, **options):
+    return embank.torch.convert(model or Model(), client, **{"optimizer": embank.Adagrad(0.1)} | options)
+
+
+@pytest.fixture
+def prod(client, tmp_path):
+    """Its latest save needs the files of the one before."""
+    optimizer = embank.torch.Optimizer(model := converted(client, prefix="prod."))
+    for seeds in range(4), [4]:
+        train(model, optimizer, seeds)
+        embank.torch.save(tmp_path, {"model": model})
+    return model, optimizer
+
+
+def test_a_fork_has_the_rows_and_its_own_settings(client, tmp_path, prod):
+    fork = converted(
+        client,
+        optimizer=lambda name, _: embank.Sgd(0.5) if name == "ads" else embank.RowwiseAdagrad(0.2),
+        retention=lambda name, _: embank.Retention(max_rows=10_000) if name == "ads" else None,
+    )
+    settings, files = client.tables(), sorted(tmp_path.rglob("*"))
+    own = {it.name: (type(it.optimizer), it.retention.max_rows) for it in settings if "." not in it.name}
+    assert own == {"ads": (embank.Sgd, 10_000), "users": (embank.RowwiseAdagrad, None)}
+    optimizer, before = embank.torch.Optimizer(fork), rows(prod[0])
+    embank.torch.warm_start(tmp_path, fork)
+    assert torch.equal(rows(fork), before) and log_loss(fork, 9) == log_loss(prod[0], 9)
+    assert {it.name: (it.optimizer, it.retention) for it in client.tables()} == {
+        it.name: (it.optimizer, it.retention) for it in settings
+    }
+    train(fork, optimizer, [5])
+    assert torch.equal(rows(prod[0]), before) and not torch.equal(rows(fork), before)
+    assert sorted(tmp_path.rglob("*")) == files
+
+
+@pytest.mark.parametrize("optimizer_state", [False, True])
+def test_a_fork_takes_the_optimizers_state_only_if_told(client, tmp_path, prod, optimizer_state):
+    embank.torch.warm_start(tmp_path, fork := converted(client), optimizer_state=optimizer_state)
+    train(fork, embank.torch.Optimizer(fork), [5])
+    train(*prod, [5])
+    assert torch.equal(rows(fork), rows(prod[0])) == optimizer_state
+
+
+def test_a_fork_may_store_one_table_in_half_the_bytes(client, tmp_path, prod):
+    fork = converted(client, storage=lambda name, _: "int16" if name == "users" else None)
+    embank.torch.warm_start(tmp_path, fork)
+    assert [client.table(it).storage for it in ("users", "ads")] == ["int16", "f32"]
+    torch.testing.assert_close(rows(fork), rows(prod[0]), atol=1e-3, rtol=0)
+
+
+def test_what_does_not_fit_is_named_and_nothing_changes(client, tmp_path, prod):
+    model = Model(dim=6)
+    model.extra, model.head = nn.Embedding(5, 4), nn.Linear(1, 1, bias=False)
+    before = (fork := converted(client, model, optimizer=embank.Sgd(0.1))).ads(ids := torch.arange(50))
+    with pytest.raises(embank.torch.RowsMismatch) as error:
+        embank.torch.warm_start(tmp_path, fork)
+    assert re.findall(r"'([\w.]+)'", str(error.value)) == ["extra", "head.weight", "top.weight", "users"]
+    skip = ["extra", "head.*", "top.weight", "users"]
+    with pytest.raises(ValueError, match="cannot take the saved state"):
+        embank.torch.warm_start(tmp_path, fork, skip=skip, optimizer_state=True)
+    assert torch.equal(fork.ads(ids), before) and fork.top.bias != prod[0].top.bias
+    embank.torch.warm_start(tmp_path, fork, skip=skip)
+    assert torch.equal(fork.ads(ids), prod[0].ads(ids)) and fork.top.bias == prod[0].top.bias
+    with pytest.raises(embank.CheckpointNotFound):
+        embank.torch.warm_start(tmp_path / "none", fork)
+
+
+def test_the_guides_recipe(tmp_path, monkeypatch):
+    page = (Path(__file__).parents[2] / "docs/guide/teams.md").read_text()
+    [recipe] = re.findall(r"^```python\n(.*?)^```", page, re.DOTALL | re.MULTILINE)
+    with Shared(tmp_path) as shared, shared.connect(shared.token(owns="prod"), "prod") as production:
+        embank.torch.save(shared.root / "prod/ads", {"model": (model := converted(production))})
+        monkeypatch.setenv("EMBANK_TOKEN", shared.token(owns="exp", reads="prod"))
+        monkeypatch.setenv("EMBANK_TLS_CA", str(shared.files["TLS_CA"]))
+        losses = []
+
+        def train_fork(fork, optimizer):
+            losses.append(log_loss(fork, 0))
+            train(fork, optimizer, [1])
+
+        exec(recipe.replace("s3://models", str(shared.root)), defined := {})
+        defined["experiment"](shared.address, Model(), train_fork)
+        assert losses == [log_loss(model, 0)] and "exp" not in shared.run("tables list")
+
+
+def run_team(rank, address, folder, namespace, steps, dies):
+    """One of two hosts. It resumes, or else forks production, and writes down its first and last log loss."""
+    torch.set_num_threads(1)
+    results, saves = folder / namespace.replace("/", "-"), folder / "saves" / namespace
+    dist.init_process_group("gloo", f"file://{results}-{steps}-{dies}.store", rank=rank, world_size=2)
+    os.environ["EMBANK_TOKEN_FILE"] = str(folder / f"{namespace.partition('/')[0]}.token")
+    with embank.connect(address, namespace=namespace, cache=embank.CacheConfig(shared=False)) as client:
+        torch.manual_seed(len(namespace))
+        model = converted(client, if_exists="keep")
+        wrapped = nn.parallel.DistributedDataParallel(model)
+        optimizer = embank.torch.Optimizer(wrapped, dense=torch.optim.SGD(model.top.parameters(), 0.1))
+        saved = embank.torch.resume(saves / "ads", {"model": model}, tables="roll back")
+        if not saved and namespace != "prod":
+            embank.torch.warm_start(folder / "saves/prod/ads", model)
+        with torch.no_grad():
+            first = float(log_loss(model, 999))
+        train(wrapped, optimizer, range(2 * (saved["step"] if saved else 0) + rank, 2 * steps, 2))
+        embank.torch.save(saves / "ads", {"model": model, "step": steps})
+        with torch.no_grad():
+            results.write_text(f"{first} {float(log_loss(model, 999))}") if rank == 0 else None
+        if dies:
+            train(wrapped, optimizer, range(3))
+            optimizer.drain()
+            os.kill(os.getpid(), signal.SIGKILL)
+        embank.torch.publish(saves / "served", model)
+        dist.barrier()
+    _let_other_threads_finish()
+
+
+def test_two_experiments_beside_production(tmp_path, monkeypatch):
+    def run(namespace, steps, dies=False):
+        try:
+            spawn(run_team, (shared.address, tmp_path, namespace, steps, dies), 2)
+        except torch.multiprocessing.ProcessExitedException:
+            assert dies
+        return (tmp_path / namespace.replace("/", "-")).read_text().split()
+
+    def hand_out_tokens():
+        replace_file(tmp_path / "prod.token", shared.token(owns="prod"))
+        replace_file(tmp_path / "exp.token", token := shared.token(owns="exp", reads="prod"))
+        return token
+
+    with Shared(tmp_path) as shared:
+        monkeypatch.setenv("EMBANK_TLS_CA", str(shared.files["TLS_CA"]))
+        hand_out_tokens()
+        _, of_prod = run("prod", 5)
+        first, at_save = run("exp/1", 3, dies=True)
+        assert first == of_prod != at_save
+
+        shared.set_secrets(new := "the operator's second secret", OPERATOR)
+        token = hand_out_tokens()
+        shared.set_secrets(new)
+        shared.servers[0].kill()
+        assert run("exp/2", 2)[0] == of_prod
+        assert run("exp/1", 6)[0] == at_save
+        assert shared.run_as(token, "namespace drop", "exp").returncode == 0
+        assert "exp" not in shared.run("tables list") and list(shared.root.glob("exp/1/served/*"))
+        assert run("prod", 8)[0] == of_prod
