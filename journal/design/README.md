@@ -115,6 +115,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [versions](versions.md): serving a model that no one machine holds, at one step.
 - [deltas](deltas.md): changed rows for serving, finding them without a sweep, the follower that a new server killed, and why a delta does not rest.
 - [security](security.md): TLS, tokens and strangers.
+- [teams](teams.md): namespaces, signed tokens, secrets that change, and forks.
 - [protobuf](protobuf.md): a format that can gain a field, and what an older process must not ignore.
 - [operations](operations.md): workers' metrics, manifests, the build, and following the runbook.
 - [release](release.md): a wheel for old Linuxes, a site with no second list of pages, and the first run of the image and the unit.

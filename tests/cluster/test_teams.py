@@ -91,7 +91,7 @@ def test_a_team_reads_what_it_may_and_changes_only_its_own(shared: Shared) -> No
             own.restore(saves / "prod/ads")
             assert value(own) == 1
             own.checkpoint(saves / "exp/ads")
-            with pytest.raises(embank.Error, match="folder"):
+            with pytest.raises(embank.Error, match="may not use"):
                 own.restore(saves / "secret/ads")
             for place in "prod/new", "exp/../prod/new", "experts":
                 with pytest.raises(embank.Error):

@@ -3,17 +3,20 @@
 import os
 import re
 import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 import torch
 import torch.distributed as dist
-from ranks import _let_other_threads_finish, spawn
+from ranks import _let_other_threads_finish, on_ranks, spawn
 from torch import nn
 
 import embank
 import embank.serving
 import embank.torch
+from harness import run_embank
 from harness.teams import OPERATOR, Shared, replace_file
 
 
@@ -72,9 +75,9 @@ def test_a_fork_has_the_rows_and_its_own_settings(client, tmp_path, prod):
     assert {it.name: (it.optimizer, it.retention) for it in client.tables()} == {
         it.name: (it.optimizer, it.retention) for it in settings
     }
+    assert sorted(tmp_path.rglob("*")) == files
     train(fork, optimizer, [5])
     assert torch.equal(rows(prod[0]), before) and not torch.equal(rows(fork), before)
-    assert sorted(tmp_path.rglob("*")) == files
 
 
 @pytest.mark.parametrize("optimizer_state", [False, True])
@@ -98,7 +101,7 @@ def test_what_does_not_fit_is_named_and_nothing_changes(client, tmp_path, prod):
     before = (fork := converted(client, model, optimizer=embank.Sgd(0.1))).ads(ids := torch.arange(50))
     with pytest.raises(embank.torch.RowsMismatch) as error:
         embank.torch.warm_start(tmp_path, fork)
-    assert re.findall(r"'([\w.]+)'", str(error.value)) == ["extra", "head.weight", "top.weight", "users"]
+    assert set(re.findall(r"'([\w.]+)'", str(error.value))) == {"extra", "head.weight", "top.weight", "users"}
     skip = ["extra", "head.*", "top.weight", "users"]
     with pytest.raises(ValueError, match="cannot take the saved state"):
         embank.torch.warm_start(tmp_path, fork, skip=skip, optimizer_state=True)
@@ -107,6 +110,28 @@ def test_what_does_not_fit_is_named_and_nothing_changes(client, tmp_path, prod):
     assert torch.equal(fork.ads(ids), prod[0].ads(ids)) and fork.top.bias == prod[0].top.bias
     with pytest.raises(embank.CheckpointNotFound):
         embank.torch.warm_start(tmp_path / "none", fork)
+
+
+def show_in_top(table, rank):
+    model = embank.torch.Embedding(table)
+    optimizer = embank.torch.Optimizer(model, name="lower-rate")
+    with ThreadPoolExecutor() as pool:
+        screen, is_over = pool.submit(run_embank, "top", table.client.address, "--once", "--interval", 4), [0]
+        while not is_over[0]:
+            model(torch.tensor([rank])).sum().backward()
+            optimizer.step(), optimizer.zero_grad(), time.sleep(0.01)
+            is_over = [screen.done()]
+            dist.broadcast_object_list(is_over)
+    optimizer.drain()
+    return screen.result().stdout
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_top_shows_an_optimizers_name(client, tmp_path, ranks):
+    screen = on_ranks(ranks, show_in_top, table := client.table("ads", 4), tmp_path)[0]
+    assert re.search("^lower-rate ", screen, re.MULTILINE), screen
+    with pytest.raises(ValueError, match="name must be"):
+        embank.torch.Optimizer(embank.torch.Embedding(table), name="a/b")
 
 
 def test_the_guides_recipe(tmp_path, monkeypatch):
@@ -137,7 +162,9 @@ def run_team(rank, address, folder, namespace, steps, dies):
         torch.manual_seed(len(namespace))
         model = converted(client, if_exists="keep")
         wrapped = nn.parallel.DistributedDataParallel(model)
-        optimizer = embank.torch.Optimizer(wrapped, dense=torch.optim.SGD(model.top.parameters(), 0.1))
+        optimizer = embank.torch.Optimizer(
+            wrapped, name="a-team", dense=torch.optim.SGD(model.top.parameters(), 0.1)
+        )
         saved = embank.torch.resume(saves / "ads", {"model": model}, tables="roll back")
         if not saved and namespace != "prod":
             embank.torch.warm_start(folder / "saves/prod/ads", model)

@@ -9,13 +9,14 @@ import grpc
 import numpy as np
 import pytest
 import tritonclient.grpc as triton
-from published import DIMS, IDS, await_version, connect, look_up, readers, tensor
+from published import DIMS, IDS, Model, await_version, connect, look_up, readers, tensor
 from tritonclient.grpc.service_pb2 import ModelInferRequest
 from tritonclient.utils import InferenceServerException
 
 import embank
 from harness import Node, run_embank, wait_until
 from harness.certificates import Authority
+from harness.teams import Shared
 
 PLANTED = Path(__file__).parents[2] / "target" / "planted"
 
@@ -261,3 +262,25 @@ def test_the_part_that_holds_row_zero_answers_for_ids_beyond_num_embeddings(mode
         for caller in map(connect, nodes):
             found = caller.infer("rows", [tensor("bounded", ids)]).as_numpy("bounded")
             np.testing.assert_array_equal(found, rows[np.where(ids < 10, ids, 0)])
+
+
+def test_a_reader_takes_the_tokens_of_the_teams_that_may_read_its_model(tmp_path):
+    with Shared(tmp_path) as shared, shared.connect(shared.token(owns="prod"), "prod") as client:
+        (model := Model(client, shared.root / "prod/served")).publish()
+        ours, theirs = shared.token(owns="exp", reads="prod"), shared.token(owns="exp", reads="prod/other")
+        env = {name: it for name, it in shared.env.items() if "TLS" in name} | {
+            "EMBANK_READER_TOKEN": "sesame"
+        }
+        flags = "--cluster", shared.address, "--namespace", "prod"
+        with readers(tmp_path, model.url, 2, *flags, env=env) as nodes:
+            caller = connect(nodes[0], ssl=True, root_certificates=str(shared.files["TLS_CA"]))
+
+            def answer(token):
+                try:
+                    return model.check_answer(look_up(caller, headers={"authorization": f"Bearer {token}"}))
+                except InferenceServerException as error:
+                    return str(error)
+
+            assert answer(ours) == model[1] and "may not read" in answer(theirs)
+            shared.run("token revoke", ours)
+            wait_until(lambda: "revoked" in str(answer(ours)), "the reader refuses it")

@@ -47,6 +47,7 @@ pub use embank_cache::{
 };
 pub use embank_wire::{Histogram, Lost};
 pub use error::{Error, Result};
+pub use host::label_process;
 pub use job::Job;
 pub use options::{INTERRUPT_CHECK_INTERVAL, Options};
 pub use session::{AgentStats, Counts, Departure, NetworkStats, Rows};

@@ -72,7 +72,9 @@ mod _native {
             OpenTables, Packed, add_up, announce, fetch_packed, merge, pack, packed_updates, stack_indices,
         },
         run_command,
-        saves::{Files, absolute_url, agent_may_hold_steps, remove_checkpoints, tagged_checkpoints},
+        saves::{
+            Files, absolute_url, agent_may_hold_steps, label_process, remove_checkpoints, tagged_checkpoints,
+        },
         serving::Reader,
         table::{Table, counters, flush, harmed, hold_expiry},
         updates::{Updates, check_step, count_updates, update},

@@ -56,6 +56,11 @@ pub(crate) fn agent_may_hold_steps(family: &str) -> bool {
 }
 
 #[pyfunction]
+pub(crate) fn label_process(label: String) {
+    embank_client::label_process(label);
+}
+
+#[pyfunction]
 pub(crate) fn tagged_checkpoints(py: Python<'_>, url: &str, tag: u64) -> PyResult<Vec<u64>> {
     detached(py, || embank_admin::tagged(&Location::open(url)?.interrupted_by(interrupted), tag))
 }

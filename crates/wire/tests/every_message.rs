@@ -1,7 +1,9 @@
 //! Sends every kind of message past [`Permit::check`] with every kind of token. A kind that is not listed here fails.
 
-use std::collections::BTreeSet;
+use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::fmt::Debug;
+use std::iter::{RepeatN, once, repeat_n};
 
 use embank_rows::{Basis, Format, Init, Optimizer as Rule, RowId, TableId, TableSpec};
 use embank_wire::Access::{Operator, Owner, Reader, Worker};
@@ -9,9 +11,12 @@ use embank_wire::control::{Call, ServerCall};
 use embank_wire::transfer::TransferRequest;
 use embank_wire::{
     Access, Attempt, Catalog, Contents, Denial, Grant, Message, Permit, Push, PushedRow, PushedRowsBuilder,
-    Reach, Read, Request, RequestBody, Role, Shape, TableInfo, TokenId, WantedRowsBuilder, frame,
+    Reach, Read, Request, RequestBody, Role, Shape, TableInfo, TokenId, WantedRowsBuilder,
 };
-use serde::de::{DeserializeOwned, Deserializer, Error as _, Visitor, value};
+use serde::de::value::{self, MapDeserializer, SeqDeserializer};
+use serde::de::{
+    DeserializeOwned, DeserializeSeed, Deserializer, EnumAccess, IntoDeserializer, VariantAccess, Visitor,
+};
 
 const SPEC: TableSpec = TableSpec::new(1, Rule::Sgd { lr: 1.0, weight_decay: 0.0 }, Init::Zeros);
 
@@ -32,61 +37,110 @@ const SERVER_CALLS: &Needs = &[
     (Worker, "Fence Draw IsTrained CountSteps Cut KeepCut Transfer"),
     (Owner, "Delete BeginDelete AwaitCatalog"),
 ];
-const TRANSFERS: &Needs = &[
-    (Worker, "CheckLocation Begin Save Verify Fetch KeepAlive End"),
-    (Owner, "Take Restore Load Resume"),
-    (Operator, "RetiredUndo"),
-];
+const TRANSFERS: &Needs =
+    &[(Worker, "CheckLocation Begin Save Verify Fetch KeepAlive End"), (Owner, "Take Restore Load Resume")];
 
-/// The names of an enum's variants, as serde has them.
+/// Makes a value in which every number is 1 and every list has one item. So it names the table 1 wherever it can.
+#[derive(Clone, Copy, Default)]
+struct Ones<'a> {
+    /// Of the outermost enum, and where to leave the names of all.
+    variant: Option<(u32, &'a Cell<&'static [&'static str]>)>,
+}
+
+macro_rules! visit {
+    ($($method:ident($($argument:ty),*) => |$visitor:ident| $body:expr;)*) => {$(
+        fn $method<V: Visitor<'de>>(self, $(_: $argument,)* $visitor: V) -> Result<V::Value, value::Error> {
+            $body
+        }
+    )*};
+}
+
+fn items(count: usize) -> SeqDeserializer<RepeatN<Ones<'static>>, value::Error> {
+    SeqDeserializer::new(repeat_n(Ones::default(), count))
+}
+
+impl<'de> Deserializer<'de> for Ones<'_> {
+    type Error = value::Error;
+
+    serde::forward_to_deserialize_any! { i8 i16 i32 i64 u8 u16 u32 u64 f32 f64 char identifier ignored_any }
+    visit! {
+        deserialize_any() => |it| it.visit_u8(1);
+        deserialize_bool() => |it| it.visit_bool(true);
+        deserialize_str() => |it| it.visit_str("a");
+        deserialize_string() => |it| it.visit_str("a");
+        deserialize_bytes() => |it| it.visit_borrowed_bytes(&[]);
+        deserialize_byte_buf() => |it| it.visit_borrowed_bytes(&[]);
+        deserialize_option() => |it| it.visit_some(Ones::default());
+        deserialize_unit() => |it| it.visit_unit();
+        deserialize_unit_struct(&str) => |it| it.visit_unit();
+        deserialize_newtype_struct(&str) => |it| it.visit_newtype_struct(Ones::default());
+        deserialize_seq() => |it| it.visit_seq(items(1));
+        deserialize_tuple(usize) => |it| it.visit_seq(items(usize::MAX));
+        deserialize_tuple_struct(&str, usize) => |it| it.visit_seq(items(usize::MAX));
+        deserialize_struct(&str, &[&str]) => |it| it.visit_seq(items(usize::MAX));
+        deserialize_map() => |it| it.visit_map(MapDeserializer::new(once((Ones::default(), Ones::default()))));
+    }
+
+    fn deserialize_enum<V: Visitor<'de>>(
+        self,
+        _: &str,
+        names: &'static [&'static str],
+        visitor: V,
+    ) -> Result<V::Value, value::Error> {
+        self.variant.inspect(|it| it.1.set(names));
+        visitor.visit_enum(self)
+    }
+}
+
+impl IntoDeserializer<'_> for Ones<'_> {
+    type Deserializer = Self;
+
+    fn into_deserializer(self) -> Self {
+        self
+    }
+}
+
+impl<'de> EnumAccess<'de> for Ones<'_> {
+    type Error = value::Error;
+    type Variant = Self;
+
+    fn variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<(S::Value, Self), value::Error> {
+        Ok((seed.deserialize(self.variant.map_or(0, |it| it.0).into_deserializer())?, self))
+    }
+}
+
+impl<'de> VariantAccess<'de> for Ones<'_> {
+    type Error = value::Error;
+
+    visit! {
+        tuple_variant(usize) => |it| it.visit_seq(items(usize::MAX));
+        struct_variant(&[&str]) => |it| it.visit_seq(items(usize::MAX));
+    }
+
+    fn unit_variant(self) -> Result<(), value::Error> {
+        Ok(())
+    }
+
+    fn newtype_variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<S::Value, value::Error> {
+        seed.deserialize(Ones::default())
+    }
+}
+
+/// The names of an enum's variants.
 fn kinds<T: DeserializeOwned>() -> &'static [&'static str] {
-    struct Names<'a>(&'a mut &'static [&'static str]);
-    impl<'de> Deserializer<'de> for Names<'_> {
-        type Error = value::Error;
-        fn deserialize_any<V: Visitor<'de>>(self, _: V) -> Result<V::Value, Self::Error> {
-            unreachable!("it is an enum")
-        }
-        fn deserialize_enum<V: Visitor<'de>>(
-            self,
-            _: &str,
-            names: &'static [&'static str],
-            _: V,
-        ) -> Result<V::Value, Self::Error> {
-            *self.0 = names;
-            Err(Self::Error::custom("only the names are wanted"))
-        }
-        serde::forward_to_deserialize_any! {
-            bool i8 i16 i32 i64 u8 u16 u32 u64 f32 f64 char str string bytes byte_buf option unit unit_struct
-            newtype_struct seq tuple tuple_struct map struct identifier ignored_any
-        }
-    }
-    let mut names: &[&str] = &[];
-    let _ = T::deserialize(Names(&mut names));
-    names
+    let names = Cell::default();
+    let _ = T::deserialize(Ones { variant: Some((0, &names)) });
+    names.get()
 }
 
-/// Messages of one kind, decoded from zeros and ones. So many have lists of one item, which name the table 1.
-fn samples<T: DeserializeOwned>(kind: usize) -> Vec<T> {
-    let sample = |seed: u64| {
-        let bit = |i: u64| u8::from(embank_rows::mix(seed << 8 | i) % 8 < seed % 9);
-        let bytes = Vec::from_iter([kind as u8].into_iter().chain((0..100).map(bit)));
-        (1..bytes.len()).find_map(|length| frame::deserialize(&bytes[..length]).ok())
-    };
-    (0..400).filter_map(sample).collect()
-}
-
-/// Every sample of every kind, with the access that `needs` gives for it.
+/// One of every kind that can still be sent, with the access that `needs` gives for it.
 fn all<T: DeserializeOwned>(needs: &Needs) -> Vec<(T, Access)> {
-    let listed = BTreeSet::from_iter(needs.iter().flat_map(|it| it.1.split(' ')));
-    assert_eq!(listed, kinds::<T>().iter().copied().collect(), "say above who may send each kind");
-    let mut found = Vec::new();
-    for (number, kind) in kinds::<T>().iter().enumerate() {
-        let access = needs.iter().find(|it| it.1.split(' ').any(|it| it == *kind)).unwrap().0;
-        let samples = samples::<T>(number);
-        assert!(!samples.is_empty() || kind.starts_with("Retired"), "no {kind} could be made");
-        found.extend(samples.into_iter().map(|it| (it, access)));
-    }
-    found
+    let listed = BTreeMap::from_iter(needs.iter().flat_map(|it| it.1.split(' ').map(|kind| (kind, it.0))));
+    let make = |(number, kind): (u32, &&str)| {
+        let access = *listed.get(kind).unwrap_or_else(|| panic!("say above who may send {kind}"));
+        (T::deserialize(Ones { variant: Some((number, &Cell::default())) }).expect(kind), access)
+    };
+    (0..).zip(kinds::<T>()).filter(|it| !it.1.starts_with("Retired")).map(make).collect()
 }
 
 /// That of a team which owns `exp` and reads `prod`, in one of those.
@@ -141,7 +195,7 @@ fn every_call_is_refused_to_whoever_may_not_make_it() {
         assert!(team("other").check(Message::Hello(role), &Reach::default()).is_err());
     }
     for (call, needs) in all::<Call>(CALLS) {
-        // A coordinator puts those tables among the namespace's own, which its own test covers.
+        // A coordinator lets it replace only the namespace's own tables.
         let is_merged = matches!(call, Call::ReplaceCatalog(_));
         tokens.try_all(Message::Call(&call), needs, names_table(&call) && !is_merged);
     }

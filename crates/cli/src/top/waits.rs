@@ -11,7 +11,7 @@ use crate::columns::columns;
 /// So many hosts and servers are named, and so many jobs listed.
 const NAMED: usize = 3;
 const MAX_JOBS: usize = 4;
-const MAX_NAME_CHARS: usize = 16;
+const MAX_NAME_CHARS: usize = 24;
 /// A job waits for nobody in particular unless somebody costs it this share of its steps.
 const NOTABLE_SHARE: f64 = 0.1;
 

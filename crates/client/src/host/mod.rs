@@ -30,6 +30,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use self::queues::{Lanes, Message};
+pub use self::report::label_process;
 use self::shared::Shared;
 pub(crate) use self::trainer::Trainer;
 use crate::control::{ControlClient, new_runtime};

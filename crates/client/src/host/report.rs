@@ -8,6 +8,7 @@ use embank_rows::TableId;
 use embank_wire::Time;
 use embank_wire::activity::{Activity, Holdings, HostSteps, StepTimes, TableTraffic, WorkerReport};
 use embank_wire::timings::ROUTES_HEARTBEAT;
+use parking_lot::Mutex;
 
 use super::shared::Shared;
 
@@ -15,6 +16,13 @@ use super::shared::Shared;
 const REPORT_INTERVAL: Duration = Duration::from_millis(ROUTES_HEARTBEAT.as_millis() as u64 * 3 / 2);
 /// A report has the traffic of so many tables at most. The others' waits until it is among the largest.
 const MAX_TABLES: usize = 1024;
+
+static LABEL: Mutex<String> = Mutex::new(String::new());
+
+/// Puts `label` before the name under which `embank top` shows this process while it trains without a job.
+pub fn label_process(label: String) {
+    *LABEL.lock() = label;
+}
 
 #[derive(Default)]
 pub(super) struct Reporter {
@@ -74,7 +82,8 @@ impl Reporter {
         self.solo_times.add(times);
         (self.solo_times.steps > 0).then(|| {
             let machine = rustix::system::uname();
-            let name = format!("{}@{}", std::process::id(), machine.nodename().to_string_lossy());
+            let name =
+                format!("{}{}@{}", LABEL.lock(), std::process::id(), machine.nodename().to_string_lossy());
             HostSteps::new(&name, 0, std::mem::take(&mut self.solo_times))
         })
     }

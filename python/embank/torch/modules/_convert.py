@@ -69,7 +69,7 @@ def convert(
     ``docs/reference/pytorch-compatibility.md``.
 
     Call it on every rank, before wrapping the model and before making its optimizers. Of the ranks that
-    have a table, the first gives its weights. Moving weights needs a token that owns the namespace. Under NCCL, call
+    have a table, the first gives its weights. Moving weights needs an owner's token. Under NCCL, call
     ``torch.cuda.set_device`` first, as for any of PyTorch's collectives on objects.
 
     ``optimizer``, ``retention`` and ``storage`` are each one for all tables, or a function like ``include``

@@ -25,6 +25,8 @@ from embank.torch.ranks._all_reduce import AllReduce, Grid, Layout, uses_nccl
 from embank.torch.ranks._ranks import Company, Ranks, RollCall, SomeRanks
 
 OPTIMIZERS_PREFIX = "torch-"
+# An optimizer's `name` goes before those of its jobs.
+LABEL = r"([\w.-]{1,40} )?"
 
 # A job that the user has declared with `Client.job` is theirs to close. The others are here, each with the
 # identities of its tables.
@@ -69,7 +71,9 @@ class Membership:
         first_step: int,
         host_timeout: float | None,
         windows: WindowSettings,
+        label: str,
     ) -> None:
+        self._label = label
         self.ranks, self.tables, self._synchronous = ranks, tables, synchronous
         self._host_timeout, self._windows = host_timeout, windows
         self._grid: Grid | None = None
@@ -124,9 +128,8 @@ class Membership:
         client, ranks = self.tables[0].client, self.ranks
         tables = frozenset(table.name for table in self.tables)
         identity = cache_identity(client.cache) if self._may_share else ranks.rank
-        offers = ranks.gather(
-            _Offer(ranks.rank, f"{self._family}/{uuid.uuid4().hex[:8]}", (identity, tables), first_step)
-        )
+        offered = f"{self._label}{OPTIMIZERS_PREFIX}{self._family}/{uuid.uuid4().hex[:8]}"
+        offers = ranks.gather(_Offer(ranks.rank, offered, (identity, tables), first_step))
         users = self._users = Counter(table for offer in offers for table in offer.cache[1])
         self.shares_evenly = len({sum(users[table] > 1 for table in it.cache[1]) for it in offers}) == 1
         # A rank whose tables are all its own, as in a model-parallel job, trains them alone and exactly.
@@ -148,7 +151,7 @@ class Membership:
             found.update(table._open().identity() for table in self.tables)
             try:
                 job = client.job(
-                    OPTIMIZERS_PREFIX + name,
+                    name,
                     self.tables,
                     host=hosts.index(own.cache),
                     hosts=len(hosts),
@@ -228,9 +231,15 @@ class _Offer(NamedTuple):
     first_step: int
 
 
+def label_of(name: str | None) -> str:
+    if not re.fullmatch(LABEL, label := "" if name is None else f"{name} ", re.ASCII):
+        raise ValueError(f"name must be 1 to 40 letters, digits, '_', '.' or '-', not {name!r}")
+    return label
+
+
 def is_optimizers(name: str) -> bool:
     """By the whole form of a job's name, since a user's may have the prefix too."""
-    return bool(re.fullmatch(OPTIMIZERS_PREFIX + "[0-9a-f]{16}/[0-9a-f]{8}", name))
+    return bool(re.fullmatch(LABEL + OPTIMIZERS_PREFIX + "[0-9a-f]{16}/[0-9a-f]{8}", name))
 
 
 def _jobs_of_optimizers(tables: Sequence[Table]) -> list[Job]:

@@ -13,6 +13,7 @@ import torch
 
 from embank import HostMissing, Job, Table
 from embank._launcher import cache_identity
+from embank.torch.ranks._job import LABEL
 from embank.torch.ranks._quorums import Quorums
 from embank.torch.ranks._ranks import Ranks
 
@@ -39,6 +40,7 @@ class Members:
         tables: Sequence[Table],
         ranks: Ranks,
         host_timeout: float | None,
+        label: str,
         drop_gradients: Callable[[], None],
         leave_tables_out: Callable[[dict[str, Any], dict[str, Any]], None],
     ) -> None:
@@ -56,7 +58,7 @@ class Members:
         """Whether the latest step counts, until this optimizer has taken it or begun another."""
         self.replicas = 1
         """How many replica groups' gradients the latest step averages."""
-        self.job = self._declare(tables, host_timeout)
+        self.job = self._declare(tables, host_timeout, label)
         self._hosts_in_group, self._host_in_group = self.job.hosts, self.job.host
         _MEMBERS_OF[self.job] = ref(self)
         self.job._on_host_missing = self._leave_rounds
@@ -128,7 +130,7 @@ class Members:
             self.flush()
         self.job._flushed_at = self.job.next_step
 
-    def _declare(self, tables: Sequence[Table], host_timeout: float | None) -> Job:
+    def _declare(self, tables: Sequence[Table], host_timeout: float | None, label: str) -> Job:
         """In a term of this group's own, so that its caches are running before anyone waits for them."""
         client, ranks = tables[0].client, self._ranks
         offers = ranks.gather((cache_identity(client.cache), uuid.uuid4().int >> 64 | 1 << 63))
@@ -140,7 +142,7 @@ class Members:
 
         def declare() -> None:
             job = client.job(
-                f"{TORCHFT_PREFIX}{hashlib.sha256(repr(identities).encode()).hexdigest()[:16]}",
+                label + TORCHFT_PREFIX + hashlib.sha256(repr(identities).encode()).hexdigest()[:16],
                 tables,
                 host=hosts.index(own),
                 hosts=len(hosts),
@@ -202,7 +204,7 @@ class Members:
 
 def is_torchfts(name: str) -> bool:
     """By the whole form of a job's name, since a user's may have the prefix too."""
-    return bool(re.fullmatch(TORCHFT_PREFIX + "[0-9a-f]{16}", name))
+    return bool(re.fullmatch(LABEL + TORCHFT_PREFIX + "[0-9a-f]{16}", name))
 
 
 def members_of(job: Job | None) -> Members | None:

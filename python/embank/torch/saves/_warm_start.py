@@ -44,7 +44,7 @@ def warm_start(
 
     The rows replace those of the model's own tables, which keep their names, optimizers, rates, staleness,
     retention and storage. An id without a row gives what it gave the saved model. Tables go by their place in
-    the model, so the two may differ in namespace, prefix and cluster. Nothing is written to the save's folder.
+    the model, so the two may differ in namespace, prefix and cluster. The save's folder is only read.
 
     Args:
         save: A folder of :func:`save`, for its latest save with rows, or one of :func:`embank.saves`.

@@ -13,14 +13,14 @@ import torch.distributed as dist
 from torch import nn
 from torch.distributed.algorithms.join import Join, Joinable, JoinHook
 
-from embank import Error, Job
+from embank import Error, Job, _native
 from embank.torch._errors import WeightError
 from embank.torch.modules._converted import refuse_dead_copies
 from embank.torch.modules._guess import FetchTogether
 from embank.torch.modules._paddings import declare_paddings
 from embank.torch.modules._table_module import table_modules
 from embank.torch.ranks._exchange import Exchange
-from embank.torch.ranks._job import Membership, WindowSettings, end_earlier_jobs
+from embank.torch.ranks._job import Membership, WindowSettings, end_earlier_jobs, label_of
 from embank.torch.ranks._join import EmptySteps
 from embank.torch.ranks._members import Members, end_jobs_with_members
 from embank.torch.ranks._ranks import Ranks
@@ -71,6 +71,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             and any that are added later after them. ``step``, ``zero_grad`` and ``state_dict`` cover
             both. Give schedulers the result. It may hold the tables only if its step ends in one of
             PyTorch's own rules. Make any other from :func:`dense_parameters`.
+        name: What ``embank top`` shows first for this job. All ranks and replica groups must give the same.
         lr: Replaces the rates that the tables were created with.
         rows_state: ``"keep"`` goes on from the state that the tables have, and is the default inside
             :func:`accept_current_rows`. ``"reset"`` starts with none, as a new optimizer in PyTorch does.
@@ -111,6 +112,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         model: nn.Module,
         *,
         dense: torch.optim.Optimizer | None = None,
+        name: str | None = None,
         lr: float | None = None,
         rows_state: Literal["keep", "reset"] | None = None,
         average: bool | None = None,
@@ -141,6 +143,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             raise TypeError(f"dense must be an optimizer, such as {dense.__name__}(model.parameters())")
         if lr is not None and not lr >= 0:
             raise ValueError(f"lr must not be negative, but is {lr}")
+        self._label = label_of(name)
+        _native.label_process(self._label)
         self._table_modules, self._ranks = table_modules(model), Ranks(group)
         self._banks = list(dict.fromkeys(bank for it in self._table_modules for bank in it._banks))
         self._weights = [it.weight() for it in self._banks]
@@ -386,7 +390,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         banks = self._banks
         end_earlier_jobs(self.tables, self._ranks)
         members = self._trainer.members = Members(
-            manager, self.tables, self._ranks, host_timeout, drop_gradients, leave_tables_out
+            manager, self.tables, self._ranks, host_timeout, self._label, drop_gradients, leave_tables_out
         )
         members.heal_with(load, take)
         members.rates, members.device = lambda: self._rates().tolist(), lambda: self.join_device
@@ -395,7 +399,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
     def _join_job(self, synchronous: bool, host_timeout: float | None, windows: WindowSettings) -> None:
         trainer, first_step = self._trainer, max(it.first_step for it in self._banks)
         self._membership = trainer.membership = Membership(
-            self.tables, self._ranks, synchronous, first_step, host_timeout, windows
+            self.tables, self._ranks, synchronous, first_step, host_timeout, windows, self._label
         )
         self._membership.assumes_all_ranks = trainer.average and self._ranks.group is None
         if synchronous:

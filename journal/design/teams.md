@@ -1,0 +1,43 @@
+# Teams on one cluster
+
+An experiment needed the operator's token to convert a model or roll it back, and any worker could spoil any table. So each team needed a cluster.
+The [guide](../../docs/guide/teams.md) and [security](../../docs/operate/security.md) say what there is now. This page says why.
+
+## Namespaces
+
+**A connection is in one namespace, and the nodes translate.** The map stores `exp/1234/ads`, and the caller hears `ads`. Saves, versions and checkpoints hold the short names, so they move between namespaces as they do between clusters.
+A prefix that the client adds was rejected: every file format and message would have shown it, and a caller could leave it off.
+A row's shard follows from the last part of the name, so a fork's rows lie on the same shards as production's.
+
+Jobs and writers have numbers that callers choose. Two namespaces may both have a job `train`, and a team that guesses another's number must not be able to end its round.
+So a node passes these numbers through a keyed permutation, Speck, whose key follows from a secret in the map and the namespace. It keeps no table, and all nodes agree. The root's numbers stay as they are.
+
+## Tokens
+
+| Option | Why not |
+|---|---|
+| A list of tokens in the map | The map would hold secrets, and a token could not be made without a cluster |
+| Signatures with a key pair | One more secret to hand out and to change. Every node holds the operator's token anyway |
+| **A JWT with HMAC under the operator's token** | Chosen. A holder can try to guess a short operator's token, so `token create` warns of one |
+
+`embank serve` holds no operator's token, so it asks a coordinator about each team's token, and again every three seconds.
+
+`Permit::check` in `crates/wire/src/access.rs` judges every message. A kind that it does not name needs the operator's token. Its patterns for the data path name every field, so a new one does not compile until somebody has looked at it.
+`crates/wire/tests/every_message.rs` takes the kinds from serde, and fails for one that it does not list.
+
+A connection is judged anew every three seconds by a task of its own, so a request pays nothing for expiry or revocation. For a plain token in the root, a request pays one comparison.
+
+## Secrets
+
+Files are read again when they are needed, at most once a second. A signal was rejected, since Kubernetes sends none when a secret changes, and trainers need the same mechanism.
+A client whose token has ended keeps dialling until its timeout, so that a late replacement of its file still saves the job.
+
+## Limits of bytes
+
+Each shard enforces an equal share by itself. A count across shards would be exact, but needs traffic on the path of a write or lags behind it. Ids are hashed, so shares differ little unless the limit is tiny.
+A table that an import or a roll-back is still filling counts too, or a team could take any amount that way.
+
+## Forks
+
+`warm_start` is a restore that keeps the live table's settings. Without the optimizer's state, the servers cut each row down to its values as they load it, so no row passes through a trainer.
+The table takes the saved table's initialiser, since ids without a row must give what they gave production. Sharing rows between the two tables was not tried.
