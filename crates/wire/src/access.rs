@@ -153,6 +153,11 @@ impl Permit {
                 "this call needs the operator's token, or one that owns the namespace".into()
             }
             (None, _) => "this token may only read".into(),
+            (Some(grant), _) if self.namespace.is_root() => {
+                format!(
+                    "this token may not do that: it {grant}. Name a namespace, or use the operator's token"
+                )
+            }
             (Some(grant), _) => format!(
                 "this token may not {} the namespace {}: it {grant}",
                 if needed == Access::Reader { "read" } else { "change" },
