@@ -25,7 +25,7 @@ use crate::retention::pauses::Pauses;
 use crate::table::{ApplyContext, RowBatch};
 use crate::tables::Tables;
 use crate::tier::Tier;
-use crate::windows::hot_lists::HotLists;
+use crate::windows::hot_lists::{HotLists, LastAnswer};
 use crate::writers::seats::Seat;
 use crate::writers::trail::Trail;
 use crate::writers::{WriterState, Writers};
@@ -51,6 +51,7 @@ pub struct Shard {
     pub(crate) writers: Writers,
     pub(crate) overlaps: Overlaps,
     pub(crate) hot_lists: HotLists,
+    pub(crate) last_answer: LastAnswer,
     pub(crate) timeline: Timeline,
     pub(crate) lineage: Lineage,
     pub(crate) trail: Trail,
@@ -79,6 +80,7 @@ impl Shard {
             writers: Writers::default(),
             overlaps: Overlaps::default(),
             hot_lists: HotLists::default(),
+            last_answer: LastAnswer::default(),
             timeline: Timeline::default(),
             lineage: Lineage::default(),
             trail: Trail::default(),
@@ -373,6 +375,7 @@ impl Shard {
         let then_ms = self.timeline.now_ms();
         self.timeline.tick(index, elapsed_ms);
         self.sums.trim();
+        self.last_answer = LastAnswer::default();
         let now_ms = self.timeline.now_ms();
         for listed in &self.catalog.tables {
             let stats = self.tables.stats_at(self.tables.place(listed.id).expect("a listed table exists"));

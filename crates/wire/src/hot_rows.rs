@@ -13,10 +13,12 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::columns;
 
 /// Some rows' exact values, each followed by its optimizer's state. Or how those have changed.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default)]
 pub struct HotRows {
     rows: Vec<(HotRow, u32)>,
     floats: Vec<f32>,
+    /// See [`Self::share`].
+    shared: Option<Box<Packed>>,
 }
 
 /// One of [`HotRows`].
@@ -33,7 +35,7 @@ pub struct HotRow {
 }
 
 /// The two columns of [`HotRows`].
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Packed {
     #[serde(with = "crate::zero_copy")]
     rows: Bytes,
@@ -63,6 +65,12 @@ impl HotRows {
     pub fn push(&mut self, row: HotRow, floats: &[f32]) {
         self.rows.push((row, floats.len() as u32));
         self.floats.extend_from_slice(floats);
+        self.shared = None;
+    }
+
+    /// Encodes them now, so that all the frames that they go into share those bytes.
+    pub fn share(&mut self) {
+        self.shared = Some(Box::new(self.pack()));
     }
 
     /// Each row with its floats.
@@ -80,10 +88,8 @@ impl HotRows {
     pub fn bytes(&self) -> usize {
         size_of_val(&self.rows[..]) + size_of_val(&self.floats[..])
     }
-}
 
-impl Serialize for HotRows {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+    fn pack(&self) -> Packed {
         let mut rows = Vec::with_capacity(size_of_val(&self.rows[..]));
         for &(HotRow { table, id, version, is_hot }, width) in &self.rows {
             columns::put(&mut rows, table.0.into());
@@ -92,7 +98,22 @@ impl Serialize for HotRows {
             columns::put(&mut rows, u64::from(width) << 1 | u64::from(is_hot));
         }
         let floats = Vec::from_iter(self.floats.iter().map(|it| it.to_le_bytes())).into_flattened();
-        Packed { rows: rows.into(), floats: floats.into() }.serialize(serializer)
+        Packed { rows: rows.into(), floats: floats.into() }
+    }
+}
+
+impl PartialEq for HotRows {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.rows, &self.floats) == (&other.rows, &other.floats)
+    }
+}
+
+impl Serialize for HotRows {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match &self.shared {
+            Some(packed) => packed.serialize(serializer),
+            None => self.pack().serialize(serializer),
+        }
     }
 }
 
@@ -119,6 +140,6 @@ impl Packed {
         }
         let float_bytes = rows.iter().map(|&(_, width)| width as usize * size_of::<f32>()).sum::<usize>();
         let floats = self.floats.as_chunks().0.iter().map(|&it| f32::from_le_bytes(it));
-        (float_bytes == self.floats.len()).then(|| HotRows { rows, floats: floats.collect() })
+        (float_bytes == self.floats.len()).then(|| HotRows { rows, floats: floats.collect(), shared: None })
     }
 }

@@ -6,6 +6,8 @@
 //! A request or a reply is one *segment* of a [frame](crate::HostEnd). A segment is what is numbered, logged, refused and
 //! retried, and a frame promises nothing. Cloning one copies neither rows nor lists of tables.
 
+use std::sync::Arc;
+
 use embank_rows::{ShardId, TableId, number};
 use serde::{Deserialize, Serialize};
 
@@ -227,7 +229,7 @@ pub struct Rows {
     /// must act as if each had one.
     pub may_lack_min_count: bool,
     /// For a [`ReadKind::Window`] that asks for it. It is missing if the shard has had no room to remember the job.
-    pub window: Option<Box<WindowAnswer>>,
+    pub window: Option<Arc<WindowAnswer>>,
     /// For [`ReadKind::Ages`].
     pub ages: Vec<(TableId, TableAge)>,
 }

@@ -33,7 +33,7 @@ impl Cluster {
     fn hot_rows(&mut self, host: Host, after: u64) -> WindowAnswer {
         self.deliver(host.connection, RequestBody::Read(host.read(host.ahead(), after, Format::F32, [])));
         let Some(ReplyBody::Rows(rows)) = self.told(host).pop() else { panic!("it has no answer") };
-        *rows.window.unwrap()
+        rows.window.as_deref().unwrap().clone()
     }
 
     fn spill(&mut self) {

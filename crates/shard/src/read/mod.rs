@@ -49,7 +49,7 @@ impl Shard {
             rounds: self.job_rounds.of(read.author),
             changed: self.exceptions(listener, &read.unheard, read.author),
             may_lack_min_count: false,
-            window: self.hot_lists.asked_by(read).map(|lists| Box::new(self.window_answer(lists))),
+            window: self.hot_lists.asked_by(read).map(|lists| self.window_answer(lists)),
             ages: if read.kind == ReadKind::Ages { self.table_ages(listener) } else { Vec::new() },
             is_forecast_broken: is_forecast_broken || is_inexact,
         })

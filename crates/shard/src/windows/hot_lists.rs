@@ -3,10 +3,12 @@
 //! They are kept by job, since a host may have a new writer by the time that it asks again. Only the job's own rounds
 //! change them.
 
+use std::cell::RefCell;
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use embank_rows::{RowId, TableId};
-use embank_wire::{HotRow, HotRows, JobId, Read, ReadKind, RowList, WindowAnswer};
+use embank_wire::{HotRow, HotRows, JobId, LogIndex, Read, ReadKind, RowList, WindowAnswer};
 use serde::{Deserialize, Serialize};
 
 use super::WindowRound;
@@ -32,6 +34,10 @@ pub(crate) struct JobLists {
     cooled: RowList,
     is_too_large: bool,
 }
+
+/// The latest answer, and the job and the entry that it is for. All of a job's hosts ask for the same after each round.
+#[derive(Default)]
+pub(crate) struct LastAnswer(RefCell<Option<((JobId, LogIndex), Arc<WindowAnswer>)>>);
 
 impl HotLists {
     /// Notes a round of a `job`. One that ends no `window` shows that the job has left windows.
@@ -74,9 +80,16 @@ impl JobLists {
 }
 
 impl Shard {
-    /// The rows of a job's `lists` as they are now. Those of a table that has gone have no floats. They keep their places,
-    /// since other hosts may have been told them already, and all must sum buffers of one length.
-    pub(crate) fn window_answer(&self, lists: &JobLists) -> WindowAnswer {
+    /// The rows of a job's `lists` as they are now.
+    pub(crate) fn window_answer(&self, lists: &JobLists) -> Arc<WindowAnswer> {
+        let (question, mut last) = ((lists.job, self.applied), self.last_answer.0.borrow_mut());
+        last.take_if(|(asked, _)| *asked != question);
+        last.get_or_insert_with(|| (question, Arc::new(self.find_hot_rows(lists)))).1.clone()
+    }
+
+    /// Those of a table that has gone have no floats. They keep their places, since other hosts may have been told them
+    /// already, and all must sum buffers of one length.
+    fn find_hot_rows(&self, lists: &JobLists) -> WindowAnswer {
         let (mut hot, mut batch, mut scratch) = (HotRows::default(), RowBatch::default(), Vec::new());
         let in_use = |((table, id), _)| Some((self.table(table).ok()?, id));
         batch.for_reading(lists.rows().filter_map(in_use));
@@ -100,6 +113,7 @@ impl Shard {
             hot.push(HotRow { table: table.id, id, version, is_hot }, floats);
             place += 1;
         }
+        hot.share();
         WindowAnswer { hot, is_too_large: lists.is_too_large }
     }
 

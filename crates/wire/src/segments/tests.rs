@@ -344,9 +344,16 @@ fn in_windows_an_id_travels_in_full_only_as_a_nominee() {
 fn moves_and_hot_rows_arrive_exactly_and_within_their_bounds() {
     let (mut connection, requests) = (Connection::new(), window_and_read(0, 0, 1, hot_rows(60)));
     assert!(connection.ask(&requests[..1])[0] <= requests[0].max_bytes());
-    let window = Some(Box::new(WindowAnswer { hot: hot_rows(60), is_too_large: true }));
-    let ages = vec![(TableId(1), TableAge { steps: 2, rate_sum: 0.3 })];
-    connection.reply(vec![Reply::new(ShardId(0), ReplyBody::Rows(Rows { window, ages, ..Rows::default() }))]);
+    let mut shared = hot_rows(60);
+    shared.share();
+    let mut grown = shared.clone();
+    grown.push(HotRow::default(), &[1.0]);
+    for hot in [hot_rows(60), shared, grown] {
+        let window = Some(WindowAnswer { hot, is_too_large: true }.into());
+        let ages = vec![(TableId(1), TableAge { steps: 2, rate_sum: 0.3 })];
+        let rows = Rows { window, ages, ..Rows::default() };
+        connection.reply(vec![Reply::new(ShardId(0), ReplyBody::Rows(rows))]);
+    }
 }
 
 proptest! {

@@ -108,10 +108,10 @@ impl Shard {
         &mut self,
         lane: &mut Common,
         turn: u64,
-        answer: Option<Box<WindowAnswer>>,
+        answer: Option<Arc<WindowAnswer>>,
     ) {
         let Some(windows) = &mut self.windows else { return };
-        windows.hot = answer.map(Arc::from);
+        windows.hot = answer;
         let report = match windows.hot.clone() {
             Some(answer) => Report::HotRows { turn, answer },
             None => Report::Broken(format!(
