@@ -29,7 +29,7 @@ pub use aligned::{AlignedFloats, room};
 pub use batch::Batch;
 pub use block::{Block, BlockBuilder, BlockReader};
 #[cfg(fuzzing)]
-pub use compact::with_portable_codec;
+pub use compact::with_each_codec;
 pub use compact::{Basis, Precision};
 pub use decay::Uses;
 pub use dtype::{Dtype, StoredRow};

@@ -1,15 +1,14 @@
 //! Any bytes are refused as a compact block or decode to harmless floats, and any finite floats can be sent. Both give
-//! the same bits with this processor's own kernels as with the portable ones.
+//! the same bits with every set of kernels that this processor has.
 #![no_main]
 
 use embank_fuzz::values;
 use embank_rows::{Basis, Block, BlockBuilder, Format, MAX_PUSHED_GRADIENT, Precision, largest_magnitude};
 
 fn both_ways<T: PartialEq>(work: impl Fn() -> T) -> T {
-    let result = work();
     #[cfg(fuzzing)]
-    assert!(result == embank_rows::with_portable_codec(work));
-    result
+    let work = || embank_rows::with_each_codec(&work);
+    work()
 }
 
 fn decode_all(bytes: &[u8], dim: usize) {

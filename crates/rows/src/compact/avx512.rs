@@ -15,7 +15,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, transmute};
 
 use super::grid::{Noise, OFFSET_UNIT};
 use super::group::{Column, RowSet};
-use super::kernels::{Kernels, UnaryWords};
+use super::kernels::{Kernels, Set, UnaryWords, is_allowed};
 use super::rice::{MAX_ORDER, Runs};
 use crate::simd::{ROUNDER, VECTOR, vector};
 
@@ -88,11 +88,7 @@ needs!(
 impl Avx512 {
     #[inline]
     pub fn detect() -> Option<Self> {
-        #[cfg(any(test, fuzzing))]
-        if super::kernels::ONLY_PORTABLE.get() {
-            return None;
-        }
-        IS_PRESENT.then_some(Self(()))
+        (*IS_PRESENT && is_allowed(Set::Avx512)).then_some(Self(()))
     }
 
     /// Runs a `body` that is compiled for these instructions, if it is inlined.

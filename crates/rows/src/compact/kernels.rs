@@ -14,34 +14,62 @@ macro_rules! with_kernels {
     ($dim:expr, |$width:ident, $kernels:ident| $body:block) => {
         'chosen: {
             #[cfg(target_arch = "x86_64")]
-            if let Some($kernels) = $crate::compact::avx512::Avx512::detect() {
-                break 'chosen $crate::for_width!($dim, |$width| $kernels.run(
-                    #[inline(always)]
-                    || {
-                        let $width = $width();
-                        $body
-                    }
-                ));
-            }
+            $crate::compact::kernels::with_kernels!(@if 'chosen avx512::Avx512, $dim, |$width, $kernels| $body);
+            #[cfg(target_arch = "x86_64")]
+            $crate::compact::kernels::with_kernels!(@if 'chosen avx2::Avx2, $dim, |$width, $kernels| $body);
             let $kernels = $crate::compact::kernels::Portable;
             break 'chosen $crate::vectorised_row!($dim, |$width| $body);
+        }
+    };
+    (@if $chosen:lifetime $module:ident::$set:ident, $dim:expr, |$width:ident, $kernels:ident| $body:block) => {
+        if let Some($kernels) = $crate::compact::$module::$set::detect() {
+            break $chosen $crate::for_width!($dim, |$width| $kernels.run(
+                #[inline(always)]
+                || {
+                    let $width = $width();
+                    $body
+                }
+            ));
         }
     };
 }
 pub(super) use with_kernels;
 
-#[cfg(any(test, fuzzing))]
-thread_local! {
-    pub(super) static ONLY_PORTABLE: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
+/// The sets of [`Kernels`], from the slowest to the fastest.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+#[allow(dead_code, reason = "only tests and fuzzers name them all")]
+pub(super) enum Set {
+    Portable,
+    Avx2,
+    Avx512,
 }
 
-/// Runs `work` with the codec's portable loops, so that a test or a fuzzer can compare the others with them.
 #[cfg(any(test, fuzzing))]
-pub fn with_portable_codec<T>(work: impl FnOnce() -> T) -> T {
-    let before = ONLY_PORTABLE.replace(true);
-    let result = work();
-    ONLY_PORTABLE.set(before);
-    result
+thread_local! {
+    pub(super) static FASTEST_ALLOWED: std::cell::Cell<Set> = const { std::cell::Cell::new(Set::Avx512) };
+}
+
+/// Whether a test or a fuzzer lets a set be used.
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+pub(super) fn is_allowed(_set: Set) -> bool {
+    #[cfg(any(test, fuzzing))]
+    if _set > FASTEST_ALLOWED.get() {
+        return false;
+    }
+    true
+}
+
+/// Runs `work` with each set of the codec's kernels that this processor has, and panics unless all give one result.
+#[cfg(any(test, fuzzing))]
+pub fn with_each_codec<T: PartialEq>(work: impl Fn() -> T) -> T {
+    let [portable, avx2, avx512] = [Set::Portable, Set::Avx2, Set::Avx512].map(|set| {
+        FASTEST_ALLOWED.set(set);
+        work()
+    });
+    assert!(avx2 == portable, "the kernels for AVX2 differ from the portable ones");
+    assert!(avx512 == portable, "the kernels for AVX-512 differ from the portable ones");
+    portable
 }
 
 /// The unary codes of 64 numbers, as four words of 16 numbers each.

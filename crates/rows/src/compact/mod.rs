@@ -23,6 +23,8 @@
 //! Decoding cannot fail: any bytes give floats within [`MAX_DECODED`], and the same ones on every processor.
 
 #[cfg(target_arch = "x86_64")]
+mod avx2;
+#[cfg(target_arch = "x86_64")]
 mod avx512;
 mod basis;
 mod buffers;
@@ -41,7 +43,7 @@ pub(crate) use self::decode::{BlockDecoder, count_rows};
 pub(crate) use self::encode::BlockEncoder;
 pub use self::grid::Precision;
 #[cfg(any(test, fuzzing))]
-pub use self::kernels::with_portable_codec;
+pub use self::kernels::with_each_codec;
 use crate::optimizer::MAX_PUSHED_GRADIENT;
 
 /// Wider rows are sent as `int8`.

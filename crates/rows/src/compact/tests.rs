@@ -56,28 +56,24 @@ fn round_trip(rows: &[Vec<f32>], basis: &Basis, precision: Precision, noise: u64
     (bytes, found)
 }
 
-/// Checks that the portable kernels find the same bits as this processor's own.
+/// Checks that all kernels find the same bits.
 fn decode_both_ways(bytes: &[u8], dim: usize) -> Rows {
     let bits = |rows: &Rows| Vec::from_iter(rows.iter().flatten().map(|x| x.to_bits()));
-    let found = decode_all(bytes, dim);
-    assert!(bits(&found) == bits(&with_portable_codec(|| decode_all(bytes, dim))), "{dim} floats");
-    found
+    with_each_codec(|| bits(&decode_all(bytes, dim)));
+    decode_all(bytes, dim)
 }
 
-/// Checks that the portable kernels write the same bytes as this processor's own.
+/// Checks that all kernels write the same bytes.
 fn encode_both_ways(rows: &Rows, precision: Precision, bounds_each_error: bool, noise: u64) -> Vec<u8> {
     let basis = fit(rows);
-    let encode = || {
+    with_each_codec(|| {
         let mut builder = BlockBuilder::new(Format::Compact, rows[0].len(), 1000, &basis);
         if bounds_each_error {
             builder = builder.bounding_each_error();
         }
         rows.iter().for_each(|row| builder.add(row, precision, noise));
         builder.finish()
-    };
-    let bytes = encode();
-    assert!(bytes == with_portable_codec(encode), "{} floats", rows[0].len());
-    bytes
+    })
 }
 
 fn decode_all(bytes: &[u8], dim: usize) -> Rows {
@@ -273,9 +269,8 @@ fn the_bits_are_the_same_with_and_without_wide_vectors_and_never_change() {
     };
     for arch in crate::simd::all_widths() {
         ARCH.set(arch);
-        assert_eq!(with_portable_codec(digest), 8_227_896_639_328_952_499, "{arch:?}");
+        assert_eq!(with_each_codec(digest), 8_227_896_639_328_952_499, "{arch:?}");
     }
-    assert_eq!(digest(), 8_227_896_639_328_952_499, "this processor's own kernels");
 }
 
 #[test]
