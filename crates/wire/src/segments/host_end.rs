@@ -6,6 +6,7 @@ use super::layout::{
     AboutHost, AboutPushes, AboutShard, Body, Columns, ForecastBody, PushBody, ReadBody, ReplySegment,
     RequestSegment, ShortIds, WindowBody, if_new,
 };
+use super::subsets;
 use crate::columns::{self, MAX_ROWS_BYTES};
 use crate::frame::{self, Outgoing};
 use crate::malformed::Malformed;
@@ -33,6 +34,7 @@ struct Said<'a> {
     pushes: AboutPushes,
     shard: AboutShard,
     forecast_reads: Option<&'a WantedRows>,
+    nominated_ids: Option<&'a Bytes>,
 }
 
 impl HostEnd {
@@ -134,11 +136,11 @@ impl HostEnd {
         PushBody { sequence, held, rows, forecast, alone_since: alone_since.clone(), window }
     }
 
-    /// The nominees enter the ring, so the read that follows and the push two windows later need only name them.
+    /// The nominees enter the ring, so the push two windows later need only name them.
     fn window<'a>(&mut self, window: &'a WindowPart, said: &mut Said<'a>) -> WindowBody {
         let WindowPart { trained_steps, ref nominees, ref moves, has_all_sums, checksum } = *window;
         let Nominees { ref rows, ref counts, is_compact } = *nominees;
-        said.forecast_reads = Some(&rows.0);
+        said.nominated_ids = Some(&rows.0.ids);
         let nominees = self.columns(&rows.0.ids, &rows.0.blocks, is_compact.then_some(Remember::Yes));
         let (counts, moves) = (counts.clone(), moves.clone());
         WindowBody { trained_steps, nominees, counts, is_compact, moves, has_all_sums, checksum }
@@ -155,11 +157,14 @@ impl HostEnd {
             | ReadKind::Window { is_ahead: true, .. } => Remember::No,
             _ => Remember::Yes,
         };
+        let nominated = said.nominated_ids.take().and_then(|all| subsets::mark(all, &rows.ids));
+        let nominated = nominated.filter(|_| !is_as_forecast).unwrap_or_default();
         let rows = match is_as_forecast {
             true => Columns::default(),
+            false if !nominated.is_empty() => Columns { blocks: rows.blocks.clone(), ..Columns::default() },
             false => self.columns(&rows.ids, &rows.blocks, rows.is_compact().then_some(remember)),
         };
-        ReadBody { id, after, confirm, kind, is_as_forecast, rows, unheard: unheard.clone() }
+        ReadBody { id, after, confirm, kind, is_as_forecast, rows, unheard: unheard.clone(), nominated }
     }
 
     /// The `ids` get short names if they are of compact rows, and then it is said whether to `remember` them.

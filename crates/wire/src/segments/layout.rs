@@ -116,10 +116,13 @@ pub(super) struct ReadBody {
     pub after: Sequence,
     pub confirm: bool,
     pub kind: ReadKind,
-    /// Whether its rows are the last forecast's reads or the last nominees in the frame, and so left out.
+    /// Whether its rows are the last forecast's reads in the frame, and so left out.
     pub is_as_forecast: bool,
     pub rows: Columns,
     pub unheard: TableSet,
+    /// Unless it is empty, its ids are left out, and are those of the frame's last nominees that have a bit here.
+    #[serde(with = "crate::zero_copy")]
+    pub nominated: Bytes,
 }
 
 /// Rows whose ids are here in full, or else so many of the frame's [`ShortIds`].

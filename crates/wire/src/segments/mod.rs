@@ -8,6 +8,7 @@ mod gatherer;
 mod host_end;
 mod layout;
 mod server_end;
+mod subsets;
 #[cfg(test)]
 mod tests;
 

@@ -6,6 +6,7 @@ use super::layout::{
     AboutHost, AboutPushes, AboutShard, Body, Columns, ForecastBody, PushBody, ReadBody, ReplySegment,
     RequestSegment, ShortIds, WindowBody, if_new,
 };
+use super::subsets;
 use crate::columns::{MAX_REQUEST_FRAME_BYTES, ensure};
 use crate::forecast::{Forecast, RowList};
 use crate::frame::{Messages, Outgoing};
@@ -35,6 +36,7 @@ pub struct Requests<'a> {
     pushes: AboutPushes,
     shard: AboutShard,
     forecast_reads: Option<WantedRows>,
+    nominated_ids: Option<Bytes>,
     /// The ids that had short names, and how many bytes of each kind have been taken.
     new_ids: (Vec<u8>, usize),
     known_ids: (Vec<u8>, usize),
@@ -129,6 +131,7 @@ impl<'a> Requests<'a> {
             pushes,
             shard,
             forecast_reads: None,
+            nominated_ids: None,
             new_ids,
             known_ids,
         })
@@ -157,17 +160,21 @@ impl<'a> Requests<'a> {
         let WindowBody { trained_steps, nominees, counts, is_compact, moves, has_all_sums, checksum } =
             window;
         let rows = self.wanted(nominees)?;
-        self.forecast_reads = Some(rows.clone());
+        self.nominated_ids = Some(rows.ids.clone());
         let nominees = Nominees { rows: RowList(rows), counts, is_compact };
         Ok(WindowPart { trained_steps, nominees, moves, has_all_sums, checksum })
     }
 
     fn read(&mut self, read: ReadBody) -> Result<RequestBody, Malformed> {
-        let ReadBody { id, after, confirm, kind, is_as_forecast, rows, unheard } = read;
-        let rows = match is_as_forecast {
+        let ReadBody { id, after, confirm, kind, is_as_forecast, rows, unheard, nominated } = read;
+        let mut rows = match is_as_forecast {
             true => self.forecast_reads.take().ok_or(Malformed::Content("a read without its forecast"))?,
             false => self.wanted(rows)?,
         };
+        if !nominated.is_empty() {
+            let all = self.nominated_ids.take().ok_or(Malformed::Content("a read without its nominees"))?;
+            rows.ids = subsets::pick(&all, &nominated)?;
+        }
         let (writer, author, progress) = (self.shard.writer, self.host.author, self.progress());
         Ok(RequestBody::Read(Read { id, writer, after, confirm, kind, rows, unheard, author, progress }))
     }
