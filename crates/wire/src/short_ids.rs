@@ -281,21 +281,19 @@ impl IdExpander {
 
         let ids = column[start..].as_chunks_mut().0;
         let kind = |i: usize| kinds[i / 4] >> (2 * (i % 4)) & 3;
-        // First each new id or place, and then the ids at those places, so that their cache misses overlap.
+        // First each new id or place, and then the ids at those places, so that their cache misses overlap. A name's
+        // kind cannot be predicted, so only a jump takes a branch.
+        let widths = [0, 1, place_bytes, id_bytes].map(Width::of);
         for (i, bytes) in ids.iter_mut().enumerate() {
-            let number = match kind(i) {
-                kind @ (NEW | ELSEWHERE) => {
-                    take(&mut short, select_unpredictable(kind == NEW, id_bytes, place_bytes))?
-                }
-                kind => {
-                    cursor = match if kind == NEXT { 0 } else { take(&mut short, 1)? as u8 } {
-                        JUMP => take(&mut short, place_bytes)? as usize,
-                        distance => cursor + usize::from(distance),
-                    } + 1;
-                    cursor as u64 - 1
-                }
-            };
-            self.ring.prefetch(select_unpredictable(kind(i) == NEW, 0, number as usize));
+            let kind = kind(i);
+            let mut number = take(&mut short, widths[usize::from(kind)])?;
+            if number << 2 | u64::from(kind) == u64::from(JUMP) << 2 | u64::from(AHEAD) {
+                (cursor, number) = (take(&mut short, widths[usize::from(ELSEWHERE)])?, 0);
+            }
+            let is_from_cursor = kind <= AHEAD;
+            number += select_unpredictable(is_from_cursor, cursor, 0);
+            cursor = select_unpredictable(is_from_cursor, number.wrapping_add(1), cursor);
+            self.ring.prefetch(select_unpredictable(kind == NEW, 0, number as usize));
             *bytes = number.to_le_bytes();
         }
         for (i, bytes) in ids.iter_mut().enumerate() {
@@ -310,10 +308,22 @@ impl IdExpander {
     }
 }
 
-#[inline]
-fn take(short: &mut &[u8], bytes: usize) -> Result<u64, Malformed> {
-    let word =
-        short.first_chunk().map(|&word| u64::from_le_bytes(word) & ((1u128 << (8 * bytes)) - 1) as u64);
+/// The size of a number.
+#[derive(Clone, Copy)]
+struct Width {
+    bytes: usize,
+    mask: u64,
+}
+
+impl Width {
+    fn of(bytes: usize) -> Self {
+        Self { bytes, mask: ((1u128 << (8 * bytes)) - 1) as u64 }
+    }
+}
+
+#[inline(always)]
+fn take(short: &mut &[u8], Width { bytes, mask }: Width) -> Result<u64, Malformed> {
+    let word = short.first_chunk().map(|&word| u64::from_le_bytes(word) & mask);
     let taken = short.split_off(..bytes).ok_or(DAMAGED)?;
     Ok(word.unwrap_or_else(|| taken.iter().rfold(0, |number, &byte| number << 8 | u64::from(byte))))
 }
