@@ -3,6 +3,8 @@
 //! Each row of each push is a *mention*. Whether it is its row's first cannot be predicted, and a wrong guess costs the
 //! processor more than the rest of the mention does. So mentions are merged by a loop that treats both cases alike.
 
+use std::num::NonZero;
+
 use embank_rows::{KeptGradient, RowId, TableId, Uses, mean_rate, mix, prefetch, prefetch_at, room};
 use embank_wire::{Contents, Push, PushedRow, Verdict};
 use hashbrown::HashTable;
@@ -65,7 +67,9 @@ pub(crate) struct SummedRow {
     pub uses: Uses,
     /// The mean rate of the updates that named one, and their count.
     rate: (f32, u32),
-    pub(super) last_mention: usize,
+    /// Which of the round's [moves](crate::windows::moves::Moves) it has, counted from 1.
+    pub own_move: Option<NonZero<u32>>,
+    pub(super) last_mention: u32,
     /// Where its sum begins, or [`NO_FLOATS`].
     pub(super) start: usize,
 }
@@ -119,6 +123,10 @@ impl Mentions {
             }
             place = place.wrapping_add(1);
         }
+    }
+
+    pub fn row_mut(&mut self, table: TableId, id: RowId) -> Option<&mut SummedRow> {
+        self.find(table, id).map(|number| &mut self.rows[number])
     }
 
     pub(super) fn clear(&mut self) {
@@ -200,6 +208,10 @@ impl Mentions {
         }
         let (rows, index, mut count) = (room(&mut self.rows, most_rows), &mut self.index[..], self.row_count);
         let (mask, first) = (index.len() - 1, self.all.len());
+        // A large round's rows are beyond the processor's first cache, and each search would wait for one.
+        for parsed in &self.parsed {
+            prefetch(std::slice::from_ref(&rows[count.min(index[parsed.hash as usize & mask] as usize)]));
+        }
         self.all.resize(first + self.parsed.len(), Mention { gradient: 0, row: 0 });
         for (i, (mention, parsed)) in self.all[first..].iter_mut().zip(&self.parsed).enumerate() {
             let Parsed { id, hash, uses, table, occurrences, rate, gradient } = *parsed;
@@ -217,7 +229,7 @@ impl Mentions {
             row.occurrences = row.occurrences.saturating_add(occurrences);
             row.uses |= uses;
             let mean = if row.rate.0 == rate.0 { rate.0 } else { mean_rate(row.rate, rate) };
-            (row.rate, row.last_mention) = ((mean, row.rate.1.saturating_add(rate.1)), first + i);
+            (row.rate, row.last_mention) = ((mean, row.rate.1.saturating_add(rate.1)), (first + i) as u32);
             (index[place], *mention) = (number as u32, Mention { gradient, row: number as u32 });
             count += usize::from(number == count);
         }

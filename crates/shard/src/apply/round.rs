@@ -118,7 +118,7 @@ impl Shard {
     pub(crate) fn take_round(&mut self, at: ApplyContext, round: &Round) {
         let pushes: Vec<_> = round.pushes.iter().filter(|push| self.writers.take(push)).collect();
         let window = round.window.as_deref();
-        let moves = Moves::new(self.moves_that_count(round, &pushes), self.config.hash_seed);
+        let moves = self.moves_that_count(round, &pushes);
         if round.step.is_some() {
             pushes.iter().for_each(|push| self.writers.note_step(push.writer, &round.rates, at.index));
             for (writer, seat) in round.seats() {
@@ -133,6 +133,7 @@ impl Shard {
         self.apply_verdicts(at, &pushes);
         let entry_name = self.entry_name();
         pushes.iter().for_each(|push| self.sums.mentions.count(&self.tables, push, entry_name));
+        let moves = Moves::new(moves, &mut self.sums.mentions);
 
         let Round { step, hosts, is_exact, rules, .. } = *round;
         let (stride, trained_steps) = window.map_or((None, 1), |it| (Some(it.stride), it.trained_steps));

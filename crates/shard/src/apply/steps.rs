@@ -179,13 +179,13 @@ impl Steps<'_, '_> {
     #[inline(always)]
     fn take(&mut self, number: usize, sum: &SummedRow, gradient: &[f32]) {
         let SteppedTable { place, ref stepper, .. } = self.stepped[sum.table as usize];
-        let (at, table, row) = (self.at, &mut self.tables[place], self.batch.at(self.taken, sum.id));
+        let (at, table, row) = (self.at, &mut self.tables[place], self.batch.distinct_at(self.taken, sum.id));
         self.taken += 1;
         if table.has_applied(at, row) {
             return;
         }
         planted!(Bug::AcknowledgedButDropped if at.index.0.is_multiple_of(64), return);
-        let (own_move, mut is_waiting) = (self.moves.of(table.id, sum.id), false);
+        let (own_move, mut is_waiting) = (self.moves.of(sum), false);
         let may_wait = table.spec.storage == Storage::F32 && own_move.is_none();
         let slot = table.change(at, row, 1, self.guard, |header, floats| {
             planted!(Bug::HalfAppliedPush if at.index.0.is_multiple_of(64), return Rounding::Nearest);

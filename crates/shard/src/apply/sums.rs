@@ -10,8 +10,8 @@ use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use embank_rows::{
-    AlignedFloats, KeptGradient, MAX_PUSHED_GRADIENT, ROWS_AT_ONCE, RowId, TableId, add_within, prefetch_at,
-    room, vectorised_row,
+    AlignedFloats, KeptGradient, MAX_PUSHED_GRADIENT, ROWS_AT_ONCE, RowId, TableId, add_within, prefetch,
+    prefetch_at, room, vectorised_row,
 };
 use embank_wire::{Push, UpdateReader};
 
@@ -23,6 +23,8 @@ const KEPT_BYTES: usize = 4 << 20;
 /// How many mentions ahead a sum is prefetched, and how much of it.
 const SUMS_AHEAD: usize = 8;
 const PREFETCHED_FLOATS: usize = 128;
+/// The same for what is known of its row.
+const ROWS_AHEAD: usize = 16;
 /// Fewer wide rows wait in the queue, so that it stays in the processor's first cache.
 const QUEUED_FLOATS: usize = 4096;
 
@@ -183,8 +185,10 @@ impl Sums {
             (room(&mut self.terms, numbers.len()), room(&mut self.finishing, numbers.len()));
         let (mut count, mut used) = (0, self.adder.floats_used);
         for ((term, mention), number) in terms.iter_mut().zip(&all[numbers.clone()]).zip(numbers) {
+            prefetch(std::slice::from_ref(&rows[all[(number + ROWS_AHEAD).min(all.len() - 1)].row as usize]));
             let row = &mut rows[mention.row as usize];
-            let (is_first, is_last) = (row.start == NO_FLOATS, finishes & (row.last_mention == number));
+            let (is_first, is_last) =
+                (row.start == NO_FLOATS, finishes & (row.last_mention as usize == number));
             finishing[count] = *row;
             row.start = select_unpredictable(is_first, used, row.start);
             *term = Term { gradient: mention.gradient, is_first, is_last, start: row.start };

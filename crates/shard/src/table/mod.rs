@@ -156,12 +156,15 @@ impl ShardTable {
     pub fn change(
         &mut self,
         at: ApplyContext,
-        ResidentId { probe, number, id }: ResidentId<'_>,
+        ResidentId { probe, number, id, is_distinct }: ResidentId<'_>,
         steps: u16,
         guard: &mut CopyOnWrite<'_>,
         edit: impl FnOnce(&mut RowHeader, &mut [f32]) -> Rounding,
     ) -> Slot {
-        let (slot, is_new) = self.rows.find_or_insert(probe, number, id);
+        let (slot, is_new) = match is_distinct {
+            true => self.rows.find_or_insert_distinct(probe, number, id),
+            false => self.rows.find_or_insert(probe, number, id),
+        };
         if !is_new {
             guard.before_change(self.id, slot, || self.rows.row(slot));
         }

@@ -17,6 +17,8 @@ pub(crate) struct ResidentId<'a> {
     pub(super) probe: &'a SlotGuesses,
     pub(super) number: usize,
     pub(super) id: RowId,
+    /// Whether it is known to be in its batch only once.
+    pub(super) is_distinct: bool,
 }
 
 impl RowBatch {
@@ -36,7 +38,13 @@ impl RowBatch {
     /// The `id` that has this `number` in the batch.
     #[inline(always)]
     pub fn at(&self, number: usize, id: RowId) -> ResidentId<'_> {
-        ResidentId { probe: &self.0, number, id }
+        ResidentId { probe: &self.0, number, id, is_distinct: false }
+    }
+
+    /// The same for an `id` that the batch has only once.
+    #[inline(always)]
+    pub fn distinct_at(&self, number: usize, id: RowId) -> ResidentId<'_> {
+        ResidentId { is_distinct: true, ..self.at(number, id) }
     }
 }
 
@@ -58,7 +66,7 @@ impl ShardTable {
 
     /// The row that an id had when it was made resident.
     #[inline(always)]
-    pub fn find(&self, ResidentId { probe, number, id }: ResidentId<'_>) -> Option<(Slot, Row<'_>)> {
+    pub fn find(&self, ResidentId { probe, number, id, .. }: ResidentId<'_>) -> Option<(Slot, Row<'_>)> {
         self.rows.find(probe, number, id).map(|slot| (slot, self.rows.row(slot)))
     }
 

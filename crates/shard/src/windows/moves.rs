@@ -3,21 +3,19 @@
 //! A move is added, and never stored as a whole row, since a row that has just turned hot has had a round that its
 //! copies have not seen. It takes the place of its row's sums, which still bring the row's counts and its version.
 
+use std::num::NonZero;
+
 use embank_planted::planted;
-use embank_rows::{Optimizer, RowId, TableId, Version, accumulate};
+use embank_rows::{Optimizer, Version, accumulate};
 use embank_wire::{HotRows, Push, Refusal, Sequence};
-use hashbrown::HashTable;
 
 use crate::apply::checks::invalid;
-use crate::apply::mentions::hash_of_row;
+use crate::apply::mentions::{Mentions, SummedRow};
 use crate::apply::round::Round;
 use crate::shard::Shard;
 
-/// One round's moves, by row.
-pub(crate) struct Moves<'a> {
-    hash_seed: u64,
-    rows: HashTable<(TableId, RowId, Move<'a>)>,
-}
+/// One round's moves.
+pub(crate) struct Moves<'a>(Vec<Move<'a>>);
 
 /// The change of one row's values and state.
 #[derive(Clone, Copy)]
@@ -28,24 +26,21 @@ pub(crate) struct Move<'a> {
 }
 
 impl<'a> Moves<'a> {
-    pub fn new(moves: Option<&'a HotRows>, hash_seed: u64) -> Self {
-        let hash = |it: &(TableId, RowId, Move<'_>)| hash_of_row(hash_seed, it.0, it.1);
-        let mut rows = HashTable::with_capacity(moves.map_or(0, HotRows::count));
+    /// Notes each of the `moves` with its row among the round's `mentions`. Of two for one row, the first counts.
+    pub fn new(moves: Option<&'a HotRows>, mentions: &mut Mentions) -> Self {
+        let mut all = Vec::with_capacity(moves.map_or(0, HotRows::count));
         for (row, floats) in moves.into_iter().flat_map(HotRows::iter) {
-            let new = (row.table, row.id, Move { from: row.version, floats });
-            rows.entry(hash(&new), |it| (it.0, it.1) == (row.table, row.id), hash).or_insert(new);
+            if let Some(sum) = mentions.row_mut(row.table, row.id).filter(|it| it.own_move.is_none()) {
+                all.push(Move { from: row.version, floats });
+                sum.own_move = NonZero::new(all.len() as u32);
+            }
         }
-        Self { hash_seed, rows }
+        Self(all)
     }
 
     #[inline]
-    pub fn of(&self, table: TableId, id: RowId) -> Option<Move<'a>> {
-        if self.rows.is_empty() {
-            return None;
-        }
-        self.rows
-            .find(hash_of_row(self.hash_seed, table, id), |it| (it.0, it.1) == (table, id))
-            .map(|it| it.2)
+    pub fn of(&self, sum: &SummedRow) -> Option<Move<'a>> {
+        sum.own_move.map(|number| self.0[number.get() as usize - 1])
     }
 }
 

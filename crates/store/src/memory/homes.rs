@@ -20,7 +20,6 @@ pub struct Home(u32);
 impl Home {
     /// A row is either saved somewhere or unsaved, so this is no row.
     pub(super) const FREE: Self = Self(0);
-    pub(super) const NEW: Self = Self(UNSAVED);
 
     pub(super) fn at(address: Address) -> Self {
         Self(address.0 + FIRST_ADDRESS)

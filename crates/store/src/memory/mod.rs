@@ -245,6 +245,17 @@ impl RowStore {
             Some(guess) if guess.0 < COLD && self.holds(guess, id) => Some(guess),
             _ => self.search(id),
         };
+        self.change_or_insert(found, id)
+    }
+
+    /// As [`Self::find_or_insert`], for an `id` that is in its batch only once. A new row then needs no second search.
+    #[inline(always)]
+    pub fn find_or_insert_distinct(&mut self, probe: &SlotGuesses, i: usize, id: RowId) -> (Slot, bool) {
+        self.change_or_insert(self.find(probe, i, id), id)
+    }
+
+    #[inline(always)]
+    fn change_or_insert(&mut self, found: Option<Slot>, id: RowId) -> (Slot, bool) {
         if let Some(slot) = found {
             self.homes.mark_unsaved(slot.0);
             return (slot, false);
@@ -256,7 +267,8 @@ impl RowStore {
     #[inline(always)]
     pub fn insert(&mut self, id: RowId) -> Slot {
         let slot = self.take_slot();
-        self.homes.set(slot.0, Home::NEW);
+        debug_assert!(self.homes.get(slot.0) == Home::FREE);
+        self.homes.mark_unsaved(slot.0);
         self.row_mut(slot).header.id = id;
         self.index.insert(self.tag(id), slot.0);
         slot

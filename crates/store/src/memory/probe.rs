@@ -1,5 +1,7 @@
 //! Looks up a batch of ids, of one table or of many, so that their waits for memory overlap.
 
+use std::hint::select_unpredictable;
+
 use embank_rows::{RowId, prefetch_at};
 use smallvec::SmallVec;
 
@@ -93,11 +95,14 @@ impl SlotGuesses {
         }
         for &(store, place) in asked {
             let slot = place.guess();
-            let stand_in = std::hint::select_unpredictable(slot >= COLD, 0, slot);
+            let stand_in = select_unpredictable(slot >= COLD, 0, slot);
             let bytes = store.rows.slot_bytes().min(MAX_PREFETCH_BYTES) as u32;
             self.guesses.push(Guess { row: store.rows.address(stand_in).expose_provenance(), bytes, slot });
             if CHANGES {
-                let aside = [store.homes.address(stand_in), store.changes.address(stand_in)];
+                // A new row goes back to its bucket instead.
+                let home =
+                    select_unpredictable(slot == NO_SLOT, place.address(0), store.homes.address(stand_in));
+                let aside = [home, store.changes.address(stand_in)];
                 self.aside.push(aside.map(<*const u8>::expose_provenance));
             }
         }
