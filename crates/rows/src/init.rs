@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::ids::{RowId, mix};
 use crate::invalid::Invalid;
 use crate::require;
-use crate::simd::{dot, random_bits, unit, vectorised, vectorised_row};
+use crate::simd::{dot, random_bits, unit, vectorised_row};
 
 /// How the rows of a table start.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,7 +54,9 @@ impl Init {
             Self::Uniform { low, high, .. } => (low * low + low * high + high * high) / 3.0,
             Self::Normal { mean, std, .. } => mean * mean + std * std,
         };
-        let mean_square = |floats: &[f32]| vectorised!({ dot(floats, floats) }) / floats.len() as f32;
+        let mean_square = |floats: &[f32]| {
+            vectorised_row!(floats.len(), |dim| { dot(&floats[..dim], &floats[..dim]) / dim as f32 })
+        };
         let square = Some(mean_square(values)).filter(|&square| square < MOST_GROWTH * first_square)?;
         change.copy_from_slice(values);
         self.combine(id, change, |value, first| value - first);

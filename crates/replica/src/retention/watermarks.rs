@@ -11,6 +11,7 @@
 //! rows can therefore outlive their `ttl` by an idle host's heartbeat.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use embank_planted::planted;
@@ -69,8 +70,11 @@ impl Watermarks {
 
     /// Takes what an open writer's request says.
     pub fn hear(&mut self, writer: WriterId, mut progress: Progress) {
-        if progress.serial > self.reports.get(&writer).map_or(0, |report| report.progress.serial) {
-            let report = self.reports.entry(writer).or_default();
+        let report = match self.reports.entry(writer) {
+            Entry::Vacant(_) if progress.serial == 0 => return,
+            entry => entry.or_default(),
+        };
+        if progress.serial > report.progress.serial {
             if (progress.calls, progress.lowest_watermark())
                 != (report.progress.calls, report.progress.lowest_watermark())
             {
@@ -93,7 +97,7 @@ impl Watermarks {
             };
             report.progress = progress;
         }
-        self.note_alive(writer);
+        (report.heard_at, report.inherited_silence) = (self.hearing_time, Duration::ZERO);
     }
 
     pub fn note_alive(&mut self, writer: WriterId) {

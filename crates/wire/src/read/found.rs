@@ -165,8 +165,8 @@ pub struct FoundRowsBuilder {
     shape: Shape,
     rows_left: usize,
     counts: Vec<u8>,
-    /// `None` between blocks.
-    values: Option<ValuesBuilder>,
+    values: ValuesBuilder,
+    is_in_block: bool,
 }
 
 impl FoundRowsBuilder {
@@ -174,7 +174,8 @@ impl FoundRowsBuilder {
     pub fn begin_block(&mut self, wanted: &WantedBlock<'_>) {
         self.end_block();
         (self.shape, self.rows_left) = (wanted.shape, wanted.count());
-        self.values = Some(ValuesBuilder::new(wanted.shape, wanted.count()));
+        self.values.begin(wanted.shape, wanted.count());
+        self.is_in_block = true;
     }
 
     /// Adds a [`Found::Unwritten`].
@@ -211,8 +212,8 @@ impl FoundRowsBuilder {
         precision: Precision,
         noise: u64,
     ) {
-        let builder = self.values.as_mut().expect("a block was begun");
-        let is_change = builder.add((init, id), values, precision, noise, self.rows_left);
+        assert!(self.is_in_block, "a block was begun");
+        let is_change = self.values.add((init, id), values, precision, noise, self.rows_left);
         self.begin_row(
             ROW | (HAS_STATE * u8::from(!state.is_empty()))
                 | (IS_CHANGE * u8::from(is_change))
@@ -232,9 +233,9 @@ impl FoundRowsBuilder {
     }
 
     fn end_block(&mut self) {
-        if let Some(values) = self.values.take() {
+        if std::mem::take(&mut self.is_in_block) {
             columns::put_column(&mut self.blocks, &self.counts);
-            columns::put_column(&mut self.blocks, &values.finish());
+            columns::put_column(&mut self.blocks, &self.values.finish());
             columns::recycle(&mut self.counts);
         }
     }

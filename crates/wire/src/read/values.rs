@@ -10,6 +10,8 @@ use crate::block::Shape;
 /// No directions pay in a smaller answer.
 const MIN_ROWS_FOR_BASIS: usize = 100;
 const SAMPLE_ROWS: usize = Basis::SAMPLE_ROWS / 2;
+/// The most that is kept of a sample of very wide rows.
+const KEPT_FLOATS: usize = 1 << 16;
 
 /// Where one row's values lie in an answer, for [`ValuesReader`].
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -40,21 +42,18 @@ impl ValuesReader<'_> {
     }
 }
 
-#[derive(Debug)]
+/// Encodes one block after another, in the same buffers.
+#[derive(Debug, Default)]
 pub(crate) struct ValuesBuilder {
     /// Room for one row's change, if rows may be sent so.
     change: Vec<f32>,
-    stage: Stage,
-}
-
-#[derive(Debug)]
-enum Stage {
-    Sampling(Sample),
-    Encoding(BlockBuilder),
+    sample: Sample,
+    /// `None` while the sample is collected.
+    block: Option<BlockBuilder>,
 }
 
 /// The rows that wait for the basis.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Sample {
     dim: usize,
     rows_wanted: usize,
@@ -63,17 +62,18 @@ struct Sample {
 }
 
 impl ValuesBuilder {
-    pub fn new(Shape { format, dim, .. }: Shape, rows_wanted: usize) -> Self {
-        let is_compact = format == Format::Compact;
-        let stage = if is_compact && rows_wanted >= MIN_ROWS_FOR_BASIS {
-            let (floats, rounding) = (Vec::with_capacity(SAMPLE_ROWS * dim), Vec::with_capacity(SAMPLE_ROWS));
-            Stage::Sampling(Sample { dim, rows_wanted, floats, rounding })
-        } else {
-            Stage::Encoding(
-                BlockBuilder::new(format, dim, rows_wanted, &Basis::default()).bounding_each_error(),
-            )
-        };
-        Self { change: vec![0.0; if is_compact { dim } else { 0 }], stage }
+    pub fn begin(&mut self, Shape { format, dim, .. }: Shape, rows_wanted: usize) {
+        let (is_compact, sample) = (format == Format::Compact, &mut self.sample);
+        self.change.resize(if is_compact { dim } else { 0 }, 0.0);
+        (sample.dim, sample.rows_wanted) = (dim, rows_wanted);
+        sample.floats.clear();
+        sample.floats.shrink_to(KEPT_FLOATS);
+        sample.rounding.clear();
+        self.block = None;
+        if !is_compact || rows_wanted < MIN_ROWS_FOR_BASIS {
+            self.block =
+                Some(BlockBuilder::new(format, dim, rows_wanted, &Basis::default()).bounding_each_error());
+        }
     }
 
     /// Adds the first of the `rows_left` to answer for. Returns whether it is sent as a change.
@@ -89,25 +89,22 @@ impl ValuesBuilder {
         let size = if self.change.is_empty() { None } else { init.change_of(id, values, &mut self.change) };
         let (floats, precision) =
             size.map_or((values, precision), |size| (&self.change, precision.as_for(size)));
-        match &mut self.stage {
-            Stage::Encoding(block) => add_corrected(block, floats, precision, noise),
-            Stage::Sampling(sample) => {
-                sample.floats.extend_from_slice(floats);
-                sample.rounding.push((precision, noise));
-                if sample.rounding.len() == SAMPLE_ROWS {
-                    let rows_seen = (sample.rows_wanted + 1 - rows_left).max(SAMPLE_ROWS);
-                    self.stage = Stage::Encoding(sample.encode(sample.rows_wanted * SAMPLE_ROWS / rows_seen));
-                }
-            }
+        if let Some(block) = &mut self.block {
+            add_corrected(block, floats, precision, noise);
+            return size.is_some();
+        }
+        let sample = &mut self.sample;
+        sample.floats.extend_from_slice(floats);
+        sample.rounding.push((precision, noise));
+        if sample.rounding.len() == SAMPLE_ROWS {
+            let rows_seen = (sample.rows_wanted + 1 - rows_left).max(SAMPLE_ROWS);
+            self.block = Some(sample.encode(sample.rows_wanted * SAMPLE_ROWS / rows_seen));
         }
         size.is_some()
     }
 
-    pub fn finish(self) -> Vec<u8> {
-        match self.stage {
-            Stage::Sampling(sample) => sample.encode(0).finish(),
-            Stage::Encoding(block) => block.finish(),
-        }
+    pub fn finish(&mut self) -> Vec<u8> {
+        self.block.take().unwrap_or_else(|| self.sample.encode(0)).finish()
     }
 }
 
@@ -147,7 +144,8 @@ mod tests {
             INIT.fill(RowId(id), &mut values);
             values
         };
-        let (mut builder, mut sent) = (ValuesBuilder::new(shape, rows as usize), Vec::new());
+        let (mut builder, mut sent) = (ValuesBuilder::default(), Vec::new());
+        builder.begin(shape, rows as usize);
         for id in 0..rows {
             let mut values = first(id);
             accumulate(&mut values, &first(u64::MAX), moved);
