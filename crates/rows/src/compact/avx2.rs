@@ -233,6 +233,7 @@ impl Kernels for Avx2 {
     fn round(self, ranks: &mut [u16], residual: &[f32], scale: f32, noise: Noise) {
         let (V3 { avx, avx2, .. }, ranks) = (self.0, ranks.as_chunks_mut::<VECTOR>().0);
         let lower = avx._mm256_set1_epi32(u16::MAX.into());
+        #[allow(clippy::needless_range_loop, reason = "an iterator may not be inlined")]
         for at in 0..ranks.len() {
             let first = avx2._mm256_and_si256(self.nearest(residual, 2 * at, scale, noise), lower);
             let second = avx2._mm256_and_si256(self.nearest(residual, 2 * at + 1, scale, noise), lower);

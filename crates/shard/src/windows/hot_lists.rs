@@ -35,9 +35,12 @@ pub(crate) struct JobLists {
     is_too_large: bool,
 }
 
-/// The latest answer, and the job and the entry that it is for. All of a job's hosts ask for the same after each round.
+/// The latest answer. All of a job's hosts ask for the same after each round.
 #[derive(Default)]
-pub(crate) struct LastAnswer(RefCell<Option<((JobId, LogIndex), Arc<WindowAnswer>)>>);
+pub(crate) struct LastAnswer(RefCell<Option<(Question, Arc<WindowAnswer>)>>);
+
+/// Who asks, and the last entry applied.
+type Question = (JobId, LogIndex);
 
 impl HotLists {
     /// Notes a round of a `job`. One that ends no `window` shows that the job has left windows.
