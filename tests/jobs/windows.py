@@ -181,7 +181,7 @@ def reference(
             sums = sums_of(served, step)
             served[is_hot] = stepped(served, sums)[is_hot]
             held += sums
-        turns = (entry + step - 1 + homes) % STRIDE == 0
+        turns = (entry + step - 1 + homes * STRIDE // max(shards, STRIDE)) % STRIDE == 0
         moves = served - anchors
         served[turns] = anchors[turns] = (told + moves)[turns]
         on_shards[turns] = np.where(is_hot[:, None], on_shards + moves, stepped(on_shards, held))[turns]

@@ -86,8 +86,9 @@ fn run(optimizer: Optimizer, hot_rows: u64) -> BTreeMap<&'static str, u128> {
                         note("step", began);
                     }
                     Task::Call(TrainerCall::Control(Control::HotRows { since })) => {
-                        let is_new =
-                            |it: &&HotWindow| since.is_none_or(|since| stride.turn(it.shard, since) == since);
+                        let is_new = |it: &&HotWindow| {
+                            since.is_none_or(|since| stride.turn(it.shard, SHARDS, since) == since)
+                        };
                         let (told, began) =
                             (answers.iter().filter(is_new).cloned().collect(), Instant::now());
                         windows.finish_call(Outcome::HotRows(told), 0).unwrap();

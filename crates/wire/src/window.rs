@@ -75,10 +75,14 @@ impl Stride {
         self.0.into()
     }
 
-    /// The last step of the window in which a `shard` is at `step`.
+    /// The last step of the window in which one `shard` of so many `shards` is at `step`.
+    ///
+    /// Shards that follow each other share a turn. A cluster deals them out to its servers one by one, so each server's
+    /// shards are spread evenly over the turns, however many servers there are.
     #[inline]
-    pub fn turn(self, shard: ShardId, step: u64) -> u64 {
-        step + (step.wrapping_add(shard.0.into()).wrapping_neg() & (self.steps() - 1))
+    pub fn turn(self, shard: ShardId, shards: u32, step: u64) -> u64 {
+        let phase = u64::from(shard.0) * self.steps() / u64::from(shards.max(self.0));
+        step + (step.wrapping_add(phase).wrapping_neg() & (self.steps() - 1))
     }
 
     /// The most windows that a row's lease covers, which is at least 1. Its gradients stay unacknowledged for one more.
@@ -157,5 +161,27 @@ impl WindowPart {
         let are_whole = listed.sum::<usize>() == rows.count() && counted.count() == rows.count();
         ensure(are_whole, "the nominees are cut short")?;
         ensure(self.moves.bytes() <= HotRows::MAX_LIST_BYTES, "too many moves")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shards_that_are_dealt_to_any_number_of_servers_give_each_server_even_turns() {
+        for (stride, servers) in
+            Stride::ALL.into_iter().flat_map(|it| (1..=240).map(move |servers| (it, servers)))
+        {
+            for (shards, server) in (1..=8).flat_map(|each| (0..servers).map(move |it| (each * servers, it)))
+            {
+                let mut rounds = vec![0; stride.steps() as usize];
+                for shard in (server..shards).step_by(servers as usize) {
+                    rounds[stride.turn(ShardId(shard), shards, 0) as usize] += 1;
+                }
+                let (least, most) = (rounds.iter().min().unwrap(), rounds.iter().max().unwrap());
+                assert!(most - least <= 1, "{shards} shards on {servers} servers: {rounds:?}");
+            }
+        }
     }
 }

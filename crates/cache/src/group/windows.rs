@@ -90,9 +90,9 @@ impl Stretch {
         step: u64,
         since: Option<u64>,
     ) -> impl Iterator<Item = (ShardId, Option<&Arc<WindowAnswer>>)> {
-        let turns = (0..shards).map(ShardId).map(move |shard| (self.stride.turn(shard, step), shard));
+        let turns = (0..shards).map(ShardId).map(move |shard| (self.stride.turn(shard, shards, step), shard));
         let is_new =
-            move |&(turn, shard): &_| since.is_none_or(|since| self.stride.turn(shard, since) < turn);
+            move |&(turn, shard): &_| since.is_none_or(|since| self.stride.turn(shard, shards, since) < turn);
         turns.filter(is_new).map(|key| (key.1, self.hot.get(&key)))
     }
 }

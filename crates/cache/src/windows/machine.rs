@@ -601,8 +601,8 @@ impl Windows {
 
     /// The shards whose turn the job's next step is.
     fn turning(&self, stride: Stride) -> impl Iterator<Item = ShardId> + use<> {
-        let step = self.step;
-        (0..self.shards).map(ShardId).filter(move |&shard| stride.turn(shard, step) == step)
+        let (shards, step) = (self.shards, self.step);
+        (0..shards).map(ShardId).filter(move |&shard| stride.turn(shard, shards, step) == step)
     }
 
     fn window_step(&self, stride: Stride, is_closing: bool) -> WindowStep {

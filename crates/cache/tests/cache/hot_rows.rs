@@ -138,7 +138,8 @@ impl Trainer {
             TrainerCall::Control(Control::HotRows { since }) => {
                 let stride = self.windows.stats().stride.unwrap();
                 let step = self.windows.steps_taken() + self.windows.empty_steps() + self.drained_steps;
-                if since.is_some_and(|it| stride.turn(ShardId(0), it) == stride.turn(ShardId(0), step)) {
+                if since.is_some_and(|it| stride.turn(ShardId(0), 1, it) == stride.turn(ShardId(0), 1, step))
+                {
                     return Outcome::HotRows(Vec::new());
                 }
                 let mut answer = WindowAnswer { is_too_large: self.is_too_large, ..WindowAnswer::default() };

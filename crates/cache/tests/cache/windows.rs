@@ -39,7 +39,7 @@ impl Host {
     /// The same, and it has then sent the first shard a part of a round that does not close.
     fn with_open_round() -> Self {
         let mut host = Self::in_windows();
-        while stride().turn(ShardId(0), host.step) != host.step {
+        while stride().turn(ShardId(0), 1, host.step) != host.step {
             host.train();
         }
         host.rig.holds_pushes = true;

@@ -77,7 +77,7 @@ impl HotRecord {
             gradients.remove(&table.id).into_iter().for_each(|(lr, all)| reference.step(&all, lr, trainers));
             let is_last = !self.strides.contains_key(&(step + 1));
             for shard in (0..plan.settings.shards).map(ShardId) {
-                if has_moves && (is_last || stride.turn(shard, step) == step) {
+                if has_moves && (is_last || stride.turn(shard, plan.settings.shards, step) == step) {
                     reference.check_round(shard);
                 }
             }
@@ -91,7 +91,8 @@ impl HotRecord {
 impl Reference<'_> {
     /// Begins a shard's next window, if this `step` is in it.
     fn reach(&mut self, shard: ShardId, step: u64, stride: Stride) {
-        let (turn, last) = (stride.turn(shard, step), self.windows.entry(shard).or_default());
+        let (turn, last) =
+            (stride.turn(shard, self.plan.settings.shards, step), self.windows.entry(shard).or_default());
         if last.turn == turn {
             return;
         }

@@ -276,7 +276,7 @@ impl Shard {
                 (self.prepared, stepping.goes_on_at) = (None, lane.now);
             }
             Mode::Synchronous if let Some(window) = &stepping.step.joint.window => {
-                self.begin_window_step(window)
+                self.begin_window_step(window, lane.config.shards)
             }
             Mode::Synchronous => {
                 let prepared = self.prepared.take().filter(|it| it.changes == self.changes && !is_skipped);

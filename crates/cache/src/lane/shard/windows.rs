@@ -31,6 +31,8 @@ use crate::windows::WindowStep;
 /// What a host keeps for one shard from entering windows until it drains or leaves its rounds.
 pub(crate) struct Windows {
     pub stride: Stride,
+    /// How many the cluster has.
+    shards: u32,
     /// Each table's latest rate in the present window, and how many of its steps have had gradients.
     rates: Rates,
     trained_steps: u32,
@@ -44,7 +46,9 @@ impl Shard {
     /// The last step of the window that has this `step`, and the length of a window. Outside windows, each step is one.
     #[inline]
     pub fn window_of(&self, step: u64) -> (u64, u64) {
-        self.windows.as_ref().map_or((step, 1), |it| (it.stride.turn(self.id, step), it.stride.steps()))
+        self.windows
+            .as_ref()
+            .map_or((step, 1), |it| (it.stride.turn(self.id, it.shards, step), it.stride.steps()))
     }
 
     /// Whether the next step can begin, if it is a plain step of the same kind as the last.
@@ -57,10 +61,10 @@ impl Shard {
     }
 
     /// The first half of a step in windows, which has nothing to send. The next step's rows do not depend on it.
-    pub(super) fn begin_window_step(&mut self, window: &WindowStep) {
+    pub(super) fn begin_window_step(&mut self, window: &WindowStep, shards: u32) {
         let (stride, earlier_pushes) = (window.stride, self.stream.pushes.count());
         let (rates, hot) = Default::default();
-        self.windows.get_or_insert(Windows { stride, rates, trained_steps: 0, earlier_pushes, hot });
+        self.windows.get_or_insert(Windows { stride, shards, rates, trained_steps: 0, earlier_pushes, hot });
         (self.step, self.prepared) = (self.step + 1, None);
     }
 
