@@ -21,7 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Deref, DerefMut, Range};
 use std::ptr::NonNull;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicU8, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use embank_rows::{ShardId, Version, prefetch_at};
@@ -333,31 +333,38 @@ impl From<Buffer> for Values {
 pub(crate) struct PackRows {
     pack: Arc<Pack>,
     buffer: Arc<Buffer>,
-    /// In the order of [`Pack::all_rows`].
-    versions: Box<[AtomicU64]>,
-    /// The same in the order of the floats, once somebody has asked, with whether each row is previewed.
+    /// For each shard, its state and then the versions of its rows. The state is [`OPEN`], [`WRITING`] or [`FINISHED`].
+    /// All states in one array would have the lanes take turns at the same cache lines.
+    words: Box<[AtomicU64]>,
+    /// The versions in the order of the floats, once somebody has asked, with whether each row is previewed.
     sorted_versions: OnceLock<Vec<(Version, bool)>>,
+    /// Whether any shard has ever had previewed rows.
+    has_previewed: AtomicBool,
+    progress: Progress,
+}
+
+/// What all lanes change. It has a cache line to itself, since they read the rest for every row.
+#[derive(Debug)]
+#[repr(align(128))]
+struct Progress {
     /// Each shard's rows that are [previewed](embank_wire::RowLease::is_previewed), if it has any.
     previewed: Mutex<BTreeMap<ShardId, Vec<u32>>>,
-    /// For each shard: [`OPEN`], [`WRITING`] or [`FINISHED`].
-    states: Box<[AtomicU8]>,
     /// How many rows the shards that have not finished have.
     unfinished: AtomicUsize,
 }
 
-const OPEN: u8 = 0;
-const WRITING: u8 = 1;
-const FINISHED: u8 = 2;
+const OPEN: u64 = 0;
+const WRITING: u64 = 1;
+const FINISHED: u64 = 2;
 
 impl PackRows {
     pub fn new(pack: Arc<Pack>, arena: &Arc<Arena>) -> Self {
         Self {
             buffer: arena.take(pack.floats()).into(),
-            versions: (0..pack.rows()).map(|_| AtomicU64::new(0)).collect(),
+            words: (0..pack.rows() + pack.shard_count()).map(|_| AtomicU64::new(OPEN)).collect(),
             sorted_versions: OnceLock::new(),
-            previewed: Mutex::default(),
-            states: (0..pack.shard_count()).map(|_| AtomicU8::new(OPEN)).collect(),
-            unfinished: pack.rows().into(),
+            has_previewed: false.into(),
+            progress: Progress { previewed: Mutex::default(), unfinished: pack.rows().into() },
             pack,
         }
     }
@@ -369,15 +376,30 @@ impl PackRows {
     /// The right to write a shard's rows, which must not have [finished](RowWriter::finish). It can be had many times.
     #[inline]
     pub fn writer(&self, shard: ShardId) -> RowWriter<'_> {
-        let (state, rows) = (&self.states[shard.0 as usize], self.pack.rows_of(shard));
+        let ((state, versions), rows) = (self.words_of(shard), self.pack.rows_of(shard));
         let taken = state.compare_exchange(OPEN, WRITING, Acquire, Relaxed);
         assert!(taken.is_ok(), "a shard has one writer at a time, and none once it has finished");
-        let versions = &self.versions[self.pack.first_of(shard)..][..rows.len()];
-        RowWriter { all: self, rows, versions, state, state_afterwards: OPEN }
+        let (sections, floats) = (&self.pack.sections[..], self.buffer.start.as_ptr());
+        RowWriter { all: self, sections, floats, rows, versions, state, state_afterwards: OPEN }
+    }
+
+    /// Asks memory for what a shard's [writer](Self::writer) needs first.
+    #[inline]
+    pub fn prefetch(&self, shard: ShardId) {
+        let (state, versions) = self.words_of(shard);
+        prefetch_at(std::ptr::from_ref(state).cast(), size_of_val(versions).min(256) + size_of_val(state));
+        self.pack.prefetch(shard);
     }
 
     pub fn is_finished(&self, shard: ShardId) -> bool {
-        self.states[shard.0 as usize].load(Acquire) == FINISHED
+        self.words_of(shard).0.load(Acquire) == FINISHED
+    }
+
+    /// A shard's state and versions.
+    #[inline]
+    fn words_of(&self, shard: ShardId) -> (&AtomicU64, &[AtomicU64]) {
+        let words = &self.words[self.pack.first_of(shard) + shard.0 as usize..];
+        (&words[0], &words[1..=self.pack.rows_of(shard).len()])
     }
 
     /// All the floats.
@@ -385,13 +407,20 @@ impl PackRows {
     /// # Panics
     /// If a shard that has rows has not finished.
     pub fn buffer(&self) -> &Arc<Buffer> {
-        assert_eq!(self.unfinished.load(Acquire), 0, "rows are lent out only once all have come");
+        assert_eq!(self.progress.unfinished.load(Acquire), 0, "rows are lent out only once all have come");
         &self.buffer
     }
 
     /// Says which of the rows that a shard has just written are previewed. It has written all, or `only_more`.
     pub fn note_previewed(&self, shard: ShardId, rows: Vec<u32>, only_more: bool) {
-        let mut all = self.previewed.lock().expect("it is held for no other code");
+        // Only a shard's own lane can have listed it.
+        if !self.has_previewed.load(Relaxed) {
+            if rows.is_empty() {
+                return;
+            }
+            self.has_previewed.store(true, Relaxed);
+        }
+        let mut all = self.progress.previewed.lock().expect("it is held for no other code");
         if !only_more {
             all.remove(&shard);
         }
@@ -405,7 +434,7 @@ impl PackRows {
         let has_one = |shard, rows: &[u32]| {
             rows.iter().any(|&i| is_meant(self.pack.rows_of(shard)[i as usize].section as usize))
         };
-        let all = self.previewed.lock().expect("it is held for no other code");
+        let all = self.progress.previewed.lock().expect("it is held for no other code");
         all.iter().filter(|(shard, rows)| has_one(**shard, rows)).map(|(shard, _)| *shard).collect()
     }
 
@@ -415,10 +444,12 @@ impl PackRows {
             let place =
                 |row: &PackRow| self.pack.sections[row.section as usize].first_row + row.position as usize;
             let mut sorted = vec![(Version(0), false); self.pack.rows()];
-            for (row, version) in self.pack.all_rows().iter().zip(&self.versions) {
-                sorted[place(row)].0 = Version(version.load(Relaxed));
+            for shard in self.pack.shards() {
+                for (row, version) in self.pack.rows_of(shard).iter().zip(self.words_of(shard).1) {
+                    sorted[place(row)].0 = Version(version.load(Relaxed));
+                }
             }
-            for (&shard, rows) in &*self.previewed.lock().expect("it is held for no other code") {
+            for (&shard, rows) in &*self.progress.previewed.lock().expect("it is held for no other code") {
                 rows.iter().for_each(|&i| sorted[place(&self.pack.rows_of(shard)[i as usize])].1 = true);
             }
             sorted
@@ -431,13 +462,20 @@ impl PackRows {
 /// Writes one shard's rows of a pack. They go by their numbers in [`Pack::rows_of`], and may be written repeatedly.
 pub(crate) struct RowWriter<'a> {
     all: &'a PackRows,
+    sections: &'a [Section],
+    floats: *mut f32,
     rows: &'a [PackRow],
     versions: &'a [AtomicU64],
-    state: &'a AtomicU8,
-    state_afterwards: u8,
+    state: &'a AtomicU64,
+    state_afterwards: u64,
 }
 
 impl RowWriter<'_> {
+    #[inline]
+    pub fn pack_row(&self, i: usize) -> PackRow {
+        self.rows[i]
+    }
+
     /// Any floats beyond the row's width are left out.
     #[inline]
     pub fn put(&mut self, i: usize, floats: &[f32], version: Version) {
@@ -470,14 +508,14 @@ impl RowWriter<'_> {
     /// Says that all of the shard's rows are as the trainer shall see them. Call it before reporting them.
     pub fn finish(mut self) {
         self.state_afterwards = FINISHED;
-        self.all.unfinished.fetch_sub(self.rows.len(), Release);
+        self.all.progress.unfinished.fetch_sub(self.rows.len(), Release);
     }
 
     #[inline]
     fn place(&self, i: usize) -> (*mut f32, usize) {
         let row = &self.rows[i];
-        let Section { at, dim, .. } = self.all.pack.sections[row.section as usize];
-        (self.all.buffer.start.as_ptr().wrapping_add(at + row.position as usize * dim), dim)
+        let Section { at, dim, .. } = self.sections[row.section as usize];
+        (self.floats.wrapping_add(at + row.position as usize * dim), dim)
     }
 }
 

@@ -4,6 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use embank_rows::{Batch, RowId, ShardId, number};
 
+use crate::ahead::prefetch_cold;
 use crate::config::{Handle, Table};
 
 number! {
@@ -122,9 +123,11 @@ impl Pack {
         self.split().starts[shard.0 as usize] as usize
     }
 
-    /// All rows, one shard's after another.
-    pub fn all_rows(&self) -> &[PackRow] {
-        &self.split().rows
+    /// Asks memory for the first of a shard's rows.
+    #[inline]
+    pub fn prefetch(&self, shard: ShardId) {
+        let rows = self.rows_of(shard);
+        prefetch_cold(&rows[..rows.len().min(16)]);
     }
 
     /// The shards that have any of its rows.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use embank_rows::{ShardId, Version};
+use embank_rows::ShardId;
 use embank_wire::{
     Author, ClusterId, JobId, PushedRowsBuilder, Request, RowListBuilder, Time, WantedRowsBuilder,
 };
@@ -11,8 +11,10 @@ use super::directory::{Directory, Share, Slot};
 use super::joint::Sought;
 use super::lookups::Early;
 use super::reports::Reports;
+use super::spare::SpareLists;
 use super::tables::Tables;
-use super::values::{Buffer, Buffers, Held};
+use super::values::kernels::FoundRow;
+use super::values::{Buffers, Held};
 use crate::config::{HostConfig, JobSpec, Mode};
 use crate::date::Holds;
 
@@ -52,7 +54,8 @@ pub(crate) struct Common {
     /// Likewise for the lists of one loop, which then stay in the processor's cache.
     pub sought: Vec<Sought>,
     /// The rows of a lookup whose copies have floats, and the others.
-    pub found: [Vec<(u32, Buffer, Version)>; 2],
+    pub found: [Vec<FoundRow>; 2],
+    pub spare: SpareLists,
 }
 
 /// Who the host's requests say that they are from.
@@ -98,6 +101,7 @@ impl Common {
             listed: RowListBuilder::default(),
             sought: Vec::new(),
             found: Default::default(),
+            spare: SpareLists::default(),
         }
     }
 

@@ -67,7 +67,11 @@ pub(crate) struct Sought {
 
 /// One shard's joints, in order of cohort.
 #[derive(Default)]
-pub(crate) struct Joints(VecDeque<Joint>);
+pub(crate) struct Joints {
+    /// They lie apart, so that a search reads no joint.
+    cohorts: VecDeque<CohortId>,
+    joints: VecDeque<Joint>,
+}
 
 impl Row {
     /// A row that has only what it holds already.
@@ -81,9 +85,11 @@ impl Joint {
     pub fn new(cohort: &Arc<Cohort>, shard: ShardId, lane: &mut Common, share: &mut Share) -> Self {
         // The first lane that needs a pack splits it, so they begin with different ones.
         let packs = cohort.packs.iter().cycle().skip(shard.0 as usize % cohort.packs.len().max(1));
-        let count = packs.take(cohort.packs.len()).map(|pack| pack.rows_of(shard).len()).sum();
-        let (Common { directory, sought, .. }, mut starts) =
-            (lane, Vec::with_capacity(cohort.packs.len() + 1));
+        let packs = packs.take(cohort.packs.len()).inspect(|pack| pack.prefetch(shard));
+        let count = packs.map(|pack| pack.rows_of(shard).len()).sum();
+        let Common { directory, sought, spare, .. } = lane;
+        directory.prefetch_free(share);
+        let mut starts = spare.starts.take(cohort.packs.len() + 1);
         recycle(sought);
         for (number, pack) in (0..).zip(&cohort.packs) {
             let start = *starts.push_mut(sought.len() as u32);
@@ -96,7 +102,8 @@ impl Joint {
         starts.push(count as u32);
         sort_by_table(sought, |it| it.table);
 
-        let (mut rows, mut slots) = (Vec::<Row>::with_capacity(count), vec![0; count]);
+        let (mut rows, mut slots) = (spare.joint_rows.take(count), spare.slots.take(count));
+        slots.resize(count, 0);
         for i in 0..count {
             directory.prefetch_search(sought, i, |it| it.tag);
             let Sought { id, table, tag, count, ref mut place, .. } = sought[i];
@@ -112,7 +119,8 @@ impl Joint {
         }
 
         // Each row's sources are filled in from its last, which leaves it pointing to its first.
-        let (mut sources, mut end) = (vec![Source::default(); count], 0);
+        let (mut sources, mut end) = (spare.sources.take(count), 0);
+        sources.resize(count, Source::default());
         for row in &mut rows {
             end += row.updates;
             row.first = end;
@@ -135,6 +143,15 @@ impl Joint {
         }
     }
 
+    /// Unpins its rows.
+    pub fn release(self, lane: &mut Common, share: &mut Share) {
+        lane.unpin_all(share, &self.rows, |row| row.slot);
+        lane.spare.joint_rows.keep(self.rows);
+        lane.spare.sources.keep(self.sources);
+        lane.spare.slots.keep(self.slots);
+        lane.spare.starts.keep(self.starts);
+    }
+
     /// The entries of the pack with this number, in the order of its rows.
     pub fn slots_of(&self, pack: usize) -> &[Slot] {
         &self.slots[self.starts[pack] as usize..self.starts[pack + 1] as usize]
@@ -144,40 +161,44 @@ impl Joint {
 impl Joints {
     pub fn add(&mut self, joint: Joint) {
         let place = self.place_of(joint.cohort.id).expect_err("a cohort is joined once");
-        self.0.insert(place, joint);
+        self.cohorts.insert(place, joint.cohort.id);
+        self.joints.insert(place, joint);
     }
 
     pub fn get(&self, cohort: CohortId) -> Option<&Joint> {
-        self.place_of(cohort).ok().map(|place| &self.0[place])
+        self.place_of(cohort).ok().map(|place| &self.joints[place])
     }
 
     pub fn get_mut(&mut self, cohort: CohortId) -> Option<&mut Joint> {
-        self.place_of(cohort).ok().map(|place| &mut self.0[place])
+        self.place_of(cohort).ok().map(|place| &mut self.joints[place])
     }
 
     pub fn take(&mut self, cohort: CohortId) -> Option<Joint> {
-        self.0.remove(self.place_of(cohort).ok()?)
+        let place = self.place_of(cohort).ok()?;
+        self.cohorts.remove(place);
+        self.joints.remove(place)
     }
 
     /// Those that were announced for `step`.
     pub fn of_step(&self, step: u64) -> impl Iterator<Item = &Joint> + Clone {
-        self.0.iter().filter(move |it| it.step == Some(step))
+        self.joints.iter().filter(move |it| it.step == Some(step))
     }
 
     /// Asks memory for the oldest.
     pub fn prefetch(&self) {
-        crate::ahead::prefetch_first(self.0.as_slices().0);
+        crate::ahead::prefetch_first(self.cohorts.as_slices().0);
+        crate::ahead::prefetch_first(self.joints.as_slices().0);
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Joint> {
-        self.0.iter()
+        self.joints.iter()
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Joint> {
-        self.0.iter_mut()
+        self.joints.iter_mut()
     }
 
     fn place_of(&self, cohort: CohortId) -> Result<usize, usize> {
-        self.0.binary_search_by_key(&cohort, |it| it.cohort.id)
+        self.cohorts.binary_search(&cohort)
     }
 }

@@ -17,11 +17,16 @@ use super::cohorts::Cohort;
 use super::common::{Common, recycle};
 use super::directory::Flags;
 use super::shard::{Clocks, Shard};
-use super::values::kernels::{gather, write_first_values};
-use crate::arena::PackRows;
+use super::values::kernels::{FoundRow, gather, write_first_values};
+use crate::ahead::{AHEAD, prefetch_cold};
+use crate::arena::{PackRows, RowWriter};
+use crate::batch::BatchId;
 use crate::command::{Report, Ticket};
 use crate::config::Mode;
 use crate::stream::{Question, ReadNumber};
+
+/// Once so many rows are found they are written, while their list is still in the processor's cache.
+const WRITTEN_TOGETHER: usize = 1024;
 
 /// A lookup or a read, for all of a lane's shards. Only that lane's thread touches it.
 pub(crate) struct Fetch {
@@ -90,15 +95,6 @@ impl Fetch {
         if self.unfinished.fetch_sub(1, Relaxed) == 1 {
             lane.reports.add(shard, Report::Rows { ticket: self.ticket, rows: self.count, as_of });
         }
-    }
-}
-
-impl Early {
-    /// Writes all rows that are not late, unless the shard lacks some.
-    pub fn fill(&self, lane: &mut Common, shard: &Shard, is_marked: &mut bool) -> Option<Filled> {
-        let Self { step, ref cohort, pack, ref rows } = *self;
-        let target = Target { cohort, pack, rows, step, clocks: &shard.news.clocks };
-        fill(lane, shard, target, None, is_marked)
     }
 }
 
@@ -226,16 +222,71 @@ pub(crate) fn serve(lane: &mut Common, shard: &mut Shard) {
     shard.lookups = lookups;
 }
 
-/// Writes a pack's rows, or `only` those that were late, if each has a good copy or is still late.
+/// Writes the rows of the step after the shard's present one that are not late, for each pack that lacks none.
 ///
-/// The answers that are parked for the step count as if they were in their entries. An entry finds its own by its `place`,
-/// which is set here unless it `is_marked` already.
+/// With many shards a pack has only a few rows of each. So all packs' rows are found first and then written in one loop, whose
+/// cache misses overlap.
+pub(crate) fn fill_early(lane: &mut Common, shard: &Shard) -> Vec<(BatchId, Filled)> {
+    let all = std::mem::take(&mut lane.early);
+    let own = all.iter().filter(|it| it.step == shard.step + 1 && !it.rows.pack().rows_of(shard.id).is_empty());
+    for early in own.clone() {
+        early.rows.prefetch(shard.id);
+        let slots = shard.joints.get(early.cohort.id).map_or(&[][..], |it| it.slots_of(early.pack));
+        prefetch_cold(&slots[..slots.len().min(AHEAD)]);
+    }
+    for early in own.clone() {
+        let slots = shard.joints.get(early.cohort.id).map_or(&[][..], |it| it.slots_of(early.pack));
+        lane.directory.prefetch_ahead(slots, 0, |&slot| slot);
+    }
+    let (mut filled, mut writers) = (Vec::with_capacity(all.len()), Vec::with_capacity(all.len()));
+    let mut is_marked = false;
+    for Early { step, cohort, pack, rows } in own.filter(|it| !it.rows.is_finished(shard.id)) {
+        let target = Target { cohort, pack: *pack, rows, step: *step, clocks: &shard.news.clocks };
+        if let Some(found) = find(lane, shard, target, None, &mut is_marked, writers.len() as u32) {
+            filled.push((rows.pack().id, found));
+            writers.push(rows.writer(shard.id));
+        }
+        if lane.found.iter().map(Vec::len).sum::<usize>() >= WRITTEN_TOGETHER || !crate::ahead::tries(8) {
+            write_found(lane, &mut writers);
+        }
+    }
+    write_found(lane, &mut writers);
+    drop(writers);
+    lane.early = all;
+    filled
+}
+
+/// Writes a pack's rows, or `only` those that were late, if each has a good copy or is still late.
 fn fill(
     lane: &mut Common,
     shard: &Shard,
     target: Target<'_>,
     only: Option<&[u32]>,
     is_marked: &mut bool,
+) -> Option<Filled> {
+    let filled = find(lane, shard, target, only, is_marked, 0)?;
+    write_found(lane, &mut [target.rows.writer(shard.id)]);
+    Some(filled)
+}
+
+fn write_found(lane: &mut Common, writers: &mut [RowWriter<'_>]) {
+    let [copied, unwritten] = &lane.found;
+    gather(&lane.copies, copied, writers);
+    write_first_values(&lane.tables, unwritten, writers);
+    lane.found.iter_mut().filter(|it| !it.is_empty()).for_each(recycle);
+}
+
+/// Adds the rows that [`fill`] would write to those that the lane has found, for the `writer` with this number.
+///
+/// The answers that are parked for the step count as if they were in their entries. An entry finds its own by its `place`,
+/// which is set here unless it `is_marked` already.
+fn find(
+    lane: &mut Common,
+    shard: &Shard,
+    target: Target<'_>,
+    only: Option<&[u32]>,
+    is_marked: &mut bool,
+    writer: u32,
 ) -> Option<Filled> {
     let Target { cohort, pack, rows, step, clocks } = target;
     let Common { tables, directory, copies, found, .. } = lane;
@@ -253,7 +304,7 @@ fn fill(
     let late_slots = only.map(|numbers| Vec::from_iter(numbers.iter().map(|&it| all[it as usize])));
     let slots = late_slots.as_deref().unwrap_or(all);
     let (mut late, mut previewed, mut margin) = (Vec::new(), Vec::new(), i64::MAX);
-    found.iter_mut().for_each(recycle);
+    let (earlier, mut is_lacking) = (found.each_ref().map(Vec::len), false);
     for (i, &slot) in slots.iter().enumerate() {
         directory.prefetch_ahead(slots, i, |&slot| slot);
         let (entry, number) = (&directory[slot], only.map_or(i as u32, |numbers| numbers[i]));
@@ -274,22 +325,27 @@ fn fill(
                 late.push(number);
                 continue;
             }
-            _ => return None,
+            _ => {
+                is_lacking = true;
+                break;
+            }
         };
         let good_until = clock.saturating_add(tables[entry.table].read_bound);
         planted!(Bug::IgnoresClock, let good_until = u64::MAX / 2);
         if good_until < clocks.of(entry.table) {
-            return None;
+            is_lacking = true;
+            break;
         }
         margin = margin.min(good_until.wrapping_sub(shard.news.clocks.of(entry.table)).cast_signed());
-        found[usize::from(copies.width(copy) == 0)].push((number, copy, version));
+        found[usize::from(copies.width(copy) == 0)].push(FoundRow { writer, number, copy, version });
         if is_previewed {
             previewed.push(number);
         }
     }
+    if is_lacking {
+        found.iter_mut().zip(earlier).for_each(|(list, len)| list.truncate(len));
+        return None;
+    }
     rows.note_previewed(shard.id, previewed, only.is_some());
-    let ([copied, unwritten], mut writer) = (found, rows.writer(shard.id));
-    gather(copies, copied, &mut writer);
-    write_first_values(tables, rows.pack().rows_of(shard.id), unwritten, &mut writer);
     Some(Filled { changes: shard.changes, late, outdated_at: shard.news.pace.saturating_add_signed(margin) })
 }

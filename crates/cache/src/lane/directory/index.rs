@@ -5,8 +5,9 @@
 //! so a miss, a removal and growth never touch an entry. A full bucket passes slots on to the next and counts them,
 //! so removal leaves no tombstones to pile up under an endless stream of new ids.
 
-use embank_rows::prefetch;
+use embank_rows::lanes_holding;
 
+use crate::ahead::prefetch_cold;
 use crate::lane::values::Pages;
 
 /// A row's place among the entries.
@@ -46,8 +47,7 @@ impl Bucket {
     /// A bit for each way that has this tag.
     #[inline]
     fn ways(&self, tag: u32) -> u32 {
-        let bits: [u32; WAYS + 1] = std::array::from_fn(|way| u32::from(self.tags[way] == tag) << way);
-        bits.into_iter().fold(0, |all, bit| all | bit) & !(1 << WAYS)
+        lanes_holding(&self.tags, tag) & !(1 << WAYS)
     }
 
     #[inline]
@@ -73,7 +73,7 @@ impl Index {
 
     #[inline]
     pub fn prefetch(&self, tag: Tag) {
-        prefetch(&self.buckets[self.home(tag)..][..1]);
+        prefetch_cold(&self.buckets[self.home(tag)..][..1]);
     }
 
     /// Nearly always the slot that is filed under `tag`, if there is one. Otherwise some other slot, or 0.

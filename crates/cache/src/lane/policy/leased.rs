@@ -66,12 +66,14 @@ pub(crate) fn make_due(lane: &mut Common, shard: &mut Shard, slots: &[Slot], ste
 
 /// Plans the `step` that has gradients for these `rows`.
 pub(crate) fn plan(lane: &mut Common, shard: &Shard, rows: &[Row], step: u64) -> Plan {
-    let Common { tables, directory, held: buffers, .. } = lane;
+    let Common { tables, directory, held: buffers, spare, .. } = lane;
     let (mut plan, mut budget) = (Plan::default(), shard.share.budget);
     let ((turn, stride), has_first_part) =
         (shard.window_of(step), shard.mode == Mode::Synchronous && shard.windows.is_none());
-    plan.held.reserve(rows.len());
-    plan.last.reserve(rows.len() + shard.calendar.due_in(step).len());
+    (plan.held, plan.listed) = (spare.held.take(rows.len()), spare.listed.take(rows.len()));
+    if step == turn {
+        plan.last.reserve(rows.len() + shard.calendar.due_in(step).len());
+    }
     let add_push = |plan: &mut Plan, row: Row, entry: &Entry| {
         let is_first = entry.is(Flags::URGENT) && has_first_part;
         if is_first { &mut plan.first } else { &mut plan.last }.push(row);

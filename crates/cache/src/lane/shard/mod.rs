@@ -276,7 +276,7 @@ impl Shard {
 
     pub fn release(&mut self, lane: &mut Common, cohort: CohortId) {
         if let Some(joint) = self.joints.take(cohort) {
-            lane.unpin_all(&mut self.share, &joint.rows, |row| row.slot);
+            joint.release(lane, &mut self.share);
             self.changes += 1;
         }
     }

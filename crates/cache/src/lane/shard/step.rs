@@ -29,7 +29,7 @@ use crate::lane::common::Common;
 use crate::lane::directory::Slot;
 use crate::lane::encoding::Taken;
 use crate::lane::joint::Joint;
-use crate::lane::lookups::Filled;
+use crate::lane::lookups::{self, Filled};
 use crate::lane::policy::forecast::ExpectedPushes;
 use crate::lane::policy::{Plan, leased, solo};
 use crate::lane::values::Buffer;
@@ -199,17 +199,13 @@ impl Shard {
     /// Plans the next step if its packs are known, and writes the rows of the step after it as far as they have come.
     pub fn prepare(&mut self, lane: &mut Common) {
         let (mut joints, mut plan) = (self.joints.of_step(self.step), None);
-        if let (Some(joint), None, None) = (joints.next(), joints.next(), &self.windows) {
+        if self.windows.is_none()
+            && let (Some(joint), None) = (joints.next(), joints.next())
+        {
             plan = Some((joint.cohort.id, self.plan(lane, Some(joint), self.step)));
         }
         drop(joints);
-        let (all, mut filled, mut is_marked) = (std::mem::take(&mut lane.early), Vec::new(), false);
-        for early in all.iter().filter(|it| it.step == self.step + 1) {
-            if !early.rows.pack().rows_of(self.id).is_empty() && !early.rows.is_finished(self.id) {
-                filled.extend(early.fill(lane, self, &mut is_marked).map(|it| (early.rows.pack().id, it)));
-            }
-        }
-        lane.early = all;
+        let filled = lookups::fill_early(lane, self);
         self.prepared = Some(Prepared { changes: self.changes, plan, filled });
     }
 
@@ -406,7 +402,7 @@ impl Shard {
             self.count_rows(lane, &joint);
         }
         step.finished.iter().for_each(|&cohort| self.release(lane, cohort));
-        lane.unpin_all(&mut self.share, &joint.rows, |row| row.slot);
+        joint.release(lane, &mut self.share);
         lane.unpin_all(&mut self.share, &due, |&slot| slot);
         if self.flush_deadline().is_some() {
             self.push_old_gradients(lane);

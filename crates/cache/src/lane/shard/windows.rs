@@ -92,6 +92,8 @@ impl Shard {
         let plan = leased::plan(lane, self, &joint.rows, number);
         let due = leased::record(lane, self, &plan, number);
         hold::<false>(lane, &mut self.watermark, &plan.held, round.summands, self.step);
+        lane.spare.held.keep(plan.held);
+        lane.spare.listed.keep(plan.listed);
         for (used_in, cohort) in &step.announced {
             if self.joints.get(cohort.id).is_none() {
                 self.join(lane, cohort);
@@ -204,7 +206,14 @@ impl Shard {
 
 /// The entries of those of the `rows` that have one.
 fn find_all(lane: &Common, rows: impl Iterator<Item = (TableId, RowId)>) -> Vec<Slot> {
-    rows.filter_map(|(table, id)| lane.directory.find(lane.tables.find(table)?, id)).collect()
+    let Common { tables, directory, .. } = lane;
+    let rows = rows.filter_map(|(table, id)| tables.find(table).map(|it| (it, id, directory.tag(it, id))));
+    let rows = Vec::from_iter(rows);
+    let find = |(i, &(table, id, tag))| {
+        directory.prefetch_search(&rows, i, |it| it.2);
+        directory.search(tag, table, id)
+    };
+    rows.iter().enumerate().filter_map(find).collect()
 }
 
 /// Lists those of a window's `rows` that belong to the `trained` tables.

@@ -171,29 +171,35 @@ pub(crate) fn hold<const IS_SOLO: bool>(
     watermark.close_date(today);
 }
 
-/// Copies rows out for a trainer. Each of the `found` has the number of a row, and its copy.
-pub(crate) fn gather(copies: &Buffers<f32>, found: &[(u32, Buffer, Version)], into: &mut RowWriter<'_>) {
-    for (i, &(number, copy, version)) in found.iter().enumerate() {
-        for &(number, copy, _) in ahead(found, i, AHEAD / 2) {
-            copies.prefetch(copy);
-            into.prefetch(number as usize);
+/// A row that a lookup is about to be given.
+#[derive(Clone, Copy)]
+pub(crate) struct FoundRow {
+    /// Which of several writers it is for, and its number there.
+    pub writer: u32,
+    pub number: u32,
+    pub copy: Buffer,
+    pub version: Version,
+}
+
+/// Copies rows out for the trainers.
+pub(crate) fn gather(copies: &Buffers<f32>, found: &[FoundRow], writers: &mut [RowWriter<'_>]) {
+    for (i, row) in found.iter().enumerate() {
+        for later in ahead(found, i, AHEAD / 2) {
+            copies.prefetch(later.copy);
+            writers[later.writer as usize].prefetch(later.number as usize);
         }
-        into.put(number as usize, copies.floats(copy), version);
+        writers[row.writer as usize].put(row.number as usize, copies.floats(row.copy), row.version);
     }
 }
 
-/// The same for those of a pack's `rows` that were `found` to be unwritten.
-pub(crate) fn write_first_values(
-    tables: &Tables,
-    rows: &[PackRow],
-    found: &[(u32, Buffer, Version)],
-    into: &mut RowWriter<'_>,
-) {
-    for (i, &(number, _, version)) in found.iter().enumerate() {
-        ahead(found, i, AHEAD / 2).for_each(|later| into.prefetch(later.0 as usize));
-        let PackRow { id, table, .. } = rows[number as usize];
-        tables[table].table.spec().init.fill(id, into.row_mut(number as usize));
-        into.set_version(number as usize, version);
+/// The same for rows that were `found` to be unwritten.
+pub(crate) fn write_first_values(tables: &Tables, found: &[FoundRow], writers: &mut [RowWriter<'_>]) {
+    for (i, row) in found.iter().enumerate() {
+        ahead(found, i, AHEAD / 2).for_each(|it| writers[it.writer as usize].prefetch(it.number as usize));
+        let (into, number) = (&mut writers[row.writer as usize], row.number as usize);
+        let PackRow { id, table, .. } = into.pack_row(number);
+        tables[table].table.spec().init.fill(id, into.row_mut(number));
+        into.set_version(number, row.version);
     }
 }
 
