@@ -44,7 +44,11 @@ impl Calendar {
         if place >= self.steps.len() {
             self.steps.resize_with(place + 1, Vec::new);
         }
-        self.steps[place].push(slot);
+        let due = &mut self.steps[place];
+        if due.capacity() == 0 && crate::ahead::tries(4) {
+            due.reserve(64);
+        }
+        due.push(slot);
     }
 
     fn take_first(&mut self) -> Vec<Slot> {
