@@ -19,21 +19,3 @@ pub(crate) fn prefetch_first<T>(items: &[T]) {
         embank_rows::prefetch_at(items.as_ptr().cast(), size_of::<T>() * items.len().clamp(1, 3));
     }
 }
-
-pub(crate) static TRY: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(0);
-#[inline(always)]
-pub(crate) fn tries(bit: u32) -> bool {
-    TRY.load(std::sync::atomic::Ordering::Relaxed) & bit == 0
-}
-
-/// Asks for `items` that are probably in no cache.
-#[inline(always)]
-pub(crate) fn prefetch_cold<T>(items: &[T]) {
-    if !tries(1) {
-        embank_rows::prefetch(items);
-    } else if !items.is_empty() {
-        // An aligned item of one line needs one instruction.
-        let slack = if align_of::<T>() == 64 { 63 } else { 0 };
-        embank_rows::prefetch_at(items.as_ptr().cast(), size_of_val(items) - slack);
-    }
-}

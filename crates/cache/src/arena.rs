@@ -476,28 +476,6 @@ impl RowWriter<'_> {
         self.rows[i]
     }
 
-    /// As [`Self::put`], but past the processor's caches if the row fills whole lines.
-    #[inline]
-    pub fn stream(&mut self, i: usize, floats: &[f32], version: Version) {
-        #[cfg(target_arch = "x86_64")]
-        if self.can_stream(i) {
-            use std::arch::x86_64::{_mm_loadu_ps, _mm_stream_ps};
-            let (start, dim) = self.place(i);
-            for (at, four) in floats[..dim].as_chunks::<4>().0.iter().enumerate() {
-                // SAFETY: as for `row_mut`. The row is aligned, and dropping the writer fences these stores.
-                unsafe { _mm_stream_ps(start.add(4 * at), _mm_loadu_ps(four.as_ptr())) };
-            }
-            return self.set_version(i, version);
-        }
-        self.put(i, floats, version);
-    }
-
-    #[inline]
-    pub fn can_stream(&self, i: usize) -> bool {
-        let (start, dim) = self.place(i);
-        cfg!(target_arch = "x86_64") && (start.addr() | (dim * size_of::<f32>())).is_multiple_of(64) && crate::ahead::tries(16)
-    }
-
     /// Any floats beyond the row's width are left out.
     #[inline]
     pub fn put(&mut self, i: usize, floats: &[f32], version: Version) {
@@ -521,7 +499,7 @@ impl RowWriter<'_> {
     /// Asks memory for a row that is about to be written, if there is such a row.
     #[inline]
     pub fn prefetch(&self, i: usize) {
-        if i < self.rows.len() && !self.can_stream(i) {
+        if i < self.rows.len() {
             let (start, dim) = self.place(i);
             prefetch_at(start.cast(), dim * size_of::<f32>());
         }
@@ -543,11 +521,6 @@ impl RowWriter<'_> {
 
 impl Drop for RowWriter<'_> {
     fn drop(&mut self) {
-        #[cfg(target_arch = "x86_64")]
-        if crate::ahead::tries(16) && self.state_afterwards == OPEN {
-            // SAFETY: every such processor has SSE.
-            unsafe { std::arch::x86_64::_mm_sfence() };
-        }
         self.state.store(self.state_afterwards, Release);
     }
 }

@@ -2,9 +2,8 @@
 
 use std::sync::{Arc, OnceLock};
 
-use embank_rows::{Batch, RowId, ShardId, number};
+use embank_rows::{Batch, RowId, ShardId, number, prefetch};
 
-use crate::ahead::prefetch_cold;
 use crate::config::{Handle, Table};
 
 number! {
@@ -127,7 +126,7 @@ impl Pack {
     #[inline]
     pub fn prefetch(&self, shard: ShardId) {
         let rows = self.rows_of(shard);
-        prefetch_cold(&rows[..rows.len().min(16)]);
+        prefetch(&rows[..rows.len().min(16)]);
     }
 
     /// The shards that have any of its rows.

@@ -88,7 +88,6 @@ impl Joint {
         let packs = packs.take(cohort.packs.len()).inspect(|pack| pack.prefetch(shard));
         let count = packs.map(|pack| pack.rows_of(shard).len()).sum();
         let Common { directory, sought, spare, .. } = lane;
-        directory.prefetch_free(share);
         let mut starts = spare.starts.take(cohort.packs.len() + 1);
         recycle(sought);
         for (number, pack) in (0..).zip(&cohort.packs) {

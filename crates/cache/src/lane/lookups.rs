@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use embank_planted::planted;
-use embank_rows::ShardId;
+use embank_rows::{ShardId, prefetch};
 use embank_wire::Time;
 
 use super::answers::{Arrived, Destination, Outcome};
@@ -18,7 +18,7 @@ use super::common::{Common, recycle};
 use super::directory::Flags;
 use super::shard::{Clocks, Shard};
 use super::values::kernels::{FoundRow, gather, write_first_values};
-use crate::ahead::{AHEAD, prefetch_cold};
+use crate::ahead::AHEAD;
 use crate::arena::{PackRows, RowWriter};
 use crate::batch::BatchId;
 use crate::command::{Report, Ticket};
@@ -228,16 +228,14 @@ pub(crate) fn serve(lane: &mut Common, shard: &mut Shard) {
 /// cache misses overlap.
 pub(crate) fn fill_early(lane: &mut Common, shard: &Shard) -> Vec<(BatchId, Filled)> {
     let all = std::mem::take(&mut lane.early);
-    let own = all.iter().filter(|it| it.step == shard.step + 1 && !it.rows.pack().rows_of(shard.id).is_empty());
-    for early in own.clone() {
+    let own =
+        all.iter().filter(|it| it.step == shard.step + 1 && !it.rows.pack().rows_of(shard.id).is_empty());
+    let slots_of = |it: &Early| shard.joints.get(it.cohort.id).map_or(&[][..], |own| own.slots_of(it.pack));
+    for (early, slots) in own.clone().map(|it| (it, slots_of(it))) {
         early.rows.prefetch(shard.id);
-        let slots = shard.joints.get(early.cohort.id).map_or(&[][..], |it| it.slots_of(early.pack));
-        prefetch_cold(&slots[..slots.len().min(AHEAD)]);
+        prefetch(&slots[..slots.len().min(AHEAD)]);
     }
-    for early in own.clone() {
-        let slots = shard.joints.get(early.cohort.id).map_or(&[][..], |it| it.slots_of(early.pack));
-        lane.directory.prefetch_ahead(slots, 0, |&slot| slot);
-    }
+    own.clone().for_each(|it| lane.directory.prefetch_ahead(slots_of(it), 0, |&slot| slot));
     let (mut filled, mut writers) = (Vec::with_capacity(all.len()), Vec::with_capacity(all.len()));
     let mut is_marked = false;
     for Early { step, cohort, pack, rows } in own.filter(|it| !it.rows.is_finished(shard.id)) {
@@ -246,7 +244,7 @@ pub(crate) fn fill_early(lane: &mut Common, shard: &Shard) -> Vec<(BatchId, Fill
             filled.push((rows.pack().id, found));
             writers.push(rows.writer(shard.id));
         }
-        if lane.found.iter().map(Vec::len).sum::<usize>() >= WRITTEN_TOGETHER || !crate::ahead::tries(8) {
+        if lane.found.iter().map(Vec::len).sum::<usize>() >= WRITTEN_TOGETHER {
             write_found(lane, &mut writers);
         }
     }

@@ -70,7 +70,6 @@ impl Lane {
     /// The lane that owns these `shards` of a `cluster`, none of which is connected yet. It takes them in this order, so those
     /// of one server should be together.
     pub fn new(config: &HostConfig, cluster: ClusterId, shards: impl IntoIterator<Item = ShardId>) -> Self {
-        crate::ahead::TRY.store(std::env::var("OFF").map_or(0, |it| it.parse().unwrap()), std::sync::atomic::Ordering::Relaxed);
         let (ids, mut places) = (Vec::from_iter(shards), vec![None; config.shards as usize]);
         (0..).zip(&ids).for_each(|(place, id)| places[id.0 as usize] = Some(place));
         Self {

@@ -6,6 +6,9 @@ use super::directory::Slot;
 use super::joint::{Row, Source};
 use super::values::kernels::HeldRow;
 
+/// The list of one huge batch is not kept.
+const MOST_BYTES: usize = 2 << 20;
+
 /// One list of each kind.
 #[derive(Default)]
 pub(crate) struct SpareLists {
@@ -30,7 +33,7 @@ impl<T> Spare<T> {
     #[inline]
     pub fn take(&mut self, items: usize) -> Vec<T> {
         let spare = std::mem::take(&mut self.0);
-        match (items..=2 * items + 16).contains(&spare.capacity()) && crate::ahead::tries(4) {
+        match (items..=2 * items + 16).contains(&spare.capacity()) {
             true => spare,
             // Shards' lists differ a little, and this one should do for the next.
             false => Vec::with_capacity(items + (items / 2).min(4 * items.isqrt())),
@@ -40,6 +43,6 @@ impl<T> Spare<T> {
     #[inline]
     pub fn keep(&mut self, mut list: Vec<T>) {
         list.clear();
-        self.0 = list;
+        self.0 = if list.capacity() * size_of::<T>() <= MOST_BYTES { list } else { Vec::new() };
     }
 }

@@ -5,9 +5,8 @@
 //! so a miss, a removal and growth never touch an entry. A full bucket passes slots on to the next and counts them,
 //! so removal leaves no tombstones to pile up under an endless stream of new ids.
 
-use embank_rows::lanes_holding;
+use embank_rows::{lanes_holding, prefetch};
 
-use crate::ahead::prefetch_cold;
 use crate::lane::values::Pages;
 
 /// A row's place among the entries.
@@ -73,7 +72,7 @@ impl Index {
 
     #[inline]
     pub fn prefetch(&self, tag: Tag) {
-        prefetch_cold(&self.buckets[self.home(tag)..][..1]);
+        prefetch(&self.buckets[self.home(tag)..][..1]);
     }
 
     /// Nearly always the slot that is filed under `tag`, if there is one. Otherwise some other slot, or 0.

@@ -11,28 +11,23 @@ mod entry;
 mod index;
 mod keeping;
 
-use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
 
-use embank_rows::{RowId, mix};
+use embank_rows::{RowId, mix, prefetch};
 
 pub(crate) use self::entry::{Entry, Flags};
 pub(crate) use self::index::{Slot, Tag};
 pub(crate) use self::keeping::Budget;
 use self::keeping::Sightings;
 use super::values::{Buffer, Pages};
-use crate::ahead::{AHEAD, ahead, prefetch_cold};
+use crate::ahead::{AHEAD, ahead};
 use crate::config::Handle;
 
 /// A share takes entries so many at a time, which is one small page.
-const RUN_ENTRIES: u32 = u64::BITS;
-/// How far beyond a new entry the next ones are asked for.
-const NEW_AHEAD: u32 = 8;
+const RUN_ENTRIES: u32 = 64;
 
 pub(crate) struct Directory {
     entries: Pages<Entry>,
-    /// For each run, a bit for each entry that is free.
-    free: Vec<u64>,
     index: index::Index,
     /// What a row of each table costs, by handle.
     row_bytes: Vec<u32>,
@@ -46,9 +41,6 @@ pub(crate) struct Share {
     runs: Vec<Slot>,
     /// How many of their entries were ever in use.
     len: u32,
-    /// The numbers of the runs that have free entries. A step's new rows fill one run after another, so that all later
-    /// passes over them read memory nearly in order.
-    runs_with_room: VecDeque<u32>,
     free: Vec<Slot>,
     /// CLOCK's hand, among those.
     hand: u32,
@@ -57,8 +49,8 @@ pub(crate) struct Share {
 
 impl Share {
     pub fn new(bytes: u64) -> Self {
-        let (runs, runs_with_room, free, sightings) = Default::default();
-        Self { budget: Budget::new(bytes), runs, len: 0, runs_with_room, free, hand: 0, sightings }
+        let (runs, free, sightings) = Default::default();
+        Self { budget: Budget::new(bytes), runs, len: 0, free, hand: 0, sightings }
     }
 
     /// How many entries it has, in use or not.
@@ -81,7 +73,7 @@ impl Directory {
     /// For rows that cost so many `bytes` in all.
     pub fn new(bytes: u64, seed: u64) -> Self {
         let entries = Pages::new((bytes.min(1 << 36) / 256) as usize);
-        Self { entries, free: Vec::new(), index: index::Index::new(), row_bytes: Vec::new(), seed }
+        Self { entries, index: index::Index::new(), row_bytes: Vec::new(), seed }
     }
 
     /// Takes the table with the next handle. What its rows cost never changes.
@@ -120,7 +112,7 @@ impl Directory {
         if let Some(later) = share.free.len().checked_sub(AHEAD) {
             self.prefetch(share.free[later]);
         }
-        let slot = share.free.pop().or_else(|| self.take_free(share)).unwrap_or_else(|| self.extend(share));
+        let slot = share.free.pop().unwrap_or_else(|| self.extend(share));
         (self[slot].id, self[slot].table) = (id, table);
         self.index.insert(tag, slot);
         share.budget.bytes += self.cost(table);
@@ -139,12 +131,7 @@ impl Directory {
         assert!(!held.exists(), "no gradient is dropped with its entry");
         share.budget.bytes -= self.cost(table);
         self.index.remove(self.tag(table, id), slot);
-        if !crate::ahead::tries(2) { share.free.push(slot); return copy; }
-        let free = &mut self.free[(slot / RUN_ENTRIES) as usize];
-        if *free == 0 {
-            share.runs_with_room.push_back(slot / RUN_ENTRIES);
-        }
-        *free |= 1 << (slot % RUN_ENTRIES);
+        share.free.push(slot);
         copy
     }
 
@@ -172,7 +159,7 @@ impl Directory {
 
     #[inline]
     pub fn prefetch(&self, slot: Slot) {
-        prefetch_cold(self.entries.get(slot as usize..=slot as usize).unwrap_or_default());
+        prefetch(self.entries.get(slot as usize..=slot as usize).unwrap_or_default());
     }
 
     /// In a loop over `items`, at `i`: asks for later entries.
@@ -204,8 +191,7 @@ impl Directory {
             assert!(is_indexed || !entry.is_in_use(), "every entry is indexed");
         }
         let in_use = self.select(share, |_| true);
-        let free = share.runs_with_room.iter().map(|&run| self.free[run as usize].count_ones() as usize);
-        assert_eq!(in_use.len() + free.sum::<usize>(), share.len as usize, "just the rows in use have entries");
+        assert_eq!(in_use.len() + share.free.len(), share.len as usize, "just the rows in use have entries");
         assert_eq!(share.budget.bytes, in_use.iter().map(|&slot| self.cost(self[slot].table)).sum::<u64>());
     }
 
@@ -215,36 +201,8 @@ impl Directory {
         self.index.find(tag, |slot| (self[slot].id, self[slot].table) == (id, table))
     }
 
-    /// It takes from the run that has had room for longest, and so probably has the most.
-    #[inline]
-    fn take_free(&mut self, share: &mut Share) -> Option<Slot> {
-        let run = *share.runs_with_room.front()?;
-        let free = &mut self.free[run as usize];
-        let slot = run * RUN_ENTRIES + free.trailing_zeros();
-        *free &= *free - 1;
-        if *free == 0 {
-            share.runs_with_room.pop_front();
-            self.prefetch_free(share);
-        } else {
-            self.prefetch((slot + NEW_AHEAD).min(slot | (RUN_ENTRIES - 1)));
-        }
-        Some(slot)
-    }
-
-    /// Asks for the entries that a share's next new rows will get.
-    pub fn prefetch_free(&self, share: &Share) {
-        for &run in share.runs_with_room.iter().take(2) {
-            let mut free = self.free[run as usize];
-            for _ in 0..free.count_ones().min(NEW_AHEAD) {
-                self.prefetch(run * RUN_ENTRIES + free.trailing_zeros());
-                free &= free - 1;
-            }
-        }
-    }
-
     fn extend(&mut self, share: &mut Share) -> Slot {
         if share.len.is_multiple_of(RUN_ENTRIES) {
-            self.free.push(0);
             share.runs.push(self.entries.len() as Slot);
             self.entries.grow(self.entries.len() + RUN_ENTRIES as usize, Entry::default());
         }

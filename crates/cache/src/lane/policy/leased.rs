@@ -18,6 +18,9 @@ use crate::lane::joint::Row;
 use crate::lane::shard::Shard;
 use crate::lane::values::kernels::HeldRow;
 
+/// A step's list in a [`Calendar`] begins with room for so many rows, which saves it four moves.
+const FIRST_ROWS: usize = 64;
+
 /// For each step from some `first` on, the rows whose leases end in it. It pins them, and counts them as kept.
 #[derive(Default)]
 pub(crate) struct Calendar {
@@ -45,8 +48,8 @@ impl Calendar {
             self.steps.resize_with(place + 1, Vec::new);
         }
         let due = &mut self.steps[place];
-        if due.capacity() == 0 && crate::ahead::tries(4) {
-            due.reserve(64);
+        if due.capacity() == 0 {
+            due.reserve(FIRST_ROWS);
         }
         due.push(slot);
     }

@@ -9,6 +9,7 @@ pub(crate) mod solo;
 
 use super::directory::Slot;
 use super::joint::Row;
+use super::spare::SpareLists;
 use super::values::kernels::HeldRow;
 use crate::config::Handle;
 
@@ -29,4 +30,13 @@ pub(crate) struct Plan {
     pub early: Vec<(Slot, Handle, bool)>,
     /// Whether it pushes rows of exact tables that the shard was not told to expect.
     pub breaks_forecast: bool,
+}
+
+impl Plan {
+    /// Once all else is done: returns [`Self::last`], and leaves the other lists to the next plan.
+    pub fn take_last(self, spare: &mut SpareLists) -> Vec<Row> {
+        spare.held.keep(self.held);
+        spare.listed.keep(self.listed);
+        self.last
+    }
 }

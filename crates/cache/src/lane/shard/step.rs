@@ -388,7 +388,8 @@ impl Shard {
             }
             Mode::Synchronous => {
                 hold::<false>(lane, &mut self.watermark, &plan.held, round.summands, self.step);
-                writing::push_part(lane, self, round, plan.last, Part::Last);
+                let last = plan.take_last(&mut lane.spare);
+                writing::push_part(lane, self, round, last, Part::Last);
             }
         }
         self.watermark.finish_calls_of(&step.joint);

@@ -92,8 +92,7 @@ impl Shard {
         let plan = leased::plan(lane, self, &joint.rows, number);
         let due = leased::record(lane, self, &plan, number);
         hold::<false>(lane, &mut self.watermark, &plan.held, round.summands, self.step);
-        lane.spare.held.keep(plan.held);
-        lane.spare.listed.keep(plan.listed);
+        let last = plan.take_last(&mut lane.spare);
         for (used_in, cohort) in &step.announced {
             if self.joints.get(cohort.id).is_none() {
                 self.join(lane, cohort);
@@ -101,7 +100,7 @@ impl Shard {
             self.joints.get_mut(cohort.id).expect("it was just joined").step = Some(*used_in);
         }
         if is_turn {
-            self.take_turn(lane, window, round, plan.last);
+            self.take_turn(lane, window, round, last);
         } else if seems_drained && self.watermark.holds_any() {
             // A flush has told the shard that the host holds nothing, and a save would go by that until the next turn.
             writing::push_nothing(lane, self);

@@ -3,9 +3,10 @@
 //! With a buffer from the allocator for each row, that took a third of a lane's time, and small pages much of
 //! the rest. A pool keeps the size that it has had, until other widths need the memory and all are [packed](Buffers::pack).
 
+use embank_rows::prefetch;
+
 use super::free_list::FreeList;
 use super::pages::Pages;
-use crate::ahead::prefetch_cold;
 
 /// The processor streams the rest of a wider row by itself.
 const MAX_PREFETCH_FLOATS: usize = 128;
@@ -40,14 +41,14 @@ pub(crate) struct Buffers<T> {
 struct Pool<T> {
     width: usize,
     floats: Pages<f32>,
-    notes: Pages<T>,
+    notes: Vec<T>,
     free: FreeList,
 }
 
 impl<T: Copy + Default> Buffers<T> {
     /// For a cache of so many `bytes`.
     pub fn new(bytes: u64) -> Self {
-        let none = Pool { notes: Pages::filled(1, T::default()), ..Pool::new(0, 0) };
+        let none = Pool { notes: vec![T::default()], ..Pool::new(0, 0) };
         let expected_floats = (bytes.min(1 << 36) / 4) as usize;
         Self { pools: vec![none], expected_floats, used_floats: 0, most_used_floats: 0 }
     }
@@ -63,11 +64,11 @@ impl<T: Copy + Default> Buffers<T> {
         self.most_used_floats = self.most_used_floats.max(self.used_floats);
         let Pool { floats, notes, free, .. } = &mut self.pools[pool];
         if let Some(later) = free.later() {
-            prefetch_cold(&floats[later as usize * width..][..width.min(MAX_PREFETCH_FLOATS)]);
-            prefetch_cold(std::slice::from_ref(&notes[later as usize]));
+            prefetch(&floats[later as usize * width..][..width.min(MAX_PREFETCH_FLOATS)]);
+            prefetch(std::slice::from_ref(&notes[later as usize]));
         }
         let index = free.take().unwrap_or_else(|| {
-            notes.grow(notes.len() + 1, T::default());
+            notes.push(T::default());
             floats.grow(notes.len() * width, 0.0);
             notes.len() as u32 - 1
         });
@@ -107,6 +108,7 @@ impl<T: Copy + Default> Buffers<T> {
             assert_eq!(std::mem::take(&mut pool.free).len(), 0, "every buffer in use was named");
             pool.floats.truncate(count * pool.width);
             pool.notes.truncate(count);
+            pool.notes.shrink_to_fit();
         }
     }
 
@@ -147,22 +149,21 @@ impl<T: Copy + Default> Buffers<T> {
 
     #[inline]
     pub fn prefetch_note(&self, buffer: Buffer) {
-        prefetch_cold(std::slice::from_ref(self.note(buffer)));
+        prefetch(std::slice::from_ref(self.note(buffer)));
     }
 
     #[inline]
     pub fn prefetch(&self, buffer: Buffer) {
         if buffer.exists() {
             let floats = self.floats(buffer);
-            prefetch_cold(&floats[..floats.len().min(MAX_PREFETCH_FLOATS)]);
+            prefetch(&floats[..floats.len().min(MAX_PREFETCH_FLOATS)]);
         }
     }
 }
 
-impl<T: Copy> Pool<T> {
+impl<T> Pool<T> {
     fn new(width: usize, expected_floats: usize) -> Self {
-        let notes = Pages::new(expected_floats / width.max(16));
-        Self { width, floats: Pages::new(expected_floats), notes, free: FreeList::default() }
+        Self { width, floats: Pages::new(expected_floats), notes: Vec::new(), free: FreeList::default() }
     }
 }
 

@@ -188,24 +188,17 @@ pub(crate) fn gather(copies: &Buffers<f32>, found: &[FoundRow], writers: &mut [R
             copies.prefetch(later.copy);
             writers[later.writer as usize].prefetch(later.number as usize);
         }
-        writers[row.writer as usize].stream(row.number as usize, copies.floats(row.copy), row.version);
+        writers[row.writer as usize].put(row.number as usize, copies.floats(row.copy), row.version);
     }
 }
 
 /// The same for rows that were `found` to be unwritten.
 pub(crate) fn write_first_values(tables: &Tables, found: &[FoundRow], writers: &mut [RowWriter<'_>]) {
-    let mut first = [0.0; 256];
     for (i, row) in found.iter().enumerate() {
         ahead(found, i, AHEAD / 2).for_each(|it| writers[it.writer as usize].prefetch(it.number as usize));
         let (into, number) = (&mut writers[row.writer as usize], row.number as usize);
         let PackRow { id, table, .. } = into.pack_row(number);
-        let spec = tables[table].table.spec();
-        if let Some(first) = first.get_mut(..spec.dim).filter(|_| into.can_stream(number)) {
-            spec.init.fill(id, first);
-            into.stream(number, first, row.version);
-            continue;
-        }
-        spec.init.fill(id, into.row_mut(number));
+        tables[table].table.spec().init.fill(id, into.row_mut(number));
         into.set_version(number, row.version);
     }
 }
