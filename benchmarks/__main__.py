@@ -21,6 +21,7 @@ CASES = {
     "torchrec_moves": {"moves": "One rank and four import TorchRec's checkpoint, and write one again"},
     "on_gpu": {"gpu": "A step on a GPU: a model of 43 ms, DLRM and DCNv2, beside tables in its memory"},
     "step_cost": {"cost": "A step's CPU with up to 480 shards, 800 tables or 250 hosts"},
+    "host_cpu": {"samples": "The CPU for a sample on hosts and servers, and the most that a host carries"},
     "delays": {
         "delay": "What distance, pauses, a killed server and many servers cost a step, in windows or not"
     },
