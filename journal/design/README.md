@@ -189,4 +189,6 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [hot-rows](hot-rows.md): the trainer's state machine for windows, what happens when a call fails in it, and what hot rows cost a step.
 - [long-rounds-under-faults](long-rounds-under-faults.md): the model, simulator and audit of windows, the faults that they found, and the planted bugs.
 - [long-rounds-measured](long-rounds-measured.md): windows, cheaper rows and the scoreboard timed against 0.4.0, with each mark met or missed.
+- [news-in-windows](news-in-windows.md): why lookups in windows waited for the open round, and the timer that renews their news.
+- [lanes-in-windows](lanes-in-windows.md): where a host's CPU goes in windows, the changes that gained a little, and those that gained nothing.
 - [long-rounds-gate](long-rounds-gate.md): what windows cost in loss and bytes, how the rule for hot rows was tuned, and the traffic on which it fails.
