@@ -68,7 +68,7 @@ def sums():
 
     ring     Gloo's own, which adds in 16 bits
     halving  Ours on a grid whose axes all have two ranks, which is halving and doubling
-    flat     Ours with one axis
+    hosts    Ours with one axis within a host, and one across all hosts
     grid     Ours as it is
 
     With fewer cores than ranks, the time is mostly the CPU of all ranks together, which is shown too.
@@ -76,7 +76,7 @@ def sums():
     parser = Options(sums)
     parser.add("--hosts", 8, "a power of two")
     parser.add("--ranks", 4, "on each host, likewise")
-    parser.add("--rows", [0, 1024, 16384])
+    parser.add("--rows", [0, 256, 1024])
     parser.add("--repeats", 20)
     options = parser.parse()
     print_table(on_ranks(options.hosts * options.ranks, time_sums, options))
@@ -94,7 +94,7 @@ def time_sums(options):
 
     size, table = dist.get_world_size(), []
     torch.manual_seed(dist.get_rank())
-    axes = {"halving": [2] * (size.bit_length() - 1), "flat": [size], "grid": None}
+    axes = {"halving": [2] * (size.bit_length() - 1), "hosts": [options.ranks, options.hosts][options.ranks == 1 :], "grid": None}
     ways = {"ring": ring} | {name: ours(name, it) for name, it in axes.items()}
     for rows in options.rows:
         given, times = torch.rand(64 * rows + 32), {name: [] for name in ways}

@@ -21,7 +21,7 @@ def floats_of(rank, length):
 def sum_in_each_layout(layouts, _table, rank):
     for number, layout in enumerate(layouts):
         grid = Grid(f"grid-{number}", layout, rank, CPU)
-        for length in 1, 7, 10_001:
+        for length in 1, 7, 10_001, 100_003:
             grid.sum(ours := floats_of(rank, length), length, timeout=60)
             exact = sum(floats_of(it, length).double() for it in range(6))
             assert (ours - exact).abs().max() < (1e-5 if layout.is_exact else 0.1)
@@ -50,9 +50,9 @@ def test_a_sum_over_2000_ranks_keeps_a_lone_flag_and_does_not_stall():
             return SimpleNamespace(wait=bool)
 
     sizes = Layout(tuple(it // 8 for it in range(2000)), False, False).axes()
-    assert sizes == [8, 10, 25]
+    assert sizes == [8, 5, 5, 5, 2]
     axes = [Axis(size, math.prod(sizes[:at])) for at, size in enumerate(sizes)]
-    assert add_up(torch.ones(4000), axes, torch.bfloat16, CPU)[:2].tolist() == [2000, 1]
+    assert add_up(torch.ones(100_000), axes, torch.bfloat16, CPU)[:2].tolist() == [2000, 1]
 
 
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])

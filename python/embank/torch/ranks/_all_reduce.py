@@ -2,8 +2,8 @@
 
 A ring takes two hops for each rank, and would round a 16-bit sum at every one. So the ranks stand in a grid,
 whose first axis lies within a host. Along each axis in turn they exchange slices, and each adds up its own
-slice in 32 bits. The sums then go back the same way. Every float is added up by one rank, so all get the same
-bits, and a host's link carries no more bytes than in a ring. See `journal/design/windows-in-pytorch.md`.
+slice in 32 bits. The sums then go back the same way. Once a slice is short, all ranks of an axis add up all
+of it, which saves the way back. See `journal/design/windows-in-pytorch.md`.
 """
 
 from __future__ import annotations
@@ -13,6 +13,7 @@ import threading
 from collections import Counter
 from collections.abc import Sequence
 from contextlib import nullcontext
+from functools import reduce
 from queue import SimpleQueue
 from typing import Any, NamedTuple
 from weakref import finalize, proxy
@@ -26,8 +27,8 @@ from torch import Tensor
 from embank import Job, Unavailable
 from embank.torch.ranks._ranks import Arrivals, default_store
 
-# Along an axis each rank sends a message to every other. A longer one is split in two, at two more hops.
-_LONGEST_AXIS = 32
+# A rank may send so many bytes more than in a ring, to save messages.
+_SPARE_BYTES = 16 << 10
 # A rank that has waited so long says that it has come, so that a timeout can name the others.
 _LONG_WAIT_S = 1.0
 
@@ -42,11 +43,13 @@ class Layout(NamedTuple):
     uses_nccl: bool
 
     def axes(self) -> list[int]:
+        """Along an axis each rank sends a message to every other, so those across hosts are short."""
         within = math.gcd(*Counter(self.hosts).values())
-        across = len(self.hosts) // within
-        divisors = (it for it in range(math.isqrt(across), 0, -1) if across % it == 0)
-        first = next(divisors) if across > _LONGEST_AXIS else 1
-        return [it for it in (within, first, across // first) if it > 1]
+        left, across = len(self.hosts) // within, []
+        for size in 4, *range(2, left + 1):
+            while left % size == 0:
+                left, across = left // size, [*across, size]
+        return [within] * (within > 1) + sorted(across, reverse=True)
 
 
 def uses_nccl(group: dist.ProcessGroup | None, device: torch.device) -> bool:
@@ -62,14 +65,22 @@ def add_up(floats: Tensor, groups: Sequence[Any], dtype: torch.dtype, device: to
         group.alltoall_base(received, slices, [], [], dist.AllToAllOptions()).wait()
         return received
 
+    def total(slices: Tensor) -> Tensor:
+        """In one order, since ``sum()`` may take another on another processor."""
+        first, *others = slices.float()
+        return reduce(Tensor.add_, others, first).to(dtype)
+
+    def over(groups: Sequence[Any], part: Tensor) -> Tensor:
+        if (sum(it.size() - 1 for it in groups) - 2) * part.nbytes <= _SPARE_BYTES:
+            return reduce(lambda part, it: total(exchange(part.repeat(it.size(), 1), it)), groups, part)
+        group, size = groups[0], groups[0].size()
+        own = over(groups[1:], total(exchange(part.view(size, -1), group)))
+        return exchange(own.repeat(size, 1), group).view(-1)
+
     length = len(floats)
     part = torch.empty(length + -length % math.prod(it.size() for it in groups), dtype=dtype, device=device)
     part[:length], part[length:] = floats.to(device), 0
-    for group in groups:
-        part = exchange(part.view(group.size(), -1), group).sum(0, dtype=torch.float32).to(dtype)
-    for group in reversed(groups):
-        part = exchange(part.repeat(group.size(), 1), group).view(-1)
-    return part[:length].cpu()
+    return over(groups, part)[:length].cpu()
 
 
 class _Sum:
