@@ -94,7 +94,11 @@ def time_sums(options):
 
     size, table = dist.get_world_size(), []
     torch.manual_seed(dist.get_rank())
-    axes = {"halving": [2] * (size.bit_length() - 1), "hosts": [options.ranks, options.hosts][options.ranks == 1 :], "grid": None}
+    axes = {
+        "halving": [2] * (size.bit_length() - 1),
+        "hosts": [options.ranks, options.hosts][options.ranks == 1 :],
+        "grid": None,
+    }
     ways = {"ring": ring} | {name: ours(name, it) for name, it in axes.items()}
     for rows in options.rows:
         given, times = torch.rand(64 * rows + 32), {name: [] for name in ways}
