@@ -10,9 +10,10 @@ A day must appear whole. Write it under a name that begins with a dot or an unde
 import re
 import sys
 import time
+from bisect import bisect
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
-from itertools import accumulate, chain, repeat
+from itertools import accumulate, chain, pairwise, repeat
 from pathlib import Path
 from typing import Any
 
@@ -149,8 +150,11 @@ def _part(stretches: Sequence[range], first: int, end: int) -> list[range]:
 
 def _deal(stretches: Sequence[range], ranks: int) -> list[list[range]]:
     """Into shares that differ by one sample at most."""
-    total = sum(map(len, stretches))
-    return [_part(stretches, total * it // ranks, total * (it + 1) // ranks) for it in range(ranks)]
+    starts, shares = [*accumulate(map(len, stretches), initial=0)], []
+    for first, end in pairwise(starts[-1] * it // ranks for it in range(ranks + 1)):
+        at = bisect(starts, first) - 1
+        shares.append(_part(stretches[at : bisect(starts, end)], first - starts[at], end - starts[at]))
+    return shares
 
 
 def _chunks(

@@ -23,7 +23,7 @@ def in_onnx_runtime(exported, folder, address):
     """Returns a function of the model's arguments, which uses no PyTorch to compute."""
     sessions, client = [], triton.InferenceServerClient(address)
     for name in "ids", "program":
-        torch.onnx.export(getattr(exported, name), f=folder / f"{name}.onnx", verbose=False)
+        torch.onnx.export(getattr(exported, name), f=folder / f"{name}.onnx", dynamo=True, verbose=False)
         sessions.append(onnxruntime.InferenceSession(folder / f"{name}.onnx"))
 
     def run(session, arrays):

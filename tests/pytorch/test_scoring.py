@@ -184,12 +184,26 @@ def test_a_model_follows_versions_and_pins_and_no_call_mixes_two(add_version, ur
             for _ in range(8):
                 last = add_version()
             wait_until(lambda: loaded.number == last, "the model has followed")
-            assert model(SEVEN)[0] == 9
+            assert model(SEVEN)[0] == 9 and export(model, torch.tensor([7, 8])).version == last
             run_embank("pin", tmp_path / "served", first)
             wait_until(lambda: model(SEVEN)[0] == 1, "the model has gone back")
         finally:
             done.set()
     assert [it.result() for it in calls] and not loaded.is_stale
+
+
+def test_a_change_of_version_waits_for_the_call_that_is_under_way(add_version, tmp_path):
+    loaded, pool = load_version(tmp_path / "served", model := Sum()), ThreadPoolExecutor(1)
+
+    def begin_a_change():
+        add_version()
+        change = pool.submit(loaded.refresh)
+        wait_until(lambda: loaded._is_changing or change.done(), "the next version has been read")
+
+    model.meanwhile = begin_a_change
+    assert model(SEVEN) == (1, 0)
+    model.meanwhile = pool.shutdown
+    assert model(SEVEN) == (2, 0)
 
 
 def test_a_call_whose_version_is_given_up_is_repeated_or_raises(add_version, tmp_path):

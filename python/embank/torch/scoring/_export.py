@@ -38,7 +38,7 @@ def export(model: nn.Module, example: Any) -> Exported:
     """Makes ``torch.export`` programs of a model that has a version, for runtimes such as ONNX's.
 
     The rows are inputs, so one call of ``embank serve`` fetches those of all tables. The dense weights are
-    part of the program, so export each version that you deploy.
+    part of the program, so export each version that you deploy. Other threads' calls wait meanwhile.
 
     Args:
         model: One that has been given to :func:`load_version`.
@@ -57,14 +57,15 @@ def export(model: nn.Module, example: Any) -> Exported:
     if not isinstance(loaded := next(found, None), LoadedVersion):
         raise ValueError("publish the model, and export a new one that load_version has given that version")
     inputs = example if type(example) is tuple else (example,)
-    with loaded.held() as number, torch.no_grad():
+    loaded._refuse_if_held("export")
+    with loaded._refreshing, loaded._alone(), torch.no_grad():  # Tracing swaps the model's weights for fakes.
         asked = _Ids(model, loaded).record(inputs, loaded._look_up)
         ids = _export(_Ids(model, loaded), inputs)
         if not all(map(torch.equal, ids.module()(inputs), asked.values())):
             raise ValueError("the model computes some ids from other rows. Export the two parts apart.")
         dims = {it.name: it.dim for it in loaded._tables}
         rows = [loaded._look_up(table, dims[table], it) for table, it in asked.items()]
-        return Exported([*asked], ids, _export(_Scores(model, loaded), inputs, rows), number)
+        return Exported([*asked], ids, _export(_Scores(model, loaded), inputs, rows), loaded.number)
 
 
 def _export(module: nn.Module, *arguments: Any) -> ExportedProgram:

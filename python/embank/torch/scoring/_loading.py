@@ -135,8 +135,7 @@ class LoadedVersion:
 
     def refresh(self) -> bool:
         """Takes the latest or the pinned version, and returns whether that was another."""
-        if self._thread.holds:
-            raise RuntimeError("refresh() would wait for ever inside held(), or inside a call of the model")
+        self._refuse_if_held("refresh")
         with self._refreshing:
             try:
                 found = self._source.other_than(self.number)
@@ -146,14 +145,8 @@ class LoadedVersion:
                 raise
             self._failure = ""
             if found:
-                with self._lock:
-                    self._is_changing = True
-                    try:
-                        self._lock.wait_for(lambda: not self._holders)
-                        self._set(found, weights)
-                    finally:
-                        self._is_changing = False
-                        self._lock.notify_all()
+                with self._alone():
+                    self._set(found, weights)
             return found is not None
 
     @contextmanager
@@ -172,6 +165,25 @@ class LoadedVersion:
             with self._lock:
                 self._holders, self._thread.holds = self._holders - 1, self._thread.holds - 1
                 self._lock.notify_all()
+
+    @contextmanager
+    def _alone(self) -> Iterator[None]:
+        """Keeps the other threads' calls out. Only the thread that has ``_refreshing`` may ask."""
+        self._thread.holds += 1
+        try:
+            with self._lock:
+                self._is_changing = True
+                self._lock.wait_for(lambda: not self._holders)
+            yield
+        finally:
+            self._thread.holds -= 1
+            with self._lock:
+                self._is_changing = False
+                self._lock.notify_all()
+
+    def _refuse_if_held(self, call: str) -> None:
+        if self._thread.holds:
+            raise RuntimeError(f"{call}() would wait for ever inside held(), or inside a call of the model")
 
     def _holding(self, forward: Callable[..., Any]) -> Callable[..., Any]:
         @wraps(forward)
