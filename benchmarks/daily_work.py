@@ -82,6 +82,13 @@ def read_on_one_core(path, samples):
     return samples / (time.process_time() - began)
 
 
+class ByField(nn.Sequential):
+    """It makes a lookup for each field."""
+
+    def forward(self, ids):
+        return self[2](torch.cat([self[0](it) for it in ids.T], 1))
+
+
 def score(folder, rows, dim, rng):
     def new():
         return nn.Sequential(nn.Embedding(rows, dim, device="meta"), nn.Flatten(), nn.Linear(FIELDS * dim, 1))
@@ -108,7 +115,8 @@ def score(folder, rows, dim, rng):
         for samples in 1, 512:
             found[f"call_{samples}_ms"] = milliseconds(local, samples)
             found[f"served_call_{samples}_ms"] = milliseconds(remote, samples)
-        found["served_by_field_ms"] = milliseconds(lambda ids: [remote[0](it) for it in ids.T], 1)
+        embank.torch.load_version(address, by_field := ByField(*new()))
+        found["served_by_field_ms"] = milliseconds(by_field, 1)
     finally:
         node.kill()
     return found

@@ -3,11 +3,13 @@
 import multiprocessing
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import Mock
 
 import pytest
 import torch
 from deployed import Serving, in_onnx_runtime
 from torch import nn
+from tritonclient.grpc import InferenceServerClient
 
 import embank
 from embank.torch import RowsMismatch, ServedTable, WeightError, convert, export, load_version, publish
@@ -125,7 +127,7 @@ def test_every_way_of_scoring_gives_the_trained_models_result(trained, tmp_path)
             )
 
         in_onnx = in_onnx_runtime(exported, tmp_path, reader.address)
-        for inputs in batch(64), batch(9, 7, range(-(2**60), 2**60)):
+        for inputs in batch(64), batch(64), batch(9, 7, range(-(2**60), 2**60)):
             for score in local, remote, by_programs, in_onnx:
                 torch.testing.assert_close(score(*inputs), model(*inputs), atol=1e-4, rtol=1e-4)
 
@@ -224,6 +226,43 @@ def test_a_call_whose_version_is_given_up_is_repeated_or_raises(add_version, tmp
 
         follower.meanwhile = move_on
         assert follower(SEVEN) == (3, 0)
+
+
+def test_a_repeated_call_gets_the_inputs_as_they_were(add_version, tmp_path):
+    class Shifting(Sum):
+        def forward(self, ids):
+            return super().forward(ids.add_(1))
+
+    add_version()
+    loaded = load_version(tmp_path / "served", model := Shifting(), follow=3600)
+
+    def take_back():
+        model.meanwhile = lambda: None
+        run_embank("pin", tmp_path / "served", min((tmp_path / "served").glob("version-*")).stem[8:])
+        loaded._source.other_than(
+            loaded.number
+        )  # As the thread that follows does, before it waits for calls.
+
+    model.meanwhile = take_back
+    assert model(torch.tensor([6])) == (1, 0)
+
+
+def test_lookups_whose_ids_are_among_the_inputs_share_a_round_trip(client, tmp_path):
+    class Fields(nn.ModuleList):
+        def forward(self, ids):
+            return torch.cat([self[at % 2](it) for at, it in enumerate(ids.T)] + [self[0](ids[:, 0] // 3)], 1)
+
+    def new():
+        return Fields(nn.Embedding(99, 2) for _ in range(2))
+
+    publish(tmp_path / "served", model := convert(new(), client).eval(), dtype="f32")
+    with Serving(tmp_path, tmp_path / "served") as reader:
+        caller = Mock(wraps=InferenceServerClient(reader.address))
+        load_version(caller, scorer := new())
+        for samples, round_trips in (8, 7), (5, 2), (1, 2):
+            caller.reset_mock()
+            torch.testing.assert_close(scorer(ids := torch.randint(3, 99, (samples, 6))), model(ids))
+            assert caller.infer.call_count == round_trips
 
 
 def test_a_version_of_another_model_is_passed_over(add_version, tmp_path):

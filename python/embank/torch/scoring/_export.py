@@ -63,8 +63,7 @@ def export(model: nn.Module, example: Any) -> Exported:
         ids = _export(_Ids(model, loaded), inputs)
         if not all(map(torch.equal, ids.module()(inputs), asked.values())):
             raise ValueError("the model computes some ids from other rows. Export the two parts apart.")
-        dims = {it.name: it.dim for it in loaded._tables}
-        rows = [loaded._look_up(table, dims[table], it) for table, it in asked.items()]
+        rows = [loaded._look_up(table, loaded._by_name[table].dim, it) for table, it in asked.items()]
         return Exported([*asked], ids, _export(_Scores(model, loaded), inputs, rows), loaded.number)
 
 

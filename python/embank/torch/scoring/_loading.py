@@ -7,7 +7,7 @@ import os
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import wraps
 from typing import Any
 from weakref import WeakSet, ref
@@ -15,11 +15,14 @@ from weakref import WeakSet, ref
 import torch
 from torch import Tensor, nn
 
+from embank._batch import Values
 from embank.torch._errors import RowsMismatch
 from embank.torch.modules._convertible import table_name
+from embank.torch.modules._guess import Guesser
 from embank.torch.modules._table_module import TableModule
+from embank.torch.prefetching._batch_copy import copy_of
 from embank.torch.scoring._modules import RowsOf, Served, ServedTable, serve_in_place
-from embank.torch.scoring._sources import Files, Service, Version, VersionGone, open_source
+from embank.torch.scoring._sources import MOST_IDS, Files, Service, Version, VersionGone, open_source
 from embank.torch.tensors._lookup import host_ids
 
 
@@ -44,8 +47,9 @@ def load_version(
 
     Args:
         url: The folder or ``s3://bucket/prefix`` of the versions, whose rows this process then holds. Or
-            ``grpc://HOST:PORT`` of ``embank serve``, which needs ``tritonclient[grpc]``, and takes a round
-            trip for each lookup. For TLS, give a ``tritonclient.grpc.InferenceServerClient`` of your own.
+            ``grpc://HOST:PORT`` of ``embank serve``, which needs ``tritonclient[grpc]``. A call then takes
+            one round trip, and one more for each lookup whose ids the model computes. For TLS, give a
+            ``tritonclient.grpc.InferenceServerClient`` of your own.
         model: A new instance of the trained model, before any ``convert``, sharding or ``torch.compile``.
             Make its large embeddings on the ``meta`` device, and give embank's own modules a
             :class:`ServedTable`. It is changed in place, and set to ``eval()`` with no gradients.
@@ -105,7 +109,8 @@ class LoadedVersion:
         follow: float | None,
     ) -> None:
         self._model, self._source, self._strict, self._interval = model, source, strict, follow
-        self._tables, self._failure = set(tables.values()), ""
+        self._tables, self._failure, self._guesser = set(tables.values()), "", Guesser()
+        self._by_name = {it.name: it for it in self._tables}
         moved = {
             f"{name}.weight".lstrip(".")
             for name, it in model.named_modules(remove_duplicate=False)
@@ -189,16 +194,41 @@ class LoadedVersion:
         @wraps(forward)
         def call(*args: Any, **options: Any) -> Any:
             while True:
+                spare = _copy_if_possible((args, options)) if self._interval else None  # It may change them.
                 try:
-                    with self.held() as number:
+                    with self.held() as number, self._fetched_together((args, options)):
                         return forward(*args, **options)
                 except VersionGone:
                     if self._interval is None or self._thread.holds:
                         raise
-                    if self.number == number and not self.refresh() and self.number == number:
+                    if self.number == number:
+                        self.refresh()
+                    if self.number == number or spare is None:
                         raise
+                    args, options = spare
 
         return call
+
+    @contextmanager
+    def _fetched_together(self, inputs: Any) -> Iterator[None]:
+        """One round trip for the lookups whose ids earlier calls had among their inputs, as in training."""
+        if not isinstance(self._source, Service) or self._thread.rows_of or self._thread.seen is not None:
+            yield
+            return
+        guessed: list[Any] = self._guesser.guess(inputs)
+        lookups = [(table.name, asked[0][0]) for table, asked, _ in guessed]
+        if lookups and sum(len(ids) for _, ids in lookups) <= MOST_IDS:
+            keys = ((table, ids.tobytes()) for table, ids in lookups)
+            self._thread.fetched = dict(
+                zip(keys, self._source.rows_at_once(self.number, lookups), strict=True)
+            )
+        seen = self._thread.seen = []
+        try:
+            yield
+        finally:
+            self._thread.fetched, self._thread.seen = {}, None
+        if len(seen) > 1:
+            self._guesser.learn(inputs, seen)
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _rows_of(self, table: str, dim: int, ids: Tensor) -> Tensor:
@@ -212,7 +242,12 @@ class LoadedVersion:
         return self._look_up(table, dim, ids)
 
     def _look_up(self, table: str, dim: int, ids: Tensor) -> Tensor:
-        return torch.from_numpy(self._source.rows(self.number, table, host_ids(ids))).view(*ids.shape, dim)
+        flat, rows = host_ids(ids), None
+        if self._thread.seen is not None:
+            self._thread.seen.append((self._by_name[table], [(flat, None)], None))
+            rows = self._thread.fetched.pop((table, flat.tobytes()), None)
+        rows = self._source.rows(self.number, table, flat) if rows is None else rows
+        return torch.from_numpy(rows).view(*ids.shape, dim)
 
     def _weights_of(self, version: Version, device: torch.device) -> dict[str, Tensor]:
         """Raises unless the version fits the model."""
@@ -268,6 +303,17 @@ class _Thread(threading.local):
     holds = 0
     rows_of: RowsOf | None = None
     """Takes the version's place while this thread exports the model."""
+    seen: list[Any] | None = None
+    """The lookups of its present call."""
+
+    def __init__(self) -> None:
+        self.fetched: dict[tuple[str, bytes], Values] = {}
+        """Rows for that call, by their table and the very ids."""
+
+
+def _copy_if_possible(inputs: Any) -> Any:
+    with suppress(RuntimeError):
+        return copy_of(inputs)
 
 
 def _follow(alive: Callable[[], LoadedVersion | None], interval: float) -> None:

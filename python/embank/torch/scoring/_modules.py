@@ -32,6 +32,7 @@ class ServedTable:
 
     name: str
     dim: int
+    _takes_tensor = True  # To a `Guesser`, a table stands for all of its modules.
 
     @staticmethod
     def _stand_in_for(kind: type) -> Callable[..., nn.Module] | None:

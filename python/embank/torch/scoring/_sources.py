@@ -15,7 +15,7 @@ from embank import Batch, Denied, Error, Unavailable
 from embank._batch import Values
 from embank.serving import Reader
 
-_MOST_IDS = 1 << 18
+MOST_IDS = 1 << 18
 """In one call of ``embank serve``."""
 
 
@@ -76,12 +76,24 @@ class Service:
         return Version(number, step, dims, {it.name: answer.as_numpy(it.name).copy() for it in found.outputs})
 
     def rows(self, version: int, table: str, ids: NDArray[np.int64]) -> Values:
-        batch, parts = Batch(ids), []
-        for part in np.array_split(batch.distinct, len(batch) // _MOST_IDS + 1):
-            tensor = self._triton.InferInput(table, part.shape, "UINT64").set_data_from_numpy(part)
-            parts.append(self._infer("rows", [tensor], version).as_numpy(table))
-        rows: Values = (parts[0] if len(parts) == 1 else np.concatenate(parts)).take(batch.inverse, axis=0)
-        return rows
+        parts = np.array_split(ids, len(ids) // MOST_IDS + 1)
+        found = [self.rows_at_once(version, [(table, it)])[0] for it in parts]
+        return found[0] if len(found) == 1 else np.concatenate(found)
+
+    def rows_at_once(self, version: int, lookups: list[tuple[str, NDArray[np.int64]]]) -> list[Values]:
+        by_table: dict[str, list[NDArray[np.int64]]] = {}
+        for table, ids in lookups:
+            by_table.setdefault(table, []).append(ids)
+        batches = {table: Batch(np.concatenate(its)) for table, its in by_table.items()}
+        inputs = [
+            self._triton.InferInput(table, [len(it)], "UINT64").set_data_from_numpy(it.distinct)
+            for table, it in batches.items()
+        ]
+        answer, found = self._infer("rows", inputs, version), {}
+        for table, its in by_table.items():
+            rows = answer.as_numpy(table).take(batches[table].inverse, axis=0)
+            found[table] = iter(np.split(rows, np.cumsum([len(it) for it in its[:-1]], dtype=int)))
+        return [next(found[table]) for table, _ in lookups]
 
     def _infer(self, model: str, inputs: list[Any], version: int) -> Any:
         answer = self._call(self._client.infer, model, inputs, str(version))
