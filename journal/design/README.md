@@ -112,6 +112,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [readers-that-stay-up](readers-that-stay-up.md): how a set of readers agrees on a version.
 - [contradictions](contradictions.md): how sixteen conflicts between documents were settled.
 - [names-and-age-of-versions](names-and-age-of-versions.md): numbers that begin again, and writers that fall silent.
+- [daily-training](daily-training.md): the place in the data, a reader for any number of ranks, scoring with the same class, and pins.
 - [versions](versions.md): serving a model that no one machine holds, at one step.
 - [deltas](deltas.md): changed rows for serving, finding them without a sweep, the follower that a new server killed, and why a delta does not rest.
 - [security](security.md): TLS, tokens and strangers.

@@ -89,7 +89,8 @@ class LoadedVersion:
     """What :func:`load_version` returns. The model keeps it alive.
 
     A call of the model never mixes two versions. If the readers have given its version up, a model that
-    follows takes the next and repeats the call, and any other raises :class:`embank.Unavailable`.
+    follows takes the next and repeats the call on a copy of its inputs. Any other raises
+    :class:`embank.Unavailable`.
 
     Attributes:
         number: That of the version which the model has now.
