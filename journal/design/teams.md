@@ -41,3 +41,20 @@ A table that an import or a roll-back is still filling counts too, or a team cou
 
 `warm_start` is a restore that keeps the live table's settings. Without the optimizer's state, the servers cut each row down to its values as they load it, so no row passes through a trainer.
 The table takes the saved table's initialiser, since ids without a row must give what they gave production. Sharing rows between the two tables was not tried.
+
+## What a step costs
+
+Two hosts, two servers, 16 shards, 26 tables and 832 ids a host, in a development build on four cores of a busy machine. CPU in ms a step: the median and range of eight runs in turn.
+
+| | Servers | Hosts |
+|---|---|---|
+| Before, with the workers' token | 10.1 (9.5 to 11.3) | 5.8 (5.4 to 6.5) |
+| After, with the same | 10.3 (9.6 to 11.2) | 5.9 (5.4 to 6.3) |
+| After, with a team's token in a namespace | 10.4 (9.8 to 10.9) | 5.8 (5.4 to 6.1) |
+
+That noise would hide 2%. In a profile of the last case, the checks, the translation and the limits had 0.2% of all samples, apart from what was inlined into their callers.
+
+## The tests of jobs, inside a namespace
+
+256 tests of jobs, windows and restores ran once with every client in a namespace and with a team's token, and 249 passed. Two save outside the team's folder.
+Five expect `HistoryChanged` after a restore of all tables. In a namespace that starts no new history, since the history is the whole cluster's, and the old handles raise `TableDropped`.
