@@ -45,7 +45,7 @@ class Layout(NamedTuple):
     def axes(self) -> list[int]:
         """Along an axis each rank sends a message to every other, so those across hosts are short."""
         within = math.gcd(*Counter(self.hosts).values())
-        left, across = len(self.hosts) // within, []
+        left, across = len(self.hosts) // within, list[int]()
         for size in 4, *range(2, left + 1):
             while left % size == 0:
                 left, across = left // size, [*across, size]
@@ -67,7 +67,7 @@ def add_up(floats: Tensor, groups: Sequence[Any], dtype: torch.dtype, device: to
 
     def total(slices: Tensor) -> Tensor:
         """In one order, since ``sum()`` may take another on another processor."""
-        first, *others = slices.float()
+        first, *others = slices.float().unbind()
         return reduce(Tensor.add_, others, first).to(dtype)
 
     def over(groups: Sequence[Any], part: Tensor) -> Tensor:
