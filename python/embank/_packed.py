@@ -4,6 +4,8 @@ The tables of one width go together as `Tables`, and one call's ids for them as 
 table's distinct ids in order of first occurrence, one table's after another. Rows and gradients are matrices
 in memory that the cache shares. That is used again once no array refers to it and the cache has done with it.
 
+Separate modules each have a pack, and `join` makes one of those, whose *parts* they are.
+
 A lookup leaves its date in its pack, a merged pack has the oldest of its parts' dates, and `push` hands that
 to the cache. That is how expiry knows the age of a gradient.
 """
@@ -13,7 +15,7 @@ from typing import TYPE_CHECKING, Any
 
 from embank import _native
 from embank._batch import Values
-from embank._native import Packed, Slot, add_up, adjoin, merge, pack, slot_of, stack_indices
+from embank._native import Packed, Slot, add_up, adjoin, join, merge, pack, slot_of, stack_indices
 from embank._native import pool as gather
 from embank._native import sum_rows as sum_by_row
 from embank._table import Table
@@ -32,6 +34,7 @@ __all__ = [
     "buffer",
     "fetch",
     "gather",
+    "join",
     "merge",
     "pack",
     "push",
@@ -48,9 +51,6 @@ class Tables:
     def __init__(self, tables: Sequence[Table]) -> None:
         self.tables, self.client = tuple(tables), tables[0].client
         self._opened: tuple[object, _native.OpenTables] | None = None
-
-    def __len__(self) -> int:
-        return len(self.tables)
 
     def __reduce__(self) -> tuple[Any, ...]:
         return Tables, (self.tables,)

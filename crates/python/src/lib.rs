@@ -69,7 +69,8 @@ mod _native {
         job::Job,
         named::{fetch, prefetch},
         packed::{
-            OpenTables, Packed, add_up, announce, fetch_packed, merge, pack, packed_updates, stack_indices,
+            OpenTables, Packed, add_up, announce, fetch_packed, join, merge, pack, packed_updates,
+            stack_indices,
         },
         run_command,
         saves::{

@@ -19,6 +19,8 @@ pub(crate) struct Pack {
     distinct: OnceLock<Distinct>,
     /// See [`Self::looked_up`].
     looked_up: AtomicI64,
+    /// Those that it was [`Self::joined`] from. They have its ids and its date.
+    joined: Vec<Arc<Pack>>,
 }
 
 pub(crate) struct Distinct {
@@ -32,7 +34,18 @@ pub(crate) struct Distinct {
 impl Pack {
     /// There must be at most [`Batch::MAX_IDS`], and `ends` must rise to their number.
     pub fn new(ids: Vec<RowId>, ends: Vec<usize>, padding: Option<RowId>) -> Self {
-        Self { ids, ends, padding, distinct: OnceLock::new(), looked_up: NEVER.into() }
+        Self { ids, ends, padding, distinct: OnceLock::new(), looked_up: NEVER.into(), joined: Vec::new() }
+    }
+
+    /// One for the tables of all these, one pack's after another. Nothing is copied or worked out yet.
+    pub fn joined(packs: Vec<Arc<Self>>) -> Self {
+        let ends = vec![0; packs.iter().map(|it| it.ends.len()).sum()];
+        Self { joined: packs, ..Self::new(Vec::new(), ends, None) }
+    }
+
+    /// The packs that have its ids: those that it was joined from, or else itself.
+    pub fn parts(&self) -> impl Iterator<Item = &Self> {
+        self.joined.iter().map(Arc::as_ref).chain(self.joined.is_empty().then_some(self))
     }
 
     /// One that has these rows, and no ids to pool.
@@ -72,11 +85,11 @@ impl Pack {
     /// When its rows were looked up, or the oldest of those that it was merged from. Every gradient names its rows by a
     /// pack, so whatever is computed from gradients has the oldest of their dates.
     pub fn looked_up(&self) -> Option<Stamp> {
-        Some(self.looked_up.load(Relaxed)).filter(|&it| it != NEVER).map(Stamp)
+        self.parts().map(|it| it.looked_up.load(Relaxed)).min().filter(|&it| it != NEVER).map(Stamp)
     }
 
     pub fn set_looked_up(&self, stamp: Option<Stamp>) {
-        self.looked_up.store(stamp.map_or(NEVER, |it| it.0), Relaxed);
+        self.parts().for_each(|it| it.looked_up.store(stamp.map_or(NEVER, |it| it.0), Relaxed));
     }
 
     pub fn has_padding(&self) -> bool {
@@ -89,6 +102,11 @@ impl Pack {
 
     pub fn distinct(&self) -> &Distinct {
         self.distinct.get_or_init(|| {
+            if !self.joined.is_empty() {
+                let batches = Vec::from_iter(self.parts().flat_map(|it| &it.distinct().batches).cloned());
+                let rows = self.parts().map(|it| it.distinct().rows).sum();
+                return Distinct { batches, rows, indices: Vec::new() };
+            }
             let (mut batches, mut indices) =
                 (Vec::with_capacity(self.ends.len()), Vec::with_capacity(self.ids.len()));
             let (mut start, mut rows) = (0, 0);

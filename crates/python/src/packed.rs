@@ -143,7 +143,7 @@ impl Packed {
 
 impl Packed {
     fn new(tables: &Any<'_>, pack: Pack) -> PyResult<Self> {
-        if tables.len()? != pack.ends.len() {
+        if tables.getattr(intern!(tables.py(), "tables"))?.len()? != pack.ends.len() {
             return Err(PyValueError::new_err("a pack needs the ids of each of its tables"));
         }
         Ok(Self { tables: tables.clone().unbind(), pack: Unforked::new(pack) })
@@ -177,6 +177,16 @@ pub(crate) fn pack(wanted: Vec<(Any<'_>, Any<'_>, Option<Any<'_>>, Option<i128>)
     packed.collect()
 }
 
+/// One pack for these `tables`, which are those of `all` in their order. Each of those is a part of it, and shares its date.
+#[pyfunction]
+pub(crate) fn join(tables: &Any<'_>, all: Vec<Py<Packed>>) -> PyResult<Packed> {
+    let parts = all.iter().map(|it| it.get().pack.shared().cloned()).collect::<PyResult<Vec<_>>>()?;
+    if parts.iter().any(|it| it.parts().count() > 1) {
+        return Err(PyValueError::new_err("a joined pack cannot be a part of another"));
+    }
+    Packed::new(tables, Pack::joined(parts))
+}
+
 /// One pack with the rows of all these, which are of the same tables, and the places of each one's rows in it.
 #[pyfunction]
 pub(crate) fn merge<'py>(py: Python<'py>, all: Vec<Py<Packed>>) -> PyResult<(Packed, Vec<Integers<'py>>)> {
@@ -191,11 +201,11 @@ pub(crate) fn merge<'py>(py: Python<'py>, all: Vec<Py<Packed>>) -> PyResult<(Pac
 type Stacked<'py> = (Bound<'py, PyArray1<i32>>, Vec<usize>, bool);
 
 /// For one matrix of all these packs' rows: each id's row, and for padding the matrix's height. Also how many rows each
-/// pack has, and whether any id is padding.
+/// of their parts has, and whether any id is padding.
 #[pyfunction]
 pub(crate) fn stack_indices(py: Python<'_>, all: Vec<Py<Packed>>) -> PyResult<Stacked<'_>> {
-    let packs =
-        all.iter().map(|it| Ok(it.get().deduplicated(py)?.distinct())).collect::<PyResult<Vec<_>>>()?;
+    let all = all.iter().map(|it| it.get().deduplicated(py)).collect::<PyResult<Vec<_>>>()?;
+    let packs = Vec::from_iter(all.iter().flat_map(|it| it.parts()).map(Pack::distinct));
     let sizes = Vec::from_iter(packs.iter().map(|it| it.rows));
     let ids = packs.iter().map(|it| it.indices.len()).sum::<usize>();
     let height = i32::try_from(sizes.iter().sum::<usize>()).ok().filter(|_| ids < i32::MAX as usize);
@@ -209,7 +219,7 @@ pub(crate) fn stack_indices(py: Python<'_>, all: Vec<Py<Packed>>) -> PyResult<St
         );
         first += rows;
     }
-    let may_have_padding = all.iter().any(|it| it.get().pack.get().is_ok_and(Pack::has_padding));
+    let may_have_padding = all.iter().flat_map(|it| it.parts()).any(Pack::has_padding);
     let has_padding = may_have_padding && indices.contains(&height);
     Ok((PyArray1::from_vec(py, indices), sizes, has_padding))
 }
@@ -296,10 +306,12 @@ pub(crate) fn fetch_packed<'py>(
         .iter()
         .zip(&open)
         .map(|(it, open)| Ok((it.get().pack.get()?, open.get().shared.get()?, open.get().dim)));
-    let mut work = work.collect::<PyResult<Vec<_>>>()?;
+    let work = work.collect::<PyResult<Vec<_>>>()?;
     let found = detached(py, || {
-        let ids = work.iter().filter(|it| !it.0.is_deduplicated()).map(|it| it.0.ids.len()).sum();
-        spread::for_each(&mut work, ids, threads, |it| _ = it.0.distinct());
+        let mut left =
+            Vec::from_iter(work.iter().flat_map(|it| it.0.parts()).filter(|it| !it.is_deduplicated()));
+        let ids = left.iter().map(|it| it.ids.len()).sum();
+        spread::for_each(&mut left, ids, threads, |it| _ = it.distinct());
         let pairs = work
             .iter()
             .flat_map(|(pack, tables, _)| tables.iter().map(Arc::as_ref).zip(&pack.distinct().batches));
@@ -307,8 +319,12 @@ pub(crate) fn fetch_packed<'py>(
         let mut rows =
             embank_client::fetch_many(fetch, &Vec::from_iter(pairs), false)?.into_iter().peekable();
         let found = work.iter().map(|(pack, tables, _)| {
-            pack.set_looked_up(rows.peek().and_then(|it| it.looked_up));
-            joined(&tables[0], rows.by_ref().take(tables.len()).map(|it| it.values))
+            let mut values = Vec::with_capacity(tables.len());
+            for part in pack.parts() {
+                part.set_looked_up(rows.peek().and_then(|it| it.looked_up));
+                values.extend(rows.by_ref().take(part.ends.len()).map(|it| it.values));
+            }
+            joined(&tables[0], values.into_iter())
         });
         found.collect::<Result<Vec<_>, _>>()
     })?;

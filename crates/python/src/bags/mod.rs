@@ -26,11 +26,13 @@ const FLOATS_LIKE_AN_ID: usize = 128;
 
 type Any<'py> = Bound<'py, PyAny>;
 type Maybe<'py> = Option<Any<'py>>;
-/// A pack, its rows, the arguments of [`Bags::new`], and the output.
-type ToPool<'py> = (Py<Packed>, Any<'py>, Maybe<'py>, Maybe<'py>, Any<'py>, Maybe<'py>, Any<'py>);
-/// A pack, the arguments of [`Bags::new`], and the output's gradient.
-type ToSum<'py> = (Py<Packed>, Maybe<'py>, Maybe<'py>, Any<'py>, Maybe<'py>, Any<'py>);
-/// Each pack's gradients, and the largest magnitude in each or NaN.
+/// The lengths, weights, means and columns of [`Bags::new`].
+type Layout<'py> = (Maybe<'py>, Maybe<'py>, Any<'py>, Maybe<'py>);
+/// A pack, its rows, and a layout and an output for each of its parts.
+type ToPool<'py> = (Py<Packed>, Any<'py>, Vec<Layout<'py>>, Vec<Any<'py>>);
+/// A pack, and a layout and an output's gradient for each of its parts.
+type ToSum<'py> = (Py<Packed>, Vec<Layout<'py>>, Vec<Any<'py>>);
+/// Each pack's gradients, and the largest magnitude or NaN in each of their parts.
 type Sums<'py> = (Vec<Bound<'py, PyArrayDyn<f32>>>, Bound<'py, PyArray1<f32>>);
 
 /// How a pack's ids form bags, and where each bag's vector lies in a matrix.
@@ -52,8 +54,7 @@ impl<'a> Bags<'a> {
     /// one of the `columns`, or else there is one. `mean` is for all of them, or for each.
     fn new(
         (pack, dim): (&'a Pack, usize),
-        [lengths, weights, columns]: [&Maybe<'_>; 3],
-        mean: &Any<'_>,
+        (lengths, weights, mean, columns): &Layout<'_>,
         matrix: Array<f32>,
     ) -> PyResult<Self> {
         let misfit = || PyValueError::new_err("the bags do not fit their ids or their matrix");
@@ -189,26 +190,44 @@ impl<'a> Bags<'a> {
     }
 }
 
+/// Each of a pack's parts, with its layout and its matrix.
+fn parts<'a, 'py>(
+    pack: &'a Pack,
+    layouts: &'a [Layout<'py>],
+    matrices: &'a [Any<'py>],
+) -> PyResult<impl Iterator<Item = (&'a Pack, (&'a Layout<'py>, &'a Any<'py>))>> {
+    match [layouts.len(), matrices.len()] == [pack.parts().count(); 2] {
+        true => Ok(pack.parts().zip(layouts.iter().zip(matrices))),
+        false => Err(PyValueError::new_err("each part of a pack needs a layout and a matrix")),
+    }
+}
+
 /// Writes each bag's vector, from its pack's rows.
 #[pyfunction]
 pub(crate) fn pool(py: Python<'_>, given: Vec<ToPool<'_>>, threads: usize) -> PyResult<()> {
-    let work = given.iter().map(|(packed, rows, lengths, weights, mean, columns, out)| {
-        let (pack, rows) = (packed.get().deduplicated(py)?, Array::<f32>::contiguous(rows)?);
-        let out = Array::matrix(out).filter(|it| it.stride >= it.shape[1] || it.shape[0] <= 1);
-        match (&rows.shape[..], out) {
-            (&[count, dim], Some(out)) if count == pack.distinct().rows => Ok((
-                Bags::new((pack, dim), [lengths, weights, columns], mean, out.check_writable(py)?)?,
-                rows,
-            )),
-            _ => Err(PyValueError::new_err("the rows and the output must be matrices that fit their pack")),
+    let misfit = || PyValueError::new_err("the rows and the output must be matrices that fit their pack");
+    let all_rows = given.iter().map(|it| Array::<f32>::contiguous(&it.1)).collect::<PyResult<Vec<_>>>()?;
+    let mut work = Vec::new();
+    for ((packed, _, layouts, outputs), rows) in given.iter().zip(&all_rows) {
+        let pack = packed.get().deduplicated(py)?;
+        let (dim, mut rest) = match rows.shape[..] {
+            [count, dim] if count == pack.distinct().rows => (dim, rows.get()),
+            _ => return Err(misfit()),
+        };
+        for (part, (layout, out)) in parts(pack, layouts, outputs)? {
+            let out = Array::matrix(out).filter(|it| it.stride >= it.shape[1] || it.shape[0] <= 1);
+            let bags = Bags::new((part, dim), layout, out.ok_or_else(misfit)?.check_writable(py)?)?;
+            work.push((
+                bags,
+                rest.split_off(..part.distinct().rows * dim).expect("a pack has its parts' rows"),
+            ));
         }
-    });
-    let work = work.collect::<PyResult<Vec<_>>>()?;
+    }
     py.detach(|| {
         let mut pieces =
             Vec::from_iter(work.iter().flat_map(|it| it.0.pieces(it.0.count()).map(move |bags| (it, bags))));
         let ids = work.iter().map(|it| it.0.floats()).sum::<usize>() / FLOATS_LIKE_AN_ID;
-        spread::for_each(&mut pieces, ids, threads, |((all, rows), bags)| all.pool(rows.get(), bags.clone()));
+        spread::for_each(&mut pieces, ids, threads, |((all, rows), bags)| all.pool(rows, bags.clone()));
     });
     Ok(())
 }
@@ -217,33 +236,33 @@ pub(crate) fn pool(py: Python<'_>, given: Vec<ToPool<'_>>, threads: usize) -> Py
 #[pyfunction]
 pub(crate) fn sum_rows<'py>(py: Python<'py>, given: Vec<ToSum<'py>>, threads: usize) -> PyResult<Sums<'py>> {
     let open = given.iter().map(|it| it.0.get().open_tables(py)).collect::<PyResult<Vec<_>>>()?;
-    let work = given.iter().zip(&open).map(|((packed, lengths, weights, mean, columns, gradient), open)| {
-        let gradient = Array::matrix(gradient).map_or_else(|| Array::contiguous(gradient), Ok)?;
-        Bags::new(
-            (packed.get().deduplicated(py)?, open.get().dim),
-            [lengths, weights, columns],
-            mean,
-            gradient,
-        )
-    });
-    let work = work.collect::<PyResult<Vec<_>>>()?;
-    let sizes = Vec::from_iter(work.iter().map(|it| it.pack.distinct().rows * it.dim));
+    let (mut work, mut shapes) = (Vec::new(), Vec::new());
+    for ((packed, layouts, gradients), open) in given.iter().zip(&open) {
+        let (pack, dim) = (packed.get().deduplicated(py)?, open.get().dim);
+        shapes.push([pack.distinct().rows, dim]);
+        for (part, (layout, gradient)) in parts(pack, layouts, gradients)? {
+            let gradient = Array::matrix(gradient).map_or_else(|| Array::contiguous(gradient), Ok)?;
+            work.push(Bags::new((part, dim), layout, gradient)?);
+        }
+    }
     let table = open.first().map(|it| it.get().first()).transpose()?;
     let (buffer, largest) = detached(py, || {
-        let mut buffer = table.map_or(Ok(Vec::new().into()), |it| it.buffer(sizes.iter().sum()))?;
+        let floats = shapes.iter().map(|[rows, dim]| rows * dim).sum();
+        let mut buffer = table.map_or(Ok(Vec::new().into()), |it| it.buffer(floats))?;
         let mut rest = &mut buffer[..];
-        let mut sums_of = |size: usize| rest.split_off_mut(..size).expect("the buffer has all rows");
-        let mut packs =
-            Vec::from_iter(work.iter().zip(&sizes).map(|(bags, &size)| (bags, sums_of(size), 0.0)));
+        let mut sums_of = |it: &Bags<'_>| {
+            rest.split_off_mut(..it.pack.distinct().rows * it.dim).expect("the buffer has all rows")
+        };
+        let mut packs = Vec::from_iter(work.iter().map(|bags| (bags, sums_of(bags), 0.0)));
         let ids = work.iter().map(Bags::floats).sum::<usize>() / FLOATS_LIKE_AN_ID;
         spread::for_each(&mut packs, ids, threads, |(bags, sums, largest)| *largest = bags.scatter(sums));
         let largest = Vec::from_iter(packs.iter().map(|it| it.2));
         Ok((Arc::new(buffer), largest))
     })?;
     let mut end = 0;
-    let sums = work.iter().zip(sizes).map(|(bags, size)| {
-        end += size;
-        show(py, Values(buffer.clone(), end - size..end), &[size / bags.dim, bags.dim])
+    let sums = shapes.iter().map(|shape @ [rows, dim]| {
+        end += rows * dim;
+        show(py, Values(buffer.clone(), end - rows * dim..end), shape)
     });
     Ok((sums.collect::<PyResult<_>>()?, PyArray1::from_vec(py, largest)))
 }

@@ -5,7 +5,8 @@ from __future__ import annotations
 import threading
 from collections import defaultdict, deque
 from collections.abc import Sequence, Set
-from functools import partial
+from itertools import chain, compress, islice
+from operator import attrgetter
 from typing import TYPE_CHECKING, Any
 from weakref import ref
 
@@ -13,8 +14,9 @@ import torch
 
 from embank import _packed
 from embank.torch import _device
-from embank.torch.tensors._autograd import Wanted, attach
-from embank.torch.tensors._kernels import Form
+from embank.torch.modules._stacks import Stack, split_by, stacks_of
+from embank.torch.tensors._autograd import attach
+from embank.torch.tensors._kernels import Form, Wanted, rows_by_part
 from embank.torch.tensors._lookup import Asked, Call, fetch
 from embank.torch.tensors._pooling import form_of_offsets
 from embank.torch.tensors._trainer import Trainer
@@ -31,7 +33,8 @@ _CALLS_KEPT_WITHOUT_GRAPH = 8
 _DEAD_CALLS_KEPT = 64
 # Several optimizers may step on one batch. After more steps than this, a watch's loop was left unfinished.
 _STEPS_WATCHED = 16
-_new_wanted = partial(tuple.__new__, Wanted)  # Its own constructor runs in Python.
+_CLIENT = attrgetter("_bank.client")
+_OWNERS = attrgetter("_bank.client", "_bank.trainer", "_bank.reducer")
 
 
 class Watch:
@@ -95,7 +98,7 @@ class Group:
     It also gathers for all, in one autograd node, as each module has wanted its rows the last time.
     """
 
-    def __init__(self, modules: list[TableModule], calls: list[Call], training: bool) -> None:
+    def __init__(self, modules: Sequence[TableModule], calls: Sequence[Call], training: bool) -> None:
         self._modules, self._calls, self.is_for_training = modules, calls, training
         self.keys, self.taken = {it._key for it in modules}, 0
         self._table, self._fetched_in = modules[0].tables[0], None
@@ -106,13 +109,7 @@ class Group:
     @staticmethod
     def all_of(modules: Sequence[TableModule], calls: Sequence[Call], training: bool) -> list[Group]:
         """One for each client, optimizer and DDP. A pass through a node runs all its weights' hooks."""
-        found: dict[object, tuple[list[TableModule], list[Call]]] = {}
-        for module, call in zip(modules, calls, strict=True):
-            key = (bank := module._banks[0]).client, bank.trainer, bank.reducer
-            its_modules, its_calls = found.get(key) or found.setdefault(key, ([], []))
-            its_modules.append(module)
-            its_calls.append(call)
-        return [Group(*it, training) for it in found.values()]
+        return [Group(*it, training) for it in split_by(_OWNERS, modules, calls)]
 
     def serve(self, call: Call) -> None:
         """Gives it its rows, unless they were fetched before a write that they would lack."""
@@ -138,28 +135,41 @@ class Group:
         return client._last_write, job, job and job.next_step
 
     def _fetch(self) -> None:
-        pairs = [it for it in zip(self._modules, self._calls, strict=True) if it[1].group is self]
-        if not pairs:
+        are_own = [it.group is self for it in self._calls]
+        modules, calls = list(compress(self._modules, are_own)), list(compress(self._calls, are_own))
+        if not calls:
             return
-        banks = [bank for module, _ in pairs for bank in module._banks]
-        rows = tuple(fetch(banks, [it for _, call in pairs for it in call.packs], self.is_for_training))
-        self._fetched_in, end = self._state(), 0  # type: ignore[assignment]
+        stacks = stacks_of(modules)
+        packs = [it.packs(calls) for it in stacks]
+        rows = iter(fetch(modules[0]._bank, [*chain.from_iterable(packs)], self.is_for_training))
+        self._fetched_in = self._state()  # type: ignore[assignment]
+        # A pass through a shared node reaches all its tables' signals. To a static graph, one that the first
+        # step left out would be a change.
+        may_share = not ((reducer := modules[0]._bank.reducer) and reducer.has_static_graph())
         by_device: dict[object, tuple[list[Call], list[Wanted]]] = defaultdict(lambda: ([], []))
-        for module, call in pairs:
-            first, end, packed = end, end + len(call.packs), call.packs[0]
-            call.rows, last = rows[first:end], module._calls.form
-            # A pass through a shared node reaches all its tables' signals. To a static graph, one that
-            # the first step left out would be a change.
-            if (reducer := banks[first].reducer) and reducer.has_static_graph():
-                continue
-            if (form := last and (call.form if last.offsets else last)) and form.ids == packed.ids:
-                calls, wanted = by_device[module._device]
-                calls.append(call)
-                wanted.append(_new_wanted((banks[first], packed, rows[first], form)))
-        for device, (calls, wanted) in by_device.items():
-            place = _device.place_of(device)
-            for call, it, output in zip(calls, wanted, attach(wanted, calls, device), strict=True):
-                call.prepared = it.form, place, output
+        for (places, tables), its_packs in zip(stacks, packs, strict=True):
+            its_modules, its_calls = [modules[it] for it in places], [calls[it] for it in places]
+            its_rows = tuple(islice(rows, len(its_packs)))
+            each = zip(rows_by_part(its_packs[0], its_rows[0])) if tables else [its_rows]
+            for call, found in zip(its_calls, each, strict=True):
+                call.rows = found
+            forms: list[Any] = list(map(_expected_form, its_modules, its_calls))
+            if may_share and any(forms):
+                banks, parts = [it._bank for it in its_modules], [it.packs[0] for it in its_calls]
+                prepared, wanted = by_device[its_modules[0]._device]
+                prepared += compress(its_calls, forms)
+                wanted += Wanted(banks, parts, forms, its_packs[0], its_rows[0]).only(forms)
+        for device, (prepared, wanted) in by_device.items():
+            place, forms = _device.place_of(device), [form for it in wanted for form in it.forms]
+            for call, form, output in zip(prepared, forms, attach(wanted, prepared, device), strict=True):
+                call.prepared = form, place, output
+
+
+def _expected_form(module: TableModule, call: Call) -> Form | None:
+    """As the module has wanted its rows the last time, if that fits these ids."""
+    last = module._calls.form
+    form = last and (call.form if last.offsets else last)
+    return form if form and form.ids == call.packs[0].ids else None
 
 
 class Calls(threading.local):
@@ -168,7 +178,7 @@ class Calls(threading.local):
     Each thread has its own attributes, for the ``forward`` that it is in. All threads share the slots.
     """
 
-    __slots__ = ("_earlier", "_expected", "_lock", "_without_graph")
+    __slots__ = ("_earlier", "_expected", "_lock", "_without_graph", "plans")
 
     def __init__(self) -> None:
         self.ready: list[Call] = []
@@ -178,6 +188,8 @@ class Calls(threading.local):
         if hasattr(self, "_lock"):  # `threading.local` calls this again in each thread.
             return
         self._lock = threading.Lock()
+        self.plans: dict[object, list[Stack]] = {}
+        """For the sequences of modules that begin with this one: see ``stacks_of``."""
         self._expected: deque[Call] = deque(maxlen=MAX_BATCHES_AHEAD + 1)
         self._earlier: list[ref[Call]] = []
         self._without_graph: deque[Call] = deque(maxlen=_CALLS_KEPT_WITHOUT_GRAPH)
@@ -231,15 +243,16 @@ class Calls(threading.local):
 
 def new_calls(requests: Sequence[Request]) -> list[Call]:
     """It returns at once. Another thread removes the duplicates."""
-    calls = []
-    for module, asked, offsets in requests:
-        padding, banks = module._padding(), module._banks
-        if len(banks) == 1:
-            wanted = [(banks[0].packer, *asked[0], padding)]
-        else:
-            wanted = [(bank.packer, *its, padding) for bank, its in zip(banks, asked, strict=True)]
-        # The garbage collector soon forgets a tuple of these. Lists would bring a full collection nearer.
-        calls.append(call := Call(tuple(_packed.pack(wanted)), padding))
+    paddings, wanted = [], []
+    for module, asked, _ in requests:
+        paddings.append(padding := None if module.padding_idx is None else module._padding())
+        for bank, (ids, ends) in zip(module._banks, asked, strict=False):
+            wanted.append((bank.packer, ids, ends, padding))
+    packs = iter(_packed.pack(wanted))
+    # The garbage collector soon forgets a tuple of these. Lists would bring a full collection nearer.
+    each = zip(packs) if len(wanted) == len(requests) else (tuple(islice(packs, len(it[1]))) for it in requests)
+    calls = list(map(Call, each, paddings))
+    for (module, asked, offsets), call in zip(requests, calls, strict=True):
         if offsets is not None:
             try:  # noqa: SIM105 (that takes a microsecond)
                 call.form = form_of_offsets(module, len(asked[0][0]), offsets)
@@ -249,9 +262,7 @@ def new_calls(requests: Sequence[Request]) -> list[Call]:
 
 
 def announce(modules: Sequence[TableModule], calls: Sequence[Call], steps_ahead: int) -> None:
-    by_client: dict[object, list[_packed.Packed]] = {}
-    for module, call in zip(modules, calls, strict=True):
+    for call in calls:
         call.is_announced = True
-        by_client.setdefault(module._banks[0].client, []).extend(call.packs)
-    for packs in by_client.values():
-        _packed.announce(packs, steps_ahead)
+    for its_modules, its_calls in split_by(_CLIENT, modules, calls):
+        _packed.announce([pack for it in stacks_of(its_modules) for pack in it.packs(its_calls)], steps_ahead)

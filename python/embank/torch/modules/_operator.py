@@ -102,7 +102,7 @@ def _lookup(
     module._weights()
     call = module._call_for([(flat, None)], training, with_grad, has_graph=False)
     call.prepared = module._calls.form = None
-    wanted = Wanted(module._banks[0], call.packs[0], call.rows[0], regular_form(flat.shape, dim))
+    wanted = Wanted.one(module._banks[0], call.packs[0], regular_form(flat.shape, dim), call.rows[0])
     with profiled("embank::lookup"):
         [rows] = kernels_for([wanted], port.device).forward()
     # The backward pass gets a copy of the ids, since a loader may fill the same buffer again.
@@ -140,9 +140,9 @@ def _lookup_backward(gradient: Tensor, ids: Tensor, date: Tensor, key: Tensor, n
     )
     if int(date) != _NO_DATE:  # The forward pass's own pack may be forgotten, as it is after a step.
         packed.backdate(int(date))
-    wanted = Wanted(bank, packed, np.empty(0, np.float32), regular_form(ids.shape, bank.shape[1]))
+    wanted = Wanted.one(bank, packed, regular_form(ids.shape, bank.shape[1]), np.empty(0, np.float32))
     with profiled("embank::lookup_backward"):
-        [sums], largest = kernels_for([wanted], gradient.device).backward({0: gradient})
+        _, [sums], largest = kernels_for([wanted], gradient.device).backward([gradient])
     parts = _ARRIVED.setdefault((torch._C._current_graph_task_id(), module._key), _Parts())
     parts.append(Sparse(bank, packed, sums, own_largest=None if largest is None else float(largest[0])))
     after_backward(parts.clear)

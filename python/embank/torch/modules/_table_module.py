@@ -29,7 +29,7 @@ from embank.torch.tensors._kernels import Form, Wanted
 from embank.torch.tensors._lookup import Asked, Call, fetch
 from embank.torch.tensors._weight import Weight, cannot_write, new_weight
 
-_NOT_COPIED = "_calls", "_named_banks", "_fsdp", "_port", "_key_tensor"
+_NOT_COPIED = "_calls", "_bank", "_named_banks", "_fsdp", "_port", "_key_tensor"
 _KEYS = count()
 
 MODULES: WeakValueDictionary[int, TableModule] = WeakValueDictionary()
@@ -106,6 +106,7 @@ class TableModule(BankModule):
     def _adopt(self, weights: Mapping[str, Weight]) -> None:
         """Makes these the module's parameters."""
         self._names, self._banks = list(weights), [it.source.bank for it in weights.values()]
+        self._bank = self._banks[0]
         self._named_banks = tuple(zip(self._names, self._banks, strict=True))
         self._parameters.update(weights)  # type: ignore[arg-type]
         self.tables = tuple(table for it in self._banks for table in it.tables)
@@ -208,9 +209,8 @@ class TableModule(BankModule):
             is_in_place = place is self._device or place == _device.place_of(self._device)
             if made_as is form and is_in_place and output.requires_grad == has_graph:
                 return [output]
-        return attach(
-            list(map(Wanted, self._banks, call.packs, call.rows, forms)), [call] * len(forms), self._device
-        )
+        wanted = list(map(Wanted.one, self._banks, call.packs, forms, call.rows))
+        return attach(wanted, [call] * len(forms), self._device)
 
     def _call_for(
         self, asked: Asked, training: bool, with_grad: bool, has_graph: bool, offsets: bytes | None = None
@@ -246,7 +246,7 @@ class TableModule(BankModule):
         return call
 
     def _fetch(self, call: Call, training: bool) -> None:
-        call.rows = fetch(self._banks, call.packs, training)
+        call.rows = fetch(self._bank, call.packs, training)
 
     def _before_lookup(self, training: bool) -> None:
         """It may raise."""

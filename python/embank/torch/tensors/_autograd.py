@@ -16,20 +16,20 @@ from torch import Tensor
 
 from embank.torch._tracing import after_backward, profiled, refuse_compiled_autograd, unless_unused
 from embank.torch.tensors._ddp import SIGNAL_SCALE
-from embank.torch.tensors._gradient import Rows, Sparse, largest_of, not_differentiable
-from embank.torch.tensors._kernels import Wanted as Wanted
-from embank.torch.tensors._kernels import kernels_for
+from embank.torch.tensors._gradient import Joint, Rows, Sparse, largest_of, not_differentiable
+from embank.torch.tensors._kernels import Wanted, kernels_for
 from embank.torch.tensors._trainer import note_gradient
 
 
 def attach(wanted: Sequence[Wanted], calls: Sequence[object], device: Any) -> Sequence[Tensor]:
-    """The outputs on ``device``, in the autograd graph. That keeps each one's call until backward."""
+    """The outputs on ``device``, in the autograd graph. That keeps each lookup's call until backward."""
     with profiled("embank::lookup"):
         if not torch.is_grad_enabled():
             return kernels_for(wanted, device).forward()
-        inputs = [it.bank.weight() for it in wanted]
-        if any(it.bank.signal is not None for it in wanted):
-            inputs += [it.bank.signal if it.bank.weight().requires_grad else None for it in wanted]
+        banks = [bank for it in wanted for bank in it.banks]
+        inputs = [it.weight() for it in banks]
+        if any([it.signal is not None for it in banks]):
+            inputs += [it.signal if it.weight().requires_grad else None for it in banks]
         return _Lookup.apply(_Node(wanted, calls, device), *inputs)  # type: ignore[no-any-return]
 
 
@@ -42,18 +42,18 @@ class _Node:
     """What the backward passes need. Each module that shares it may have one of its own."""
 
     def __init__(self, wanted: Sequence[Wanted], calls: Sequence[object], device: Any) -> None:
-        self.wanted, self._calls, self._device = wanted, calls, device
-        self.kernels = kernels_for(self.wanted, device)
+        self._wanted, self.calls, self._device = wanted, calls, device
+        self.kernels = kernels_for(wanted, device)
 
     def release(self, passed: Collection[int], needs: Sequence[bool]) -> _Node | None:
         """After a pass that frees the graph, which a kept loss outlives. Returns what is still needed."""
-        if len(passed) == len(self.wanted):
+        if len(passed) == len(self.calls):
             return None
-        self._calls = [None if at in passed or not needs[at] else it for at, it in enumerate(self._calls)]
-        if not any(self._calls):
+        self.calls = [None if at in passed or not needs[at] else it for at, it in enumerate(self.calls)]
+        if not any(self.calls):
             return None
-        self.wanted = [it._replace(rows=it.rows[:0].copy()) for it in self.wanted]
-        self.kernels = kernels_for(self.wanted, self._device)
+        self._wanted = [it._replace(rows=it.rows[:0].copy()) for it in self._wanted]
+        self.kernels = kernels_for(self._wanted, self._device)
         return self
 
 
@@ -79,28 +79,39 @@ class _Lookup(torch.autograd.Function):
             raise RuntimeError(
                 "Trying to backward through the graph a second time. Give the first retain_graph=True."
             )
-        wanted, kernels, needs = node.wanted, node.kernels, ctx.needs_input_grad
-        by_place = enumerate(gradients * (len(wanted) // len(gradients)))  # A collection has one output.
-        given = {place: it for place, it in by_place if it is not None and needs[1 + place]}
+        lookups, needs = len(node.calls), ctx.needs_input_grad[1:]
+        each = gradients * (lookups // len(gradients))  # A collection has one output.
+        given = [it if is_needed else None for it, is_needed in zip(each, needs, strict=False)]
         results: list[Tensor | None] = [None] * len(needs)
-        if not given:
-            return tuple(results)
+        if not (places := [at for at, it in enumerate(given) if it is not None]):
+            return None, *results
         with profiled("embank::lookup_backward"):
-            sums, largest = kernels.backward(given)
-            sizes = [None] * len(sums) if largest is None else largest.tolist()
-            for place, values, size in zip(given, sums, sizes, strict=True):
-                source = Sparse(wanted[place].bank, wanted[place].packed, values, own_largest=size)
-                results[1 + place] = new_gradient(source)
-            for place in given if torch.is_grad_enabled() else ():
-                results[1 + place] = _Final.apply([results[1 + place]], given[place])
-            if len(needs) > 1 + len(wanted):
-                for place, signal in zip(given, _signals(sums, largest), strict=True):
-                    results[1 + len(wanted) + place] = signal if needs[1 + len(wanted) + place] else None
+            wanted, sums, largest = node.kernels.backward(given)
+            for place, source in zip(places, _sources(wanted, sums, largest), strict=True):
+                results[place] = new_gradient(source)
+            for place in places if torch.is_grad_enabled() else ():
+                results[place] = _Final.apply([results[place]], given[place])
+            if len(needs) > lookups:
+                for place, signal in zip(places, _signals(wanted, sums, largest), strict=True):
+                    results[lookups + place] = signal if needs[lookups + place] else None
         if not torch._C._autograd._get_current_graph_task_keep_graph():
             # A checkpoint may yet repeat the calls in this pass.
-            after_backward(partial(id, node._calls))
-            ctx.node = node.release(given, needs[1:])
-        return tuple(results)
+            after_backward(partial(id, node.calls))
+            ctx.node = node.release(set(places), needs)
+        return None, *results
+
+
+def _sources(wanted: Sequence[Wanted], sums: Sequence[Any], largest: Any) -> list[Sparse]:
+    """A gradient for each lookup."""
+    sources: list[Sparse] = []
+    sizes = None if largest is None else largest.tolist()
+    for it, values in zip(wanted, sums, strict=True):
+        own = sizes and sizes[len(sources) : len(sources) + len(it.banks)]
+        if len(it.banks) > 1:
+            sources += Joint(it, values, own).parts()
+        else:
+            sources.append(Sparse(it.banks[0], it.packed, values, own_largest=own and own[0]))
+    return sources
 
 
 class _Hooks(OrderedDict[int, Any]):
@@ -117,12 +128,14 @@ def _register_hook_dict(node: Any, output: Tensor) -> None:
 _Lookup._backward_cls._register_hook_dict = _register_hook_dict  # type: ignore[attr-defined]
 
 
-def _signals(sums: Sequence[Any], largest: Any) -> Sequence[Tensor]:
+def _signals(wanted: Sequence[Wanted], sums: Sequence[Any], largest: Any) -> Sequence[Tensor]:
     """Not views of one tensor, which would share the version by which `_ddp.py` knows an average."""
     if largest is not None:
         return list(map(torch.from_numpy, largest.reshape(-1, 1) * SIGNAL_SCALE))
-    sizes = torch.stack(largest_of(sums)).mul_(SIGNAL_SCALE)
-    return sizes.unsafe_split(1)
+    parts: list[Tensor] = []
+    for it, values in zip(wanted, sums, strict=True):
+        parts += values.split_with_sizes(list(map(len, it.packs)))
+    return torch.stack(largest_of(parts)).mul_(SIGNAL_SCALE).unsafe_split(1)
 
 
 class _Final(torch.autograd.Function):

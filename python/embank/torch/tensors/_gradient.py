@@ -6,9 +6,11 @@ mean of all the parts.
 
 from __future__ import annotations
 
+import math
 from collections.abc import Callable, Sequence
 from enum import Enum, auto
 from functools import reduce
+from itertools import accumulate, count, repeat
 from typing import TYPE_CHECKING, Any, NamedTuple
 from weakref import ref
 
@@ -28,6 +30,7 @@ from embank.torch.tensors._hollow import Hollow
 
 if TYPE_CHECKING:
     from embank.torch.tensors._bank import Bank
+    from embank.torch.tensors._kernels import Wanted
 
 # Accumulation adds up this many passes' gradients at a time.
 _MOST_TERMS = 8
@@ -66,6 +69,8 @@ class Sparse:
     """
 
     stage = Stage.FRESH
+    joint: Joint | None = None
+    """That of which it is a ``Part``, until its own values are used."""
     is_placeholder = False
     """Whether this rank has used none of the rows, and has a gradient only because other ranks may."""
     is_reduced = False
@@ -269,6 +274,57 @@ class Sparse:
         return torch.from_numpy(self.packed.batches()[0].distinct.view(np.int64)).to(self.values.device)
 
 
+class Joint:
+    """The gradients of separate banks in one matrix, as a backward pass has left them.
+
+    A step pushes it whole if all its parts are due and untouched, at the cost of one table.
+    """
+
+    def __init__(self, wanted: Wanted, values: Values | Tensor, sizes: Sequence[float] | None) -> None:
+        """The ``sizes`` are each part's largest number, if those are known."""
+        self.banks, self.packs, self.packed, self.values = wanted.banks, wanted.packs, wanted.packed, values
+        self.ends = [*accumulate(wanted.packed.sizes().tolist(), initial=0)]
+        self.sizes = sizes
+
+    def parts(self) -> list[Sparse]:
+        return list(map(Part, self.banks, repeat(self), count(), self.sizes or repeat(None)))
+
+    def as_gradient_of(self, bank: Bank) -> Sparse:
+        """That ``bank`` has the tables of all its own."""
+        return Sparse(bank, self.packed, self.values, own_largest=largest_among(self.sizes or [None]))
+
+
+class Part(Sparse):
+    """One bank's share of a ``Joint``. It leaves that when anything looks at its terms, or sets them."""
+
+    fill = 0
+
+    def __init__(self, bank: Bank, joint: Joint, place: int, own_largest: float | None) -> None:
+        self.bank, self.joint, self._place, self.own_largest = bank, joint, place, own_largest
+
+    @property
+    def terms(self) -> list[tuple[Packed, Any]]:
+        if joint := self.joint:
+            first, end = joint.ends[self._place : self._place + 2]
+            self.terms = [(joint.packs[self._place], joint.values[first:end])]
+        return self._terms
+
+    @terms.setter
+    def terms(self, terms: list[tuple[Packed, Any]]) -> None:
+        self._terms, self.joint = terms, None
+
+    @property
+    def has_rows(self) -> bool:
+        if joint := self.joint:
+            return bool(joint.ends[self._place] < joint.ends[self._place + 1])
+        return super().has_rows
+
+    def twin(self) -> Sparse:
+        if joint := self.joint:  # A separate dense optimizer sets one aside in every step.
+            return Part(self.bank, joint, self._place, self.own_largest).inherit([self])
+        return super().twin()
+
+
 class Rows(Hollow):
     """A table's ``.grad``, and whatever is computed from it row by row."""
 
@@ -405,6 +461,11 @@ def largest_of(values: Sequence[Tensor]) -> list[Tensor]:
     if all(_device.is_host(it.device) for it in filled):  # There that kernel is not vectorised.
         return [it.abs().amax() for it in filled]
     return list(torch._foreach_norm(filled, torch.inf))
+
+
+def largest_among(sizes: Sequence[Any]) -> float | None:
+    """NaN if any is, and ``None`` if any is unknown."""
+    return None if None in sizes else math.nan if math.isnan(sum(sizes)) else max(sizes, default=0.0)
 
 
 def unscale(sources: Sequence[Sparse], found_inf: Tensor, inverse_scale: Tensor) -> None:

@@ -9,8 +9,9 @@ from __future__ import annotations
 
 import math
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cache, lru_cache
+from itertools import accumulate, chain, compress, islice, pairwise
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -50,6 +51,12 @@ class Form:
     """Those that the module was given, if the ``lengths`` come from there."""
     is_regular: bool = False
     """Whether it comes from ``regular_form``, and so may recur in every step."""
+    layout: Any = field(init=False)
+    """Its bags, as the native calls take them."""
+
+    def __post_init__(self) -> None:
+        weights = self.weights.numpy() if self.weights is not None and self.weights.is_cpu else None
+        self.layout = self.lengths, weights, self.mean, self.columns
 
 
 @lru_cache(4096)
@@ -61,14 +68,41 @@ def regular_form(shape: tuple[int, ...], dim: int, length: int = 1, mean: bool =
 
 
 class Wanted(NamedTuple):
-    bank: Bank
+    """Lookups of one width. Each has a bank, a pack and a form, and all share one matrix of rows."""
+
+    banks: Sequence[Bank]
+    packs: Sequence[Packed]
+    forms: Sequence[Form]
     packed: Packed
+    """The packs, joined."""
     rows: Values
-    form: Form
+
+    @staticmethod
+    def one(bank: Bank, packed: Packed, form: Form, rows: Values) -> Wanted:
+        return Wanted((bank,), (packed,), (form,), packed, rows)
+
+    def only(self, kept: Sequence[object]) -> list[Wanted]:
+        """The lookups for which ``kept`` is true. They stay together only if that is all of them."""
+        if all(kept) or not any(kept):
+            return [self] if kept[0] else []
+        apart = map(Wanted.one, self.banks, self.packs, self.forms, rows_by_part(self.packed, self.rows))
+        return list(compress(apart, kept))
 
 
-Sums = tuple[Sequence[Values | Tensor], Any]
-"""Gradients of distinct rows, and the largest number in each if that has cost nothing."""
+def rows_by_part(packed: Packed, rows: Any) -> list[Any]:
+    """Views of a matrix with a joined pack's rows. Each of its parts has one table."""
+    return [rows[first:end] for first, end in pairwise(accumulate(packed.sizes().tolist(), initial=0))]
+
+
+Gradients = Sequence[Tensor | None]
+"""For each lookup of all that were wanted, the gradient of its output."""
+Sums = tuple[list[Wanted], Sequence[Values | Tensor], Any]
+"""The lookups that have one, their rows' gradients, and each one's largest number if that has cost nothing."""
+
+
+def _with_gradients(wanted: Sequence[Wanted], gradients: Gradients) -> list[Wanted]:
+    has = iter([it is not None for it in gradients])
+    return [kept for it in wanted for kept in it.only(list(islice(has, len(it.banks))))]
 
 
 def kernels_for(wanted: Sequence[Wanted], device: torch.device) -> OnHost | OnDevice:
@@ -93,56 +127,57 @@ class OnHost:
     def forward(self) -> list[Tensor]:
         outputs: list[Values] = []
         work = []
-        for _, packed, rows, form in self._wanted:
-            if form.columns is None or not outputs:
-                outputs.append(output := np.empty(form.shape, _FLOAT))
-                matrix = output if output.ndim == 2 else output.reshape(-1, form.shape[-1])
-            weights = None if form.weights is None else form.weights.numpy()
-            work.append((packed, rows, form.lengths, weights, form.mean, form.columns, matrix))
+        for _, _, forms, packed, rows in self._wanted:
+            if forms[0].columns is None or not outputs:
+                outputs += (own := [np.empty(it.shape, _FLOAT) for it in forms])
+            work.append((packed, rows, [it.layout for it in forms], _as_matrices(own)))
         _packed.gather(work, torch.get_num_threads())
         return list(map(torch.from_numpy, outputs))
 
-    def backward(self, gradients: dict[int, Tensor]) -> Sums:
-        """The keys are places among those wanted."""
-        work = []
-        for place, gradient in gradients.items():
-            _, packed, _, form = self._wanted[place]
-            weights = None if form.weights is None else form.weights.numpy()
-            array = gradient.numpy(force=True)
-            matrix = array if array.ndim == 2 else array.reshape(-1, form.shape[-1])
-            work.append((packed, form.lengths, weights, form.mean, form.columns, matrix))
-        return _packed.sum_by_row(work, torch.get_num_threads())
+    def backward(self, gradients: Gradients) -> Sums:
+        wanted = _with_gradients(self._wanted, gradients)
+        given = iter(_as_matrices([it.numpy(force=True) for it in gradients if it is not None]))
+        work = [(it.packed, [form.layout for form in it.forms], [*islice(given, len(it.forms))]) for it in wanted]
+        return wanted, *_packed.sum_by_row(work, torch.get_num_threads())
+
+
+def _as_matrices(arrays: list[Values]) -> list[Values]:
+    return [it if it.ndim == 2 else it.reshape(-1, it.shape[-1]) for it in arrays]
 
 
 class OnDevice:
     def __init__(self, wanted: Sequence[Wanted], device: torch.device) -> None:
-        by_kind: dict[object, dict[int, Wanted]] = {}
-        for place, it in enumerate(wanted):
-            by_kind.setdefault(it.bank.shape[1], {})[place] = it
+        by_width: dict[int, tuple[list[Wanted], list[int]]] = {}
+        self._count = 0
+        for it in wanted:
+            own, places = by_width.setdefault(it.banks[0].shape[1], ([], []))
+            own.append(it)
+            places += range(self._count, self._count + len(it.banks))
+            self._count += len(it.banks)
         self._wanted, self._device = wanted, device
-        self._joints = [_Joint(it) for it in by_kind.values()]
+        self._joints = [_Joint(*it) for it in by_width.values()]
 
     def send(self, with_rows: bool = True) -> None:
         arrays = [array for it in self._joints for array in it.arrays(with_rows)]
-        sent = iter(_device.upload(arrays, self._wanted[0].bank.client, self._device))
+        sent = iter(_device.upload(arrays, self._wanted[0].banks[0].client, self._device))
         for joint in self._joints:
             joint.receive(sent, with_rows)
 
     def forward(self) -> list[Tensor]:
         self.send()
-        if (first := self._wanted[0].form).columns is not None:
+        if (first := self._wanted[0].forms[0]).columns is not None:
             output = torch.empty(first.shape, dtype=torch.float32, device=self._device)
             for joint in self._joints:
                 joint.write_columns(output)
             return [output]
-        found = {place: output for it in self._joints for place, output in it.outputs().items()}
-        return [found[place] for place in range(len(found))]
+        found = {place: output for it in self._joints for place, output in it.outputs()}
+        return [found[place] for place in range(self._count)]
 
-    def backward(self, gradients: dict[int, Tensor]) -> Sums:
+    def backward(self, gradients: Gradients) -> Sums:
         if self._joints[0].indices is None:
             self.send(with_rows=False)
-        found = {place: sums for it in self._joints for place, sums in it.backward(gradients).items()}
-        return [found[it] for it in gradients], None
+        found = {place: sums for it in self._joints for place, sums in it.backward(gradients)}
+        return _with_gradients(self._wanted, gradients), [found[it] for it in sorted(found)], None
 
 
 class _Joint:
@@ -150,16 +185,17 @@ class _Joint:
 
     indices: Any = None
 
-    def __init__(self, wanted: dict[int, Wanted]) -> None:
-        self._wanted, self._forms = wanted, tuple(it.form for it in wanted.values())
-        self._dim = next(iter(wanted.values())).bank.shape[1]
-        is_regular = all(it.is_regular for it in self._forms)
+    def __init__(self, wanted: list[Wanted], places: list[int]) -> None:
+        """The ``places`` are those of its lookups among all."""
+        self._wanted, self._places, self._dim = wanted, places, wanted[0].banks[0].shape[1]
+        self._forms = tuple(chain.from_iterable(it.forms for it in wanted))
+        is_regular = all([it.is_regular for it in self._forms])
         self._layout = (_regular_layout if is_regular else _layout_of)(self._forms)
         self._bags, self._is_pooled = self._layout.bags, self._layout.offsets is not None
 
     def arrays(self, with_rows: bool) -> list[list[NDArray[Any]]]:
         """What the device needs: the rows, each id's row, and the bags' ends, factors and columns."""
-        _, packs, rows, _ = zip(*self._wanted.values(), strict=True)
+        *_, packs, rows = zip(*self._wanted, strict=True)
         indices, self._sizes, self._has_padding = _packed.stack_indices(packs)
         _, offsets, is_mean, factors = self._layout
         if factors is not None and self._has_padding:
@@ -187,11 +223,11 @@ class _Joint:
         sums = _sum_bags(rows, self.indices, self._offsets, self._weights)
         return sums if self._factors is None else sums.mul_(self._factors)
 
-    def outputs(self) -> dict[int, Tensor]:
+    def outputs(self) -> list[tuple[int, Tensor]]:
         # Neither this split nor `data` makes views, so the model may change each output in place.
         vectors = self._vectors().unsafe_split_with_sizes(self._bags)
-        parts = zip(self._wanted, vectors, self._forms, strict=True)
-        return {at: part if len(it.shape) == 2 else part.view(it.shape).data for at, part, it in parts}
+        parts = zip(self._places, vectors, self._forms, strict=True)
+        return [(at, part if len(it.shape) == 2 else part.view(it.shape).data) for at, part, it in parts]
 
     def write_columns(self, output: Tensor) -> None:
         features, samples = len(self._columns) // self._dim, len(output)
@@ -199,10 +235,11 @@ class _Joint:
         output.index_copy_(1, self._columns, by_sample.reshape(samples, len(self._columns)))
 
     @torch.no_grad()
-    def backward(self, gradients: dict[int, Tensor]) -> dict[int, Tensor]:
-        given = [gradients.get(it) for it in self._wanted]
+    def backward(self, gradients: Gradients) -> list[tuple[int, Tensor]]:
+        """The sums for each ``Wanted`` that has gradients, with the place of its first lookup."""
+        given = [gradients[it] for it in self._places]
         if (some := next((it for it in given if it is not None), None)) is None:
-            return {}
+            return []
         if self._columns is None:
             parts = [
                 some.new_zeros(bags, self._dim)
@@ -217,7 +254,12 @@ class _Joint:
             shape = len(some), len(self._columns) // self._dim, self._dim
             of_bags = some.index_select(1, self._columns).view(shape).transpose(0, 1).flatten(0, 1)
         sums = self._sum_by_row(of_bags if self._factors is None else of_bags * self._factors)
-        return dict(zip(self._wanted, sums.split_with_sizes(self._sizes), strict=True))
+        starts = [*accumulate(self._sizes, initial=0)]
+        have, found = (at for at, it in enumerate(given) if it is not None), []
+        for wanted in _with_gradients(self._wanted, given):
+            own = [*islice(have, len(wanted.banks))]
+            found.append((self._places[own[0]], sums[starts[own[0]] : starts[own[-1] + 1]]))
+        return found
 
     def _sum_by_row(self, of_bags: Tensor) -> Tensor:
         """Sorts the ids by row, and adds each row's terms as a bag. Atomic additions have no order."""

@@ -62,20 +62,20 @@ class Call:
         return all(packed.matches(*it) for packed, it in zip(self.packs, asked, strict=True))
 
 
-def fetch(banks: list[Any], packs: Sequence[Packed], for_training: bool) -> list[Values]:
-    """In one native call, and one exchange with each server."""
+def fetch(bank: Any, packs: Sequence[Packed], for_training: bool) -> list[Values]:
+    """In one native call, and one exchange with each server. ``bank`` is any of theirs."""
     with profiled("embank::wait_for_rows"):
-        if trainer := banks[0].trainer:
+        if trainer := bank.trainer:
             trainer.refuse_before_step("look rows up")
         if trainer and trainer.members:
-            rows: list[Values] = trainer.members.look_up(partial(_fetch, banks, packs), for_training)
+            rows: list[Values] = trainer.members.look_up(partial(_fetch, packs), for_training)
             return rows
-        return _fetch(banks, packs, for_training)
+        return _fetch(packs, for_training)
 
 
-def _fetch(banks: list[Any], packs: Sequence[Packed], for_training: bool) -> list[Values]:
+def _fetch(packs: Sequence[Packed], for_training: bool) -> list[Values]:
     if not for_training:
-        flush_before_read([table for it in banks for table in it.tables])
+        flush_before_read([table for it in packs for table in it.tables.tables])
     return _packed.fetch(packs, for_training, torch.get_num_threads())
 
 

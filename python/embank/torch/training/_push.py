@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-import math
+from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import partial
 from typing import Any
@@ -21,7 +21,7 @@ from embank.torch.ranks._fsdp import is_fsdp_in_use
 from embank.torch.saves import _gaps
 from embank.torch.state._runs import Claims
 from embank.torch.tensors._bank import Bank
-from embank.torch.tensors._gradient import Sparse, Stage, add_up_terms, gradient_of, largest_of, total
+from embank.torch.tensors._gradient import Sparse, Stage, add_up_terms, gradient_of, largest_among, largest_of, total
 from embank.torch.tensors._trainer import Trainer
 from embank.torch.training._dense import tables_in
 from embank.torch.training._in_backward import UNSOUND
@@ -64,6 +64,8 @@ class Pusher:
         self._every_row: dict[tuple[Bank, int | None], Packed] = {}
         self._alone: dict[int, Bank] = {}
         """A bank of each table that several have."""
+        self._joint: dict[tuple[Bank, ...], Bank] = {}
+        """A bank with the tables of those whose gradients have come as one."""
         self._places = {bank: np.array(its) if len(its) > 1 else its[0] for bank, its in self.numbers.items()}
 
     def pending(self, skipped: Collection[Bank] = ()) -> tuple[list[Sparse], list[Sparse]]:
@@ -83,12 +85,27 @@ class Pusher:
     def merged(self, sources: Sequence[Sparse]) -> list[Sparse]:
         """Sums the gradients by table and row. Adagrad, Adam and norms are not linear, so they need that."""
         terms: dict[Bank, list[Sparse]] = {}
-        for source in sources:
+        for source in self._rejoined(sources):
             for term in self._apart(source) if source.bank in self._trainer.sharing else (source,):
                 if term.has_rows:
                     terms.setdefault(term.bank, []).append(term)
         add_up_terms(sums := [total(it) if len(it) > 1 else it[0] for it in terms.values()])
         return sums
+
+    def _rejoined(self, sources: Sequence[Sparse]) -> Sequence[Sparse]:
+        """With one gradient in place of all the parts of a ``Joint``, unless any needs adding to another."""
+        parts = Counter([it.joint for it in sources])
+        joints = [it for it, count in parts.items() if it and count == len(it.banks)]
+        if not joints or self._trainer.sharing or len({it.bank for it in sources}) < len(sources):
+            return sources
+        whole = [it.as_gradient_of(self._bank_for(tuple(it.banks))) for it in joints]
+        return whole + [it for it in sources if it.joint not in joints]
+
+    def _bank_for(self, banks: tuple[Bank, ...]) -> Bank:
+        if (joint := self._joint.get(banks)) is None:
+            joint = self._joint[banks] = Bank([it.tables[0] for it in banks])
+            self._places[joint] = np.array([self._places[it] for it in banks])
+        return joint
 
     def _apart(self, source: Sparse) -> list[Sparse]:
         """A gradient for each of its tables, since other banks have some of them too."""
@@ -254,9 +271,7 @@ class Pusher:
             for place, array, size in zip(on_device, found, last[:, 0].tolist(), strict=False):
                 arrays[place], sizes[place] = array, size
             told = last[-1, 0] if signals else 0.0
-        known: Any = sizes
-        largest = None if None in sizes else math.nan if math.isnan(sum(known)) else max(known, default=0.0)
-        return arrays, largest, float(told if on_device or not signals else told.tolist())
+        return arrays, largest_among(sizes), float(told if on_device or not signals else told.tolist())
 
     def _forget_calls(self) -> None:
         for module in self._modules:
