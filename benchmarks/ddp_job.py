@@ -17,6 +17,7 @@ from pathlib import Path
 
 import many_tables
 import numpy as np
+import sequences
 import torch
 import torch.distributed as dist
 from all_reduce import direct_hook
@@ -39,8 +40,12 @@ from models import Bags
 
 DENSE_LR = 1e-3
 MODELS = models.MODELS | {"gpu-pace": GpuPace, "wide-and-deep": many_tables.WideAndDeep}
+MODELS["attention"] = sequences.Attention
 # The shape of a sample's ids.
-WORKLOADS = clicks.WORKLOADS | {"ragged": (200,)}
+WORKLOADS = clicks.WORKLOADS | {
+    "ragged": (200,),
+    "histories": (sequences.EVENTS * sequences.IDS_OF_AN_EVENT,),
+}
 # The parts of a rank's step. `backward` ends with the dense all-reduce.
 PHASES = "loader", "rows", "forward", "backward", "step"
 
@@ -116,11 +121,12 @@ def prepare(job):
     `ids` are as the workload has them. `numbers` are the same, renumbered from 0 for each width. Their order
     is random, which spreads the hot rows over their owners.
     """
-    workload = "longtail" if job.is_ragged else job.workload
+    workload = job.workload if job.workload in clicks.WORKLOADS else "longtail"
+    take = sequences.histories if job.workload == "histories" else Stream.take
     heldout, parts = Stream(workload, seed=job.seed, worker=None), []
     for rank in range(job.all_ranks):
-        parts.append(Stream(workload, seed=job.seed, worker=rank).take(job.steps * job.batch))
-        parts.append(heldout.take(job.heldout_steps * job.batch))
+        parts.append(take(Stream(workload, seed=job.seed, worker=rank), job.steps * job.batch))
+        parts.append(take(heldout, job.heldout_steps * job.batch))
     ids, labels = map(np.concatenate, zip(*parts, strict=True))
     vocabulary = embank.Batch(ids)
     distinct, numbers = vocabulary.distinct, np.empty(len(vocabulary), np.int32)

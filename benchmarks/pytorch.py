@@ -64,12 +64,14 @@ LINES = {
     "exact": Line(1000, 1000, ours=Contender("embank", "f32", slack=0), rival_wire="f32"),
     "many-tables": Line(1000, None, ranks=2, job="many-tables"),
     "gpu-pace": Line(1000, None, ranks=2, job="gpu-pace"),
+    "sequences": Line(1000, None, ranks=2, job="sequences"),
 }
-# What the command line does not choose. Each rate is the best for synchronous training.
+# What the command line does not choose. Each rate but the last is the best for synchronous training.
 JOBS = {
     "usual": {"workload": "clicks", "model": "deepfm", "batch": 512, "lr": 0.02},
     "many-tables": {"workload": "ragged", "model": "wide-and-deep", "batch": 512, "lr": 0.0025},
     "gpu-pace": {"workload": "clicks", "model": "gpu-pace", "batch": 2048, "lr": 0.01},
+    "sequences": {"workload": "histories", "model": "attention", "batch": 32, "lr": 0.02, "dim": 256},
 }
 # Steps, and held-out samples. A sample of 200 ids has many new rows, so fewer of them fit in memory.
 LENGTHS = {
@@ -77,6 +79,7 @@ LENGTHS = {
     "longtail": (32, 1 << 14),
     "many-tables": (48, 1 << 15),
     "gpu-pace": (100, 1 << 16),
+    "sequences": (32, 1 << 11),
 }
 
 
@@ -93,6 +96,7 @@ def scoreboard():
     exact                slack=0 against all-to-all, both with 32-bit rows, at 1 Gbit/s
     many-tables          As equal-1000, with 200 ids in the ragged bags of 150 tables of four widths
     gpu-pace             As equal-1000, at batch 2,048 and with a sleep of 10 ms in place of the dense layers
+    sequences            As equal-1000, with histories of 1,000 ids and rows of 256 floats, at batch 32
 
     The real TorchRec gets all-to-all's tricks, and `usual-torchrec` only its 8 bits. `embank.torchrec` is
     embank behind TorchRec's interface. `--why` shows these two.
@@ -111,9 +115,9 @@ def scoreboard():
     parser.add("--stride", None, "of embank's tables; 0 keeps the job out of windows", type=int)
     parser.add("--no-ramp", False, "enter windows at once. That is only for timing, so no loss is shown")
     parser.add("--why", False, "also show how full the links are, and the parts of a rank's step")
-    for name, default in {"--hosts": 4, "--servers": 4, "--dim": 64}.items():
+    for name, default in {"--hosts": 4, "--servers": 4}.items():
         parser.add(name, default)
-    for name in "--ranks", "--batch", "--steps", "--heldout", "--shards":
+    for name in "--ranks", "--batch", "--dim", "--steps", "--heldout", "--shards":
         parser.add(name, None, "in place of the default", type=int)
     parser.add("--data", None, "where the servers keep their files (default: $TMPDIR)")
     options = parser.parse(LINES)
@@ -143,7 +147,9 @@ def scoreboard():
 
 def make_job(options, kind, folder, ranks, seed):
     chosen = ["batch", "lr", *["workload", "model"] * (kind == "usual"), "hosts", "dim", "all_reduce"]
-    settings = JOBS[kind] | {it: vars(options)[it] for it in chosen if vars(options)[it] is not None}
+    settings = (
+        {"dim": 64} | JOBS[kind] | {it: vars(options)[it] for it in chosen if vars(options)[it] is not None}
+    )
     steps, heldout = LENGTHS[settings["workload"] if kind == "usual" else kind]
     heldout_steps = max(1, (options.heldout or heldout) // (options.hosts * ranks * settings["batch"]))
     return Job(

@@ -66,17 +66,49 @@ def test_both_passes_are_one_matrix_and_its_transpose(new_table, dim, kind):
         np.full((samples, 2 * dim + 9), 7, np.float32),
     )
     out = wide[:, 2:-4]
-    _packed.gather([(packed, rows, *bags, out)], 3)
+    _packed.gather([(packed, rows, [bags], [out])], 3)
     by_bag = np.concatenate([out[:, it : it + dim] for it in columns])
     np.testing.assert_allclose(by_bag, matrix @ rows, atol=1e-5)
     assert (wide == 7).sum() == 9 * samples
 
-    [sums], largest = _packed.sum_by_row([(packed, *bags, out)], 3)
+    [sums], largest = _packed.sum_by_row([(packed, [bags], [out])], 3)
     np.testing.assert_allclose(sums, matrix.T @ by_bag, atol=1e-3)
     assert largest.tolist() == [np.abs(sums).max()]
-    assert (_packed.sum_by_row([(packed, *bags, np.asfortranarray(out))], 1)[0][0] == sums).all()
+    assert (_packed.sum_by_row([(packed, [bags], [np.asfortranarray(out)])], 1)[0][0] == sums).all()
     out[:, columns[1] + dim - 1] = np.nan
-    assert np.isnan(_packed.sum_by_row([(packed, *bags, out)], 1)[1]).all()
+    assert np.isnan(_packed.sum_by_row([(packed, [bags], [out])], 1)[1]).all()
+
+
+def test_a_joined_pack_does_what_its_parts_do_side_by_side(connect, name):
+    client, draw = connect(), np.random.default_rng(0)
+    tables = [
+        client.table(f"{name}-{it}", 5, optimizer=embank.Sgd(1), init=embank.Normal(0, 1)) for it in range(3)
+    ]
+    batch = draw.integers(0, 9, (12, 2))
+    given = zip(tables, (batch[:, 0], np.int64([]), batch[::-1, 1]), (None, None, batch[0, 1]), strict=True)
+    parts = _packed.pack([(_packed.Tables([table]), ids, None, padding) for table, ids, padding in given])
+    assert parts[0].matches(batch[:, 0].copy()) and parts[2].matches(batch[::-1, 1].copy())
+    joined = _packed.join(_packed.Tables(tables), parts)
+    [rows] = _packed.fetch([joined], True)
+    assert [it.date for it in parts] == [joined.date] * 3 != [None] * 3
+    apart = _packed.fetch(parts, True)
+    assert (rows == np.concatenate(apart)).all()
+
+    layouts = [(None, None, False, None)] * 2 + [(np.array([5, 0, 7]), None, True, None)]
+    outputs, expected = ([np.empty((it, 5), np.float32) for it in (12, 0, 3)] for _ in range(2))
+    _packed.gather([(joined, rows, layouts, outputs)], 2)
+    _packed.gather(
+        [(*it, [layout], [out]) for *it, layout, out in zip(parts, apart, layouts, expected, strict=True)], 1
+    )
+    assert all(map(np.array_equal, outputs, expected))
+    [sums], largest = _packed.sum_by_row([(joined, layouts, outputs)], 2)
+    each, sizes = _packed.sum_by_row(
+        [(it, [a], [b]) for it, a, b in zip(parts, layouts, outputs, strict=True)], 1
+    )
+    assert (sums == np.concatenate(each)).all() and (largest == sizes).all()
+    assert all(map(np.array_equal, _packed.stack_indices([joined]), _packed.stack_indices(parts)))
+    with pytest.raises(ValueError, match="each part"):
+        _packed.sum_by_row([(joined, layouts[:2], outputs[:2])], 1)
 
 
 def test_bags_that_do_not_fit_are_refused(new_table):
@@ -84,7 +116,7 @@ def test_bags_that_do_not_fit_are_refused(new_table):
     rows, out = np.ones((4, 2), np.float32), np.zeros((2, 2), np.float32)
     for lengths, columns in [([1, 2], [0]), ([5, -1], [0]), ([2, 2], [1]), ([2, 2], [-1]), ([4], [0])]:
         with pytest.raises(ValueError, match="do not fit"):
-            _packed.gather([(packed, rows, np.array(lengths), None, False, np.array(columns), out)], 1)
+            _packed.gather([(packed, rows, [(np.array(lengths), None, False, np.array(columns))], [out])], 1)
     assert not out.any()
 
 
@@ -99,7 +131,7 @@ def test_announced_steps_train_as_the_plain_calls_would(bank):
             rows[packed.indices()], np.concatenate(expected[np.arange(3)[:, None], ids]), atol=1e-5
         )
         gradient = np.random.default_rng(step).normal(size=(ids.size, 16)).astype(np.float32)
-        [sums], [largest] = _packed.sum_by_row([(packed, None, None, False, None, gradient)], 1)
+        [sums], [largest] = _packed.sum_by_row([(packed, [(None, None, False, None)], [gradient])], 1)
         kept += [(rows, rows.copy()), (sums, sums.copy())]
         push([(packed, sums if step % 3 else sums.copy(), np.float32([1, 2, 4]))], divisor=4, largest=largest)
         for table, rate in enumerate([1, 2, 4]):

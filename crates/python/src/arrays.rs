@@ -61,6 +61,14 @@ impl<T: Element + Copy> Array<T> {
         Self::exactly(any).or_else(|| Self::with_stride(array, down / item).filter(|_| has_rows))
     }
 
+    /// `any` as a matrix of one column, if it is a vector of `T` that runs forward, as a column of a batch does.
+    pub fn column(any: &Bound<'_, PyAny>) -> Option<Self> {
+        let array = any.cast::<PyArrayDyn<T>>().ok()?;
+        let (&[rows], &[down]) = (array.shape(), array.strides()) else { return None };
+        let down = usize::try_from(down).ok().filter(|&it| it > 0 && it % size_of::<T>() == 0)?;
+        Some(Self { shape: vec![rows, 1], ..Self::with_stride(array, down / size_of::<T>())? })
+    }
+
     /// A new array, all of which must be written before Python sees it.
     pub fn uninitialised(py: Python<'_>, shape: &[usize]) -> Self {
         // SAFETY: its items are plain numbers.

@@ -404,6 +404,9 @@ fn flat(ids: &Any<'_>) -> PyResult<Vec<RowId>> {
     if let Some(array) = Array::<i64>::exactly(ids) {
         return Ok(array.get().iter().map(|&id| RowId(id as u64)).collect());
     }
+    if let Some(column) = Array::<i64>::column(ids) {
+        return Ok(column.get().iter().step_by(column.stride).map(|&id| RowId(id as u64)).collect());
+    }
     let Ok(array) = ids.extract::<PyReadonlyArrayDyn<'_, i64>>() else {
         return Ok(Array::<u64>::contiguous(ids)?.get().iter().map(|&id| RowId(id)).collect());
     };

@@ -250,7 +250,9 @@ def new_calls(requests: Sequence[Request]) -> list[Call]:
             wanted.append((bank.packer, ids, ends, padding))
     packs = iter(_packed.pack(wanted))
     # The garbage collector soon forgets a tuple of these. Lists would bring a full collection nearer.
-    each = zip(packs) if len(wanted) == len(requests) else (tuple(islice(packs, len(it[1]))) for it in requests)
+    each = (
+        zip(packs) if len(wanted) == len(requests) else (tuple(islice(packs, len(it[1]))) for it in requests)
+    )
     calls = list(map(Call, each, paddings))
     for (module, asked, offsets), call in zip(requests, calls, strict=True):
         if offsets is not None:

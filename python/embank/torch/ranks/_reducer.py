@@ -30,12 +30,18 @@ class Reducer:
         """Under ``Join``: the all-reduce that counts the ranks which have data for the latest pass."""
         self.signalled: list[Any] = []
         """Weak references to the banks whose signals it waits for."""
+        self._known_hook: tuple[int, str | None] = 0, None
         REDUCERS[parallel] = self
 
     def own_hook(self) -> str | None:
         """The name of its communication hook, unless that is known to average over all its ranks."""
-        parallel = self._parallel()
-        for hook, state in getattr(parallel, "_comm_hooks", ()):
+        hooks = getattr(self._parallel(), "_comm_hooks", ())
+        if len(hooks) != self._known_hook[0]:  # Every lookup asks, and a hook can never be replaced.
+            self._known_hook = len(hooks), self._first_own(hooks)
+        return self._known_hook[1]
+
+    def _first_own(self, hooks: Any) -> str | None:
+        for hook, state in hooks:
             is_for_some = isinstance(state, dist.ProcessGroup) and state.size() != self.size()
             if is_for_some or not _averages(hook):
                 return str(getattr(hook, "__qualname__", hook))

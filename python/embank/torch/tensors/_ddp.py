@@ -8,10 +8,11 @@ one rank's rows from the all-reduce that they make anyway, and refuse or skip th
 from __future__ import annotations
 
 import copy
+from collections import defaultdict
 from collections.abc import Iterable
 from functools import partial
 from typing import Any
-from weakref import WeakSet, ref
+from weakref import WeakSet, WeakValueDictionary, ref
 
 import torch
 import torch.distributed as dist
@@ -21,7 +22,7 @@ from torch.nn.parallel.distributed import _find_tensors
 
 from embank.torch import _patches
 from embank.torch._errors import WeightError, is_accepting
-from embank.torch._tracing import after_backward
+from embank.torch._tracing import after_backward, backward_pass
 from embank.torch.ranks._reducer import REDUCERS, Reducer
 from embank.torch.tensors._gradient import Reduction, Rows
 from embank.torch.tensors._weight import Weight
@@ -77,7 +78,7 @@ def _on_wrapping(parallel: Any, name: str, model: nn.Module | None) -> None:
         are_sparse = [sparse and it not in ours for it, sparse in zip(parameters, are_sparse, strict=True)]
         parallel._ddp_init_helper(parameters, are_sparse, *args, **kwargs)  # type: ignore[no-untyped-call]
 
-    follow = partial(_follow_signal, WeakSet(banks))
+    follow = partial(_follow_signal, WeakSet(banks), WeakValueDictionary())
     for signal in signals.values():
         signal.register_post_accumulate_grad_hook(follow)  # type: ignore[no-untyped-call]
     model._parameters.update(signals)
@@ -147,24 +148,31 @@ def _follow_second_reduction(reducer: Reducer, banks: Iterable[Any]) -> dict[Any
     return factors
 
 
+class _Arrived(list[tuple[Tensor, Tensor, int]]):
+    """The signals that one pass has reached, with their gradients and versions. That pass keeps it alive."""
+
+    def look(self, banks: Iterable[Any]) -> None:
+        if any(
+            (now := it.grad) is not None and (now is not own or own._version != at) for it, own, at in self
+        ):
+            _note_reduction(banks, {})
+
+
 @torch.compiler.disable  # type: ignore[untyped-decorator]
-def _follow_signal(banks: Iterable[Any], signal: Any) -> None:
+def _follow_signal(banks: Iterable[Any], by_pass: WeakValueDictionary[Any, _Arrived], signal: Any) -> None:
     """For a pass that no output leads to, as under Lightning's manual optimization or ``replicate``."""
     if (own := signal.grad) is None:  # Its table was fetched with the others, and not used.
         return
-    version = own._version
-
-    def look() -> None:
-        if signal.grad is not None and (signal.grad is not own or own._version != version):
-            _note_reduction(banks, {})
-
-    after_backward(lambda: after_backward(look))
+    if (arrived := by_pass.get(backward_pass())) is None:
+        arrived = by_pass[backward_pass()] = _Arrived()
+        after_backward(partial(after_backward, partial(arrived.look, banks)))
+    arrived.append((signal, own, own._version))
 
 
 @torch.compiler.disable  # type: ignore[untyped-decorator]
 def _note_reduction(banks: Iterable[Any], scaled: dict[Any, float]) -> None:
     """From here on every rank has a gradient for each table that any has used, and it is the joint one."""
-    told = {}
+    by_device: dict[torch.device, dict[Any, Tensor]] = defaultdict(dict)
     for bank in banks:
         if bank.trainer and bank.trainer.has_stepped and not bank.trainer.in_backward:
             bank.trainer.begin_batch()  # This rank's pass has used no table.
@@ -172,18 +180,20 @@ def _note_reduction(banks: Iterable[Any], scaled: dict[Any, float]) -> None:
             unused.source.values /= scaled[bank]  # DDP leaves a gradient alone that no rank has added to.
             unused.source.reduction = Reduction(bank.reducer.roll_call)
         if bank.signal is not None and (mean := bank.signal.grad) is not None and bank.weight() is not None:
-            told[bank], bank.signal.grad = mean.detach()[0], None
-    # On a GPU this is one kernel for all.
-    sizes = torch._foreach_div(list(told.values()), SIGNAL_SCALE) if told else ()
-    for bank, largest in zip(told, sizes, strict=True):
-        weight = bank.weight()
-        if weight.grad is None and weight.requires_grad:
-            weight.grad = Rows.constant(weight)
-            weight.grad.source.is_placeholder = True
-        if type(gradient := weight.grad) is Rows:
-            source = gradient.source
-            source.is_reduced, source.reduction = True, Reduction(bank.reducer.roll_call)
-            source.largest = largest if source.largest is None else largest + source.largest.abs()
+            by_device[mean.device][bank], bank.signal.grad = mean, None
+    for means in by_device.values():
+        sizes = torch.cat([*means.values()]).detach() / SIGNAL_SCALE
+        for place, bank in enumerate(means):
+            if (gradient := (weight := bank.weight()).grad) is None and weight.requires_grad:
+                weight.grad = gradient = Rows.constant(weight)
+                gradient.source.is_placeholder = True
+            if type(gradient) is Rows:
+                source = gradient.source
+                source.is_reduced, source.reduction = True, Reduction(bank.reducer.roll_call)
+                if source.largest is None:
+                    source.told = sizes, place
+                else:
+                    source.largest = sizes[place] + source.largest.abs()
 
 
 def _broadcast_other_tensors(

@@ -76,8 +76,9 @@ class Sparse:
     is_reduced = False
     """Whether DDP has averaged the dense gradients beside it, so that all ranks will ask for its norm."""
     reduction: Reduction | None = None
-    largest: Tensor | None = None
-    """From DDP: the mean over all ranks of the largest number in their parts."""
+    _largest: Tensor | None = None
+    told: tuple[Tensor, int] | None = None
+    """Until ``largest`` is used: a vector that has it for several banks and never changes, and its place."""
     found_inf: Tensor | None = None
     """The verdict of a ``GradScaler`` that has checked it."""
     is_unscaled = False
@@ -98,6 +99,17 @@ class Sparse:
         self.terms: list[tuple[Packed, Any]] = [(packed, values)]
         self.own_largest = own_largest
         """The largest number in the only term, if that is known."""
+
+    @property
+    def largest(self) -> Tensor | None:
+        """From DDP: the mean over all ranks of the largest number in their parts."""
+        if told := self.told:
+            self.largest = told[0][told[1]].clone()
+        return self._largest
+
+    @largest.setter
+    def largest(self, largest: Tensor | None) -> None:
+        self._largest, self.told = largest, None
 
     @property
     def names(self) -> list[str]:
@@ -245,15 +257,16 @@ class Sparse:
         first = terms[0]
         is_placeholder, is_reduced, is_unscaled = first.is_placeholder, first.is_reduced, first.is_unscaled
         reduction, found_inf, largest = None, first.found_inf, None
+        told = first.told if len(terms) == 1 else None
         for it in terms:
             is_placeholder, is_reduced = is_placeholder and it.is_placeholder, is_reduced and it.is_reduced
             is_unscaled, reduction = is_unscaled and it.is_unscaled, reduction or it.reduction
             found_inf = None if it.found_inf is None else found_inf
-            if it.largest is not None:
+            if not told and it.largest is not None:
                 largest = it.largest.abs() if largest is None else largest + it.largest.abs()
         self.stage, self.is_placeholder, self.is_reduced = Stage.FRESH, is_placeholder, is_reduced
         self.is_unscaled, self.reduction = is_unscaled, reduction
-        self.found_inf, self.largest = found_inf, largest
+        self.found_inf, self._largest, self.told = found_inf, largest, told
         return self
 
     def follow_scaler(self) -> None:
@@ -397,9 +410,9 @@ def gradient_of(weight: Hollow) -> Sparse | None:
     """The value of ``weight.grad``, whatever a hook has made of that."""
     if (gradient := weight.grad) is None:
         return None
-    if type(rows := gradient) is not Rows or rows.source.bank is not weight.source.bank:
+    if type(rows := gradient) is not Rows or (source := rows.source).bank is not weight.source.bank:
         weight.grad = rows = as_rows(weight, gradient)
-    source = rows.source
+        source = rows.source
     if source.stage is Stage.SET_ASIDE and not source.is_due():
         source.stage = Stage.SPENT  # It was out of `.grad` when the rows' step came.
     if source.origin:
@@ -461,6 +474,15 @@ def largest_of(values: Sequence[Tensor]) -> list[Tensor]:
     if all(_device.is_host(it.device) for it in filled):  # There that kernel is not vectorised.
         return [it.abs().amax() for it in filled]
     return list(torch._foreach_norm(filled, torch.inf))
+
+
+def signals_of(sources: Sequence[Sparse]) -> list[Tensor]:
+    """Vectors with the ``largest`` of all that have one. Usually that is just the one that DDP has left."""
+    if sources and (told := sources[0].told) and len(sources) == len(vector := told[0]):
+        places = {it.told[1] for it in sources if it.told and it.told[0] is vector}
+        if len(places) == len(sources):
+            return [vector]
+    return [it.largest.view(1) for it in sources if it.largest is not None]
 
 
 def largest_among(sizes: Sequence[Any]) -> float | None:

@@ -97,7 +97,7 @@ def rows_by_part(packed: Packed, rows: Any) -> list[Any]:
 Gradients = Sequence[Tensor | None]
 """For each lookup of all that were wanted, the gradient of its output."""
 Sums = tuple[list[Wanted], Sequence[Values | Tensor], Any]
-"""The lookups that have one, their rows' gradients, and each one's largest number if that has cost nothing."""
+"""The lookups that have one, their rows' gradients, and each one's largest number if that is known."""
 
 
 def _with_gradients(wanted: Sequence[Wanted], gradients: Gradients) -> list[Wanted]:
@@ -137,7 +137,9 @@ class OnHost:
     def backward(self, gradients: Gradients) -> Sums:
         wanted = _with_gradients(self._wanted, gradients)
         given = iter(_as_matrices([it.numpy(force=True) for it in gradients if it is not None]))
-        work = [(it.packed, [form.layout for form in it.forms], [*islice(given, len(it.forms))]) for it in wanted]
+        work = [
+            (it.packed, [form.layout for form in it.forms], [*islice(given, len(it.forms))]) for it in wanted
+        ]
         return wanted, *_packed.sum_by_row(work, torch.get_num_threads())
 
 

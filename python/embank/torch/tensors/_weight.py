@@ -12,7 +12,7 @@ import torch
 from torch import Tensor, nn
 
 from embank.torch._errors import LEAVE_IT_OUT, RowsMismatch, WeightError, is_accepting
-from embank.torch._tracing import unless_unused
+from embank.torch._tracing import is_in_backward, unless_unused
 from embank.torch.tensors._bank import Bank
 from embank.torch.tensors._gradient import Rows, as_rows, note_clearing, too_large
 from embank.torch.tensors._hollow import Hollow
@@ -164,11 +164,12 @@ class Weight(Hollow):
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _set_grad(self, value: Tensor | None) -> None:
         """``.grad`` is always ``Rows``, so that whatever is done to it comes to the dispatcher."""
-        own = self.source.bank
-        if own.reducer and own.weight() is self and self.grad is not None and self.grad is not value:
-            own.before_gradient_changes(getattr(self.grad, "source", None))
+        own, old = self.source.bank, self.grad
+        is_own = own.weight() is self
+        if own.reducer and is_own and old is not None and old is not value and is_in_backward():
+            own.before_gradient_changes(getattr(old, "source", None))
         if value is not None and isinstance(value, Tensor) and value.shape == self.shape:
-            if type(old := self.grad) is Rows and old is not value and old.source.awaits_early_push():
+            if type(old) is Rows and old is not value and old.source.awaits_early_push():
                 raise old.source.too_late()
             bank = value.source.bank if type(value) is Rows else self.source.bank
             if bank is not self.source.bank and getattr(bank.weight(), "grad", None) is value:
@@ -178,8 +179,8 @@ class Weight(Hollow):
             given, value = value, as_rows(self, value)
             if value is not given and not given.is_inference():
                 value.source.origin = ref(given if given._base is None else given._base), given._version
-        if value is None and own.weight() is self:
-            note_clearing(own, self.grad.source if type(self.grad) is Rows else None)
+        if value is None and is_own:
+            note_clearing(own, old.source if type(old) is Rows else None)
         _store_gradient(self, value)
 
     grad = property(Tensor.grad.__get__, _set_grad, lambda self: self._set_grad(None))  # type: ignore[union-attr]

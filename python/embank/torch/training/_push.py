@@ -21,7 +21,16 @@ from embank.torch.ranks._fsdp import is_fsdp_in_use
 from embank.torch.saves import _gaps
 from embank.torch.state._runs import Claims
 from embank.torch.tensors._bank import Bank
-from embank.torch.tensors._gradient import Sparse, Stage, add_up_terms, gradient_of, largest_among, largest_of, total
+from embank.torch.tensors._gradient import (
+    Sparse,
+    Stage,
+    add_up_terms,
+    gradient_of,
+    largest_among,
+    largest_of,
+    signals_of,
+    total,
+)
 from embank.torch.tensors._trainer import Trainer
 from embank.torch.training._dense import tables_in
 from embank.torch.training._in_backward import UNSOUND
@@ -178,9 +187,7 @@ class Pusher:
         if len(self._clients) > 1:
             self.client = _only_client(it.bank.tables[0] for it in merged) or self.client
             self._trained_clients.update(it.bank.client for it in merged)
-        signals = (
-            [] if self._trainer.in_backward else [it.largest for it in sources if it.largest is not None]
-        )
+        signals = [] if self._trainer.in_backward else signals_of(sources)
         arrays, largest, largest_of_all = self._in_host_memory(merged, signals)
         if not largest_of_all <= self._limit():
             self._count_step([])
@@ -261,7 +268,7 @@ class Pusher:
                 else:
                     on_device.append(place)
         device = self._modules[0]._device
-        told: Any = torch.stack([it.to(device) for it in signals]).abs().amax() if signals else 0.0
+        told: Any = torch.cat([it.to(device) for it in signals]).abs().amax() if signals else 0.0
         if on_device:  # The sizes share the gradients' copy.
             matrices = [arrays[it] for it in on_device]
             own = [it.to(device) for it in largest_of(matrices)]
