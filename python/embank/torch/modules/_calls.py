@@ -95,7 +95,8 @@ def are_expected(keys: Set[int], with_grad: bool) -> bool:
 class Group:
     """Calls that are expected to follow each other, of one client. The first that comes fetches for all.
 
-    It also gathers for all, in one autograd node, as each module has wanted its rows the last time.
+    It also gathers for all, in one autograd node, as each module has wanted its rows the last time. The calls
+    of a ``Stack`` share one pack and one matrix of rows.
     """
 
     def __init__(self, modules: Sequence[TableModule], calls: Sequence[Call], training: bool) -> None:

@@ -1,7 +1,8 @@
 """The autograd node that leads from weights to their modules' outputs. Its gradients are ``Rows``.
 
-All tables that are fetched together share a node. A model may have hundreds of tables, and each operation on
-each of them would cost more than their arithmetic (see `journal/design/pytorch-step.md`).
+All tables that are fetched together share a node, and those of one width a gradient. A model may have
+hundreds of tables, and each operation on each of them would cost more than their arithmetic (see
+`journal/design/stacked-modules.md`).
 """
 
 from __future__ import annotations
@@ -17,7 +18,7 @@ from torch import Tensor
 from embank.torch._tracing import after_backward, profiled, refuse_compiled_autograd, unless_unused
 from embank.torch.tensors._ddp import SIGNAL_SCALE
 from embank.torch.tensors._gradient import Joint, Rows, Sparse, largest_of, not_differentiable
-from embank.torch.tensors._kernels import Wanted, kernels_for
+from embank.torch.tensors._kernels import Wanted, kernels_for, rows_by_part
 from embank.torch.tensors._trainer import note_gradient
 
 
@@ -131,10 +132,10 @@ _Lookup._backward_cls._register_hook_dict = _register_hook_dict  # type: ignore[
 def _signals(wanted: Sequence[Wanted], sums: Sequence[Any], largest: Any) -> Sequence[Tensor]:
     """Not views of one tensor, which would share the version by which `_ddp.py` knows an average."""
     if largest is not None:
-        return list(map(torch.from_numpy, largest.reshape(-1, 1) * SIGNAL_SCALE))
+        return torch.from_numpy(largest * SIGNAL_SCALE).unsafe_split(1)
     parts: list[Tensor] = []
     for it, values in zip(wanted, sums, strict=True):
-        parts += values.split_with_sizes(list(map(len, it.packs)))
+        parts += rows_by_part(it.packed, values) if len(it.banks) > 1 else [values]
     return torch.stack(largest_of(parts)).mul_(SIGNAL_SCALE).unsafe_split(1)
 
 
