@@ -19,7 +19,7 @@ from embank.torch._tracing import after_backward, profiled, refuse_compiled_auto
 from embank.torch.tensors._ddp import SIGNAL_SCALE
 from embank.torch.tensors._gradient import Joint, Rows, Sparse, largest_of, not_differentiable
 from embank.torch.tensors._kernels import Wanted, kernels_for, rows_by_part
-from embank.torch.tensors._trainer import Trainer, note_gradient
+from embank.torch.tensors._trainer import note_gradient
 
 
 def attach(wanted: Sequence[Wanted], calls: Sequence[object], device: Any) -> Sequence[Tensor]:
@@ -88,21 +88,8 @@ class _Lookup(torch.autograd.Function):
             return None, *results
         with profiled("embank::lookup_backward"):
             wanted, sums, largest = node.kernels.backward(given)
-            may_wait = torch.autograd._is_checkpoint_valid() and not torch.is_grad_enabled()
             for place, source in zip(places, _sources(wanted, sums, largest), strict=True):
-                bank = source.bank
-                weight = bank.weight()
-                has_hooks = weight._backward_hooks or weight._post_accumulate_grad_hooks
-                if (
-                    may_wait
-                    and not has_hooks
-                    and bank.last_gradient_at != Trainer.steps
-                    and weight.grad is None
-                ):
-                    note_gradient(bank)
-                    bank.waiting = source
-                else:
-                    results[place] = new_gradient(source)
+                results[place] = new_gradient(source)
             for place in places if torch.is_grad_enabled() else ():
                 results[place] = _Final.apply([results[place]], given[place])
             if len(needs) > lookups:

@@ -104,8 +104,6 @@ class Bank:
         """A weak reference to the separate dense optimizer that has the weight, once it has stepped."""
         self.due: Sparse | None = None
         """The gradient that this optimizer has set aside for the rows' step."""
-        self.waiting: Sparse | None = None
-        """The value of the weight's ``.grad``, whose tensor is made only once somebody reads that."""
         self.pushed: Callable[[], Sparse | None] | None = None
         """A weak reference to the gradient that the rows have stepped on ahead of that optimizer."""
         self.unscaled_with: Tensor | None = None

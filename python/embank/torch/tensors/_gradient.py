@@ -408,8 +408,6 @@ def note_clearing(bank: Bank, source: Sparse | None) -> None:
 
 def gradient_of(weight: Hollow) -> Sparse | None:
     """The value of ``weight.grad``, whatever a hook has made of that."""
-    if waiting := weight.source.bank.waiting:
-        return waiting
     if (gradient := weight.grad) is None:
         return None
     if type(rows := gradient) is not Rows or (source := rows.source).bank is not weight.source.bank:

@@ -20,7 +20,6 @@ from embank.torch.tensors._moment_tensor import Named
 from embank.torch.tensors._trainer import note_gradient
 from embank.torch.tensors._visit import moments_to_save
 
-_read_gradient = Tensor.grad.__get__
 _store_gradient = Tensor.grad.__set__  # type: ignore[union-attr]
 
 
@@ -184,13 +183,7 @@ class Weight(Hollow):
             note_clearing(own, old.source if type(old) is Rows else None)
         _store_gradient(self, value)
 
-    def _get_grad(self) -> Tensor | None:
-        if (source := (bank := self.source.bank).waiting) and bank.weight() is self:
-            bank.waiting = None
-            _store_gradient(self, Rows.of(source, bank.shape, self.dtype, self.device))
-        return _read_gradient(self)
-
-    grad = property(_get_grad, _set_grad, lambda self: self._set_grad(None))  # type: ignore[union-attr]
+    grad = property(Tensor.grad.__get__, _set_grad, lambda self: self._set_grad(None))  # type: ignore[union-attr]
 
 
 def new_weight(bank: Bank, dtype: torch.dtype | None, device: Any, requires_grad: bool = True) -> Weight:

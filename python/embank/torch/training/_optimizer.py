@@ -28,7 +28,7 @@ from embank.torch.ranks._sharded import refuse_unsupported
 from embank.torch.state._healing import leave_tables_out
 from embank.torch.state._loading import add_load_hooks
 from embank.torch.tensors._bank import Bank
-from embank.torch.tensors._gradient import Sparse, Stage, note_clearing, unscale_as_asked
+from embank.torch.tensors._gradient import Sparse, Stage, unscale_as_asked
 from embank.torch.tensors._trainer import Trainer
 from embank.torch.training._dense import Step, refuse_closures, step_of_the_rows, tables_in
 from embank.torch.training._groups import Group, Groups, Seen
@@ -284,10 +284,6 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         """Clears the gradients of the tables and of ``dense``, also those that still wait for a step."""
         if self._trainer.members:
             self._trainer.members.on_zero_grad()
-        for bank in self._banks if set_to_none else ():
-            if bank.waiting:
-                note_clearing(bank, bank.waiting)
-                bank.waiting = None
         super().zero_grad(set_to_none)
         for bank in self._banks:
             bank.due, bank.pushed, bank.steps_missed = None, None, 0
