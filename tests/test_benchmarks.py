@@ -15,7 +15,7 @@ import quality
 import torch
 import torch.distributed as dist
 from ddp_job import Contender
-from models import MODELS, Bags
+from models import Bags
 from torch import nn
 
 import embank
@@ -33,7 +33,9 @@ def plain_pytorch(job):
     kind = nn.EmbeddingBag if job.workload == "longtail" else nn.Embedding
     table = kind.from_pretrained(torch.tensor(job.weights()[0]), freeze=False)
     torch.manual_seed(job.seed)
-    model = MODELS[job.model](Bags(table) if kind is nn.EmbeddingBag else table, job.dim, ids.shape[2])
+    model = ddp_job.MODELS[job.model](
+        Bags(table) if kind is nn.EmbeddingBag else table, job.dim, ids.shape[2]
+    )
     dense = torch.optim.Adam([it for it in model.parameters() if it is not table.weight], ddp_job.DENSE_LR)
     numbers, squares = torch.zeros(ids.shape[1], ddp_job.NUMBERS), torch.zeros(len(table.weight), 1)
     for step in range(job.steps):
@@ -56,9 +58,11 @@ def test_all_to_all_trains_as_plain_pytorch_does(tmp_path, workload, hosts, rank
     assert min(errors[2:]) > 1e-4 and max(errors[2:]) < 0.02, errors
 
 
-@pytest.mark.parametrize("workload", ["clicks", "longtail"])
-def test_embank_runs_the_same_job_as_its_rivals(tmp_path, workload):
-    job = small_job(tmp_path, workload, hosts=1, ranks=3)  # One host is exact.
+@pytest.mark.parametrize(
+    ("workload", "model"), [("clicks", "deepfm"), ("longtail", "deepfm"), ("histories", "attention")]
+)
+def test_embank_runs_the_same_job_as_its_rivals(tmp_path, workload, model):
+    job = small_job(tmp_path, workload, hosts=1, ranks=3, model=model)  # One host is exact.
     expected = plain_pytorch(job)
     with Cluster(tmp_path / "cluster", servers=2, shards=2) as cluster:
         [logits] = logits_of(job, [Contender("embank")], cluster.address)
