@@ -81,6 +81,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [what-the-trainer-still-pays](what-the-trainer-still-pays.md): where a lone trainer's time goes, seven small gains, and why the marks are still missed.
 - [packed-layer](packed-layer.md): one native call for each stage of a PyTorch step, gradients that stay in the cache's memory, and the GPU's kernels.
 - [trainers-thread](trainers-thread.md): cheaper indices and uploads for a GPU, buffers over 256 MiB, and why separate modules still cost Python.
+- [stacked-modules](stacked-modules.md): one pack and one gradient for separate modules of a width, the floor under them, and the line `sequences`.
 - [pytorch-step](pytorch-step.md): what embank adds to a PyTorch step, why the garbage collector was most of it, and the copies to a GPU.
 - [first-run-on-a-gpu](first-run-on-a-gpu.md): what passed there, two tests that were wrong, and what is still untested.
 - [silent-errors-pytorch](silent-errors-pytorch.md): loading without rows, gradients that outlived their model, and races on a GPU.

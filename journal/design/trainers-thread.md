@@ -48,7 +48,7 @@ the samples and embank's native code 7%, and no function has more than about 6%.
 My wrong guess was that trimming calls would give 15%. Storing past autograd would need a fallback for each kind of hook on the weight and on both nodes, for `autograd.grad`, for `create_graph`
 and for anomaly detection. That is too many ways to a silently wrong gradient for a tenth.
 
-**The aim needs about three quarters of a module's cost to go,** and no local change does that. A module's call, its checks and its gradient's bookkeeping would have to be native objects. That is not built.
+**The aim needs about three quarters of a module's cost to go,** and no local change does that. A module's call, its checks and its gradient's bookkeeping would have to be native objects. That is not built. [A later entry](stacked-modules.md) measures the floor.
 Until then, `EmbeddingBagCollection` is the way to have no Python for each table.
 
 ## Not built
