@@ -47,7 +47,7 @@ They include [the earlier changes](trainers-thread.md), after which 26 modules h
 | The same, DLRM 2,048 | 6.66, 7.10, 7.40 | 7.92, 7.51, 5.41 | **1.06** |
 
 A share is a ratio of medians. Every pair of ranges overlaps, in most lines only by that first run. On the GPU's path no gain is shown.
-DCN 8,192 gave no figure for the new build, since the program's stand-in for pinned memory was too small for one matrix of 285 MiB.
+DCN 8,192 gave no figure for the new build, since the program's stand-in for pinned memory was too small for one matrix of 285 MiB. With a larger one, a single pair on a busy machine gave 25 ms against 108, as before this change.
 
 My wrong guess was that joining the native calls and the gradient would remove most of a module's cost. It removed about a fifth. The rest is a long tail of some sixty items of 1 to 8 µs, and the largest are PyTorch's own.
 
