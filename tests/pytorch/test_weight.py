@@ -492,7 +492,7 @@ def test_a_part_of_a_model_with_a_tie_to_the_rest_is_not_reverted(client, make_t
 def test_a_table_that_is_too_large_for_memory_is_not_reverted(client):
     tables = {"small": nn.EmbeddingBag(5, 8), "huge": nn.EmbeddingBag(2**50, 8, device="meta")}
     model = convert(nn.ModuleDict(tables), client)
-    with pytest.raises(ValueError, match=r"'huge' would hold all .* Client\.export"):
+    with pytest.raises(ValueError, match=r"'huge' would hold all .* embank\.torch\.export"):
         embank.torch.revert(model)
     assert all(isinstance(it, embank.torch.EmbeddingBag) for it in model.values())
 
