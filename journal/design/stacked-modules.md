@@ -53,7 +53,7 @@ My wrong guess was that joining the native calls and the gradient would remove m
 
 ## A `.grad` that is made only when it is read (lost)
 
-The commit "Try making a table's .grad only when it is read" gives autograd nothing for a weight without hooks, and keeps the value beside it. With one rank and 26 modules it took 5.60, 3.34 and 2.83 ms, or **0.83 of the above** in the same runs.
+The variant in `762a1bc5` gives autograd nothing for a weight without hooks, and keeps the value beside it. With one rank and 26 modules it took 5.60, 3.34 and 2.83 ms, or **0.83 of the above** in the same runs.
 For converted bags it took 5.44, 8.09 and 4.40, which is no gain, since DDP's signals and the dense optimizer read every `.grad` anyway.
 
 It would still miss the mark. It also hides the gradient from hooks on autograd's nodes and from native readers of `.grad`, and races with another thread's pass. Closing those would take a new watcher of the user's program.
