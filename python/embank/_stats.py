@@ -66,6 +66,8 @@ class JobStats:
         entries: How often the job has entered windows.
         floats_summed: The length of all arrays that `all_reduce` has summed.
         why_out: Why the job last left windows, or stayed out of them.
+        lag_percent: How much the lookups of its latest stay in windows missed of short-lived rows, in
+            percent of what is allowed. A job that stays above 100 leaves them.
     """
 
     stride: int
@@ -74,6 +76,7 @@ class JobStats:
     entries: int
     floats_summed: int
     why_out: str | None
+    lag_percent: int
 
 
 @dataclass(frozen=True)

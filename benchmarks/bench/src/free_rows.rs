@@ -43,7 +43,7 @@ impl Store for FreeRows {
     }
 
     fn window(&self) -> Option<Window> {
-        self.all_reduce.as_ref().map(|_| Window { stride: self.stride, hot_rows: 0 })
+        self.all_reduce.as_ref().map(|_| Window { stride: self.stride, hot_rows: 0, lag_percent: 0 })
     }
 
     fn drain(&mut self) -> Result<()> {

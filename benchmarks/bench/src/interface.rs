@@ -14,6 +14,8 @@ pub struct Window {
     pub stride: u32,
     /// The rows that workers step themselves.
     pub hot_rows: u64,
+    /// See [`embank_client::WindowStats::lag_percent`].
+    pub lag_percent: u64,
 }
 
 /// A parameter server as a worker uses it. Values and gradients hold the distinct rows, in order.

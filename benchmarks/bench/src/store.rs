@@ -164,7 +164,11 @@ impl Store for EmbankStore {
 
     fn window(&self) -> Option<Window> {
         let stats = self.training.as_ref()?.window_stats();
-        stats.stride.map(|stride| Window { stride: stride.into(), hot_rows: stats.hot_rows })
+        stats.stride.map(|stride| Window {
+            stride: stride.into(),
+            hot_rows: stats.hot_rows,
+            lag_percent: stats.lag_percent,
+        })
     }
 
     fn drain(&mut self) -> Result<()> {

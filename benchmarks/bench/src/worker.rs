@@ -330,10 +330,11 @@ impl<'a> Worker<'a> {
         add("steps", 1);
         add("lookups", samples.ids.len() as u64);
         add("distinct_rows", batch.distinct().len() as u64);
-        if let Some(&Window { stride, hot_rows }) = window {
+        if let Some(&Window { stride, hot_rows, lag_percent }) = window {
             add("steps_in_windows", 1);
             add(&format!("steps_at_stride_{stride}"), 1);
             add("hot_row_steps", hot_rows);
+            add("lag_percent_steps", lag_percent);
         }
     }
 

@@ -84,8 +84,9 @@ impl Job {
     }
 
     /// The fields of `embank.JobStats`.
-    fn stats(&self) -> PyResult<(u32, u64, u64, u64, u64, Option<String>)> {
-        let WindowStats { stride, steps_in_windows, hot_rows, entries, floats_summed, why_out } =
+    #[allow(clippy::type_complexity, reason = "they are named there")]
+    fn stats(&self) -> PyResult<(u32, u64, u64, u64, u64, Option<String>, u64)> {
+        let WindowStats { stride, steps_in_windows, hot_rows, entries, floats_summed, why_out, lag_percent } =
             self.0.get()?.window_stats();
         Ok((
             stride.map_or(0, u32::from),
@@ -94,6 +95,7 @@ impl Job {
             entries,
             floats_summed,
             why_out.map(|it| it.to_string()),
+            lag_percent,
         ))
     }
 

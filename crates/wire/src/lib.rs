@@ -81,7 +81,7 @@ pub use staleness::Staleness;
 pub use table_map::{TableMap, TableSet};
 pub use time::Time;
 pub use watermark::Progress;
-pub use window::{Nominees, Stride, TableAge, WindowAnswer, WindowPart};
+pub use window::{Lag, Nominees, Stride, TableAge, WindowAnswer, WindowPart};
 pub use worker::{
     News, OversizedStep, Read, ReadKind, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId, Rows,
     Sequence, Step, Subject, WriterId,

@@ -54,6 +54,18 @@ pub struct WindowAnswer {
     pub hot: HotRows,
     /// Whether the round that ends window j + 2 might be too large for one log entry, so that the job must leave windows.
     pub is_too_large: bool,
+    /// That of window j + 2.
+    pub lag: Lag,
+}
+
+/// How much a window's lookups of cold rows will miss. It is high where many uses fall on rows that come and go within
+/// a few windows, and a job whose shards together keep finding more than is allowed leaves windows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lag {
+    /// What the shard expects from the nominees' counts and pasts.
+    pub expected: u64,
+    /// What so many uses can bear without harm to the model.
+    pub allowed: u64,
 }
 
 /// How far a table has been trained, which decides how long a stride it can bear.
@@ -104,6 +116,19 @@ impl TryFrom<u32> for Stride {
 impl From<Stride> for u32 {
     fn from(stride: Stride) -> Self {
         stride.0
+    }
+}
+
+impl Lag {
+    /// The lag of one use that misses all that its row has ever learned. Sums of whole numbers do not depend on their order.
+    pub const WHOLE_USE: u64 = 1 << 20;
+
+    /// Both together.
+    pub fn plus(self, other: Self) -> Self {
+        Self {
+            expected: self.expected.saturating_add(other.expected),
+            allowed: self.allowed.saturating_add(other.allowed),
+        }
     }
 }
 

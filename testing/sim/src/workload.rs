@@ -179,7 +179,8 @@ impl Workload {
 
     /// A few rows of most tables.
     pub fn draw_batches(&self, rng: &mut SmallRng) -> Batches {
-        let draw = |table| (self.tables == 1 || rng.random_bool(0.9)).then(|| (table, self.draw_batch(rng)));
+        let draw =
+            |table| (self.tables == 1 || rng.random_bool(0.9)).then(|| (table, self.draw_batch(rng, None)));
         (0..self.tables).filter_map(draw).collect()
     }
 
@@ -261,13 +262,18 @@ impl Workload {
         // All trainers leave out the same tables.
         let is_used =
             |&table: &usize| !mix(self.job_seed ^ mix(iteration << 8 | table as u64)).is_multiple_of(16);
-        (0..self.tables).filter(is_used).map(|table| (table, self.draw_batch(rng))).collect()
+        let visits = self.windows.is_some_and(|it| it.has_visits).then_some(iteration);
+        (0..self.tables).filter(is_used).map(|table| (table, self.draw_batch(rng, visits))).collect()
     }
 
-    /// The low-numbered rows come far more often.
-    fn draw_batch(&self, rng: &mut SmallRng) -> Arc<Batch> {
+    /// The low-numbered rows come far more often. Or else a new row's visit begins in each iteration, up to `visits`.
+    fn draw_batch(&self, rng: &mut SmallRng, visits: Option<u64>) -> Arc<Batch> {
+        const ITERATIONS_OF_A_VISIT: u64 = 20;
         let count = rng.random_range(1..=self.most_ids);
-        let ids = (0..count).map(|_| row((rng.random::<f64>().powi(3) * self.rows as f64) as u64));
+        let ids = (0..count).map(|_| match visits {
+            Some(latest) => row((latest + rng.random_range(0..ITERATIONS_OF_A_VISIT)) % self.rows),
+            None => row((rng.random::<f64>().powi(3) * self.rows as f64) as u64),
+        });
         Arc::new(Batch::new(&Vec::from_iter(ids)))
     }
 

@@ -34,7 +34,7 @@ pub struct WindowOptions {
     // Off by default. Gain: the job is in windows from its second step, and not from its 512th. Why off: a young table's
     // rows change too fast for that, which harms the model. Turn on: in tests, and to time windows in a short run.
     // Journal: journal/design/hot-rows.md.
-    /// Whether the job ignores its tables' ages and its past announcements, and votes in every step outside windows.
+    /// Whether the job ignores its tables' ages, its lag and its past announcements, and votes in every step outside windows.
     pub skips_ramp: bool,
 }
 
@@ -47,6 +47,8 @@ pub struct WindowStats {
     pub steps_in_windows: u64,
     /// How many rows are hot now.
     pub hot_rows: u64,
+    /// The [lag](embank_wire::Lag) of its latest stay in windows, in percent of what is allowed.
+    pub lag_percent: u64,
     /// How often the job has entered windows.
     pub entries: u64,
     /// The length of all buffers that it has summed.
@@ -329,7 +331,8 @@ impl Windows {
     /// What the trainer has done in windows.
     pub fn stats(&self) -> WindowStats {
         let stride = self.stride();
-        WindowStats { stride, hot_rows: stride.map_or(0, |_| self.hot.hot_rows() as u64), ..self.stats }
+        let hot_rows = stride.map_or(0, |_| self.hot.hot_rows() as u64);
+        WindowStats { stride, hot_rows, lag_percent: self.readiness.lag.percent(), ..self.stats }
     }
 
     /// Whether there is a task that must come before a lookup.
@@ -390,8 +393,10 @@ impl Windows {
         }
         let elected = flags.elected().filter(|_| self.is_vote());
         let stride = self.stride().max(elected).filter(|_| flags.why_out.is_none());
-        if let (Some(WhyOut::TooLarge), Some(stride)) = (flags.why_out, self.stride()) {
-            self.readiness.refuse_from(stride);
+        match (flags.why_out, self.stride()) {
+            (Some(WhyOut::TooLarge), Some(stride)) => self.readiness.refuse_from(stride),
+            (Some(WhyOut::Lag), Some(_)) => self.readiness.lag.leave(),
+            _ => {}
         }
         self.stats.why_out = flags.why_out.or(self.stats.why_out);
         self.stats.floats_summed += buffer.len() as u64;
@@ -411,6 +416,7 @@ impl Windows {
             {
                 self.hot_rows_taken_in = Some(self.step);
                 self.readiness.is_too_large |= told.iter().any(|it| it.answer.is_too_large);
+                self.readiness.lag.add(told.iter().map(|it| it.answer.lag));
                 self.hot.anchor(told.iter().map(|it| (it.shard, &it.answer.hot)), &self.tables);
             }
             (Some(Asked::Ages), Outcome::Ages(ages)) => {
@@ -496,6 +502,7 @@ impl Windows {
                     (table.is_evicted, table.is_nominated) = (false, is_trained);
                 }
                 self.readiness.is_too_large = false;
+                self.readiness.lag.enter();
                 self.stats.entries += 1;
                 Phase::Opening { stride, left: 2 * stride.steps() }
             }

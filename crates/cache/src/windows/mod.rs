@@ -2,6 +2,7 @@
 
 mod announced;
 mod hot;
+mod lag;
 mod machine;
 mod readiness;
 mod step;

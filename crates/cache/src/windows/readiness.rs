@@ -3,6 +3,7 @@
 use embank_wire::Stride;
 
 use super::announced::Announced;
+use super::lag::LagBudget;
 use super::machine::WindowOptions;
 use super::tables::JobTables;
 use super::vote::WhyOut;
@@ -27,6 +28,7 @@ pub(super) struct Readiness {
     refused_from: Option<Stride>,
     /// Whether a shard has said so of the present stride.
     pub is_too_large: bool,
+    pub lag: LagBudget,
 }
 
 /// All that decides a trainer's flags in one step.
@@ -43,8 +45,8 @@ pub(super) struct View<'a> {
 
 impl Readiness {
     pub fn new(cache: CacheConfig, trainers: u32, WindowOptions { skips_ramp }: WindowOptions) -> Self {
-        let (steps, timely_steps, refused_from, is_too_large) = Default::default();
-        Self { cache, trainers, skips_ramp, steps, timely_steps, refused_from, is_too_large }
+        let (steps, timely_steps, refused_from, is_too_large, lag) = Default::default();
+        Self { cache, trainers, skips_ramp, steps, timely_steps, refused_from, is_too_large, lag }
     }
 
     pub fn start_again(&mut self) {
@@ -96,6 +98,7 @@ impl Readiness {
             }
         }
         self.steps += 1;
+        self.lag.note_step();
     }
 }
 
@@ -104,6 +107,8 @@ impl View<'_> {
     pub fn reason_to_leave(&self, stride: Stride) -> Option<WhyOut> {
         if self.readiness.is_too_large {
             Some(WhyOut::TooLarge)
+        } else if !self.readiness.skips_ramp && self.readiness.lag.is_spent(stride) {
+            Some(WhyOut::Lag)
         } else if self.tables.iter().any(|it| it.is_evicted) {
             Some(WhyOut::Evicted)
         } else if let Some(why) = self.obstacle_in_tables(stride, self.rates.iter().copied()) {
@@ -123,6 +128,8 @@ impl View<'_> {
             Some(why)
         } else if self.readiness.refused_from.is_some_and(|it| it <= stride) {
             Some(WhyOut::TooLarge)
+        } else if self.readiness.lag.is_waiting() {
+            Some(WhyOut::Lag)
         } else if !self.has_room(stride) {
             Some(WhyOut::Cache)
         } else if !self.is_announced(stride) {

@@ -23,6 +23,7 @@ pub enum WhyOut {
     Cache,
     TentativeStep,
     TooLarge,
+    Lag,
     Unannounced,
     Young,
     Evicted,
@@ -34,7 +35,7 @@ pub enum WhyOut {
 
 impl WhyOut {
     /// Those that one trainer can tell the others. If several are told, the first counts.
-    const FLAGGED: [Self; 11] = [
+    const FLAGGED: [Self; 12] = [
         Self::NoStride,
         Self::Optimizer,
         Self::Bounds,
@@ -42,6 +43,7 @@ impl WhyOut {
         Self::Cache,
         Self::TentativeStep,
         Self::TooLarge,
+        Self::Lag,
         Self::Unannounced,
         Self::Young,
         Self::Evicted,
@@ -64,6 +66,7 @@ impl fmt::Display for WhyOut {
             Self::Cache => "a host's cache has no room for two windows, or has a max_read_delay of 0",
             Self::TentativeStep => "a trainer hands over its gradients in the backward pass",
             Self::TooLarge => "a window's gradients would be too large for one round",
+            Self::Lag => "too many lookups are of short-lived rows, which would learn too late in windows",
             Self::Unannounced => "a trainer has not announced its batches twice the stride ahead",
             Self::Young => "a table has had too few steps at its present learning rate",
             Self::Evicted => "a trainer has overwritten, deleted or evicted rows",

@@ -7,7 +7,7 @@ use embank_cache::{
     TrainerCall, WhyOut, WindowOptions, WindowStep, Windows,
 };
 use embank_rows::{Batch, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version};
-use embank_wire::{HotRow, Staleness, Step, TableAge, TableInfo, WindowAnswer};
+use embank_wire::{HotRow, Lag, Staleness, Step, TableAge, TableInfo, WindowAnswer};
 
 const TABLE: Handle = Handle(0);
 const HOT: RowId = RowId(7);
@@ -24,6 +24,8 @@ struct Trainer {
     stumbles: bool,
     has_stumbled: bool,
     is_too_large: bool,
+    /// In percent of what the shard allows.
+    lag: u64,
     is_dropped: bool,
     drained_steps: u64,
     /// Turns this trainer's buffer into the other's.
@@ -63,6 +65,7 @@ impl Trainer {
             stumbles,
             has_stumbled,
             is_too_large,
+            lag: 0,
             is_dropped,
             drained_steps,
             other: |_| {},
@@ -142,7 +145,9 @@ impl Trainer {
                 {
                     return Outcome::HotRows(Vec::new());
                 }
-                let mut answer = WindowAnswer { is_too_large: self.is_too_large, ..WindowAnswer::default() };
+                let lag = Lag { expected: self.lag * Lag::WHOLE_USE, allowed: 100 * Lag::WHOLE_USE };
+                let mut answer =
+                    WindowAnswer { is_too_large: self.is_too_large, lag, ..WindowAnswer::default() };
                 answer.hot.push(
                     HotRow { table: TableId(1), id: HOT, version: Version(5), is_hot: true },
                     if self.is_dropped { &[] } else { &[0.0; 2] },
@@ -199,6 +204,37 @@ fn the_stride_doubles_with_the_tables_age_up_to_its_setting() {
         changes.extend((trainer.stride() != changes.last().unwrap().1).then(|| (step, trainer.stride())));
     }
     assert_eq!(changes, [(0, 0), (512, 2), (1024, 4), (2048, 8)]);
+}
+
+#[test]
+fn a_job_with_too_much_lag_leaves_soon_and_waits_ever_longer_before_it_tries_again() {
+    for stumbles in [false, true] {
+        let (mut trainer, mut changes) =
+            (Trainer { lag: 1000, stumbles, ..Trainer::new(4, false) }, vec![(0, 0)]);
+        for step in 1..=5000 {
+            trainer.lag = if step < 4000 { 1000 } else { 0 };
+            trainer.train(1);
+            trainer.look_up(Version(5));
+            changes.extend((trainer.stride() != changes.last().unwrap().1).then(|| (step, trainer.stride())));
+            assert!(step < 600 || trainer.windows.stats().why_out == Some(WhyOut::Lag));
+        }
+        let tries = Vec::from_iter(changes.iter().filter(|it| it.1 > 0).copied());
+        assert_eq!(tries, [(512, 2), (1152, 4), (2304, 4), (4480, 4)]);
+        assert!(changes[1..].chunks_exact(2).all(|stay| stay[1].0 - stay[0].0 <= 8));
+        assert_eq!(trainer.stride(), 4);
+    }
+}
+
+#[test]
+fn a_burst_of_lag_is_borne_but_a_calm_past_earns_no_credit() {
+    let mut trainer = Trainer { lag: 95, ..Trainer::new(4, false) };
+    trainer.train(2000);
+    assert_eq!(trainer.windows.stats().lag_percent, 95);
+    for (lag, steps, stride) in [(200, 24, 4), (0, 2000, 4), (200, 40, 0)] {
+        trainer.lag = lag;
+        trainer.train(steps);
+        assert_eq!((trainer.stride(), trainer.windows.stats().entries), (stride, 2));
+    }
 }
 
 #[test]

@@ -81,7 +81,8 @@ fn a_round_closes_with_one_part_from_each_host_whatever_their_rates_and_then_ans
     assert_eq!((cluster.told(a), cluster.told(b)), (vec![a.waiting(1, &[0])], vec![b.waiting(1, &[0])]));
     assert_eq!(cluster.push(a, final_push), [a.acknowledged(2)]);
     assert_eq!(row_in(&cluster.told(b)), (1, -3.0));
-    assert_eq!(cluster.hot_rows(a, 2), WindowAnswer { hot: row_7(1, -3.0), is_too_large: false });
+    let answer = cluster.hot_rows(a, 2);
+    assert_eq!((answer.hot, answer.is_too_large), (row_7(1, -3.0), false));
 }
 
 #[test]

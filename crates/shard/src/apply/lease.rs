@@ -74,6 +74,12 @@ impl RowUsage {
         self.past
     }
 
+    /// How often it occurred in the window before the one that ends at `turn`, if the round of that one has moved it.
+    #[inline(always)]
+    pub fn in_window_before(self, turn: Step, stride: u32) -> f32 {
+        if self.steps_since_move(turn) == Some(stride) { self.pace * stride as f32 } else { 0.0 }
+    }
+
     /// Itself, unless it came from a damaged file.
     pub fn checked(self) -> Self {
         let is_sound = [self.past, self.pace].iter().all(|x| (0.0..f32::INFINITY).contains(x));
@@ -200,8 +206,7 @@ impl Calendar {
     #[inline(always)]
     pub fn damped(&self, rate: f32, usage: RowUsage, step: Step, steps: u32, occurrences: u32) -> f32 {
         if self.is_in_windows() && self.damping > 0.0 {
-            let has_just_moved = usage.steps_since_move(step) == Some(self.stride());
-            let previous = if has_just_moved { usage.pace * self.stride() as f32 } else { 0.0 };
+            let previous = usage.in_window_before(step, self.stride());
             return rule::damped(rate, self.root_of_dim, occurrences.max(1) as f32, previous, usage.past);
         } else if steps == 1 {
             return rate;

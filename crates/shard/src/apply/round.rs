@@ -104,7 +104,8 @@ impl Shard {
         let salt_of = |id| self.tables.get(&id).map(|table| table.salt);
         let mut round = Round::with_salts(step, hosts, pushes, &self.catalog, salt_of);
         if let Some(window) = &mut round.window {
-            window.elected = self.elect(&nominees, &round.rates, window.stride);
+            let turn = step.unwrap_or_default();
+            (window.elected, window.lag) = self.elect(&nominees, &round.rates, turn, window.stride);
         }
         round
     }

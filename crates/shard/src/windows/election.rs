@@ -1,4 +1,5 @@
-//! The election of a window's hot rows, from all hosts' nominees and each row's past.
+//! The election of a window's hot rows, from all hosts' nominees and each row's past. The same counts tell
+//! how much the rows that stay cold will miss.
 //!
 //! The result depends on neither the ids of tables, nor the order of nominees, nor the hash seed, so it is the same in
 //! every run. Its caller has [fetched](Shard::fetch_pushes) the nominees, so it does not depend on what was on disk.
@@ -6,9 +7,10 @@
 use std::hint::select_unpredictable;
 
 use embank_rows::{RowId, TableId};
-use embank_wire::{Nominees, Rates, RowList, Stride};
+use embank_wire::{Lag, Nominees, Rates, RowList, Step, Stride};
 
 use super::{moves, rule};
+use crate::apply::lease::RowUsage;
 use crate::apply::mentions::hash_of_row;
 use crate::shard::Shard;
 use crate::table::{RowBatch, ShardTable, fetch_headers};
@@ -16,72 +18,109 @@ use crate::table::{RowBatch, ShardTable, fetch_headers};
 /// A row, and its occurrences on all hosts.
 type Votes = (TableId, RowId, u32);
 
-/// A row that would be hot if it were new.
-struct Contender<'a> {
+/// A shard estimates a window's [`Lag`] from at least so many of its rows, and from fewer than twice as many.
+const SAMPLED_ROWS: usize = 1024;
+
+/// What the rule makes of a table whose rows may be hot, at its latest rate.
+#[derive(Clone, Copy)]
+struct TableRule<'a> {
     table: &'a ShardTable,
-    id: RowId,
-    occurrences: f32,
     reach: f32,
     threshold: f32,
+    allowed_lag: u64,
+}
+
+/// A row whose past is needed, because it would be hot if it were new or because it is in the sample.
+struct Contender<'a> {
+    rule: TableRule<'a>,
+    id: RowId,
+    occurrences: f32,
+    /// For how many rows it stands in the estimate of the lag, which is 0 unless it is in the sample.
+    weight: u64,
 }
 
 impl Shard {
-    /// The hot rows among the `nominees` of a round with these `rates`, in order of their tables' salts and their ids.
-    pub(crate) fn elect(&self, nominees: &[Nominees], rates: &Rates, stride: Stride) -> RowList {
-        let contenders = self.contenders(nominees, rates, stride);
+    /// The hot rows among the `nominees` of the round at `turn`, in order of their tables' salts and their ids, and the
+    /// lag of the others.
+    pub(crate) fn elect(
+        &self,
+        nominees: &[Nominees],
+        rates: &Rates,
+        turn: Step,
+        stride: Stride,
+    ) -> (RowList, Lag) {
+        let (contenders, allowed) = self.contenders(nominees, rates, turn, stride);
         let batches = contenders.chunks(RowBatch::BEST_IDS);
-        let headers = batches.flat_map(|rows| fetch_headers(rows.iter().map(|it| (it.table, it.id))));
-        let mut hot = Vec::from_iter(contenders.iter().zip(headers).filter_map(|(row, header)| {
-            let past = match header {
-                Some(header) => row.table.usage(header).occurrences(),
+        let headers = batches.flat_map(|rows| fetch_headers(rows.iter().map(|it| (it.rule.table, it.id))));
+        let (mut hot, mut expected) = (Vec::new(), 0u64);
+        for (row, header) in contenders.iter().zip(headers) {
+            let TableRule { table, reach, threshold, .. } = row.rule;
+            let usage = match header {
+                Some(header) => table.usage(header),
                 // The shard may not apply its gradients, so hosts must not either.
-                None if row.table.retention.has_admission() => return None,
-                None => 0.0,
+                None if table.retention.has_admission() => continue,
+                None => RowUsage::default(),
             };
-            Some((rule::heat(row.occurrences, past, row.reach, row.threshold)?, row))
-        }));
+            let (past, latest) = (usage.occurrences(), usage.in_window_before(turn, stride.into()));
+            let lag = rule::lag(row.occurrences, latest, past).saturating_mul(row.weight);
+            match rule::heat(row.occurrences, past, reach, threshold) {
+                Some(heat) => hot.push((heat, row, lag)),
+                None => expected = expected.saturating_add(lag),
+            }
+        }
 
-        let name = |row: &Contender<'_>| self.catalog.table(row.table.id).map(|it| &it.name);
+        let name = |row: &Contender<'_>| self.catalog.table(row.rule.table.id).map(|it| &it.name);
         let in_order = |a: &Contender<'_>, b: &Contender<'_>| {
-            (a.table.salt.0, a.id).cmp(&(b.table.salt.0, b.id)).then_with(|| name(a).cmp(&name(b)))
+            (a.rule.table.salt.0, a.id).cmp(&(b.rule.table.salt.0, b.id)).then_with(|| name(a).cmp(&name(b)))
         };
         hot.sort_unstable_by(|a, b| b.0.total_cmp(&a.0).then_with(|| in_order(a.1, b.1)));
         let mut floats_left = rule::HOT_FLOATS.div_ceil(self.config.shards as usize);
-        hot.retain(|(_, row)| {
+        hot.retain(|&(_, row, lag)| {
             let has_room = floats_left > 0;
-            floats_left = floats_left.saturating_sub(row.table.spec.dim.max(rule::LEAST_HOT_WIDTH));
+            floats_left = floats_left.saturating_sub(row.rule.table.spec.dim.max(rule::LEAST_HOT_WIDTH));
+            expected = expected.saturating_add(if has_room { 0 } else { lag });
             has_room
         });
         hot.sort_unstable_by(|a, b| in_order(a.1, b.1));
-        hot.iter().map(|(_, row)| (row.table.id, row.id)).collect()
+        (hot.iter().map(|(_, row, _)| (row.rule.table.id, row.id)).collect(), Lag { expected, allowed })
     }
 
-    /// Most nominees are too rare to be hot whatever their past, and so their rows need not be looked at.
-    fn contenders(&self, nominees: &[Nominees], rates: &Rates, stride: Stride) -> Vec<Contender<'_>> {
-        let mut last_table = None;
+    /// Most nominees are too rare to be hot whatever their past, and so their rows need not be looked at. It also returns
+    /// the lag that all nominees' uses are allowed.
+    fn contenders(
+        &self,
+        nominees: &[Nominees],
+        rates: &Rates,
+        turn: Step,
+        stride: Stride,
+    ) -> (Vec<Contender<'_>>, u64) {
+        let votes = count_votes(nominees, self.config.hash_seed);
+        let one_in = 1 << (votes.len() / SAMPLED_ROWS).max(1).ilog2();
+        let (mut last_table, mut allowed) = (None, 0u64);
         let contender = |(table_id, id, occurrences): Votes| {
             last_table.take_if(|&mut (last, _)| last != table_id);
-            let (table, reach, threshold) =
+            let rule =
                 last_table.get_or_insert_with(|| (table_id, self.rule_of(table_id, rates, stride))).1?;
+            allowed = allowed.saturating_add(rule.allowed_lag.saturating_mul(occurrences.into()));
+            let weight = if id.salted(turn.0) & (one_in - 1) == 0 { one_in } else { 0 };
             let occurrences = occurrences as f32;
-            rule::heat(occurrences, 0.0, reach, threshold).map(|_| Contender {
-                table,
-                id,
-                occurrences,
-                reach,
-                threshold,
-            })
+            let may_be_hot = rule::heat(occurrences, 0.0, rule.reach, rule.threshold).is_some();
+            (may_be_hot || weight > 0).then_some(Contender { rule, id, occurrences, weight })
         };
-        count_votes(nominees, self.config.hash_seed).into_iter().filter_map(contender).collect()
+        (votes.into_iter().filter_map(contender).collect(), allowed)
     }
 
-    /// A table whose rows may be hot, its [`rule::reach`] at its latest rate, and its [`rule::threshold`].
-    fn rule_of(&self, id: TableId, rates: &Rates, stride: Stride) -> Option<(&ShardTable, f32, f32)> {
+    fn rule_of(&self, id: TableId, rates: &Rates, stride: Stride) -> Option<TableRule<'_>> {
         let table = self.table(id).ok().filter(|it| moves::add_up_under(&it.spec.optimizer))?;
         let earlier = || Some(self.histories.get(id)?.rates.last()?.1);
         let rate = rates.get(id).or_else(earlier).unwrap_or(table.spec.optimizer.lr());
         let slack = self.catalog.table(id)?.staleness.slack;
-        Some((table, rule::reach(rate, table.spec.dim), rule::threshold(stride, slack)))
+        Some(TableRule {
+            table,
+            reach: rule::reach(rate, table.spec.dim),
+            threshold: rule::threshold(stride, slack),
+            allowed_lag: rule::allowed_lag(slack),
+        })
     }
 }
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use embank_rows::{RowId, TableId};
-use embank_wire::{HotRow, HotRows, JobId, LogIndex, Read, ReadKind, RowList, WindowAnswer};
+use embank_wire::{HotRow, HotRows, JobId, Lag, LogIndex, Read, ReadKind, RowList, WindowAnswer};
 use serde::{Deserialize, Serialize};
 
 use super::WindowRound;
@@ -33,6 +33,7 @@ pub(crate) struct JobLists {
     /// The others that are hot in window j + 1.
     cooled: RowList,
     is_too_large: bool,
+    lag: Lag,
 }
 
 /// The latest answer. All of a job's hosts ask for the same after each round.
@@ -46,11 +47,11 @@ impl HotLists {
     /// Notes a round of a `job`. One that ends no `window` shows that the job has left windows.
     pub fn note_round(&mut self, job: JobId, window: Option<&WindowRound>) {
         let earlier = self.0.iter().rposition(|it| it.job == job).and_then(|at| self.0.remove(at));
-        let Some(&WindowRound { ref elected, is_too_large, .. }) = window else { return };
+        let Some(&WindowRound { ref elected, is_too_large, lag, .. }) = window else { return };
         let hot = BTreeSet::from_iter(elected.iter());
         let cooled = earlier.iter().flat_map(|it| it.hot.iter()).filter(|row| !hot.contains(row)).collect();
         // A copy keeps no log entry in memory.
-        let latest = JobLists { job, hot: elected.iter().collect(), cooled, is_too_large };
+        let latest = JobLists { job, hot: elected.iter().collect(), cooled, is_too_large, lag };
         let mut bytes = latest.bytes() + self.0.iter().map(JobLists::bytes).sum::<usize>();
         while (bytes > MAX_BYTES || self.0.len() >= MAX_JOBS)
             && let Some(oldest) = self.0.pop_front()
@@ -117,7 +118,7 @@ impl Shard {
             place += 1;
         }
         hot.share();
-        WindowAnswer { hot, is_too_large: lists.is_too_large }
+        WindowAnswer { hot, is_too_large: lists.is_too_large, lag: lists.lag }
     }
 
     /// The most that [`Self::window_answer`] takes.

@@ -8,7 +8,7 @@ pub(crate) mod hot_lists;
 pub(crate) mod moves;
 pub(crate) mod rule;
 
-use embank_wire::{HotRows, Part, Push, RowList, Stride};
+use embank_wire::{HotRows, Lag, Part, Push, RowList, Stride};
 use serde::{Deserialize, Serialize};
 
 /// What the round that ends window j has besides its hosts' sums. Logs on disk hold these.
@@ -24,6 +24,8 @@ pub struct WindowRound {
     pub elected: RowList,
     /// See [`embank_wire::WindowAnswer::is_too_large`].
     pub is_too_large: bool,
+    /// That of window j + 2.
+    pub lag: Lag,
 }
 
 impl WindowRound {
@@ -39,6 +41,7 @@ impl WindowRound {
             moves: moves.cloned().unwrap_or_default(),
             elected: RowList::default(),
             is_too_large: false,
+            lag: Lag::default(),
         })
     }
 

@@ -1,11 +1,11 @@
-//! The rule for long rounds: which rows are hot, and how much a cold row's step is shortened.
+//! The rule for long rounds: which rows are hot, how much a cold row's step is shortened, and how much lag a job can bear.
 //!
 //! Below, `n` is a row's occurrences on all hosts in one window, and `past` those that its shard has applied. Under
 //! Adagrad one occurrence moves a row by about `rate x sqrt(dim / past)`. `journal/design/long-rounds-gate.md`
 //! says where the numbers come from. The damping decides the bits to which a log is replayed, so once it has been
 //! released, a change of it needs a new [`crate::Round::RULES`].
 
-use embank_wire::{Staleness, Stride};
+use embank_wire::{Lag, Staleness, Stride};
 
 /// A row is hot if its [`heat`] is above this, times the steps of a window, under the default slack.
 const HEAT_FOR_A_STEP: f32 = 1.0 / 64.0;
@@ -18,6 +18,11 @@ pub const LEAST_HOT_WIDTH: usize = 16;
 const LEAST_REACH: f32 = 0.16;
 /// See [`damped`].
 const DAMPING: f32 = 1.0;
+/// The [`lag`] that a use may have on average, under the default slack. Independent draws stay below it, whatever their
+/// law, and Zipf's has a tenth of it at most. `journal/design/earned-stride.md` has the runs.
+const LAG_FOR_A_USE: f32 = 0.001;
+/// What a row's uses miss of each other does less harm than what they miss of earlier windows, by about this factor.
+const WEIGHT_WITHIN_A_WINDOW: f32 = 1.0 / 16.0;
 
 /// How far its first occurrence moves a row.
 #[inline]
@@ -27,7 +32,16 @@ pub fn reach(rate: f32, dim: usize) -> f32 {
 
 /// The [`heat`] that a row must exceed. More `slack` makes fewer rows hot, as it makes fewer urgent outside windows.
 pub fn threshold(stride: Stride, slack: Option<f32>) -> f32 {
-    HEAT_FOR_A_STEP * stride.steps() as f32 * slack.map_or(1.0, |it| it / Staleness::ADAGRAD_SLACK)
+    HEAT_FOR_A_STEP * stride.steps() as f32 * tolerance(slack)
+}
+
+/// The [`lag`] that each use of a table's rows is allowed.
+pub fn allowed_lag(slack: Option<f32>) -> u64 {
+    (LAG_FOR_A_USE * tolerance(slack) * Lag::WHOLE_USE as f32) as u64
+}
+
+fn tolerance(slack: Option<f32>) -> f32 {
+    slack.map_or(1.0, |it| it / Staleness::ADAGRAD_SLACK)
 }
 
 /// About how far a row would move before its last occurrence in a window, if that makes it hot. It falls as `past` rises.
@@ -35,6 +49,16 @@ pub fn threshold(stride: Stride, slack: Option<f32>) -> f32 {
 pub fn heat(n: f32, past: f32, reach: f32, threshold: f32) -> Option<f32> {
     let heat = (n - 1.0) * reach / (past + n).sqrt();
     (heat > threshold).then_some(heat)
+}
+
+/// How much a cold row's `n` uses will miss: for each, the square of the share of the row's history that it cannot see.
+///
+/// The row's `latest` window stands for the one before theirs, which is still to come. So this is high for a row that is
+/// young and stays in use, as that of a visit does. An old row misses little, and one that is used once misses nothing.
+#[inline]
+pub fn lag(n: f32, latest: f32, past: f32) -> u64 {
+    let (earlier, within) = (latest.min(past) / (past + n), (n - 1.0) / (past + n));
+    (n * (earlier * earlier + WEIGHT_WITHIN_A_WINDOW * within * within) * Lag::WHOLE_USE as f32) as u64
 }
 
 /// The rate for a cold row's step on `n` occurrences.

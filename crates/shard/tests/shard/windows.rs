@@ -2,7 +2,7 @@
 
 use embank_rows::{Storage, Version};
 use embank_shard::Loader;
-use embank_wire::{HotRow, HotRows, Nominees, Stride, TableAge, WindowPart};
+use embank_wire::{HotRow, HotRows, Lag, Nominees, Stride, TableAge, WindowPart};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
@@ -116,6 +116,46 @@ fn a_row_is_hot_by_all_hosts_counts_together_and_by_its_past() {
     assert!(1 < least_new && least_new < least_old);
     assert_eq!(hot, Vec::from_iter((least_new..100).chain(100 + least_old..200)));
     assert_eq!(hot, elect(|count| count));
+}
+
+/// The lag that a shard expects in the window that it has last elected, over what it allows.
+fn lag(job: &Job) -> f64 {
+    let read = Read { kind: kind(0, true), ..Read::default() };
+    let Lag { expected, allowed } =
+        job.logged.shard.read(&read, &Listener::default(), None).unwrap().window.unwrap().lag;
+    expected as f64 / allowed as f64
+}
+
+#[test]
+fn only_cold_rows_that_are_young_and_stay_in_use_have_much_lag() {
+    // Each row has had so many occurrences on each host in the last two windows, and will have one more on one host.
+    let lag_after = |rows: u64, earlier: u32, latest: u32, slack| {
+        let mut job = Job::of(Logged::new(config(), ADAGRAD, Staleness { slack, ..Staleness::default() }));
+        let pushed = Vec::from_iter((0..rows).map(|id| (id, 1.0)));
+        for occurrences in [earlier, latest] {
+            job.end_window(occurrences, if occurrences > 0 { &pushed } else { &[] }, [quiet(), quiet()]);
+        }
+        job.end_window(1, &[], [nominating(&Vec::from_iter((0..rows).map(|id| (TABLE, id, 1)))), quiet()]);
+        lag(&job)
+    };
+    let visit = lag_after(100, 0, 1, None);
+    assert!(visit > 100.0);
+    assert_eq!([lag_after(100, 0, 0, None), lag_after(100, 1, 0, None)], [0.0; 2]);
+    assert!(lag_after(100, 256, 1, None) < 0.1);
+    assert!((visit / lag_after(100, 0, 1, Some(0.45)) - 10.0).abs() < 0.1);
+    assert!((lag_after(9000, 0, 1, None) / visit - 1.0).abs() < 0.1, "a sample stands for all rows");
+}
+
+#[test]
+fn bursting_rows_have_lag_once_they_cannot_all_be_hot_and_their_order_changes_nothing() {
+    let lag_of = |ids: &mut dyn Iterator<Item = u64>| {
+        let mut job = Job::new();
+        job.nominate(&Vec::from_iter(ids.map(|id| (id, 2 + id as u32 % 7))));
+        lag(&job)
+    };
+    assert_eq!(lag_of(&mut (0..4096)), 0.0);
+    assert!(lag_of(&mut (0..8192)) > 2.0);
+    assert_eq!(lag_of(&mut (0..8192)), lag_of(&mut (0..8192).rev()));
 }
 
 #[test]

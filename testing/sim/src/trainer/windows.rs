@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use embank_cache::{Outcome, Purpose, Task, TrainerCall, Windows};
+use embank_cache::{Outcome, Purpose, Task, TrainerCall, WhyOut, Windows};
 use embank_rows::Batch;
 use embank_wire::{Error, Stride, Time};
 
@@ -253,7 +253,13 @@ impl Trainer {
         };
         let steps_to_drain = attempt.cache.group.steps_to_drain().unwrap_or(0);
         windows.finish_call(outcome, steps_to_drain).expect("the cache has answered what was asked");
-        env.count("entries into windows", windows.stats().entries - before.entries);
+        let after = windows.stats();
+        env.count("entries into windows", after.entries - before.entries);
+        let has_left = before.stride.is_some() && after.stride.is_none();
+        env.count(
+            "exits from windows for their lag",
+            (has_left && after.why_out == Some(WhyOut::Lag)).into(),
+        );
         checked
     }
 

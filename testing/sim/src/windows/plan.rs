@@ -16,6 +16,8 @@ pub struct WindowPlan {
     pub steps_ahead: u32,
     /// Whether it enters windows at every chance, and not only once its tables are old enough.
     pub skips_ramp: bool,
+    /// Whether its rows come in short visits, whose lag makes it leave windows.
+    pub has_visits: bool,
     /// In one iteration of so many, its trainers may do what makes it leave windows.
     pub unruly_one_in: u64,
     /// It drains after one iteration of so many.
@@ -54,6 +56,7 @@ impl Plan {
         self.windows = Some(WindowPlan {
             steps_ahead: 2 * stride + pick(rng, &[0, 0, 0, 1, 5]),
             skips_ramp: true,
+            has_visits: false,
             unruly_one_in: pick(rng, &[8, 30, 100]),
             drain_one_in: pick(rng, &[24, 100]),
             rounds_sums: rng.random_bool(0.3),
@@ -65,13 +68,20 @@ impl Plan {
         self
     }
 
-    /// The same, but the job keeps to the ramp. Its script is long enough to enter windows and to double their stride.
+    /// The same, but the job keeps to the ramp. Its script is long enough to enter windows and to double their stride,
+    /// or to be sent out by its lag and to try again.
     pub(crate) fn with_ramp(mut self) -> Self {
         let stride = u32::from(Stride::ALL[1]);
         (self.script, self.workers, self.think) = (Some(1200), 2, Duration::from_millis(2));
         (self.most_ids, self.varies_lr, self.cache.bytes) = (2, false, 1 << 20);
         self.staleness = Staleness { stride: Some(stride), ..Staleness::default() };
+        let has_visits = mix(self.seed ^ 0x1a6).is_multiple_of(2);
+        if has_visits {
+            // With little slack, the few rows of so small a job are enough.
+            (self.rows, self.most_ids, self.staleness.slack) = (2000, 4, Some(0.01));
+        }
         self.windows = self.windows.map(|usual| WindowPlan {
+            has_visits,
             steps_ahead: 2 * stride,
             skips_ramp: false,
             unruly_one_in: 1000,
