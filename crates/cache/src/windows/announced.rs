@@ -84,9 +84,9 @@ impl Announced {
         if count_distinct(batches().chain([&**batch])) == count_distinct(batches()) { lead } else { 0 }
     }
 
-    /// How many distinct rows of a table are announced for these `steps`.
-    pub fn distinct_rows(&self, table: Handle, steps: std::ops::Range<u64>) -> usize {
-        count_distinct(self.batches_of(table, steps).map(|it| &**it.1))
+    /// The distinct rows of each of a table's batches for these `steps`, added up.
+    pub fn rows(&self, table: Handle, steps: std::ops::Range<u64>) -> u64 {
+        self.batches_of(table, steps).map(|it| it.1.distinct().len() as u64).sum()
     }
 
     /// Each with its lead.

@@ -21,7 +21,7 @@ use super::announced::Announced;
 use super::hot::HotCopies;
 use super::readiness::Readiness;
 use super::step::WindowStep;
-use super::tables::JobTables;
+use super::tables::{JobTables, why_never_trained};
 use super::task::{Purpose, Task, TrainerCall};
 use super::vote::{Flags, WhyOut};
 use crate::call::{Control, Gradients, Outcome};
@@ -155,7 +155,8 @@ impl Windows {
         if !has_fixed_rounds(job) {
             return Some(WhyOut::NoRounds);
         }
-        tables.iter().all(|it| it.staleness.longest_stride().is_none()).then_some(WhyOut::NoStride)
+        let reasons = tables.iter().map(why_never_trained).collect::<Option<Vec<_>>>()?;
+        Some(reasons.into_iter().find(|&it| it != WhyOut::NoStride).unwrap_or(WhyOut::NoStride))
     }
 
     /// For the trainer of this `rank` in a job that has taken no step yet, on a cluster of so many `shards`.
@@ -172,7 +173,7 @@ impl Windows {
             empty_steps: 0,
             tables: JobTables::default(),
             announced: Announced::new(cache.bytes),
-            readiness: Readiness::new(cache, job.trainers, options),
+            readiness: Readiness::new(cache, options),
             hot: HotCopies::default(),
             has_moves: true,
             hot_rows_taken_in: None,

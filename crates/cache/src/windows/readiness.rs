@@ -18,7 +18,6 @@ const RECENT_STEPS: u64 = 32;
 
 pub(super) struct Readiness {
     cache: CacheConfig,
-    trainers: u32,
     skips_ramp: bool,
     /// The trainer's steps since the job's start or its own last drain.
     steps: u64,
@@ -44,13 +43,13 @@ pub(super) struct View<'a> {
 }
 
 impl Readiness {
-    pub fn new(cache: CacheConfig, trainers: u32, WindowOptions { skips_ramp }: WindowOptions) -> Self {
+    pub fn new(cache: CacheConfig, WindowOptions { skips_ramp }: WindowOptions) -> Self {
         let (steps, timely_steps, refused_from, is_too_large, lag) = Default::default();
-        Self { cache, trainers, skips_ramp, steps, timely_steps, refused_from, is_too_large, lag }
+        Self { cache, skips_ramp, steps, timely_steps, refused_from, is_too_large, lag }
     }
 
     pub fn start_again(&mut self) {
-        *self = Self::new(self.cache, self.trainers, WindowOptions { skips_ramp: self.skips_ramp });
+        *self = Self::new(self.cache, WindowOptions { skips_ramp: self.skips_ramp });
     }
 
     /// Whether the trainer's next step has a vote. In windows, that can only lengthen the stride.
@@ -173,16 +172,15 @@ impl View<'_> {
             && self.next_two_windows(stride).all(|it| self.announced.has_step(it))
     }
 
-    /// It takes the host's other trainers to have as many rows as this one, and none in common.
+    /// Whether this trainer's own batches fit. A cache holds all announced rows in any case, and what the host's other
+    /// trainers add to them may come [on top](CacheConfig::bytes), as it does outside windows.
     fn has_room(&self, stride: Stride) -> bool {
-        let Readiness { cache, trainers, .. } = self.readiness;
+        let cache = &self.readiness.cache;
         let bytes = self.tables.iter().map(|table| {
-            let rows = self.announced.distinct_rows(table.handle, self.next_two_windows(stride));
-            rows as u64 * u64::from(row_bytes(table.info.spec.dim + 1, false))
+            let rows = self.announced.rows(table.handle, self.next_two_windows(stride));
+            rows * u64::from(row_bytes(table.info.spec.dim + 1, false))
         });
-        cache.bytes > 0
-            && !cache.max_read_delay.is_zero()
-            && bytes.sum::<u64>() * u64::from(*trainers) <= cache.row_budget()
+        cache.bytes > 0 && !cache.max_read_delay.is_zero() && bytes.sum::<u64>() <= cache.row_budget()
     }
 }
 

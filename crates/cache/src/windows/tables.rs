@@ -126,7 +126,7 @@ impl JobTable {
 
     /// Whether the sum of its rows' steps in a window can be added to rows that have changed meanwhile.
     pub fn can_move(&self) -> bool {
-        self.info.spec.optimizer.is_adagrad() && !self.info.spec.optimizer.decays()
+        can_move(&self.info)
     }
 
     /// Why it cannot be trained at this rate in windows of a `stride`, if it cannot.
@@ -137,12 +137,9 @@ impl JobTable {
         planted!(Bug::StrideFillsWriteBound, let staleness = &embank_wire::Staleness { write_bound: 2 * staleness.write_bound, ..*staleness });
         if staleness.longest_stride() < Some(stride) {
             Some(WhyOut::NoStride)
-        } else if !self.can_move() {
-            Some(WhyOut::Optimizer)
-        } else if self.began_exact
-            || staleness.longest_lease(&spec.optimizer) == 0
-            || u64::from(staleness.write_bound) < 2 * stride.steps()
-        {
+        } else if let Some(why) = why_never_trained(&self.info) {
+            Some(why)
+        } else if self.began_exact || u64::from(staleness.write_bound) < 2 * stride.steps() {
             Some(WhyOut::Bounds)
         } else if lr * (spec.dim as f32).sqrt() > LONGEST_FIRST_STEP {
             Some(WhyOut::HighRate)
@@ -152,4 +149,19 @@ impl JobTable {
             None
         }
     }
+}
+
+/// Why a table with these settings cannot be trained in windows of any stride, if it cannot.
+pub(super) fn why_never_trained(info: &TableInfo) -> Option<WhyOut> {
+    if info.staleness.longest_stride().is_none() {
+        Some(WhyOut::NoStride)
+    } else if !can_move(info) {
+        Some(WhyOut::Optimizer)
+    } else {
+        (info.staleness.longest_lease(&info.spec.optimizer) == 0).then_some(WhyOut::Bounds)
+    }
+}
+
+fn can_move(info: &TableInfo) -> bool {
+    info.spec.optimizer.is_adagrad() && !info.spec.optimizer.decays()
 }
