@@ -33,6 +33,10 @@ LINES = [
     Line("clicks", "clicks", 8, 128, 0.05, STEPS),
     Line("visits", "visits", 8, 128, 0.05, STEPS),
     Line("longtail", "longtail", 8, 8, 0.01, f"{STEPS} --heldout 100k"),
+    # The best rates of these two are too high for windows as well.
+    Line("premieres, default rate", "premieres", 8, 256, 0.0625, finds_rate=False),
+    Line("regulars, default rate", "regulars", 8, 256, 0.0625, finds_rate=False),
+    Line("tagged visits", "tagged-visits", 8, 32, 0.025),
     Line("crowded sessions", "crowded-sessions", 8, 2048, 0.07),
     Line("clicks, 65,536 samples a step", "clicks", 8, 8192, 0.05, "--steps 2500"),
 ]
@@ -42,6 +46,8 @@ LINES += [
     for name, batch in {"MovieLens": 40, "clicks": 128, "sessions": 256}.items()
     for epochs, flags in {"": "", ", epochs of 300 steps": "--epoch-steps 300"}.items()
 ]
+# These are made of visits that are spread over all hosts, so their lag may keep them out of windows.
+MAY_STAY_OUT = "sessions|regulars|tagged-visits"
 
 
 def windows():
@@ -49,8 +55,9 @@ def windows():
 
     Each run has about 3,000 steps, and is paired with synchronous training from the same seed, at the rate
     that is best for that. A line passes if the mean rise in held-out log loss is at most 0.05%, and all of
-    the second half of each run was at the full stride, or with epochs half of that. The first seed is also
-    run with a round in every step, to compare the loss and the bytes. The lines of DeepFM run in PyTorch.
+    the second half of each run was at the full stride, or with epochs half of that. Only lines of spread
+    visits may pass by staying out of windows, and their verdict then says so. The first seed is also run
+    with a round in every step, to compare the loss and the bytes. The lines of DeepFM run in PyTorch.
     The exit status is 1 if a line fails or cannot be run.
 
     Runs go into results/windows_gate.csv. The help of the case `quality` describes the real data.
@@ -70,7 +77,7 @@ def windows():
     lines = [it for it in LINES if re.search(options.pattern, it.name)]
     rows = list(ThreadPoolExecutor(options.jobs).map(lambda line: judge(runs, line, options), lines))
     print_table(rows)
-    return not rows or any(row["Verdict"] not in ("passed", "reported") for row in rows)
+    return not rows or any(not row["Verdict"].startswith(("passed", "reported")) for row in rows)
 
 
 def judge(runs, line, options):
@@ -87,12 +94,17 @@ def judge(runs, line, options):
                 without = run(lr, 0)
     rises = [own["log_loss"] / reference["log_loss"] - 1 for reference, own in pairs]
     reference, first = pairs[0]
+    at_stride = statistics.fmean(own["at_stride"] for _, own in pairs)
     if not line.limits:
         verdict = "reported"
-    elif any(own["at_stride"] < (0.5 if "--epoch" in line.flags else 1) for _, own in pairs):
-        verdict = "NOT AT THE STRIDE"
+    elif statistics.fmean(rises) > MAX_MEAN:
+        verdict = "FAILED"
+    elif all(own["at_stride"] >= (0.5 if "--epoch" in line.flags else 1) for _, own in pairs):
+        verdict = "passed"
+    elif re.search(MAY_STAY_OUT, line.data):
+        verdict = f"passed, by staying out of windows for {1 - at_stride:.0%} of the second half"
     else:
-        verdict = "passed" if statistics.fmean(rises) <= MAX_MEAN else "FAILED"
+        verdict = "NOT AT THE STRIDE"
     return {
         "Line": line.name,
         "Rate": f"{lr:.3g}",
@@ -100,6 +112,7 @@ def judge(runs, line, options):
         "Each seed": ", ".join(f"{100 * it:+.3f}" for it in rises),
         "Without windows": f"{without['log_loss'] / reference['log_loss'] - 1:+.3%}",
         "Hot rows": f"{first['hot_rows']:,.0f}",
+        "Lag": f"{first['lag_percent']:.0f}%" if first["lag_percent"] else "",
         "Bytes a sample": f"{first['bytes']:,.0f}" if first["bytes"] else "",
         "Over those without": f"{first['bytes'] / without['bytes']:.2f}" if without["bytes"] else "",
         "Verdict": verdict,
@@ -112,7 +125,7 @@ class Runs:
     def __init__(self, options):
         self.options, self.lock = options, threading.Lock()
         self.known = {
-            row.pop("run"): {key: float(it) for key, it in row.items()} for row in load("windows_gate")
+            row.pop("run"): {key: float(it or 0) for key, it in row.items()} for row in load("windows_gate")
         }
 
     @contextlib.contextmanager
@@ -142,6 +155,7 @@ class Runs:
             "bytes": report.get("bytes_per_sample") or 0,
             "hot_rows": report.get("hot_rows") or 0,
             "at_stride": counters.get(f"steps_at_stride_{stride}", 0) / counters.get("steps", 1),
+            "lag_percent": counters.get("lag_percent_steps", 0) / (counters.get("steps_in_windows") or 1),
         }
         with self.lock:
             save("windows_gate", {"run": key} | figures)

@@ -201,15 +201,13 @@ def test_the_defaults_keep_to_the_aim_on_a_model_that_wants_a_higher_rate(tmp_pa
     expect(rise <= 0.0005, f"log loss rose by {rise:.3%}")
 
 
-@known_issue("Windows can cost 0.2% of log loss or more on short visits that are spread over all hosts")
-def test_windows_keep_to_the_aim_on_fickle_sessions(tmp_path):
+def test_fickle_sessions_keep_to_the_aim_by_leaving_windows(tmp_path):
     """Both runs repeat to the bit."""
     Sessions(steps=20, swing=1.5, taste=0, step_samples=256).write(tmp_path, workers=2, seed=0)
     flags = f"--trace {tmp_path} --servers 1 --durability memory --workers 2 --batch 128 --dim 16 --lr 0.0625"
     real, reference = report(f"{flags} --barrier --stride 4"), report(f"{flags} --peer synchronous")
-    assert real["steps_in_windows"] == 3000 - 512
-    rise = real["heldout_log_loss"] / reference["heldout_log_loss"] - 1
-    expect(rise <= 0.0005, f"log loss rose by {rise:.3%}")
+    assert 0 < real["steps_in_windows"] < 200
+    assert real["heldout_log_loss"] / reference["heldout_log_loss"] - 1 <= 0.0005
 
 
 def test_a_bad_trace_file_is_named(tmp_path):
