@@ -32,10 +32,9 @@ pub struct Staleness {
     /// Whether a row must earn its lease. Otherwise only R and S apply.
     pub adaptive: bool,
     // Windows are off by default. Gain at stride 4: with a round trip of 20 ms a step takes 1.08 times the model's time
-    // in place of 1.6, and a server's pause of 100 ms holds nobody up. Why off: short visits that are spread over all
-    // hosts cost 0.2% of log loss, which fails the gate, and small jobs move several times the bytes.
-    // Turn on: for large jobs that wait for their servers, after comparing the loss on your data.
-    // Journal: journal/design/long-rounds-gate.md.
+    // in place of 1.6, and a server's pause of 100 ms holds nobody up. Why off: small jobs move several times the
+    // bytes. Turn on: for large jobs that wait for their servers.
+    // Journal: journal/design/long-rounds-gate.md, journal/design/earned-stride.md.
     /// The longest [`Stride`] of the jobs that train the table. With 0 they have a round in every step. `None` leaves
     /// the choice to embank, which chooses 0.
     pub stride: Option<u32>,

@@ -274,8 +274,11 @@ impl Mode {
             model => model.model(plan.seed) == Self::Retention,
         };
         plan.windows.iter_mut().for_each(|it| it.counts &= !may_get_min_count);
-        let has_ramp = Self::model_of_windows(seed) == Self::Repeatable && mix(seed).is_multiple_of(12);
-        if has_ramp { plan.with_ramp() } else { plan }
+        match (Self::model_of_windows(seed), mix(seed) % 12) {
+            (Self::Repeatable, 0) => plan.with_ramp(false),
+            (Self::Repeatable, 1) => plan.with_ramp(true),
+            _ => plan,
+        }
     }
 
     fn attack_and_judge(self, plan: Plan) -> Counters {

@@ -69,13 +69,12 @@ impl Plan {
     }
 
     /// The same, but the job keeps to the ramp. Its script is long enough to enter windows and to double their stride,
-    /// or to be sent out by its lag and to try again.
-    pub(crate) fn with_ramp(mut self) -> Self {
+    /// or if it `has_visits` to be sent out by its lag and to try again.
+    pub(crate) fn with_ramp(mut self, has_visits: bool) -> Self {
         let stride = u32::from(Stride::ALL[1]);
         (self.script, self.workers, self.think) = (Some(1200), 2, Duration::from_millis(2));
         (self.most_ids, self.varies_lr, self.cache.bytes) = (2, false, 1 << 20);
         self.staleness = Staleness { stride: Some(stride), ..Staleness::default() };
-        let has_visits = mix(self.seed ^ 0x1a6).is_multiple_of(2);
         if has_visits {
             // With little slack, the few rows of so small a job are enough.
             (self.rows, self.most_ids, self.staleness.slack) = (2000, 4, Some(0.01));

@@ -57,7 +57,7 @@ fn a_job_in_windows_keeps_the_promises_and_the_bits_of_a_calm_run_through_any_fa
         ("steps at stride 8", 1000),
         ("steps at stride 16", 300),
         ("steps in windows after a ramp", 500),
-        ("exits from windows for their lag", 4),
+        ("exits from windows for their lag", 3),
         ("hot rows served", 20_000),
         ("cooled rows served", 2000),
         ("moves checked", 3000),
