@@ -33,7 +33,7 @@ LINES = [
     Line("clicks", "clicks", 8, 128, 0.05, STEPS),
     Line("visits", "visits", 8, 128, 0.05, STEPS),
     Line("longtail", "longtail", 8, 8, 0.01, f"{STEPS} --heldout 100k"),
-    # The best rates of these two are too high for windows as well.
+    # The best rates of these two are too high for windows as well. The second fails, which is a known issue.
     Line("premieres, default rate", "premieres", 8, 256, 0.0625, finds_rate=False),
     Line("regulars, default rate", "regulars", 8, 256, 0.0625, finds_rate=False),
     Line("tagged visits", "tagged-visits", 8, 32, 0.025),
@@ -47,7 +47,7 @@ LINES += [
     for epochs, flags in {"": "", ", epochs of 300 steps": "--epoch-steps 300"}.items()
 ]
 # These are made of visits that are spread over all hosts, so their lag may keep them out of windows.
-MAY_STAY_OUT = "sessions|regulars|tagged-visits"
+MAY_STAY_OUT = "sessions|tagged-visits"
 
 
 def windows():

@@ -9,6 +9,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from traces.sessions import Sessions
+from traces.shows import Shows
 
 import embank
 from embank.workloads import Stream
@@ -208,6 +209,16 @@ def test_fickle_sessions_keep_to_the_aim_by_leaving_windows(tmp_path):
     real, reference = report(f"{flags} --barrier --stride 4"), report(f"{flags} --peer synchronous")
     assert 0 < real["steps_in_windows"] < 200
     assert real["heldout_log_loss"] / reference["heldout_log_loss"] - 1 <= 0.0005
+
+
+@known_issue("Windows can cost 0.2% of log loss where returning users come in moods")
+def test_windows_keep_to_the_aim_on_regulars(tmp_path):
+    """Both runs repeat to the bit."""
+    Shows(step_samples=256, listeners=2500, visits=625).write(tmp_path, workers=2, seed=0)
+    flags = f"--trace {tmp_path} --servers 1 --durability memory --workers 2 --batch 128 --dim 16 --lr 0.0625"
+    real, reference = report(f"{flags} --barrier --stride 4"), report(f"{flags} --peer synchronous")
+    rise = real["heldout_log_loss"] / reference["heldout_log_loss"] - 1
+    expect(rise <= 0.0005, f"log loss rose by {rise:.3%}")
 
 
 def test_a_bad_trace_file_is_named(tmp_path):

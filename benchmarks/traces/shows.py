@@ -1,7 +1,7 @@
 """`shows`: generated traces that were written once the limit on a job's lag was fixed, to try it on new data.
 
-A sample is a show that is offered to a listener. Shows' appeal drifts all the time. On top of that, each kind of
-trace has one thing that might harm a job in windows while the counts of its rows look harmless.
+A sample is a show that is offered to a listener. Shows' appeal drifts all the time. On top of that, each
+kind of trace has one thing that might harm a job in windows while the counts of its rows look harmless.
 """
 
 from dataclasses import dataclass
