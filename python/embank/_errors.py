@@ -49,7 +49,7 @@ class HostMissing(Unavailable):
     """
 
     hosts: Sequence[int] = ()
-    """The missing hosts' numbers. Empty if this host had already stopped waiting for the others."""
+    """The missing hosts' numbers. Empty if this host had stopped waiting, or a sum in windows has failed."""
 
 
 class Refused(Error):

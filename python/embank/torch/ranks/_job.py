@@ -208,7 +208,7 @@ class Membership:
         is_at_rest = able[0].grid is not None and len({it.grid for it in able}) == 1
         if not (self._grid and is_at_rest and self._grid.layout == layout):
             self._grid = Grid(job.name, layout, self.members.rank, self._windows.device)
-        all_reduce.connect(job, self._grid)
+        all_reduce.connect(job, self._grid, self._host_timeout)
 
 
 class _WindowOffer(NamedTuple):
