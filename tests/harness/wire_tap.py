@@ -1,9 +1,11 @@
 """A TCP link on loopback that can be cut, and can lose what comes back or hold up what is sent."""
 
 import contextlib
+import math
 import selectors
 import socket
 import threading
+import time
 from collections.abc import Callable
 
 from harness.process import free_port
@@ -14,6 +16,9 @@ class WireTap:
 
     `passes_reply` sees each piece that comes back, and may end the connection in its place.
     """
+
+    bytes_a_second = math.inf
+    """Of what each connection sends."""
 
     def __init__(self, target: str, passes_reply: Callable[[bytes], bool] = lambda _: True) -> None:
         host, port = target.removeprefix("http://").rsplit(":", 1)
@@ -86,7 +91,9 @@ class WireTap:
                 it.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 selector.register(it, selectors.EVENT_READ)
             while True:
-                source, sink = (near, far) if selector.select()[0][0].fileobj is near else (far, near)
+                ready, is_slow = [it.fileobj for it, _ in selector.select()], self.bytes_a_second < math.inf
+                is_reply = far in ready if is_slow else ready[0] is far  # Or a slow link would hold those up.
+                source, sink = (far, near) if is_reply else (near, far)
                 data = source.recv(1 << 16)
                 if not data or (source is far and not self._passes_reply(data)):
                     break
@@ -95,6 +102,8 @@ class WireTap:
                     self._is_cut |= self._then_cuts
                     self._held.append((far, data))
                     return _hang_up(near)
+                if is_slow and not is_reply:
+                    time.sleep(len(data) / self.bytes_a_second)
                 sink.sendall(data)
         _hang_up(near, far)
 

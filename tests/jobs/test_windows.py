@@ -3,6 +3,7 @@
 import os
 import signal
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from functools import partial
@@ -16,8 +17,9 @@ import embank
 from embank import _packed
 from embank._holders import Holder
 from harness import Cluster, wait_until
-from harness.process import is_running
+from harness.process import free_port, is_running
 from harness.signals import Alarm, raise_alarm
+from harness.wire_tap import WireTap
 
 pytestmark = pytest.mark.filterwarnings("error::embank.StalenessWarning")
 
@@ -187,6 +189,55 @@ def test_a_job_that_resumes_after_a_drain_equals_one_that_went_on(connect, name)
         return bits, team.job.next_step
 
     assert run(resumes=True) == run(resumes=False)
+
+
+def test_the_drain_that_enters_windows_may_outlast_the_timeout_while_it_gets_further(tmp_path):
+    def train(trainer):
+        table = trainer.job.tables[0]
+        for step, ids in enumerate(batches[:-8]):
+            table.lookup(ids)
+            if step >= 40:  # Eight batches are announced only in the last step, so the job enters there.
+                table.prefetch(batches[step + 8], 8)
+            if step == 47:
+                link.bytes_a_second = 150_000
+            began = time.monotonic()
+            trainer.job.step([(table, ids, np.ones((len(ids), table.dim), np.float32))])
+        link.bytes_a_second = np.inf
+        return trainer.job.stats().stride, time.monotonic() - began > timeout
+
+    batches, timeout, address = np.arange(56 * 1200).reshape(56, -1), 5, f"127.0.0.1:{free_port()}"
+    with ExitStack() as stack:
+        link = stack.enter_context(WireTap(address))
+        flags = ["--listen", address, "--advertise", link.address]
+        cluster = stack.enter_context(Cluster(tmp_path, 1, 16, server_flags=flags))
+        options = {"timeout": timeout, "cache": embank.CacheConfig(wire="f32")}
+        staleness = embank.Staleness(stride=STRIDE, adaptive=False)
+        team = Team(
+            lambda: stack.enter_context(embank.connect(cluster.address, **options)), "t", [1, 1], staleness
+        )
+        assert team.each(train) == [(STRIDE, True)] * 2
+        team.each(Trainer.drain)
+
+
+def test_an_announcement_that_is_repeated_as_after_a_signal_changes_no_bit(connect, name):
+    def train(trainer, times):
+        for _ in range(14):
+            updates = trainer.updates()
+            for table in trainer.job.tables * (times - 1):
+                table.prefetch(batch(trainer.rank, 3, trainer.announced), 2 * STRIDE)
+            trainer.job.step(updates)
+            trainer.step += 1
+
+    def run(times):
+        team = Team(connect, name, [2, 1], job_name=f"{name}-{times}")
+        team.each(partial(train, times=times))
+        assert team.job.stats().steps_in_windows == 13
+        bits = team.finish()
+        for table in team.job.tables:
+            table.client.drop_table(table.name)
+        return bits
+
+    assert run(times=3) == run(times=1)
 
 
 def test_one_trainers_late_announcement_takes_all_out_of_windows_until_the_next_vote(connect, name):

@@ -252,21 +252,7 @@ impl Job {
         let mut progress = self.progress.lock();
         (progress.next_step, progress.is_drained) = (Step(progress.next_step.0 + u64::from(steps)), true);
         drop(progress);
-        // The first wait is short, or the sound shards' answers would give one that is down a second timeout.
-        let (mut timeout, mut pending) = (self.caches.timeout() / 50, u64::MAX);
-        loop {
-            let settled = self.session.call(&Operation::Control(Control::Settle), &mut [], timeout);
-            // Both only say that the time is up.
-            let Err(Error::Unavailable(_) | Error::Refused(Cause::ClusterReplaced)) = settled else {
-                return settled.map(drop);
-            };
-            let Ok(Answer::AllCounts(all)) = call(Operation::AllCounts) else { return settled.map(drop) };
-            let still_pending = all.iter().map(|it| it.table.updates_pending()).sum();
-            if still_pending >= pending {
-                return settled.map(drop);
-            }
-            (timeout, pending) = (self.caches.timeout(), still_pending);
-        }
+        self.session.await_drain(self.caches.timeout())
     }
 
     /// Returns once all that this host has sent is acknowledged, so that the round of its last step is closed. It sends

@@ -9,7 +9,7 @@ use embank_cache::{
 };
 use embank_rows::{Batch, Version};
 use embank_wire::activity::Activity;
-use embank_wire::{Claim, Generation};
+use embank_wire::{Cause, Claim, Generation};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, Result};
@@ -279,6 +279,27 @@ impl dyn Session + '_ {
         match self.call(&Operation::Counts(table), &mut [], timeout) {
             Ok(Answer::Counts(counts)) => *counts,
             _ => Counts::default(),
+        }
+    }
+
+    /// Waits for the rounds of a drain's steps. The `timeout` starts anew while updates are being acknowledged.
+    pub(crate) fn await_drain(&self, timeout: Duration) -> Result<()> {
+        // The first wait is short, or the sound shards' answers would give one that is down a second timeout.
+        let (mut wait, mut pending) = (timeout / 50, u64::MAX);
+        loop {
+            let settled = self.call(&Operation::Control(Control::Settle), &mut [], wait).map(drop);
+            // Both only say that the time is up.
+            let Err(Error::Unavailable(_) | Error::Refused(Cause::ClusterReplaced)) = settled else {
+                return settled;
+            };
+            let Ok(Answer::AllCounts(all)) = self.call(&Operation::AllCounts, &mut [], timeout) else {
+                return settled;
+            };
+            let still_pending = all.iter().map(|it| it.table.updates_pending()).sum();
+            if still_pending >= pending {
+                return settled;
+            }
+            (wait, pending) = (timeout, still_pending);
         }
     }
 

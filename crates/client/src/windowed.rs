@@ -108,7 +108,9 @@ impl Windowed {
     fn announce(&self, steps_ahead: u32, operands: &mut [Operand], timeout: Duration) -> Result<Answer> {
         let batches = Vec::from_iter(operands.iter().map(|it| (it.table, it.batch.clone())));
         let mut windows = self.windows.lock();
-        if !windows.is_changing_path() {
+        if windows.is_announced(&batches, steps_ahead) {
+            return Ok(Answer::Done);
+        } else if !windows.is_changing_path() {
             drop(windows);
             self.cache.call(&Operation::Prefetch { steps_ahead }, operands, timeout)?;
             windows = self.windows.lock();
@@ -228,6 +230,7 @@ impl Windowed {
                 self.cache.call(&Operation::Step(objection, window, self.stats().why_out), operands, timeout)
             }
             TrainerCall::Drain => self.cache.call(&Operation::Drain, &mut [], timeout),
+            TrainerCall::Control(Control::Settle) => self.cache.await_drain(timeout).map(|()| Answer::Done),
             TrainerCall::Control(control) => self.cache.call(&Operation::Control(control), &mut [], timeout),
         }
     }

@@ -65,6 +65,11 @@ impl Announced {
         self.calls[number].is_told = true;
     }
 
+    /// Whether one call has announced just these `batches` for this `step`.
+    pub fn has_call(&self, batches: &Batches, step: u64) -> bool {
+        self.calls.iter().any(|it| it.step == step && it.batches == batches)
+    }
+
     pub fn has_step(&self, step: u64) -> bool {
         self.calls.iter().any(|it| it.step == step)
     }

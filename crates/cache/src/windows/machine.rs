@@ -214,6 +214,12 @@ impl Windows {
         !matches!(self.phase, Phase::Outside | Phase::Inside(_) | Phase::Over)
     }
 
+    /// Whether the trainer has made this very announcement before. One that a signal has cut short cannot know that, and a
+    /// second one would count towards making its rows hot, so the driver drops it.
+    pub fn is_announced(&self, batches: &[(Handle, Arc<Batch>)], steps_ahead: u32) -> bool {
+        self.announced.has_call(batches, self.taken + u64::from(steps_ahead))
+    }
+
     /// Notes the batches of the trainer's own [`crate::Call::Prefetch`].
     pub fn note_announcement(&mut self, batches: &[(Handle, Arc<Batch>)], steps_ahead: u32) {
         if steps_ahead > 0 && self.phase != Phase::Over {
