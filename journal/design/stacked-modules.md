@@ -1,6 +1,6 @@
 # Separate modules of one width share a lookup and a gradient
 
-**Nothing here has run on a GPU.** Its code path ran on the CPU, as the tests' `cpu-as-gpu`. Three requests for a machine got none.
+**Nothing here has run on a GPU.** Its code path ran on the CPU, as the tests' `cpu-as-gpu`. Four requests for a machine got none.
 
 ## The problem
 
