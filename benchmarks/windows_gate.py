@@ -33,9 +33,10 @@ LINES = [
     Line("clicks", "clicks", 8, 128, 0.05, STEPS),
     Line("visits", "visits", 8, 128, 0.05, STEPS),
     Line("longtail", "longtail", 8, 8, 0.01, f"{STEPS} --heldout 100k"),
-    # The best rates of these two are too high for windows as well. The second fails, which is a known issue.
+    # The best rates of these two are too high for windows as well.
     Line("premieres, default rate", "premieres", 8, 256, 0.0625, finds_rate=False),
     Line("regulars, default rate", "regulars", 8, 256, 0.0625, finds_rate=False),
+    # This line and the one before fail, and are among the known issues.
     Line("tagged visits", "tagged-visits", 8, 32, 0.025),
     Line("crowded sessions", "crowded-sessions", 8, 2048, 0.07),
     Line("clicks, 65,536 samples a step", "clicks", 8, 8192, 0.05, "--steps 2500"),

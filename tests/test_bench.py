@@ -221,6 +221,17 @@ def test_windows_keep_to_the_aim_on_regulars(tmp_path):
     expect(rise <= 0.0005, f"log loss rose by {rise:.3%}")
 
 
+@known_issue("The defaults can cost 0.4% of log loss on visits with long bags")
+def test_the_default_slack_keeps_to_the_aim_on_tagged_visits(tmp_path):
+    """Both runs repeat to the bit."""
+    shows = Shows(step_samples=64, listeners=5000, visits=150, has_visit_rows=True, bag=60)
+    shows.write(tmp_path, workers=2, seed=0)
+    flags = f"--trace {tmp_path} --servers 1 --durability memory --workers 2 --batch 32 --dim 16 --lr 0.0177"
+    real, reference = report(f"{flags} --barrier"), report(f"{flags} --peer synchronous")
+    rise = real["heldout_log_loss"] / reference["heldout_log_loss"] - 1
+    expect(rise <= 0.0005, f"log loss rose by {rise:.3%}")
+
+
 def test_a_bad_trace_file_is_named(tmp_path):
     write_trace(tmp_path, workers=3, samples=100)
     np.save(tmp_path / "worker-00002.labels.npy", np.full(100, 7, np.float32))

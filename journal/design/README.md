@@ -193,4 +193,4 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [long-rounds-measured](long-rounds-measured.md): windows, cheaper rows and the scoreboard timed against 0.4.0, with each mark met or missed.
 - [news-in-windows](news-in-windows.md): why lookups in windows waited for the open round, and the timer that renews their news.
 - [lanes-in-windows](lanes-in-windows.md): where a host's CPU goes in windows, the changes that gained a little, and those that gained nothing.
-- [long-rounds-gate](long-rounds-gate.md): what windows cost in loss and bytes, how the rule for hot rows was tuned, and the traffic on which it fails.
+- [earned-stride](earned-stride.md): how few hot rows suffice, two measures of the lag that sends a job out of windows, and the traffic that the chosen one misses.

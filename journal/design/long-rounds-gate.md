@@ -6,6 +6,7 @@ All rises below are in percent.
 
 **The result.** After one change to the rule, stride 4 passes on all 15 lines that train in windows at their best rate with three seeds. Two of them miss the aim, at 0.034 and 0.045.
 **It fails on short, fickle visits that are spread over all hosts,** by four times, and simulation says that milder visits fail too once a step has some 65,536 samples. We found no cure for that, so it is a known issue, and `make bench CASE=windows` fails on that line.
+[A later entry](earned-stride.md) lowers the cap and sends such jobs out of windows. The file of results now has its runs, and 4d14bd55 has those below.
 
 ## The real system
 
