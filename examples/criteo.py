@@ -34,6 +34,8 @@ PIECE_BYTES = 16 << 20
 # Decoding has a cost for each column, so it takes this many samples at a time.
 CHUNK = 4096
 _BLANK, _BOM = b" \t,;\r\n", b"\xef\xbb\xbf"
+# Only among the counts. An id such as NA may be a country.
+_WORDS_FOR_A_GAP = pa.array(pyarrow.csv.ConvertOptions().null_values)
 
 
 class BadData(ValueError):
@@ -82,8 +84,8 @@ def check(path: Path) -> None:
 
 def count(piece: Piece) -> int:
     """Its samples."""
-    if not piece.start:
-        check(piece.path)
+    if not piece.start and (first := next(chunks(Piece(piece.path), 0, 1), None)):
+        decode(first)
     with _naming(piece.path):
         if _is_parquet(piece.path):
             return int(pq.read_metadata(piece.path).num_rows)
@@ -226,7 +228,7 @@ def _split(chunk: Chunk) -> Any:
             io.BytesIO(b"".join([*chunk.records, b"\n"])),
             pyarrow.csv.ReadOptions(column_names=list(types), use_threads=False),
             pyarrow.csv.ParseOptions(delimiter=chunk.delimiter),
-            pyarrow.csv.ConvertOptions(column_types=types, strings_can_be_null=True),
+            pyarrow.csv.ConvertOptions(column_types=types, strings_can_be_null=True, null_values=[""]),
         )
     except pa.ArrowInvalid as error:
         raise _first_bad_line(chunk) from error
@@ -281,6 +283,7 @@ def _labels(column: Any) -> NDArray[np.float32]:
 
 def _counts(column: Any) -> NDArray[np.float64]:
     if column.type == pa.string() and not pc.all(pc.ascii_is_decimal(column)).as_py():
+        column = pc.if_else(pc.is_in(column, _WORDS_FOR_A_GAP), None, column)
         # pandas writes 292.0 in a column with a gap. But 1.000 may be a thousand.
         _require(pc.match_substring_regex(column, r"^[-+]?\d+(\.00?)?$"), "an integer or empty")
     column = column.cast("float64", safe=False).fill_null(0)

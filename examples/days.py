@@ -5,14 +5,17 @@ dealt in equal stretches. So a rank reads only its own, and all take the same nu
 day is how many samples each rank has had. Another number of ranks deals the rest anew.
 
 A day must appear whole. Write it under a name that begins with a dot or an underscore, and then rename it.
+Days go by their names. One whose size changes later is refused, since its new samples cannot be told apart.
 """
 
+import json
 import re
 import sys
 import time
 from bisect import bisect
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
 from itertools import accumulate, chain, pairwise, repeat
 from pathlib import Path
 from typing import Any
@@ -41,9 +44,9 @@ class Days:
         gather: Callable[[Any], list[Any]] = lambda it: [it],
     ) -> None:
         self.paths, self.size, self.rank, self.gather = paths, size, rank, gather
-        # `done` has the finished days' names, each after a slash: `prefetch` copies a list more slowly.
+        # `done` has each finished day's bytes and path by its name, as JSON, which `prefetch` copies quickly.
         # `deals` has, for each number of ranks that the day has had, that and the samples that each took.
-        self.place: dict[str, Any] = {"done": "", "day": None, "bytes": 0, "deals": []}
+        self.place: dict[str, Any] = {"done": "{}", "day": None, "bytes": 0, "batch": 0, "deals": []}
         self._batches: Iterator[clicks.Clicks] = iter(())
 
     def state_dict(self) -> dict[str, Any]:
@@ -56,23 +59,33 @@ class Days:
     def __iter__(self) -> Iterator[clicks.Clicks]:
         return self._batches
 
+    def pass_over(self, steps: int) -> None:
+        """Leaves out what a crashed job may have had since it saved this place, with its ranks and batches.
+
+        Such a job must save after each `open_next`. So these steps were all of the day that is open.
+        """
+        if self.place["day"]:
+            *earlier, (ranks, taken) = self.place["deals"]
+            self.place["deals"] = [*earlier, (ranks, taken + steps * self.place["batch"])]
+
     def open_next(self, may_wait: Callable[[], bool] | None = None) -> bool:
         """Opens the unfinished day, or else the first that is new. Returns whether there was one."""
         while not (found := self._on_all(lambda: None if self.rank else self._find_next())[0]):
-            if may_wait is None and not self.place["done"]:
+            if may_wait is None and self.place["done"] == "{}":
                 raise BadData(f"{self.paths[0]} is empty: it has no days")
             if may_wait is None or not may_wait():
                 return False
             time.sleep(POLL_SECONDS)
         name, path, size, pieces = found
-        if name != self.place["day"]:
-            self.place |= {"day": name, "bytes": size, "deals": []}
         ranks = len(self.gather(None))
         counted = self._on_all(lambda: [criteo.count(it) for it in pieces[self.rank :: ranks]])
         counts = [counted[at % ranks][at // ranks] for at in range(len(pieces))]
+        if not sum(counts):
+            raise BadData(f"{path} is empty: it has no samples")
 
-        deals = self.place["deals"]
+        deals = self.place["deals"] if name == self.place["day"] else []
         *earlier, (_, taken) = deals if deals and deals[-1][0] == ranks else [*deals, (ranks, 0)]
+        self.place |= {"day": name, "bytes": size, "batch": self.size, "deals": [*earlier, (ranks, taken)]}
         left = [range(sum(counts))]
         for their_ranks, theirs in earlier:
             left = [it for share in _deal(left, their_ranks) for it in _part(share, theirs, sys.maxsize)]
@@ -89,16 +102,19 @@ class Days:
                 yield batch
             if not self.rank:
                 self._check_size(path)
-            self.place |= {"done": f"{self.place['done']}/{name}", "day": None, "deals": []}
+            done = json.loads(self.place["done"]) | {name: (size, str(path))}
+            self.place |= {"done": json.dumps(done), "day": None, "deals": []}
 
         self._batches = rest()
         return True
 
     def _find_next(self) -> tuple[str, Path, int, list[criteo.Piece]] | None:
-        days, seen, done = dict[str, Path](), Counter[str](), set(self.place["done"].split("/"))
+        days, seen, done = dict[str, Path](), Counter[str](), json.loads(self.place["done"])
         for path in (it for given in self.paths for it in (_entries(given) if given.is_dir() else [given])):
             days[f"{path.name}#{seen[path.name]}" if seen[path.name] else path.name] = path
             seen[path.name] += 1
+        for finished in days.keys() & done.keys():
+            _check_finished(days[finished], *done[finished])
         if (name := self.place["day"]) in days:
             self._check_size(days[name])
         else:
@@ -109,7 +125,7 @@ class Days:
                 return None
         if not (files := _files(days[name])):
             raise BadData(f"{days[name]} is empty: it has no files")
-        return name, days[name], _size(files), [it for file in files for it in criteo.pieces(file)]
+        return name, days[name].absolute(), _size(files), [it for file in files for it in criteo.pieces(file)]
 
     def _check_size(self, day: Path) -> None:
         if _size(_files(day)) != self.place["bytes"]:
@@ -125,6 +141,17 @@ class Days:
             if isinstance(it, BadData):
                 raise it
         return results
+
+
+def _check_finished(day: Path, size: int, path: str) -> None:
+    """It may have been moved, or be a folder that is being deleted."""
+    with suppress(FileNotFoundError):
+        now = _size(_files(day))
+        if now != size and not (now < size and day.absolute() == Path(path) and day.is_dir()):
+            raise BadData(
+                f"{day} is not the day of that name that was trained on: it has {now} bytes, not {size}. "
+                "Move what is new to a day with a new name, or take this one away"
+            )
 
 
 def _entries(folder: Path) -> list[Path]:

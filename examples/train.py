@@ -131,7 +131,7 @@ def train(options: argparse.Namespace, device: torch.device) -> dict[str, Any] |
         days = Days(options.data, options.batch, dist.get_rank(), gather) if options.data else None
         state: dict[str, Any] = {"model": model, "dense": dense, "sparse": sparse}
         inputs = {embedding: lambda batch: batch.ids}
-        if days:  # Its place goes into every save, and `resume` has it skip what the rows have seen.
+        if days:  # Its place goes into every save.
             state["days"] = embank.torch.prefetch(days, inputs, depth=options.prefetch)
         step = resume(options, state)
         progress = Progress(options, step, device)
@@ -145,6 +145,7 @@ def train(options: argparse.Namespace, device: torch.device) -> dict[str, Any] |
                 yield embank.torch.prefetch(generated, inputs, depth=options.prefetch)
             may_wait = progress.may_wait if options.follow else None
             while days and progress.goes_on(step) and days.open_next(may_wait):
+                save(options, state, step, tables=False)  # So a restart knows how the lost steps were dealt.
                 yield state["days"]
 
         for batches in passes():
@@ -268,13 +269,18 @@ def resume(options: argparse.Namespace, state: dict[str, Any]) -> int:
     """Returns the number of steps that are done already."""
     if not options.checkpoints:
         return 0
-    saved = embank.torch.resume(options.checkpoints, state, tables=options.on_restart, trains=[options.table])
+    # The loader skips in place of `prefetch`, since the ranks and their batches may have changed.
+    saved = embank.torch.resume(
+        options.checkpoints, state, tables=options.on_restart, trains=[options.table], skips=[]
+    )
     if saved is None:
         save(options, state, 0)  # So that a crash before the first save can be rolled back too.
         return 0
     # Rows that were not rolled back have seen the labels of the steps since the save. Training on those
     # again would teach the dense model to trust the rows too much.
     step, ranks = saved["step"] + saved.steps_ahead, saved.get("ranks", dist.get_world_size())
+    if "days" in state:
+        state["days"].pass_over(saved.steps_ahead)
     if saved.steps_ahead or (ranks != dist.get_world_size() and options.on_restart != "roll back"):
         has_skipped_a_save = step // options.save_every > saved["step"] // options.save_every
         save(options, state, step, tables=has_skipped_a_save)  # The next restart counts from here.

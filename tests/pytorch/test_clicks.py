@@ -209,6 +209,12 @@ def test_a_file_is_known_by_its_first_bytes(tmp_path, written, name):
     assert_same_samples(tmp_path / name, path)
 
 
+@pytest.mark.parametrize("word", ["NA", "null", "nan"])
+def test_a_word_for_a_gap_is_one_among_the_counts_but_an_id_like_any_other(tmp_path, word):
+    [batch] = clicks.read([write(tmp_path / "day.tsv", [[1, word, *[1] * 12, *[word] * 26]])], 1)
+    assert batch.numbers[0, 0] == 0 and batch.ids[0, 3] == hash_ids(word, 3)
+
+
 def test_gzipped_files_that_were_joined_are_read_whole(tmp_path):
     parts = [write(tmp_path / f"{it}.gz", map(record, range(it, it + 10))).read_bytes() for it in (0, 10)]
     (tmp_path / "day.gz").write_bytes(b"".join(parts))

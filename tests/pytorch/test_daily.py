@@ -12,6 +12,7 @@ import train
 from deployed import Serving, in_onnx_runtime
 from models import DeepFM
 from test_clicks import write
+from test_examples import run
 from torch import nn
 
 import embank
@@ -116,3 +117,24 @@ def calm_updates(data):
     ids = [next(clicks.read(it, 1000)).ids for it in days]
     halves = [half for it in ids for half in (it[: len(it) // 2], it[len(it) // 2 :])]
     return sum(len(np.unique(batch)) for it in halves for batch in it.split(16))
+
+
+def test_skipping_ahead_with_other_ranks_and_batches_shows_no_sample_twice(tmp_path, monkeypatch):
+    (data := tmp_path / "days").mkdir()
+    write(data / "2.tsv", map(sample, range(400)))
+    places = {"examples": str(Path(train.__file__).parent), "logits": ""}
+    (tmp_path / "train.py").write_text(KILLS.format(**places))
+    monkeypatch.setattr(launch, "__file__", str(tmp_path / "launch.py"))
+
+    with Cluster(tmp_path / "cluster", servers=1, shards=2) as cluster:
+        arguments = [cluster.address, "--device", "cpu", "--data", data, "--checkpoints", tmp_path / "run"]
+        with launch.Job(2, [*map(str, arguments), "--batch", "4"]) as job:
+            assert job.process.wait() != 0  # In step 19.
+        write(data / "1.tsv", map(sample, range(400, 450)))  # It is late, and nothing of it may be skipped.
+        done = run("train.py", *arguments, "--batch", 3)
+        assert done.returncode == 0, done.stderr
+        with embank.connect(cluster.address) as client:
+            counts = client.table("clicks").read(embank.hash_ids([f"sample {it}" for it in range(450)]))[1]
+    halves = counts[:400].reshape(2, 200)
+    assert counts.max() == 1
+    assert counts[400:].all() and halves[:, -50:].all()

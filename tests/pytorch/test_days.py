@@ -123,3 +123,43 @@ def test_so_is_one_that_grows_while_it_is_read_and_an_empty_folder(tmp_path):
     write(tmp_path / "day.tsv", map(record, range(20)))
     with pytest.raises(criteo.BadData, match="has changed"):
         list(days)
+
+
+@pytest.mark.parametrize("then", [(1, 5), (2, 3), (3, 5), (5, 2)])
+@pytest.mark.parametrize("lost", [2, 50])
+def test_lost_steps_are_passed_over_as_they_were_dealt_and_only_in_their_day(folder, then, lost):
+    before, place = run(folder, 2, 5, steps=1)
+    (days := Days([folder], then[1])).load_state_dict(place)
+    crashed, _ = run(folder, 2, 5, place, min(lost, 6))  # A job saves at the end of each day.
+    days.pass_over(lost)
+    assert sorted(flat(before + crashed + run(folder, *then, days.state_dict())[0])) == [*range(230)]
+
+
+@pytest.mark.parametrize(("name", "samples"), [("day_10/c.tsv", 1), ("day_2.tsv", 99), ("day_2.tsv", 3)])
+def test_a_finished_day_that_gains_samples_or_is_replaced_is_refused(folder, name, samples):
+    _, place = run(folder, 1, 8)
+    write(folder / name, map(record, range(300, 300 + samples)))
+    with pytest.raises(criteo.BadData, match="is not the day of that name that was trained on"):
+        run(folder, 2, 8, place)
+
+
+def test_finished_days_may_be_deleted_or_moved_but_another_folders_do_not_pass_for_them(folder):
+    _, place = run(folder, 1, 8)
+    (moved := folder / "_moved").mkdir()
+    (folder / "day_2.tsv").rename(moved / "day_2.tsv")
+    (folder / "day_10/a.gz").unlink()
+    assert run(folder, 1, 8, place)[0] == run(moved, 1, 8, place)[0] == []
+    (moved / "day_10").mkdir()
+    write(moved / "day_10/a.gz", map(record, [300]))
+    with pytest.raises(criteo.BadData, match="is not the day of that name"):
+        run(moved, 1, 8, place)
+
+
+def test_some_files_of_a_day_may_be_empty_but_not_all(folder):
+    (folder / "day_10/empty.tsv").touch()
+    criteo.pq.write_table(criteo.pq.read_table(folder / "day_1.parquet")[:0], folder / "day_10/0.parquet")
+    steps, place = run(folder, 3, 8)
+    assert sorted(flat(steps)) == [*range(230)]
+    (folder / "day_11.tsv").touch()
+    with pytest.raises(criteo.BadData, match=r"day_11\.tsv is empty"):
+        run(folder, 3, 8, place)

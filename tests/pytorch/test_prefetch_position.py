@@ -333,10 +333,10 @@ def test_a_resumed_prefetch_passes_over_the_batches_that_the_rows_have_seen(
     train_on(model, optimizer, islice(stream, lost))
 
     batches, state = start()
-    assert embank.torch.resume(tmp_path, state, tables="keep going").steps_ahead == lost
+    assert embank.torch.resume(tmp_path, state, tables="keep going", skips=["batches"]).steps_ahead == lost
     embank.torch.save(tmp_path, state, tables=False)  # Before any loop has skipped them.
     batches, state = start()
-    assert embank.torch.resume(tmp_path, state, tables="skip ahead").steps_ahead == 0
+    assert embank.torch.resume(tmp_path, state, tables="skip ahead", skips=["batches"]).steps_ahead == 0
     assert numbers(epochs(batches, 2)) == numbers(epochs(plain, 2))[lost:]
 
 
@@ -345,10 +345,48 @@ def test_what_is_skipped_goes_by_the_batches_of_a_step_and_a_bare_loader_skips_n
     state = {"model": model, "batches": prefetch(Counting(), model, batches_per_step=2), "bare": bare}
     embank.torch.save(tmp_path, state)
     train_on(model, optimizer, torch.arange(2).view(2, 1))
-    ahead = embank.torch.resume(tmp_path, state, tables="skip ahead").steps_ahead
+    ahead = embank.torch.resume(tmp_path, state, tables="skip ahead", skips=["batches"]).steps_ahead
     assert ahead >= 2 and numbers(prefetch(bare, model)) == [*range(10)]
     assert numbers(it for _ in range(20) for it in state["batches"]) == ([*range(10)] * 20)[2 * ahead :]
 
     embank.torch.resume(tmp_path, state, tables="skip ahead")
     embank.torch.resume(tmp_path, state, tables="roll back")
     assert numbers(state["batches"]) == [*range(10)]
+
+
+def test_a_program_that_skips_by_hand_does_not_skip_twice(model, tmp_path):
+    batches = prefetch(Counting(), model)
+    optimizer, state = embank.torch.Optimizer(model), {"model": model, "batches": batches}
+    embank.torch.save(tmp_path, state)
+    train_on(model, optimizer, torch.arange(2).view(2, 1))
+    saved = embank.torch.resume(tmp_path, state, tables="keep going")
+    with pytest.raises(ValueError, match="skips="):
+        islice(batches, saved.steps_ahead, None)
+    assert numbers(batches) == [*range(2, 10)]
+
+    saved = embank.torch.resume(tmp_path, state, tables="keep going", skips=[])
+    assert numbers(islice(batches, saved.steps_ahead, None)) == [*range(2, 10)]
+    assert embank.torch.resume(tmp_path, state, tables="roll back").steps_ahead == 0
+
+
+def test_only_the_loader_that_is_trained_on_skips(model, tmp_path):
+    state = {"model": model, "batches": prefetch(Counting(), model), "heldout": prefetch(Counting(), model)}
+    optimizer = embank.torch.Optimizer(model)
+    embank.torch.save(tmp_path, state)
+    train_on(model, optimizer, torch.arange(2).view(2, 1))
+    for skips in None, ["model"], ["batch"], "batches":
+        with pytest.raises(ValueError, match="skips"):
+            embank.torch.resume(tmp_path, state, tables="keep going", skips=skips)
+    embank.torch.resume(tmp_path, state, tables="keep going", skips=["batches"])
+    assert (numbers(state["batches"]), numbers(state["heldout"])) == ([*range(2, 10)], [*range(10)])
+
+
+def test_another_number_of_ranks_skips_only_if_asked(model, tmp_path, monkeypatch):
+    optimizer, state = embank.torch.Optimizer(model), {"model": model, "batches": prefetch(Counting(), model)}
+    embank.torch.save(tmp_path, state)
+    train_on(model, optimizer, torch.arange(2).view(2, 1))
+    monkeypatch.setattr(torch, "load", lambda *args, load=torch.load, **it: load(*args, **it) | {"ranks": 2})
+    with pytest.raises(ValueError, match="2 ranks"):
+        embank.torch.resume(tmp_path, state, tables="keep going")
+    embank.torch.resume(tmp_path, state, tables="keep going", skips=["batches"])
+    assert numbers(state["batches"]) == [*range(4, 10)]

@@ -345,3 +345,46 @@ def test_a_reader_with_a_token_and_a_model_that_was_published_inside_its_wrapper
         load_version(f"grpc://{reader.address}", scorer := new(), token=token)
         for ids in torch.arange(300_000), torch.zeros(0, 2, dtype=torch.int32), torch.tensor(4):
             torch.testing.assert_close(scorer(ids), model.eval()(ids))
+
+
+class Aliased(nn.Module):
+    """It uses its weights through a plain list, and changes its input."""
+
+    def __init__(self):
+        super().__init__()
+        self.rows, self.bias = nn.EmbeddingBag(10, 1, mode="sum", padding_idx=6), nn.Parameter(torch.zeros(1))
+        self.terms = [self.bias]
+
+    def forward(self, ids):
+        return self.rows(ids.add_(1)) * 100 + self.terms[0]
+
+
+def test_a_weight_that_the_model_keeps_in_a_list_is_the_versions_too(add_version, tmp_path):
+    loaded = load_version(tmp_path / "served", model := Aliased())
+    assert model(torch.tensor([[6]])).item() == 101
+    add_version()
+    with torch.inference_mode():
+        loaded.refresh()
+    assert model(torch.tensor([[6]])).item() == 202
+
+
+@pytest.mark.parametrize("shape", [(1, 1), (1, 3), (5, 2)])
+def test_an_export_takes_a_single_sample_leaves_its_inputs_and_keeps_its_weights(
+    add_version, tmp_path, shape
+):
+    loaded = load_version(tmp_path / "served", model := Aliased())
+    exported, ids = export(model, torch.full((4, 3), 6)), torch.full(shape, 6)
+    add_version(), loaded.refresh()
+    [asked] = exported.ids.module()((ids,))
+    scores = exported.program.module()((ids,), [(asked == 7).float().unsqueeze(1)])
+    assert scores.tolist() == [[100 * shape[1] + 1]] * shape[0] and (ids == 6).all()
+
+
+def test_state_that_no_version_can_hold_is_refused(add_version, tmp_path):
+    class Calibrated(Aliased):
+        def get_extra_state(self):
+            return {"temperature": 1.0}
+
+    with pytest.raises(RowsMismatch, match="_extra_state"):
+        load_version(tmp_path / "served", Calibrated())
+    load_version(tmp_path / "served", Calibrated(), strict=False)

@@ -65,7 +65,7 @@ def prefetch(
 
     If the loader has a ``state_dict()``, the result's gives the position after the last batch that your loop
     has had. ``save`` stores that position, whether you give it the loader or the result. If ``resume`` is
-    given the result, the next loops also pass over the batches of its ``steps_ahead``.
+    given the result, the next loops also pass over the batches that the rows have seen since the save.
 
     Ids are found inside any tuples, lists, dictionaries and dataclasses, and among the features of a
     ``KeyedJaggedTensor``. Under ``torch.compile``, all tables share one exchange with each server only if
@@ -262,12 +262,16 @@ def unskipped(state: Mapping[str, Any]) -> dict[str, int]:
     return {key: it.to_skip for key, it in found.items() if it and it.to_skip}
 
 
-def skip(state: Mapping[str, Any], batches: Mapping[str, int], steps: int) -> None:
-    """Has loaders pass over their ``batches``, and the results of ``prefetch`` over ``steps`` as well."""
+def prefetches_in(state: Mapping[str, Any]) -> list[str]:
+    return [key for key, it in state.items() if _is_wrapper(it)]
+
+
+def skip(state: Mapping[str, Any], batches: Mapping[str, int], steps: Mapping[str, int]) -> None:
+    """Has loaders pass over their ``batches``, and the results of ``prefetch`` over their ``steps`` too."""
     for key, it in state.items():
         if _is_wrapper(it):
             read_ahead, prefetcher = it._seat()
-            read_ahead.to_skip = batches.get(key, 0) + steps * prefetcher._batches_per_step
+            read_ahead.to_skip = batches.get(key, 0) + steps.get(key, 0) * prefetcher._batches_per_step
         elif key in batches:
             ReadAhead.of(it).to_skip = batches[key]
 

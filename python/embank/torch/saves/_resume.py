@@ -24,7 +24,7 @@ from embank._save_files import own_tables
 from embank._save_order import Entry, Listing
 from embank.torch._errors import RowsMismatch, is_accepting
 from embank.torch.modules._table_module import live_modules
-from embank.torch.prefetching._prefetch import skip
+from embank.torch.prefetching._prefetch import prefetches_in, skip
 from embank.torch.prefetching._read_ahead import drop_read_ahead
 from embank.torch.ranks import _sharded
 from embank.torch.ranks._job import family_of, open_jobs_of, refuse_first_rank_alone
@@ -37,7 +37,7 @@ from embank.torch.saves._gaps import UNCOUNTED_STEPS, take_over_gaps
 from embank.torch.saves._renamed import IF_RENAMED, refuse_renamed
 from embank.torch.saves._save_folder import SaveFolder
 from embank.torch.saves._save_writer import await_background_save
-from embank.torch.saves._saved import Saved
+from embank.torch.saves._saved import SAY_WHO_SKIPS, Saved
 from embank.torch.saves._saver import Saver
 from embank.torch.saves._table_checkpoint import RollBack, find_checkpoint, go_on_from
 from embank.torch.state import _migration
@@ -61,6 +61,7 @@ def resume(
     trains: Collection[str] | None = None,
     strict: bool = True,
     new_tables: Collection[str] = (),
+    skips: Collection[str] | None = None,
     group: dist.ProcessGroup | None = None,
 ) -> Saved | None:
     """Loads what :func:`save` wrote, with any number of ranks. Every rank must call it.
@@ -102,6 +103,10 @@ def resume(
             names, those that the save lacks stay as they are, and modules load with ``strict=False``.
         new_tables: With ``strict=False``, the names of the tables that take a saved table's place in the
             model on purpose, and so go without the rows that the dense weights were trained on.
+        skips: The keys in ``state`` of the results of :func:`prefetch` that pass over ``steps_ahead``, or
+            ``[]`` if your program does. It is needed if ``state`` has several, or has one and you read
+            ``steps_ahead`` or the number of ranks has changed. Fewer ranks skip more, in proportion, which
+            is right only for a loader that deals its samples to the ranks in turn.
         group: The ranks that train together. By default, all of ``torch.distributed``.
 
     Returns:
@@ -115,7 +120,8 @@ def resume(
         Conflict: Two programs have trained on from the folder's saves, and the latest may be of a job that
             was given up for dead. Or the last save with rows has been replaced by one without. Pass the
             save that you want.
-        ValueError: An object's state differed between the ranks, and their number has changed.
+        ValueError: An object's state differed between the ranks, and their number has changed. Or
+            ``skips`` is needed.
         FileDamaged: The dense state fails its checksums.
 
     Example::
@@ -129,6 +135,7 @@ def resume(
     place, number = (folder.url, folder.id) if isinstance(folder, Save) else (os.fspath(folder), None)
     ranks, url = Ranks(group, "resume()"), _native.absolute_url(place)
     targets = {key: it for key, it in state.items() if hasattr(it, "load_state_dict")}
+    skipping = _who_skips(targets, skips, tables == "roll back")
     _sharded.refuse_unsupported(models_in(targets))
     refuse_first_rank_alone(banks_in(models_in(targets)), ranks, "resume()")
     with ranks.in_step():
@@ -147,6 +154,12 @@ def resume(
         for key in targets:
             if key not in saved["stateful"]:
                 raise ValueError(f"the save in {url} holds no {key!r}, only {list(saved['stateful'])}")
+        skips_unasked = skips is None and bool(skipping)
+        if skips_unasked and saved.get("ranks", ranks.size) != ranks.size:
+            raise ValueError(
+                f"{saved['ranks']} ranks saved, so the batches that the rows have seen since then may not be "
+                f"the next ones of these {ranks.size}. {SAY_WHO_SKIPS}"
+            )
         plain = _take_own_part(saved, targets, ranks)
         resuming = _Resuming(url, saved, targets, trains, strict, new_tables, ranks)
         if tables == "roll back":
@@ -157,9 +170,23 @@ def resume(
         # Fewer ranks take more steps over the same data. More ranks may have smaller batches.
         scale = max(1, saved.get("ranks", 0) / ranks.size)
         batches = {key: math.ceil(it * scale) for key, it in saved.get("unskipped", {}).items()}
-        skip(targets, batches, math.ceil(plain.steps_ahead * scale))
+        skip(targets, batches, dict.fromkeys(skipping, math.ceil(plain.steps_ahead * scale)))
+        plain._is_skipped_unasked = skips_unasked
         run_at(resuming.client, url).last_save = number
         return plain
+
+
+def _who_skips(targets: Mapping[str, Any], given: Collection[str] | None, rolls_back: bool) -> list[str]:
+    able = prefetches_in(targets)
+    if given is not None and (isinstance(given, str) or not set(given) <= set(able)):
+        raise ValueError(
+            f"skips must list keys of state that hold a result of prefetch, {able}, not {given!r}"
+        )
+    if rolls_back:
+        return []
+    if given is None and len(able) > 1:
+        raise ValueError(f"state has several results of prefetch, {able}. {SAY_WHO_SKIPS}")
+    return able if given is None else [*given]
 
 
 def _possible_clients(targets: Mapping[str, Any]) -> list[embank.Client]:

@@ -8,7 +8,7 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 from torch.export import Dim, ExportedProgram
-from torch.utils._pytree import tree_map
+from torch.utils._pytree import tree_map, tree_map_only
 
 from embank.torch.scoring._loading import LoadedVersion
 from embank.torch.scoring._modules import RowsOf, Served
@@ -70,6 +70,10 @@ def export(model: nn.Module, example: Any) -> Exported:
 def _export(module: nn.Module, *arguments: Any) -> ExportedProgram:
     sizes = tree_map(lambda it: [Dim.AUTO] * it.dim() if isinstance(it, Tensor) else None, arguments)
     program = torch.export.export(module.eval(), arguments, dynamic_shapes=sizes, strict=False)
+    for tensors in program.state_dict, program.constants:  # The model's own will take its next version.
+        for name, it in tensors.items():
+            if isinstance(it, Tensor):
+                tensors[name] = nn.Parameter(it, False) if isinstance(it, nn.Parameter) else it.detach()
     program.graph.eliminate_dead_code()
     program.graph_module.recompile()
     return program
@@ -83,7 +87,7 @@ class _Fed(nn.Module):
     def run(self, inputs: tuple[Any, ...], rows_of: RowsOf) -> Any:
         self._thread.rows_of = rows_of
         try:
-            return self.model(*inputs)
+            return self.model(*tree_map_only(Tensor, torch.clone, inputs))  # It may change them.
         finally:
             self._thread.rows_of = None
 
@@ -111,6 +115,8 @@ class _Scores(_Fed):
         def take(table: str, dim: int, ids: Tensor) -> Tensor:
             start = used.setdefault(table, 0)
             used[table] = start + ids.numel()
-            return rows[[*used].index(table)].narrow(0, start, ids.numel()).reshape(*ids.shape, dim)
+            # A slice would have the program demand two samples at least.
+            places = torch.arange(ids.numel()) + start
+            return rows[[*used].index(table)].index_select(0, places).reshape(*ids.shape, dim)
 
         return self.run(inputs, take)

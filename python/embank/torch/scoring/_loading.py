@@ -117,7 +117,13 @@ class LoadedVersion:
             for name, it in model.named_modules(remove_duplicate=False)
             if it in tables
         }
-        own = {name: it for name, it in model.state_dict().items() if isinstance(it, Tensor)}
+        state = {name: it for name, it in model.state_dict().items() if it is not None}
+        own = {name: it for name, it in state.items() if isinstance(it, Tensor)}
+        if strict and (others := [name for name in state if name not in own]):
+            raise RowsMismatch(
+                f"a version holds only tensors, so none has the model's {others}. Make tensors of those, or "
+                "set them yourself and pass strict=False."
+            )
         self._dense = {name: tuple(it.shape) for name, it in own.items() if name not in moved}
         if lacking := [name for name, it in model.named_buffers() if it.is_meta and name not in own]:
             raise RowsMismatch(f"no version has the buffers {lacking}. Do not make those on the meta device.")
@@ -278,11 +284,15 @@ class LoadedVersion:
             name: (device if present[name].is_meta else present[name].device, present[name].dtype)
             for name in self._dense
         }
-        return {name: torch.from_numpy(dense[name]).to(*it) for name, it in like.items()}
+        with torch.inference_mode(False):
+            return {name: torch.from_numpy(dense[name]).to(*it) for name, it in like.items()}
 
     def _set(self, version: Version, weights: dict[str, Tensor]) -> None:
-        """The model gets new tensors, so that an exported program keeps those that it has."""
+        """Tensors keep their identity, since a model may hold them in lists too. Their memory is new."""
         with _CHANGE:
+            for name, it in self._model.state_dict(keep_vars=True).items():
+                if name in weights and not it.is_meta:
+                    it.data, weights[name] = weights[name], it
             self._model.load_state_dict(weights, strict=False, assign=True)
             self.number, self.step = version.number, version.step
 
