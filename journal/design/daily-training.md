@@ -68,3 +68,34 @@ Running the model once on zeros to collect its ids would find computed ones too.
 - A pinned reader took a call for the bad version as one for a version that may yet come, and held it for 2 s. A test found that.
 - A call that was repeated on the next version saw inputs which its first attempt had changed in place. A model that follows now copies them first. This and the next were found by reading.
 - Tracing swaps a model's weights for fakes, under other threads' calls. An export now takes the lock alone.
+
+## The attack
+
+A second person read the code, and then ran it on real processes. These gave wrong results with no error. Each now has a test that failed before its fix.
+
+| What broke | Why | Now |
+|---|---|---|
+| Under `"skip ahead"`, the example trained samples twice if its ranks or `--batch` had changed. A late day took the skip in place of the day that had crashed | `prefetch` skips the new job's batches, but the rows had seen the start of each old share. A skip in proportion is right only for a loader that deals in turn | The example saves the dense state when it opens a day, and `Days.pass_over` advances that deal. The skip also ends with its day |
+| A program for 0.4 that has a `prefetch` in its state, and skips by hand, skipped twice. A second `prefetch`, of held-out data, skipped too | Every result of `prefetch` skipped | `resume(skips=)`, below |
+| Files that came late to a finished day were never trained. Nor was a new day with a finished one's name, as with `--data feb/` after `--data jan/` | Only names were kept | Sizes are kept too, and a change is refused. A record of each file could train the late ones, but `prefetch` copies the place with each batch, and a compacted day would be trained twice |
+| A weight that a model also keeps in a plain list kept its first values in a scorer | `load_state_dict(assign=True)` replaces the tensors | Tensors keep their identity and get new memory. A copy in place would reach forked scorers that share memory |
+| A scorer lacked `get_extra_state()` that is no tensor | `publish` leaves it out | `load_version` refuses, unless `strict=False` |
+| An export passed although ids depended on rows | On the example, the real rows gave the same ids as zeros | It tries two sets of large rows as well. That is still a test and no proof |
+| In text, the ids `NA`, `null` and `nan` were gaps, unlike in Parquet and in `hash_ids` | pyarrow's default | Only counts have words for a gap |
+
+Three more raised: an exported program refused a batch of one sample, since `narrow` left a guard; a model that changes its inputs could not be exported; and an empty part in a day's folder stopped the job.
+
+| Who skips, if the program has not said | Verdict |
+|---|---|
+| Reading `steps_ahead` hands the skip to the program | A program that reads it only for its count of steps trains twice |
+| `steps_ahead` is 0 if `prefetch` skips | A program that seeks by its saved step falls behind, and trains twice after the next restart |
+| Only the program, unless it asks | The obvious new program trains twice |
+| `prefetch`, and reading `steps_ahead` raises, as do several loaders and another number of ranks | Kept. It raises even at 0, so that a trial restart finds it. Such a program for 0.4 needs `skips=[]` |
+
+**What held.** Amid 152 versions with deleted rows, `keep=3` and 58 pins that raced with pruning, each of 20,443 calls from files and `embank serve` gave exactly one version's scores, and none failed. 215 scans amid refreshes had their version's ids and rows.
+Tied tables with different paddings, ids out of range, bfloat16, GRUs and weight norms scored as in training. Gzip and Parquet that were cut short, and bad lines, were refused by name.
+
+**What is left.** Text that is cut inside its last cell looks whole until it grows. A day that is replaced by one of the very same size counts as trained. Any string is an id, also one that a spreadsheet has made `1.2E+71`. Lazy modules must be run once before `load_version`.
+By reading: a prune that has listed the folder before a pin appears, and deletes after the pin's second check, leaves a pin on no version. Readers then report that they are stale, until another pin.
+
+**Not tried:** S3, several parts, killed or paused readers, two pinners at once, a GPU, and days that are long enough for windows.

@@ -388,3 +388,13 @@ def test_state_that_no_version_can_hold_is_refused(add_version, tmp_path):
     with pytest.raises(RowsMismatch, match="_extra_state"):
         load_version(tmp_path / "served", Calibrated())
     load_version(tmp_path / "served", Calibrated(), strict=False)
+
+
+def test_ids_that_depend_on_rows_are_refused_even_if_the_example_hides_that(add_version, tmp_path):
+    class Gated(Aliased):
+        def forward(self, ids):
+            return self.rows((self.rows(ids) > 0.5).long())
+
+    load_version(tmp_path / "served", model := Gated())
+    with pytest.raises(ValueError, match="computes some ids from other rows"):
+        export(model, torch.tensor([[1, 2], [3, 4]]))  # They are untrained.

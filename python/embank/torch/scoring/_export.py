@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 import torch
@@ -61,10 +62,17 @@ def export(model: nn.Module, example: Any) -> Exported:
     with loaded._refreshing, loaded._alone(), torch.no_grad():  # Tracing swaps the model's weights for fakes.
         asked = _Ids(model, loaded).record(inputs, loaded._look_up)
         ids = _export(_Ids(model, loaded), inputs)
-        if not all(map(torch.equal, ids.module()(inputs), asked.values())):
+        # The example's own rows may be as good as the zeros that this program has in their place.
+        others = [_Ids(model, loaded).record(inputs, partial(_noise, it)) for it in (100.0, -100.0)]
+        found = ids.module()(inputs)
+        if not all(all(map(torch.equal, found, it.values())) for it in (asked, *others)):
             raise ValueError("the model computes some ids from other rows. Export the two parts apart.")
         rows = [loaded._look_up(table, loaded._by_name[table].dim, it) for table, it in asked.items()]
         return Exported([*asked], ids, _export(_Scores(model, loaded), inputs, rows), loaded.number)
+
+
+def _noise(scale: float, _table: str, dim: int, ids: Tensor) -> Tensor:
+    return scale * torch.rand(*ids.shape, dim, generator=torch.Generator().manual_seed(0))
 
 
 def _export(module: nn.Module, *arguments: Any) -> ExportedProgram:
