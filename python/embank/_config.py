@@ -221,8 +221,8 @@ class CacheConfig:
             machine that give that name. `Client.job` is told its hosts, and ignores this.
             See `docs/guide/jobs.md`.
         threads: How many threads a cache has, up to one for each shard. By default a quarter of the machine's
-            cores, and at most four for each trainer or one for every four shards, whichever is more.
-            A shared cache has what its first trainer asks for. No result depends on it.
+            cores, and at most four for each trainer. A shared cache has what its first trainer asks for.
+            No result depends on it.
 
     Under `"compact"`, the error of each float of a gradient is about 10% of the step's typical one-sample
     gradient, as root mean squares. A column that is exactly zero gets that error too, unless its whole row is

@@ -20,7 +20,7 @@ pub struct Options {
     /// returns true the call gives up with [`crate::Error::Interrupted`].
     pub interrupted: fn() -> bool,
     /// How many lanes a cache has, each with a thread. By default a quarter of the host's cores, but four where there
-    /// are eight, and no more than four for each trainer or one for every four shards, whichever is more.
+    /// are eight, and no more than four for each trainer.
     pub cache_threads: Option<usize>,
 }
 

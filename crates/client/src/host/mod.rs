@@ -46,9 +46,6 @@ const FULL_TIMEOUT: Duration = Duration::from_secs(10);
 const CORES_FOR_A_LANE: usize = 4;
 /// Even one trainer can have enough rows for so many. With one thread, a model of 400 tables took a third longer.
 const LANES_FOR_A_TRAINER: usize = 4;
-/// It also gets a lane for so many shards, which one server usually leads. No batch is known when a cache starts, and the
-/// cluster's size is the best sign of the job's. A needless doubling costs 2% to 4% (`journal/design/lanes-in-windows.md`).
-const SHARDS_FOR_A_LANE: usize = 4;
 /// At this many unhandled events for the router, a coordinator's news waits.
 const MAX_EVENTS: usize = 1024;
 
@@ -80,9 +77,7 @@ impl RunningHost {
             seed: embank_link::random(),
         };
         let trainers = config.job.as_ref().map_or(1, |job| job.trainers);
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let lanes = options.cache_threads.unwrap_or(usual_lanes(cores, trainers, shards));
-        let owned = deal_shards(&routes, lanes);
+        let owned = deal_shards(&routes, options.cache_threads.unwrap_or_else(|| usual_lanes(trainers)));
 
         let (senders, inboxes): (Vec<_>, Vec<_>) = owned.iter().map(|_| mpsc::unbounded_channel()).unzip();
         let (group, (router, events)) = (Group::new(config.clone()), mpsc::channel(MAX_EVENTS));
@@ -151,11 +146,11 @@ impl Drop for RunningHost {
     }
 }
 
-/// A quarter of the cores, but a few even on a small host, as far as the trainers or the cluster can keep them busy.
-fn usual_lanes(cores: usize, trainers: u32, shards: u32) -> usize {
+/// A quarter of the cores, but a few even on a small host, as far as the trainers can keep them busy.
+fn usual_lanes(trainers: u32) -> usize {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let spare = (cores / CORES_FOR_A_LANE).max(LANES_FOR_A_TRAINER.min(cores / 2));
-    let useful = (LANES_FOR_A_TRAINER * trainers as usize).max(shards as usize / SHARDS_FOR_A_LANE);
-    spare.min(useful).max(1)
+    spare.min(LANES_FOR_A_TRAINER * trainers as usize).max(1)
 }
 
 /// Deals the shards out to so many `lanes` at most. Those that have the same primary now stay together where they can.
@@ -187,13 +182,6 @@ impl Shared {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_lone_trainer_gets_more_lanes_where_both_its_host_and_its_cluster_are_large() {
-        let lanes = |(cores, shards)| usual_lanes(cores, 1, shards);
-        assert_eq!([(1, 480), (8, 480), (64, 16), (64, 32), (64, 480)].map(lanes), [1, 4, 4, 8, 16]);
-        assert_eq!(usual_lanes(64, 8, 16), 16);
-    }
 
     #[test]
     fn every_shard_gets_one_lane_and_a_server_is_split_only_where_there_are_few() {
