@@ -54,7 +54,37 @@ Huge pages and larger thresholds for glibc's allocator, set from outside, gave 0
 **Rows that are used once still get entries.** The throwaway patch gained 15% to 21% with one table and a round in every step, and changed the bits. In windows a row's gradient has to outlive its step, and its answer arrives four to eight steps early, so both copies of its floats stay.
 By the profile, all passes over entries take a fifth to two fifths of the cache's threads. Saving half of that would not reach the marks either. It needs a second form of every pass, and the quality gate.
 
+## Against 0.4.0: every mark is missed
+
+`python benchmarks samples` ran on a fresh machine of 32 AMD cores without AVX-512, with `6778d184` and the new build in turn, one job at a time. The new build has the lower cap on hot rows, the servers' changes and a codec for AVX2, so its gains are not the lane's alone.
+Runs in windows skip the ramp. `long-120` has 64 steps and mature `longtail` in windows 32, in place of the marks' 200. Figures are the hosts' µs for a sample, and a share is a ratio of medians.
+
+| Job | 0.4.0 | New | Share | Mark | Bytes |
+|---|---|---|--:|--:|--:|
+| `long-120`, stride 4 | 21.6, 21.8, 20.0 | 19.4, 20.7, 21.2 | **0.96** | 0.5 | 0.73 |
+| Mature `longtail`, stride 4 | 90, 92, 85 | 86, 86, 86 | **0.96** | 0.6 | 0.93 |
+| Mature `longtail` | 86, 96, 72 | 79, 84, 89 | **0.98** | 0.82 | 1.03 |
+| `clicks` | 9.9, 9.3, 8.6 | 8.4, 9.1, 9.2 | **0.98** | 0.80 | 1.06 |
+| `standin`, from another script in the same runs | 16.9, 16.3, 17.0 | 13.6, 12.3, 16.1 | **0.80** | 0.70 | |
+
+All ranges but the last overlap, so the first four show no gain. Windows no longer cost a host half as much again. The earlier 1.10 on mature `longtail` did not recur, and was not traced. The last three jobs have 0.4.0's digests.
+
+With no model, two hosts of eight workers and four lanes shared that machine with two servers. These are thousands of samples a second for one host, at stride 4 and `--slack 0.75` on a new table.
+
+| Ids | 0.4.0 | New | What eight cores would carry, computed from the CPU |
+|--:|---|---|--:|
+| 26 | 353, 374, 348 | 401, 384, 364 | 850 |
+| 200 | 8, 22, 20 | 17, 21, 20 | 63 |
+
+At 200 ids the servers spent more than the hosts, and may have been the bound. The 47,000 that a large job needs of a host were not shown.
+
 ## The number of threads
 
-A lone trainer had four lanes whatever its host. With eight, on crowded cores, a job of 26 ids at batch 512 took 4% more CPU and one of 200 ids at batch 2,048 took 2% more, in two runs each.
-So spare lanes are cheap, and a cache now gets one for every four shards, up to a quarter of the cores. It does not follow the rows themselves. Shards are dealt to lanes before any batch is known, and cannot move between them.
+A lone trainer has four lanes whatever its host. On crowded cores eight took only 2% to 4% more CPU, so `2edc995f` gave it one for every four shards, up to a quarter of the cores. The quiet machine then refuted that, and it was reverted.
+
+| One trainer a host, with no model | Thousands of samples a second: 4 lanes | 8 lanes | µs for a sample: 4 | 8 |
+|---|---|---|---|---|
+| 26 ids at batch 512 | 140, 131, 100 | 123, 124, 90 | 12.9, 11.8, 14.4 | 15.3, 14.9, 18.7 |
+| 200 ids at batch 2,048 | 16, 25, 23 | 25, 25, 23 | 115, 120, 135 | 122, 117, 134 |
+
+So the number has to follow the rows, and not the cores alone. That is not built: shards are dealt to lanes before any batch is known, and cannot move between them.
