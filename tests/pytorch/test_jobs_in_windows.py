@@ -12,7 +12,7 @@ import pytest
 import torch
 import torch.distributed as dist
 from in_windows import STRIDE, UNDAMPED, WIDTHS, Run, assert_same_rows, batch, connect
-from ranks import on_ranks
+from ranks import on_ranks, spawn
 from torch import nn
 
 import embank
@@ -129,17 +129,21 @@ def test_skipping_ahead_passes_every_step_in_windows(ranks, tmp_path, drain):
 
 
 def come_late(folder, table, rank):
+    def names_the_late_rank():
+        with mock.patch.dict(client._options, timeout=0.1), pytest.raises(embank.Unavailable) as raised:
+            run.sparse.step()
+        return "waits for the ranks [1]" in str(raised.value)
+
     plain = Run(None)
     plain.train(plain.batches(30))
-    with connect(table.client.address, timeout=3) as client:
+    with connect(table.client.address) as client:
         run = Run(client)
         for number, it in enumerate(run.batches(30)):
             run.parallel(it).backward()
             if number == 15 and rank == 1:
                 wait_until(lambda: len(list(folder.glob("timed-out-*"))) == 2, "the others time out")
             elif number == 15:
-                with pytest.raises(embank.Unavailable, match=r"waits for the ranks \[1\]"):
-                    run.sparse.step()
+                wait_until(names_the_late_rank, "the other punctual rank has come")
                 kept = run.model.users.weight.grad
                 run.model.users.weight.grad = None
                 with pytest.raises(embank.torch.WeightError, match="repeat it with the same gradients"):
@@ -323,3 +327,48 @@ def test_top_gives_the_stride_and_why_a_job_is_out(tmp_path):
         on_ranks(3, partial(train_until_seen, tmp_path), client.table("unused", 1), tmp_path)
         watcher.join()
     assert seen == list(lines)
+
+
+def save_in_other_ways(folder, table, _rank):
+    plain = Run(None)
+    plain.train(plain.batches(60))
+    with connect(table.client.address) as client:
+        run = Run(client)
+        actions = {
+            12: lambda: embank.torch.save(folder / "run", state_of(run), wait=False),
+            24: lambda: embank.torch.save(folder / "run", state_of(run), tables=False),
+            36: lambda: embank.torch.publish(str(folder / "versions"), run.model),
+        }
+        for step, it in enumerate(run.batches(60), 1):
+            run.train([it])
+            if step in actions:
+                assert run.strides[-1] == STRIDE
+                actions[step]()
+        assert_same_rows(run.rows(), plain.rows())
+        return [step for step, it in enumerate(run.strides, 1) if not it]
+
+
+def test_a_dense_save_and_a_version_leave_the_job_in_windows(ranks, tmp_path):
+    assert ranks(3, partial(save_in_other_ways, tmp_path)) == [[1, 13]] * 3
+
+
+def outlive_a_rank(rank, address, folder):
+    dist.init_process_group("gloo", f"file://{folder}/store", rank=rank, world_size=2)
+    cache = embank.CacheConfig(shared=False)
+    with (
+        pytest.raises(embank.Unavailable, match="one has exited"),
+        embank.connect(address, cache=cache) as client,
+    ):
+        run = Run(client)
+        for number, it in enumerate(run.batches(30)):
+            run.parallel(it).backward()
+            if number == 15 and rank == 1:
+                wait_until((folder / "is-stepping").exists, "the other has its gradients")
+                os._exit(0)
+            if number == 15:
+                (folder / "is-stepping").touch()
+            run.step()
+
+
+def test_a_step_raises_at_once_if_a_rank_has_died(client, tmp_path):
+    spawn(outlive_a_rank, (client.address, tmp_path), nprocs=2)
