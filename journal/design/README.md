@@ -189,6 +189,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [long-rounds-on-the-shard](long-rounds-on-the-shard.md): the election of hot rows, when a move counts, leases in windows, and what nominees cost.
 - [long-rounds](long-rounds.md): how windows were fitted into the cache's entries and calendar, and what their design had missed.
 - [hot-rows](hot-rows.md): the trainer's state machine for windows, what happens when a call fails in it, and what hot rows cost a step.
+- [windows-in-pytorch](windows-in-pytorch.md): what the PyTorch layer supplies to windows, its all-reduce, a missed mark, and the gate with DeepFM.
 - [long-rounds-under-faults](long-rounds-under-faults.md): the model, simulator and audit of windows, the faults that they found, and the planted bugs.
 - [long-rounds-measured](long-rounds-measured.md): windows, cheaper rows and the scoreboard timed against 0.4.0, with each mark met or missed.
 - [news-in-windows](news-in-windows.md): why lookups in windows waited for the open round, and the timer that renews their news.

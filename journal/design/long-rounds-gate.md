@@ -39,7 +39,7 @@ The runs used 86d44bda with one spared occurrence, which is the present formula 
 The best rate was sought on one other seed, in steps of 1.4, and for `crowded sessions` on the first seed. For the last line we guessed it, for lack of processor time, and a rate that is too high would flatter the damping.
 
 Constants were chosen in the simulator, on other seeds. `long sessions`, MovieLens, `news`, `rides`, `search`, `visits` and `longtail` had no part in that. `search`, `tutor` and `longtail` have bags.
-Frappe was not run: its best rate is far above the limit of `lr x sqrt(dim) <= 0.3`, so it would stay out of windows. DeepFM needs the PyTorch layer, which did not have windows yet.
+Frappe was not run: its best rate is far above the limit of `lr x sqrt(dim) <= 0.3`, so it would stay out of windows. [Another entry](windows-in-pytorch.md#the-gate) has the lines of DeepFM.
 
 **On small jobs, windows move several times the bytes.** A hot row costs each host about 4 bytes a float in every step, whether or not that host uses it, and the replies carry it exactly in every window.
 `tutor` is the extreme: a class's rows are used by one host, and all eight pay for them. This cost does not grow with the batch once the cap is reached.
