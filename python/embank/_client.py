@@ -469,8 +469,8 @@ class Client:
         This starts a new history: open tables, this client's too, raise `HistoryChanged` until they are
         opened again. Tables that the checkpoint lacks keep their rows.
 
-        Given the names of some `tables`, it loads only those. Then, or in a namespace, it starts no new
-        history. Old handles raise `TableDropped`, as after an import, and other tables' workers go on.
+        Given the names of some `tables`, it loads only those. Then, in a namespace or with a team's token, it
+        starts no new history. Old handles raise `TableDropped`, and other tables' workers go on.
         Every rank of a job may make the same call. With `tables={"ads": "trial.ads"}` a table gets another
         name. `min_updates` leaves out the rows that have taken fewer optimizer steps.
 

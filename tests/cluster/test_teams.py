@@ -109,6 +109,25 @@ def test_a_team_reads_what_it_may_and_changes_only_its_own(shared: Shared) -> No
     assert is_refused(shared, forged.strip(), "token is wrong")
 
 
+def test_a_team_that_owns_the_root_restores_without_a_new_history(shared: Shared) -> None:
+    with shared.connect(shared.token(owns="/")) as owner, shared.connect(OPERATOR, "exp") as other:
+        table = filled(owner, 1)
+        owner.checkpoint(shared.root)
+        table.overwrite([7], ONE * 2)
+        spared = filled(other, 3)
+        owner.restore(shared.root, overwrite=True)
+        assert value(owner) == 1 and spared.read([7])[0][0, 0] == 3
+
+
+def test_the_operators_checkpoint_brings_back_one_teams_table(shared: Shared) -> None:
+    with shared.connect(OPERATOR) as operator, shared.connect(OPERATOR, "exp") as team:
+        filled(team, 1), operator.checkpoint(shared.root), team.drop_namespace()
+        with pytest.raises(ValueError, match="connect to that namespace"):
+            operator.restore(shared.root, tables=["exp/ads"])
+        team.restore(shared.root, tables={"exp/ads": "ads"})
+        assert value(team) == 1
+
+
 @pytest.mark.parametrize("end", ["expired", "revoked"])
 def test_a_token_that_ends_loses_its_open_connections(shared: Shared, end: str) -> None:
     token, other = (

@@ -12,6 +12,7 @@ import torch
 import torch.distributed as dist
 from ranks import _let_other_threads_finish, on_ranks, spawn
 from torch import nn
+from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoint_wrapper
 
 import embank
 import embank.serving
@@ -93,6 +94,33 @@ def test_a_fork_may_store_one_table_in_half_the_bytes(client, tmp_path, prod):
     embank.torch.warm_start(tmp_path, fork)
     assert [client.table(it).storage for it in ("users", "ads")] == ["int16", "f32"]
     torch.testing.assert_close(rows(fork), rows(prod[0]), atol=1e-3, rtol=0)
+
+
+def test_a_fork_does_not_take_the_saved_models_padding(client, tmp_path):
+    (padded := Model()).users.padding_idx = 0
+    embank.torch.Optimizer(converted(client, padded, prefix="prod."))
+    embank.torch.save(tmp_path, {"model": padded})
+    embank.torch.Optimizer(fork := converted(client))
+    embank.torch.warm_start(tmp_path, fork)
+    with embank.connect(client.address) as exporter:
+        assert [exporter.table(it)._open().special_ids()[0] for it in ("prod.users", "users")] == [0, None]
+
+
+def test_a_fork_may_not_name_an_init_that_its_restart_would_miss(client, tmp_path, prod):
+    with pytest.raises(embank.torch.RowsMismatch, match=r"'ads' was opened with init=Normal\(.*std=0.3"):
+        embank.torch.warm_start(tmp_path, converted(client, init=embank.Normal(0, 0.3), prefix="other."))
+    for _ in range(2):
+        with embank.connect(client.address) as run:
+            fork = converted(run, init=embank.Normal(0, 0.01), if_exists="keep")
+            embank.torch.warm_start(tmp_path, fork)
+            assert torch.equal(rows(fork), rows(prod[0]))
+
+
+def test_a_forks_tables_go_by_their_keys_in_the_state_dict(client, tmp_path, prod):
+    fork = converted(client)
+    fork.users = checkpoint_wrapper(fork.users)
+    embank.torch.warm_start(tmp_path, fork)
+    assert torch.equal(rows(fork), rows(prod[0]))
 
 
 def test_what_does_not_fit_is_named_and_nothing_changes(client, tmp_path, prod):

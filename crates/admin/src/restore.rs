@@ -14,8 +14,9 @@ use embank_checkpoint::manifest::{Checkpoint, SavedShard, SavedTable};
 use embank_checkpoint::row_file::{self, OnProgress};
 use embank_planted::planted;
 use embank_rows::{ShardId, ShardSalt, Storage, mix};
+use embank_wire::control::{Answer, Call};
 use embank_wire::transfer::{Origin, RestorePlan, RestoredTable, ResumedTable, TransferRequest};
-use embank_wire::{Catalog, Cause, TableInfo, frame};
+use embank_wire::{Catalog, Cause, Namespace, TableInfo, frame};
 
 use crate::staging::{Loader, check_free, name_to_be};
 use crate::transfers::{MAX_DIRECT_SHARDS, MAX_RELAYED_SHARDS, Transfers, totals};
@@ -104,7 +105,7 @@ impl RestoreOptions {
 
     fn table_to_be(&self, checkpoint: &Checkpoint, saved: SavedTable, name: &str) -> Result<SavedTable> {
         if self.tables.is_some() {
-            TableInfo::check_name(name)?;
+            Namespace::check_is_own(name).and(TableInfo::check_name(name))?;
         }
         let salt = Some(saved.shard_salt()).filter(|&salt| salt != ShardSalt::of_table(name));
         let mut moment = checkpoint.moment_of(&saved);
@@ -148,7 +149,11 @@ impl Transfers {
     /// An error leaves the cluster as it was, unless it says that the new tables are in place, or may be. Once this has
     /// returned, no shard serves a worker of the old tables.
     pub fn restore(&self, location: &Location, options: RestoreOptions) -> Result<Checkpoint> {
-        self.control.call(embank_wire::control::Call::ProveOperator)?;
+        self.control.call(Call::ProveOperator)?;
+        // A history is the whole cluster's, so neither a namespace nor a team starts one.
+        let is_whole = options.tables.is_none()
+            && self.control.options().security.namespace().is_root()
+            && matches!(self.control.call(Call::Grant)?, Answer::Grant(None));
         let is_direct = !options.relay && self.is_direct(location)?;
         let Selection { mut checkpoints, mut left_out } = options.select(location)?;
         checkpoints.iter().try_for_each(|it| it.check_present(location))?;
@@ -170,6 +175,7 @@ impl Transfers {
             options,
             saved_floats,
             is_direct,
+            is_whole,
         };
         // A restore that is refused has nothing to repeat, and must leave no hold.
         check_free(&before, &restore.names(), options.overwrite)?;
@@ -207,12 +213,14 @@ struct Restore<'a> {
     /// See [`WarmStart::adapt`].
     saved_floats: &'a BTreeMap<String, u32>,
     is_direct: bool,
+    /// Whether it starts a new history.
+    is_whole: bool,
 }
 
 impl Restore<'_> {
     /// Returns how many rows each table has.
     fn run(&self, before: &Catalog) -> Result<Vec<u64>> {
-        let loader = if self.is_whole() { Loader::WholeRestore } else { Loader::Restore };
+        let loader = if self.is_whole { Loader::WholeRestore } else { Loader::Restore };
         match self.replace_tables(before, loader) {
             Err(error @ Error::Refused(Cause::Conflict(_))) => self.await_same_restore(before)?.ok_or(error),
             outcome => outcome,
@@ -260,11 +268,6 @@ impl Restore<'_> {
             Err(Error::Refused(Cause::TableDropped { .. })) => Err(Cause::Conflict(TAKEN_OVER.into()).into()),
             Err(error) => Err(error),
         }
-    }
-
-    /// A history is the whole cluster's, so a namespace starts none.
-    fn is_whole(&self) -> bool {
-        self.options.tables.is_none() && self.transfers.control.options().security.namespace().is_root()
     }
 
     fn names(&self) -> BTreeSet<&str> {
@@ -350,7 +353,7 @@ impl Restore<'_> {
         loop {
             let now = self.transfers.await_restores(|_, tables| tables.iter().any(is_ours))?;
             // A restore of all tables promises a new history, which another's restore may not have started.
-            if self.is_whole() && now.history == before.history {
+            if self.is_whole && now.history == before.history {
                 return Ok(None);
             }
             let new_id = |saved: &SavedTable| {

@@ -54,6 +54,8 @@ impl WarmStart {
             // An id that has no row must give what it gave the other model.
             saved.spec = TableSpec { init: saved.spec.init, ..own.spec };
             (saved.staleness, saved.retention, saved.moment) = (own.staleness, own.retention, Some(moment));
+            // The new table takes the padding of the one that it replaces.
+            (saved.padding, saved.num_embeddings) = (None, own.num_embeddings);
         }
         if self == Self::Values {
             for shard in &mut checkpoint.shards {

@@ -222,7 +222,7 @@ class Rows(nn.Module):
         self._steps.abandon()
         with self._steps.ranks.in_step():
             start = WarmStart(_inside(folder), self, "rows", skip, self._steps.ranks)
-            start.copy_rows(optimizer_state)
+            start.copy_rows(optimizer_state, self._maker.init)
         self._restored = self._entries.importable = None
         tables = [it for it in self.tables if it.name in start.sources]
         for table in tables:

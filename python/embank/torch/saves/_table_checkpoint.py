@@ -24,6 +24,7 @@ from embank import (
     _checkpoints,
     _native,
 )
+from embank._config import Init
 from embank._tuning import given, is_tuned, tunable
 from embank.torch._errors import RowsMismatch
 from embank.torch.modules._table_module import table_modules
@@ -311,6 +312,13 @@ def banks_of(model: nn.Module) -> list[Bank]:
     return list(dict.fromkeys(bank for it in table_modules(model) for bank in it._banks))
 
 
+def fits_init(table: Table, named: Init, saved: Init) -> bool:
+    """Whether a script that opens ``table`` with the ``named`` initialiser can take the ``saved`` one."""
+    is_seedless = getattr(named, "seed", 0) is None and hasattr(table.init, "seed")
+    seed: Any = {"seed": getattr(saved, "seed", None)} if is_seedless else {}
+    return replace(table.init, **seed) == saved
+
+
 def _named_changes(table: Table, now: TableInfo, saved: TableInfo) -> dict[str, Any]:
     """The settings that the script has named and a restore would undo. Raises for those that are fixed."""
     named = table._named
@@ -322,10 +330,8 @@ def _named_changes(table: Table, now: TableInfo, saved: TableInfo) -> dict[str, 
         if getattr(named["optimizer"], "corrects_eps", None) is False:  # Then `convert` has chosen it.
             corrects_eps = getattr(saved.optimizer, "corrects_eps", False)
             fixed["optimizer"] = replace(fixed["optimizer"], corrects_eps=corrects_eps)
-    if "init" in named:
-        is_seedless = getattr(named["init"], "seed", 0) is None and hasattr(table.init, "seed")
-        seed: Any = {"seed": getattr(saved.init, "seed", None)} if is_seedless else {}
-        fixed["init"] = replace(table.init, **seed)
+    if "init" in named and not fits_init(table, named["init"], saved.init):
+        fixed["init"] = table.init
     for key, value in fixed.items():
         if value != getattr(saved, key):
             raise RowsMismatch(

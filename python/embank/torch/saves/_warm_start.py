@@ -15,16 +15,16 @@ import torch.distributed as dist
 from torch import Tensor, nn
 
 from embank import CheckpointNotFound, Save, UpdatesLost, _native
+from embank._config import Init
 from embank._save_files import own_tables
 from embank.torch._errors import RowsMismatch
-from embank.torch.modules._table_module import TableModule
 from embank.torch.ranks import _sharded
 from embank.torch.ranks._job import end_jobs_of_other_models, refuse_declared_jobs, refuse_first_rank_alone
 from embank.torch.ranks._ranks import Ranks
 from embank.torch.saves._cut import between_jobs, tables_of
 from embank.torch.saves._renamed import features_of
 from embank.torch.saves._save_folder import SaveFolder
-from embank.torch.saves._table_checkpoint import banks_of, find_checkpoint
+from embank.torch.saves._table_checkpoint import banks_of, find_checkpoint, fits_init
 from embank.torch.state._ownership import on_any_rank
 from embank.torch.tensors._moment_tensor import MomentTensor
 from embank.torch.tensors._moments import REPLACED, record_of
@@ -43,8 +43,9 @@ def warm_start(
     """Gives ``model`` the dense weights and the rows of another model's save. Every rank must call it.
 
     The rows replace those of the model's own tables, which keep their names, optimizers, rates, staleness,
-    retention and storage. An id without a row gives what it gave the saved model. Tables go by their place in
-    the model, so the two may differ in namespace, prefix and cluster. The save's folder is only read.
+    retention and storage. An id without a row gives what it gave the saved model. Tables go by their keys in
+    the state dict, so the two may differ in namespace, prefix, cluster and ``num_embeddings``. The save's
+    folder is only read.
 
     Args:
         save: A folder of :func:`save`, for its latest save with rows, or one of :func:`embank.saves`.
@@ -56,8 +57,9 @@ def warm_start(
         group: The ranks that train together. By default, all of ``torch.distributed``.
 
     Raises:
-        RowsMismatch: It names all that only one side has, or that has another shape, and is not in ``skip``.
-            Nothing has changed.
+        RowsMismatch: It names all that only one side has, or that has another shape, or another ``init``
+            than the script names, and is not in ``skip``. Nothing has changed.
+        FileMissing: A later save has deleted this one meanwhile. Nothing has changed, so call it again.
 
     Example::
 
@@ -124,14 +126,23 @@ class WarmStart:
             del dense[key]
         return dense
 
-    def copy_rows(self, with_state: bool) -> None:
+    def copy_rows(self, with_state: bool, init: Init | None = None) -> None:
+        """``init`` is one that the script has named for all tables."""
         ranks, client = self._ranks, self._banks[0].client
+        tables = [it for it in tables_of(self._banks) if it.name in self.sources]
+        saved = ranks.on_first(lambda: find_checkpoint(self._rows)[0]) or {}
+        for table in tables:
+            # The table takes the saved one, so the script could neither restart nor roll back.
+            named, theirs = table._named.get("init", init), saved[self.sources[table.name]].init
+            if named and not fits_init(table, named, theirs):
+                self._misfits.append(
+                    f"the table {table.name!r} was opened with init={named}, saved with {theirs}"
+                )
         if misfits := on_any_rank(self._misfits, ranks):
             raise RowsMismatch(
                 f"the save in {self._url} does not fit the model: {'; '.join(misfits)}. Name in `skip` what "
                 "is to be left out."
             )
-        tables = [it for it in tables_of(self._banks) if it.name in self.sources]
         pairs = on_any_rank(((saved, own) for own, saved in self.sources.items()), ranks)
         ranks.on_all(lambda: refuse_declared_jobs(tables))
 
@@ -140,7 +151,6 @@ class WarmStart:
                 client.flush(tables)
 
         def restore() -> None:
-            find_checkpoint(self._rows)
             if pairs:
                 url, checkpoint = self._rows["url"], self._rows["checkpoint"]
                 client._transfers(True).warm_start(url, checkpoint, pairs, with_state)
@@ -179,24 +189,19 @@ class WarmStart:
         """By their keys. A collection's tables share a key, and go by their features."""
         saved = {key: it.source.names for key, it in self.state.items() if isinstance(it, MomentTensor)}
         features, unpaired, taken = features_of(self._banks), list[str](), set[str]()
-        for path, module in model.named_modules(remove_duplicate=False):
-            for name, bank in (
-                zip(module._names, module._banks, strict=True) if isinstance(module, TableModule) else ()
-            ):
-                key = f"{path}.{name}".lstrip(".")
-                for own in bank.names:
-                    found = saved.get(key, [])
-                    if own in features:
-                        found = [it for it in found if set(features[own]) & set(saved_features.get(it, ()))]
-                    taken.update(found)
-                    if self._skips(key, own, *found):
-                        continue
-                    if len(found) != 1 or self.sources.setdefault(own, found[0]) != found[0]:
-                        unpaired.append(own)
-                    elif (dim := self.state[key].shape[-1]) != bank.shape[-1]:
-                        self._misfits.append(
-                            f"the table {own!r} has the dim {bank.shape[-1]}, saved as {dim}"
-                        )
+        banks = {key: it.source.bank for key, it in model.state_dict().items() if isinstance(it, Weight)}
+        for key, bank in banks.items():
+            for own in bank.names:
+                found = saved.get(key, [])
+                if own in features:
+                    found = [it for it in found if set(features[own]) & set(saved_features.get(it, ()))]
+                taken.update(found)
+                if self._skips(key, own, *found):
+                    continue
+                if len(found) != 1 or self.sources.setdefault(own, found[0]) != found[0]:
+                    unpaired.append(own)
+                elif (dim := self.state[key].shape[-1]) != bank.shape[-1]:
+                    self._misfits.append(f"the table {own!r} has the dim {bank.shape[-1]}, saved as {dim}")
         taken = set(on_any_rank(taken, self._ranks))
         self._misfits += [f"the save lacks the table {it!r}" for it in unpaired]
         for key, names in saved.items():
