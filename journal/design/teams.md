@@ -58,3 +58,28 @@ That noise would hide 2%. In a profile of the last case, the checks, the transla
 
 256 tests of jobs, windows and restores ran once with every client in a namespace and with a team's token, and 249 passed. Two save outside the team's folder.
 Five expect `HistoryChanged` after a restore of all tables. In a namespace that starts no new history, since the history is the whole cluster's, and the old handles raise `TableDropped`.
+
+## Attempts to break it
+
+Somebody who had not written it used real clusters as a team would, mistakes included. No update was lost or repeated.
+
+| What broke | What was done |
+|---|---|
+| A fork took production's padding and `num_embeddings`, which other programs' exports then applied to its rows | It keeps its own |
+| A fork whose script named another `init` started, and could then not be opened again | `warm_start` refuses it. Keeping the fork's own would change what an id without a row gives |
+| Under activation checkpointing, a module's path is not its key in the save, so no table was paired | Tables go by the state dict's keys |
+| A token that owns `/` loaded a whole checkpoint, and was then denied the new history | A team's restore starts none |
+| A team that resumed from production's folder and saved there, with `tables_url` in its own, deleted production's save | Only the guide changed. The trainer deletes that file itself, so only the store's rights can stop it |
+| A coordinator's metrics name every namespace's jobs | Documented. The operator's dashboards need them |
+| `warm_start` raised `FileMissing` in 3 of 25 calls beside a production that saved without pause | Documented. Nothing had changed, and it takes no hold since it may not write there |
+
+These held:
+
+- Old hosts and agents' trainers after a restore in their namespace, one from above, and a drop. Each got an error from its next step, drain or close, and no row changed, also with a server paused during the restore.
+- Exact counts in one namespace while others restored, imported, filled up and were dropped, and servers and the coordinator were killed.
+- Exact counts of a job whose token was revoked, expired or lost its signer in mid-step, and got a new one. Rotation followed by a restart of each node, a key without its certificate, and a lost map.
+- A limit of 8 MiB, which cached writes passed by 6% at most. One flush can pass a limit of 96 KiB several times over.
+- Forks against a converted twin under five optimizers, with retention, on other shards, under FSDP2 and from a mock of S3. Saves and versions across repeated forks.
+- Clusters that 6778d184 and eb63613d had made.
+
+Not tried: hand-made messages, a server that stays cut off from the coordinators during a revocation, etcd, a kill in the middle of `warm_start`, and windows at a limit.

@@ -107,7 +107,9 @@ def test_a_fork_does_not_take_the_saved_models_padding(client, tmp_path):
 
 
 def test_a_fork_may_not_name_an_init_that_its_restart_would_miss(client, tmp_path, prod):
-    with pytest.raises(embank.torch.RowsMismatch, match=r"'ads' was opened with init=Normal\(.*std=0.3"):
+    with pytest.raises(
+        embank.torch.RowsMismatch, match=r"'other.ads' was opened with init=Normal\(.*std=0.3"
+    ):
         embank.torch.warm_start(tmp_path, converted(client, init=embank.Normal(0, 0.3), prefix="other."))
     for _ in range(2):
         with embank.connect(client.address) as run:

@@ -133,10 +133,10 @@ class WarmStart:
         saved = ranks.on_first(lambda: find_checkpoint(self._rows)[0]) or {}
         for table in tables:
             # The table takes the saved one, so the script could neither restart nor roll back.
-            named, theirs = table._named.get("init", init), saved[self.sources[table.name]].init
-            if named and not fits_init(table, named, theirs):
+            named, theirs = table._named.get("init", init), saved.get(self.sources[table.name])
+            if named and theirs and not fits_init(table, named, theirs.init):
                 self._misfits.append(
-                    f"the table {table.name!r} was opened with init={named}, saved with {theirs}"
+                    f"the table {table.name!r} was opened with init={named}, saved with {theirs.init}"
                 )
         if misfits := on_any_rank(self._misfits, ranks):
             raise RowsMismatch(
