@@ -18,6 +18,7 @@ These runs have the real ramp and end after 1,400 to 1,800 steps, so they have h
 | `ads` | 16 | 65,536 | -0.001 | -0.009 | 0.000 | 0.003 |
 | `clicks`, probably below its best rate | 16 | 65,536 | 0.010 | 0.045 | | |
 | `shop` | 16 | 262,144 | | 0.018 | | |
+| `clicks` | 64 | 262,144, for 1,300 steps | | 0.038 | | |
 | `shop` | 64 | 65,536 | | 0.012 | | |
 | `ads` | 64 | 65,536 | | -0.024 | | |
 
@@ -35,7 +36,8 @@ Under Zipf's law the busiest cold row is as busy when the step and the cap shrin
 | The same | 16 | 4,096, 32 | 131,072 | -0.006, but **2.1 in training** |
 | The same | 64 | 8,192, 32 | 262,144 | **0.22**, and **2.7 in training** |
 
-**Long bags over small vocabularies are the cap's limit.** A sample then has dozens of busy cold rows that all correct the same error, and the damping treats each as if it were alone. We think that they oscillate. The lag does not show it, and no real run has tried it.
+**Long bags over small vocabularies are the cap's limit.** A sample then has dozens of busy cold rows that all correct the same error, and the damping treats each as if it were alone. They seem to oscillate, since four times the damping brought the 2.1 down to -0.04.
+The lag does not show it, though the measure from gradients below does, at 2.4%. No real run has tried it.
 So 1,024 rows have no margin at the largest steps, and we did not go lower. Rows under 16 floats count as 16, since a row's other costs do not shrink.
 
 **Softer damping was no clear gain.** With few hot rows the damping acts like a lower rate, which costs most where the rate is too low already. Dividing by `sqrt(1 + x^2)` in place of `1 + x` helps there, but is worse on other lines at their best rates, and would change how logs are replayed.
@@ -83,13 +85,14 @@ The setting is that of [the first gate](long-rounds-gate.md#the-real-system), an
 | `shop`; `clicks`; `visits`; `longtail` | 0.006; -0.012; 0.015; -0.002 | 1 | -0.012; -0.052; 0.018; -0.002 | 4; 2; 50; 7 | In windows |
 | `shop`, 64 floats | -0.014 | 3 | -0.016 | Over | **Stays out,** which the gate counts as a failure. With 1,420 hot rows it had stayed in, at 0.005 and ten times the bytes |
 | `sessions` | 0.014 | 3 | 0.003 | Over | Passes by staying out |
+| `sessions` with DeepFM in PyTorch | 0.045, from 0.170 | 3 | 0.003 | Over | Passes by staying out, narrowly |
 | `long sessions` | 0.006 | 3 | 0.009 | Over | Passes by staying out |
 | `fickle sessions`, default rate | **0.056**, from 0.198 | 3 | 0.041, on three seeds | Over | Stays out. **Fails** at this rate, which is below its best |
 | `premieres`, default rate (new) | 0.001 | 3 | 0.027 | 5 | In windows |
 | `regulars`, default rate (new) | **0.173** | 3 | 0.054 | 6 | **Fails** in windows |
 | `tagged visits` (new) | **0.482** | 3 | **0.314**, on three seeds | 63 | **Fails** in windows, and without them |
 
-The lines with one seed gave the first gate's loss to within 0.005, so their other seeds were not repeated. The runs predate the change that gave a server's shards different turns, except for a repeat of `shop` with 64 floats. The line of 65,536 samples was not run again.
+The lines with one seed gave the first gate's loss to within 0.005, so their other seeds were not repeated. The runs predate the change that gave a server's shards different turns, except for DeepFM, a repeat of `shop` with 64 floats and two seeds without windows. The lines of 16,384 and 65,536 samples were not run again.
 
 ## What it misses
 
