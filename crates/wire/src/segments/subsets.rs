@@ -11,8 +11,8 @@ const MOST_BITS_AN_ID: usize = 16;
 
 /// Marks the `picked` ids among `all`, if they are in that order there and are enough to be worth it.
 pub(super) fn mark(all: &[u8], picked: &[u8]) -> Option<Bytes> {
-    let (all, picked) = (all.as_chunks::<ID_BYTES>().0, picked.as_chunks::<ID_BYTES>().0);
-    if picked.is_empty() || all.len() > MOST_BITS_AN_ID * picked.len() {
+    let (all, (picked, rest)) = (all.as_chunks::<ID_BYTES>().0, picked.as_chunks::<ID_BYTES>());
+    if picked.is_empty() || !rest.is_empty() || all.len() > MOST_BITS_AN_ID * picked.len() {
         return None;
     }
     let mut found = 0;
