@@ -6,6 +6,7 @@ use std::marker::PhantomData;
 use bytes::Bytes;
 use embank_rows::RowId;
 use serde::de::{Deserialize, Deserializer, Error, SeqAccess, Visitor};
+use smallvec::SmallVec;
 
 use crate::malformed::Malformed;
 
@@ -20,17 +21,24 @@ pub const MAX_TABLES_NAMED: usize = 1 << 15;
 pub(crate) fn short_list<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
     from: D,
 ) -> Result<Vec<T>, D::Error> {
+    small_list(from).map(SmallVec::into_vec)
+}
+
+/// The same for a list that mostly has one item.
+pub(crate) fn small_list<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    from: D,
+) -> Result<SmallVec<[T; 1]>, D::Error> {
     struct ShortList<T>(PhantomData<T>);
 
     impl<'de, T: Deserialize<'de>> Visitor<'de> for ShortList<T> {
-        type Value = Vec<T>;
+        type Value = SmallVec<[T; 1]>;
 
         fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
             write!(f, "at most {MAX_TABLES_NAMED} tables")
         }
 
-        fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Vec<T>, A::Error> {
-            let mut list = Vec::new();
+        fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Self::Value, A::Error> {
+            let mut list = SmallVec::new();
             while let Some(item) = items.next_element()? {
                 if list.len() == MAX_TABLES_NAMED {
                     return Err(A::Error::invalid_length(list.len() + 1, &self));

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use embank_rows::TableId;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
 
 use crate::columns;
 
@@ -16,6 +17,9 @@ const END_OF_IDS: u64 = 1 << u32::BITS;
 
 /// The first and the last of some tables with consecutive ids, and the value that they share.
 type Run<T> = (TableId, TableId, T);
+
+/// Nearly every request has several maps of one run, which take no allocation.
+type RunList<T> = SmallVec<[Run<T>; 1]>;
 
 /// A value for each of some tables. Tables with consecutive ids and equal values share a *run*.
 ///
@@ -85,7 +89,7 @@ impl<T: Copy + PartialEq> TableMap<T> {
     /// The same, but with no value for `table`.
     #[must_use]
     pub fn without(&self, table: TableId) -> Self {
-        let mut runs = Vec::new();
+        let mut runs = RunList::new();
         for &(first, last, value) in self.as_slice() {
             if first < table {
                 runs.push((first, last.min(TableId(table.0 - 1)), value));
@@ -110,7 +114,7 @@ impl<T: Copy + PartialEq> TableMap<T> {
         mut combine: impl FnMut(Option<T>, Option<U>) -> Option<V>,
     ) -> TableMap<V> {
         let (mut ours, mut theirs) = (self.as_slice(), other.as_slice());
-        let (mut runs, mut start) = (Vec::new(), 0);
+        let (mut runs, mut start) = (RunList::new(), 0);
         while start < END_OF_IDS {
             let ((our, our_end), (their, their_end)) =
                 (stretch(&mut ours, start), stretch(&mut theirs, start));
@@ -118,8 +122,8 @@ impl<T: Copy + PartialEq> TableMap<T> {
             if (our.is_some() || their.is_some())
                 && let Some(value) = combine(our, their)
             {
-                if runs.is_empty() {
-                    runs.reserve(ours.len() + theirs.len());
+                if runs.len() == 1 {
+                    runs.reserve(ours.len().saturating_sub(1) + theirs.len().saturating_sub(1));
                 }
                 append(&mut runs, (TableId(start as u32), TableId((end - 1) as u32), value));
             }
@@ -178,13 +182,17 @@ impl<T> TableMap<T> {
         }
     }
 
-    fn of_runs(mut runs: Vec<Run<T>>) -> Self {
-        Self(if runs.len() > 1 { Runs::Many(runs.into()) } else { runs.pop().map_or(Runs::None, Runs::One) })
+    fn of_runs(mut runs: RunList<T>) -> Self {
+        Self(if runs.len() > 1 {
+            Runs::Many(runs.into_vec().into())
+        } else {
+            runs.pop().map_or(Runs::None, Runs::One)
+        })
     }
 }
 
 /// Adds a run that comes after all others.
-fn append<T: PartialEq>(runs: &mut Vec<Run<T>>, (first, last, value): Run<T>) {
+fn append<T: PartialEq>(runs: &mut RunList<T>, (first, last, value): Run<T>) {
     match runs.last_mut() {
         Some((_, end, shared)) if end.next() == first && *shared == value => *end = last,
         _ => runs.push((first, last, value)),
@@ -225,7 +233,7 @@ impl<T: Copy + PartialEq> FromIterator<(TableId, T)> for TableMap<T> {
         let mut values = Vec::from_iter(values);
         values.sort_by_key(|&(table, _)| table);
         values.dedup_by_key(|&mut (table, _)| table);
-        let mut runs: Vec<Run<T>> = Vec::new();
+        let mut runs = RunList::new();
         for (table, value) in values {
             append(&mut runs, (table, table, value));
         }
@@ -247,7 +255,7 @@ impl<T: Serialize> Serialize for TableMap<T> {
 
 impl<'de, T: Deserialize<'de>> Deserialize<'de> for TableMap<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let runs: Vec<Run<T>> = columns::short_list(deserializer)?;
+        let runs: RunList<T> = columns::small_list(deserializer)?;
         let is_in_order = runs.iter().all(|run| run.0 <= run.1) && runs.is_sorted_by(|a, b| a.1 < b.0);
         if is_in_order { Ok(Self::of_runs(runs)) } else { Err(D::Error::custom("tables out of order")) }
     }

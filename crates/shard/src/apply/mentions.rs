@@ -208,10 +208,6 @@ impl Mentions {
         }
         let (rows, index, mut count) = (room(&mut self.rows, most_rows), &mut self.index[..], self.row_count);
         let (mask, first) = (index.len() - 1, self.all.len());
-        // A large round's rows are beyond the processor's first cache, and each search would wait for one.
-        for parsed in &self.parsed {
-            prefetch(std::slice::from_ref(&rows[count.min(index[parsed.hash as usize & mask] as usize)]));
-        }
         self.all.resize(first + self.parsed.len(), Mention { gradient: 0, row: 0 });
         for (i, (mention, parsed)) in self.all[first..].iter_mut().zip(&self.parsed).enumerate() {
             let Parsed { id, hash, uses, table, occurrences, rate, gradient } = *parsed;

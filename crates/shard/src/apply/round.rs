@@ -99,8 +99,9 @@ impl Round {
 
 impl Shard {
     /// As [`Round::new`], with this shard's tables. The rows of the `pushes` must have been [fetched](Self::fetch_pushes).
-    pub fn round_of(&self, step: Option<Step>, hosts: u32, pushes: Vec<Push>) -> Round {
-        let nominees = Vec::from_iter(pushes.iter().filter_map(Push::window).map(|it| it.nominees.clone()));
+    pub fn round_of(&self, step: Option<Step>, hosts: u32, mut pushes: Vec<Push>) -> Round {
+        let windows = pushes.iter_mut().filter_map(|push| push.tag.as_mut()?.window.as_mut());
+        let nominees = Vec::from_iter(windows.map(|it| std::mem::take(&mut it.nominees)));
         let salt_of = |id| self.tables.get(&id).map(|table| table.salt);
         let mut round = Round::with_salts(step, hosts, pushes, &self.catalog, salt_of);
         if let Some(window) = &mut round.window {

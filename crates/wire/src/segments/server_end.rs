@@ -37,6 +37,7 @@ pub struct Requests<'a> {
     shard: AboutShard,
     forecast_reads: Option<WantedRows>,
     nominated_ids: Option<Bytes>,
+    has_short_ids: bool,
     /// The ids that had short names, and how many bytes of each kind have been taken.
     new_ids: (Vec<u8>, usize),
     known_ids: (Vec<u8>, usize),
@@ -109,8 +110,8 @@ impl ServerEnd {
     ) -> Result<(), Malformed> {
         let expander =
             self.expander.as_mut().ok_or(Malformed::Content("short names that were not offered"))?;
+        ensure(!std::mem::replace(&mut requests.has_short_ids, true), "a frame has its short names twice")?;
         let (new_ids, known_ids) = (&mut requests.new_ids.0, &mut requests.known_ids.0);
-        ensure(new_ids.is_empty() && known_ids.is_empty(), "a frame has its short names twice")?;
         if !new.is_empty() {
             expander.expand(new, Remember::Yes, new_ids)?;
         }
@@ -132,6 +133,7 @@ impl<'a> Requests<'a> {
             shard,
             forecast_reads: None,
             nominated_ids: None,
+            has_short_ids: false,
             new_ids,
             known_ids,
         })
@@ -208,6 +210,10 @@ impl<'a> Requests<'a> {
             (count, _) => (&mut self.new_ids, count),
         };
         let ids = all[*taken..].get(..count as usize * 8).ok_or(Malformed::Content("too few short names"))?;
+        // In windows a frame has one list of each kind.
+        if ids.len() == all.len() {
+            return Ok(std::mem::take(all).into());
+        }
         *taken += ids.len();
         Ok(Bytes::copy_from_slice(ids))
     }
