@@ -166,9 +166,9 @@ impl Avx2 {
         avx2._mm256_or_si256(avx2._mm256_mullo_epi16(highs, power), avx2._mm256_mulhi_epu16(at_top, power))
     }
 
-    /// The unary codes of 32 `numbers` as four words, and their lengths.
+    /// The unary codes of each half of 32 `numbers` and their lengths, in the first word of that half.
     #[inline(always)]
-    fn unary_codes(self, numbers: __m256i) -> [__m256i; 2] {
+    fn unary_halves(self, numbers: __m256i) -> [__m256i; 2] {
         let V3 { avx, avx2, .. } = self.0;
         let each = |number: u32| avx._mm256_set1_epi32(number.cast_signed());
         // Where each code ends among the four of its lane. No byte has carried if none of the numbers is large.
@@ -189,10 +189,11 @@ impl Avx2 {
         let lower = avx._mm256_set1_epi64x(u32::MAX.into());
         let lower_bits = avx2._mm256_and_si256(bits, lower);
         let upper = avx2._mm256_sllv_epi64(avx2._mm256_srli_epi64::<32>(codes), lower_bits);
-        [
-            avx2._mm256_or_si256(avx2._mm256_and_si256(codes, lower), upper),
-            avx2._mm256_add_epi64(lower_bits, avx2._mm256_srli_epi64::<32>(bits)),
-        ]
+        let codes = avx2._mm256_or_si256(avx2._mm256_and_si256(codes, lower), upper);
+        let bits = avx2._mm256_add_epi64(lower_bits, avx2._mm256_srli_epi64::<32>(bits));
+
+        let upper = avx2._mm256_sllv_epi64(avx2._mm256_bsrli_epi128::<8>(codes), bits);
+        [avx2._mm256_or_si256(codes, upper), avx2._mm256_add_epi64(bits, avx2._mm256_bsrli_epi128::<8>(bits))]
     }
 }
 
@@ -201,8 +202,7 @@ impl Kernels for Avx2 {
     fn rows_holding(self, column: &Column<u16>, wanted: u16, count: usize) -> RowSet {
         let (avx2, wanted) = (self.0.avx2, self.0.avx._mm256_set1_epi16(wanted.cast_signed()));
         let [first, second] = transmute!(*column);
-        let (first, second) =
-            (avx2._mm256_cmpeq_epi16(first, wanted), avx2._mm256_cmpeq_epi16(second, wanted));
+        let (first, second) = (avx2._mm256_cmpeq_epi16(first, wanted), avx2._mm256_cmpeq_epi16(second, wanted));
         let bytes = avx2._mm256_permute4x64_epi64::<UNPACKED>(avx2._mm256_packs_epi16(first, second));
         RowSet(avx2._mm256_movemask_epi8(bytes).cast_unsigned()) & RowSet::first(count)
     }
@@ -307,9 +307,10 @@ impl Kernels for Avx2 {
     #[inline(always)]
     fn unary_words(self, numbers: &[u8; 64]) -> UnaryWords {
         let [first, second] = transmute!(*numbers);
-        let ([a, a_bits], [b, b_bits]) = (self.unary_codes(first), self.unary_codes(second));
+        let ([a, a_bits], [b, b_bits]) = (self.unary_halves(first), self.unary_halves(second));
         // As in the kernel for AVX-512, the words reach the scalar registers through memory.
-        std::hint::black_box(UnaryWords { codes: transmute!([a, b]), bits: transmute!([a_bits, b_bits]) })
+        let [codes, bits]: [[u64; 8]; 2] = *std::hint::black_box(&transmute!([a, b, a_bits, b_bits]));
+        UnaryWords { codes: vector(|i| codes[2 * i]), bits: vector(|i| bits[2 * i]) }
     }
 
     #[inline(always)]

@@ -17,7 +17,7 @@ use super::grid::{Noise, OFFSET_UNIT};
 use super::group::{Column, RowSet};
 use super::kernels::{Kernels, Set, UnaryWords, is_allowed};
 use super::rice::{MAX_ORDER, Runs};
-use crate::simd::{ROUNDER, VECTOR};
+use crate::simd::{ROUNDER, VECTOR, vector};
 
 /// Bytes in a vector, and so the numbers of a run that are coded at once.
 const BYTES: usize = 64;
@@ -360,7 +360,7 @@ impl Kernels for Avx512 {
         }
     }
 
-    /// Joins the codes of neighbours in lanes of 16 bits, then 32 and 64. It gives up on a word in which two
+    /// Joins the codes of neighbours in lanes of 16 bits, then 32, 64 and 128. It gives up on a word in which two
     /// neighbours do not fit in the first of those.
     #[inline(always)]
     fn unary_words(self, numbers: &[u8; BYTES]) -> UnaryWords {
@@ -380,13 +380,15 @@ impl Kernels for Avx512 {
 
             let lower = _mm512_set1_epi64(u32::MAX.into());
             let upper = _mm512_sllv_epi64(_mm512_srli_epi64::<32>(codes), _mm512_and_si512(bits, lower));
-            [
-                _mm512_or_si512(_mm512_and_si512(codes, lower), upper),
-                _mm512_add_epi64(_mm512_and_si512(bits, lower), _mm512_srli_epi64::<32>(bits)),
-            ]
+            let codes = _mm512_or_si512(_mm512_and_si512(codes, lower), upper);
+            let bits = _mm512_add_epi64(_mm512_and_si512(bits, lower), _mm512_srli_epi64::<32>(bits));
+
+            let upper = _mm512_sllv_epi64(_mm512_bsrli_epi128::<8>(codes), bits);
+            [_mm512_or_si512(codes, upper), _mm512_add_epi64(bits, _mm512_bsrli_epi128::<8>(bits))]
         });
         // Through memory, the words reach the scalar registers without the shuffles that the vectors are short of.
-        std::hint::black_box(UnaryWords { codes, bits })
+        let [codes, bits] = *std::hint::black_box(&[codes, bits]);
+        UnaryWords { codes: vector(|i| codes[2 * i]), bits: vector(|i| bits[2 * i]) }
     }
 
     #[inline(always)]

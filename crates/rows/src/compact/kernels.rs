@@ -72,11 +72,11 @@ pub fn with_each_codec<T: PartialEq>(work: impl Fn() -> T) -> T {
     portable
 }
 
-/// The unary codes of 64 numbers, as eight words of eight numbers each.
+/// The unary codes of 64 numbers, as four words of 16 numbers each.
 pub(super) struct UnaryWords {
-    pub codes: [u64; 8],
+    pub codes: [u64; 4],
     /// Each word's length. If that is over [`rice::WORD_BITS`], its code is of no use.
-    pub bits: [u64; 8],
+    pub bits: [u64; 4],
 }
 
 /// One way to run the codec's inner loops.

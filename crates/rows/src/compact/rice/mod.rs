@@ -116,8 +116,8 @@ impl RiceWriter {
         out.resize(start + lengths[1] + 24, 0);
         let (stream, mut end) = (&mut out[start..], End::default());
         for numbers in highs {
-            let UnaryWords { codes, bits } = &kernels.unary_words(numbers);
-            for (i, numbers) in numbers.as_chunks::<8>().0.iter().enumerate() {
+            let UnaryWords { codes, bits } = kernels.unary_words(numbers);
+            for (i, numbers) in numbers.as_chunks::<16>().0.iter().enumerate() {
                 end = match bits[i] as u32 {
                     bits @ ..=WORD_BITS => end.put(stream, codes[i], bits),
                     _ => end.put_one_by_one(stream, numbers),

@@ -70,9 +70,11 @@ pub fn unary_words(numbers: &[u8; 64]) -> UnaryWords {
         [*code, *bits] = unary_codes(u32::from_le_bytes(numbers));
     }
     let (codes, bits): ([u64; 8], [u64; 8]) = (transmute!(codes), transmute!(bits));
+    let codes: [u64; 8] = vector(|i| codes[i] & 0xffff_ffff | (codes[i] >> 32) << (bits[i] % 64));
+    let bits: [u64; 8] = vector(|i| (bits[i] & 0xffff_ffff) + (bits[i] >> 32));
     UnaryWords {
-        codes: vector(|i| codes[i] & 0xffff_ffff | (codes[i] >> 32) << (bits[i] % 64)),
-        bits: vector(|i| (bits[i] & 0xffff_ffff) + (bits[i] >> 32)),
+        codes: vector(|i| codes[2 * i] | codes[2 * i + 1] << (bits[2 * i] % 64)),
+        bits: vector(|i| bits[2 * i] + bits[2 * i + 1]),
     }
 }
 
