@@ -19,6 +19,7 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [predicted-rows](predicted-rows.md): an account of every byte, and the codec that replaced the rotation because gradients are not noise.
 - [faster-codec](faster-codec.md): why the codec now takes 32 rows at a time through stages, and what that saved a server.
 - [rows-in-vectors](rows-in-vectors.md): the codec in AVX-512 and a round in columns, what each gains, and why the first versions gained nothing.
+- [a-servers-cpu](a-servers-cpu.md): one answer of hot rows for all hosts, even turns and what they cost, the codec in AVX2, and how far each stage is from its floor.
 - [compact-suspected](compact-suspected.md): two bad runs on that wire, and why timing is the likelier cause.
 - [short-ids](short-ids.md): why a connection, and not a shard, remembers the ids that it has seen.
 - [flat-wire](flat-wire.md): one frame and one reply for each server, blocks that mix tables, clocks by exception, and an objection that needs no entry in the log.
