@@ -21,7 +21,8 @@ They include [the earlier work on rows](rows-in-vectors.md) and the lower cap on
 | `flat-26`, in windows | 6.2, 5.9, 6.2 | 3.7, 3.9, 3.8 | 0.61 | |
 
 The ranges of `long-tail` and `longtail` overlap, so those two show no gain. Runs of one build differ by up to a third, so the two marks are met with little margin.
-Outside windows the digests equal 0.4.0's, and bytes rose by 3% to 5%. **`long-fan-in` takes 11 times 0.4.0's bytes,** since 64 small hosts each get and sum 1,020 hot rows. Such a job should stay out of windows.
+`long-120` and `long-tail` ran for 64 and 32 steps, where the marks ask for 200. With only two hosts on 120 servers, the former mostly times messages and idle servers.
+Outside windows the digests equal 0.4.0's, and bytes rose by 2% to 6%. **`long-fan-in` takes 11 times 0.4.0's bytes,** since 64 small hosts each get and sum 1,020 hot rows. Such a job should stay out of windows.
 
 `make bench CASE=samples` runs all but two of these jobs. Those two are `embank bench --barrier --warmup 50% --seed 12 --data /dev/shm --threads 2 --servers 2 --shards 8 --workload standin` on eight cores, with
 `--workers 64 --hosts 64 --cache-threads 1 --batch 20 --steps 200` for `long-fan-in`, and `--workers 16 --hosts 2 --cache-threads 3 --steps 80 --step-ms 30` for `standin`.
@@ -52,7 +53,7 @@ They are safe code, and give the bits of the other two sets. These are ns for a 
 | 256 | 384, 328 | 215, 205 | 495, 405 | 296, 263 |
 
 Each cell has the portable loops first. That should be 2% or 3% of a server, and **a whole job on the AMD machine could not show it:** `standin` took 14.9, 13.2 and 17.7 µs with them, and 15.3, 13.1 and 17.4 without.
-Processors with AVX-512 and no VBMI2 now take them too. The portable loops in wide vectors were as quick there, within 5% at 64 floats.
+Processors with AVX-512 and no VBMI2 now take them too. At 64 floats, the portable loops in wide vectors encoded up to 5% more quickly, and decoded more slowly.
 The fuzzer compares all three sets, and found nothing.
 
 ## Turns
@@ -79,7 +80,7 @@ On the crowded machine, 64 hosts on four servers took 10% more on the servers an
 
 The floors have no cost for messages, leases or growth. They come to 180 ns for a row pulled or pushed, or 225 with all cores busy. On the quiet machine `standin` takes 590 and `long-fan-in` 760, which is **2.6 to 4.2 times the floor.**
 
-These stages are from `long-fan-in` with few hot rows on the crowded machine, where the whole is 1.7 times as slow as that. So the distances are too large.
+These stages are from `long-fan-in` with few hot rows on the crowded machine, where they add up to 1.7 times that. So the distances are too large.
 
 | Stage | For each | ns | Floor | Times the floor |
 |---|---|--:|--:|--:|
@@ -102,7 +103,7 @@ Those were new tables in windows, with logs in memory, and 21 and 228 rows moved
 
 ## What failed, or was not built
 
-- **Unary codes in words of eight numbers** (`529a1f52`). A profile had a sixth of the encoder in the slow path for long words. Shorter words avoided it, but encoded rows of 64 floats 5% to 30% slower, and gained nothing clear in a job.
+- **Unary codes in words of eight numbers** (`529a1f52`). A profile had a sixth of the encoder in the slow path for long words. Shorter words avoided it, but encoded rows of 64 floats up to 30% slower, and gained nothing clear in a job.
 - **Prefetching rows before ids are merged** made that stage 10% to 24% slower.
 - **Sending a host only what it lacks of the hot rows.** It could add the trainers' moves to the last answer, if the shard proved that nothing else had changed the row. At 1,080 hot rows the answers are a computed 73 kB of a host's 800 in a step, which does not pay for that.
 - A profile-guided build was not tried again, since it would complicate `make setup`.

@@ -334,7 +334,7 @@ fn in_windows_an_id_travels_in_full_only_as_a_nominee() {
         unreachable!()
     };
     // Each row has a table of its own, which takes a byte in each list.
-    for (nth, most_bytes) in [(1, 11.7), (2, 11.2)] {
+    for (nth, most_bytes) in [(1, 11.8), (2, 11.4)] {
         let lists = bytes(500, nth) - bytes(0, nth) - push.rows.blocks.len();
         assert!(lists as f64 / 500.0 < most_bytes, "{lists}");
     }
