@@ -202,7 +202,8 @@ impl Kernels for Avx2 {
     fn rows_holding(self, column: &Column<u16>, wanted: u16, count: usize) -> RowSet {
         let (avx2, wanted) = (self.0.avx2, self.0.avx._mm256_set1_epi16(wanted.cast_signed()));
         let [first, second] = transmute!(*column);
-        let (first, second) = (avx2._mm256_cmpeq_epi16(first, wanted), avx2._mm256_cmpeq_epi16(second, wanted));
+        let (first, second) =
+            (avx2._mm256_cmpeq_epi16(first, wanted), avx2._mm256_cmpeq_epi16(second, wanted));
         let bytes = avx2._mm256_permute4x64_epi64::<UNPACKED>(avx2._mm256_packs_epi16(first, second));
         RowSet(avx2._mm256_movemask_epi8(bytes).cast_unsigned()) & RowSet::first(count)
     }
