@@ -69,3 +69,6 @@ These runs used 4d14bd55, which is before a job had to earn its stride.
 
 Two runs of DeepFM on MovieLens that differ only in rounding end up to 0.15 apart, so three seeds can neither pass nor fail that line. Seed by seed, windows were within 0.035 of the control.
 The failure on `sessions` looks real, though the same trace had cost a factorisation machine only 0.016.
+
+We ran `sessions` again at e81c40ea, where a job must earn its stride. It then rose by +0.065, +0.032 and +0.021, which is a mean of +0.039, as at stride 0. **It passes only by staying out of windows** for 99% of its second half.
+`benchmarks/results/windows_gate.csv` has those three runs in place of the earlier ones. The other lines were not repeated, and `sessions` and `clicks` were not run with epochs.
