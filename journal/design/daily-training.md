@@ -93,9 +93,11 @@ Three more raised: an exported program refused a batch of one sample, since `nar
 | `prefetch`, and reading `steps_ahead` raises, as do several loaders and another number of ranks | Kept. It raises even at 0, so that a trial restart finds it. Such a program for 0.4 needs `skips=[]` |
 
 **What held.** Amid 152 versions with deleted rows, `keep=3` and 58 pins that raced with pruning, each of 20,443 calls from files and `embank serve` gave exactly one version's scores, and none failed. 215 scans amid refreshes had their version's ids and rows.
+With two parts, 6 kills and 8 pauses of a reader, and two pinners at once, 16,517 calls and 814 scans were right. Another 603 calls were refused because a part could not be reached.
+After the fixes, six runs had up to six kills each, aimed at steps, saves, versions and the opening of a day, with 1 to 3 ranks and changing batches. A roll-back trained every sample once, and skipping ahead trained none twice. So did a kill in windows of 4 steps, with one rank in place of two afterwards.
 Tied tables with different paddings, ids out of range, bfloat16, GRUs and weight norms scored as in training. Gzip and Parquet that were cut short, and bad lines, were refused by name.
 
 **What is left.** Text that is cut inside its last cell looks whole until it grows. A day that is replaced by one of the very same size counts as trained. Any string is an id, also one that a spreadsheet has made `1.2E+71`. Lazy modules must be run once before `load_version`.
 By reading: a prune that has listed the folder before a pin appears, and deletes after the pin's second check, leaves a pin on no version. Readers then report that they are stale, until another pin.
 
-**Not tried:** S3, several parts, killed or paused readers, two pinners at once, a GPU, and days that are long enough for windows.
+**Not tried:** S3, damaged pinned files, and a GPU.
