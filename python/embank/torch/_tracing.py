@@ -33,6 +33,8 @@ def after_backward(callback: Callable[[], object]) -> None:
 
 def unless_unused(hook: Callable[[Any], Any]) -> Callable[[Any], Any]:
     """Tables share an autograd node, so a pass through one would call the others' hooks with ``None``."""
+    if getattr(hook, "__module__", None) == "torch.autograd.graph":
+        return hook  # `register_multi_grad_hook` waits for a call from every node that the pass reaches.
 
     @wraps(hook)
     def call(gradient: torch.Tensor | None) -> Any:

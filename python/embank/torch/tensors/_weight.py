@@ -3,16 +3,17 @@
 from __future__ import annotations
 
 import copy
+import threading
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
-from weakref import WeakKeyDictionary, ref
+from weakref import WeakKeyDictionary, finalize, ref
 
 import torch
 from torch import Tensor, nn
 
 from embank.torch._errors import LEAVE_IT_OUT, RowsMismatch, WeightError, is_accepting
-from embank.torch._tracing import is_in_backward, unless_unused
+from embank.torch._tracing import backward_pass, is_in_backward, unless_unused
 from embank.torch.tensors._bank import Bank
 from embank.torch.tensors._gradient import Rows, as_rows, note_clearing, too_large
 from embank.torch.tensors._hollow import Hollow
@@ -92,6 +93,17 @@ class Weight(Hollow):
 
     def register_hook(self, hook: Any) -> Any:
         return super().register_hook(unless_unused(hook))  # type: ignore[no-untyped-call]
+
+    def register_post_accumulate_grad_hook(self, hook: Any) -> Any:
+        """Likewise only in a pass that has brought a gradient. Several threads may each be in one."""
+        latest = threading.local()
+
+        def call(weight: Tensor) -> Any:
+            return hook(weight) if getattr(latest, "number", -1) == backward_pass() else None
+
+        handle = super().register_post_accumulate_grad_hook(call)  # type: ignore[no-untyped-call]
+        finalize(call, self.register_hook(lambda _: setattr(latest, "number", backward_pass())).remove)
+        return handle
 
     def numpy(self, *, force: bool = False) -> Any:
         array = super().numpy(force=force)
