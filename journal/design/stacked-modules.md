@@ -1,6 +1,6 @@
 # Separate modules of one width share a lookup and a gradient
 
-**Nothing here has run on a GPU.** Its code path ran on the CPU, as the tests' `cpu-as-gpu`. Four requests for a machine got none.
+**Nothing here has run on a GPU.** Its code path ran on the CPU, as the tests' `cpu-as-gpu`. Six requests for a machine got none.
 
 ## The problem
 
@@ -77,3 +77,27 @@ Its rate is not tuned, and so few steps say nothing of the loss. The tables are 
 
 Indices, sorts and uploads on other threads or a side stream, the gradients' copy as the backward pass ends, and ids on a GPU without a copy back. [The reasons](trainers-thread.md#not-built) have not changed.
 The layer grew by about 250 lines, since the path for single tables is still needed.
+
+## The attack
+
+Someone who had not written it drew random programs of 12 or 14 steps, over two to six tables that mostly had one width. Each ran converted and in plain PyTorch, a share of them as `cpu-as-gpu`.
+They mixed wrong guesses, empty inputs, unused, tied and frozen tables, edits of outputs and of one `.grad`, hooks, several passes and optimizers, checkpoints, autocast and scalers.
+
+**The stacks held.** The node that tables have shared since before 0.4.0 had two faults, which are mended. A pass through it reaches the weights of unused tables too.
+
+- A hook from `register_post_accumulate_grad_hook` ran in such a pass. One that halves `.grad` halved it twice, without a word. It now runs only after a gradient has come.
+- `register_multi_grad_hook` never fired, since it waited for a call that we held back. It now gets that call. So it may also fire with nothing but `None`, where PyTorch would not fire it.
+
+A hook on a weight's `AccumulateGrad` node itself still runs in such a pass.
+
+| Check | Result |
+|---|---|
+| About 1,700 programs in one process, and 18 compiled with `aot_eager` | Four met the first fault. Two diverged in PyTorch too, and were refused. The rest agreed |
+| 260 programs on two to four ranks: DDP and its options, FSDP2, `in_backward`, a NaN on one rank | All agreed with plain DDP |
+| The tests of loops and jobs in windows, with both tables given one width | All 30 passed |
+| Up to 200 tables under four rules, with three sizes of cache | The same bits as without stacks |
+
+The twins' seed 7161 differs by 1.02e-4, against a limit of 1e-4. That is rounding. Its steep penalty under a fresh Adagrad multiplies the gap by twelve in one step.
+Plain PyTorch, started one unit in the last place away from itself, drifts by 0.9e-4 to 5e-4 in six of eight draws.
+
+Not tried: a GPU, Inductor, torchft, and expiry or a lost server with stacks in particular.
