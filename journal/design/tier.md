@@ -1,7 +1,7 @@
 # Rows that stay on disk
 
 **The problem.** A server refused writes once its rows filled its memory, though every saved row was on its disk already. Thirty billion rows of 64 floats took 19.6 TB of memory.
-Everything that walked a table, from a flush to a sweep, relied on all rows lying still in their slots. [The design](../../docs/internals/tier.md) says what was built.
+Everything that walked a table, from a flush to a sweep, relied on all rows lying still in their slots. [The design](#the-rules) says what was built.
 
 ## Choices
 
@@ -50,3 +50,15 @@ The simulator ran 5,800 seeds of the mode `tier`, at about 1.5 s each, against a
 - Vacated slots and chunks made ready ahead counted as memory that a server needs. With a budget of 8 MB, a server reported itself full after a restart.
 - A planted bug that ignored recent use delayed no peek, because a peek asks for its rows again as it arrives. What protects it is that early fetch, so the bug is planted there.
 - A walk's marks were at first a plain bitmap. Each delta of a large table would have filled megabytes under the shard's lock.
+
+## The rules
+
+The index keeps only a 32-bit **tag** of each id, with a slot in memory or else an address on disk. Three rules make that safe.
+
+- **Fetch, then run.** A read is answered, and an entry is logged or applied, only once no cold row has the tag of any of its ids.
+  So no cold row can pass for a new one (`shard/src/tier`).
+- **A row takes its marks along.** A walk over a table has a bit for each row that it has yet to visit, which moves with the row.
+  So flushes, copies and checkpoints see each row once, and hold nothing in place (`store/src/memory/walk.rs`).
+- **A block is read from memory until the disk has it.** So reads go on while the disk is full (`store/src/fetch`).
+
+Announced ids are fetched two steps ahead. Once only `--min-in-memory` of the rows fit, writes are refused as `Full`.
