@@ -42,6 +42,23 @@ A table that an import or a roll-back is still filling counts too, or a team cou
 `warm_start` is a restore that keeps the live table's settings. Without the optimizer's state, the servers cut each row down to its values as they load it, so no row passes through a trainer.
 The table takes the saved table's initialiser, since ids without a row must give what they gave production. Sharing rows between the two tables was not tried.
 
+## A folder of saves belongs to one namespace
+
+A trainer deletes old saves itself, so the servers' check of a team's folders never saw that. The resume before it did harm too, without any save, since it took the team for production's successor on the same cluster.
+A roll-back removed production's count of steps without a gradient, so "skip ahead" skipped 0 steps where 5 had been taken. One to an earlier save ended production's epoch, and the team's first step made production's restart raise `Conflict`.
+
+A save now names its namespace, and one that names none is the root's. `save` refuses a folder that holds another namespace's, even with `overwrite`.
+For the notes that a resume leaves, each namespace counts as a cluster of its own, since a resume on another cluster already leaves the job alone. The root keeps the cluster's id, so earlier saves mean what they did.
+
+| Option | Why not |
+|---|---|
+| Only the guide warns | It was tried first. A mistake in one path still cost production its save |
+| `resume` refuses too | A run could not move with its dense optimizer and its place in the data, and no earlier save would open in a namespace |
+| `overwrite=True` takes the folder over | A new experiment is just the program that passes it |
+
+A run moves by resuming from the old folder and saving to a new one. This guards against mistakes: a program that deletes files by other means is stopped only by the store's rights.
+A refused save may still create the folder's empty lock files. Two namespaces that begin their first saves in an empty folder at the same moment may both succeed, and both are then refused.
+
 ## What a step costs
 
 Two hosts, two servers, 16 shards, 26 tables and 832 ids a host, in a development build on four cores of a busy machine. CPU in ms a step: the median and range of eight runs in turn.
@@ -69,7 +86,7 @@ Somebody who had not written it used real clusters as a team would, mistakes inc
 | A fork whose script named another `init` started, and could then not be opened again | `warm_start` refuses it. Keeping the fork's own would change what an id without a row gives |
 | Under activation checkpointing, a module's path is not its key in the save, so no table was paired | Tables go by the state dict's keys |
 | A token that owns `/` loaded a whole checkpoint, and was then denied the new history | A team's restore starts none |
-| A team that resumed from production's folder and saved there, with `tables_url` in its own, deleted production's save | Only the guide changed. The trainer deletes that file itself, so only the store's rights can stop it |
+| A team that resumed from production's folder and saved there, with `tables_url` in its own, deleted production's save | [A folder belongs to one namespace](#a-folder-of-saves-belongs-to-one-namespace) |
 | A coordinator's metrics name every namespace's jobs | Documented. The operator's dashboards need them |
 | `warm_start` raised `FileMissing` in 3 of 25 calls beside a production that saved without pause | Documented. Nothing had changed, and it takes no hold since it may not write there |
 

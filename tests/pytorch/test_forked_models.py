@@ -1,5 +1,6 @@
 """Experiments fork production's model on its own cluster, and nobody holds the operator's token."""
 
+import json
 import os
 import re
 import signal
@@ -17,6 +18,7 @@ from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoi
 import embank
 import embank.serving
 import embank.torch
+from embank._save_files import encode_manifest
 from harness import run_embank
 from harness.teams import OPERATOR, Shared, replace_file
 
@@ -242,3 +244,71 @@ def test_two_experiments_beside_production(tmp_path, monkeypatch):
         assert shared.run_as(token, "namespace drop", "exp").returncode == 0
         assert "exp" not in shared.run("tables list") and list(shared.root.glob("exp/1/served/*"))
         assert run("prod", 8)[0] == of_prod
+
+
+def files_in(folder):
+    return {it: it.read_bytes() for it in folder.rglob("*") if it.is_file()}
+
+
+@pytest.mark.parametrize(("owner", "other"), [("prod", "exp/1"), (None, "exp"), ("prod", None), ("a", "a/b")])
+def test_nobody_saves_in_another_namespaces_folder(client, tmp_path, owner, other):
+    folder, rows_url = tmp_path / "prod", tmp_path / "rows"
+    with embank.connect(client.address, namespace=owner) as production:
+        embank.torch.save(folder, {"model": converted(production)})
+    with embank.connect(client.address, namespace=other) as team:
+        state = {"model": converted(team), "step": 9}
+        embank.torch.resume(folder, state, tables="roll back")
+        before = files_in(folder)
+        for options in {"tables_url": rows_url}, {}, {"overwrite": True}, {"tables": False}:
+            with pytest.raises(embank.Conflict, match=r"a folder of its own.*warm_start"):
+                embank.torch.save(folder, state, **options)
+            with pytest.raises(embank.Conflict, match=r"a folder of its own.*warm_start"):
+                embank.torch.save(folder, state, wait=False, **options).result()
+        assert files_in(folder) == before and not rows_url.exists()
+
+
+@pytest.mark.parametrize("taken", [0, 1])
+def test_a_run_moves_to_another_namespace_and_leaves_the_old_folders_job_alone(client, tmp_path, taken):
+    def resumed(namespace, folder, tables="roll back"):
+        optimizer = embank.torch.Optimizer(model := converted(namespace, if_exists="keep"))
+        return model, optimizer, embank.torch.resume(folder, {"model": model}, tables=tables)
+
+    old, new, at_save = tmp_path / "old", tmp_path / "new", []
+    with embank.connect(client.address, namespace="prod") as production:
+        model, optimizer, _ = resumed(production, old)
+        for step in range(2):
+            train(model, optimizer, [step])
+            embank.torch.save(old, {"model": model, "step": step}, keep=2)
+            at_save.append(rows(model))
+        with embank.connect(client.address, namespace="exp") as team:
+            moved, its_optimizer, _ = resumed(team, embank.saves(old)[taken])
+            assert torch.equal(rows(moved), at_save[taken])
+            train(moved, its_optimizer, [7])
+            embank.torch.save(new, {"model": moved, "step": 7})
+        embank.torch.save(old, {"model": model, "step": 2})
+    for namespace, folder, step in ("prod", old, 2), ("exp", new, 7):
+        with embank.connect(client.address, namespace=namespace) as restarted:
+            assert resumed(restarted, folder)[2]["step"] == step
+
+
+def test_a_roll_back_in_another_namespace_leaves_productions_count_of_steps(client, tmp_path, prod):
+    for _ in range(5):  # These have no gradient, so only a file beside the save counts them.
+        prod[1].zero_grad()
+        prod[1].step()
+    with embank.connect(client.address, namespace="exp") as team:
+        embank.torch.resume(tmp_path, {"model": converted(team, prefix="prod.")}, tables="roll back")
+    assert embank.torch.resume(tmp_path, {"model": prod[0]}, tables="skip ahead").steps_ahead >= 4
+
+
+def test_a_save_that_names_no_namespace_is_the_roots(client, tmp_path, prod):
+    [path] = tmp_path.glob("save-*.json")
+    manifest = json.loads(path.read_text())["save"]
+    manifest.pop("namespace", None)
+    path.write_bytes(encode_manifest(manifest))
+    with embank.connect(client.address, namespace="exp") as team:
+        state = {"model": converted(team, prefix="prod.")}
+        embank.torch.resume(tmp_path, state, tables="roll back")
+        assert torch.equal(rows(state["model"]), rows(prod[0]))
+        with pytest.raises(embank.Conflict, match="of the namespace '/'"):
+            embank.torch.save(tmp_path, state)
+    assert [embank.torch.save(tmp_path, {"model": prod[0]})] == embank.saves(tmp_path)

@@ -128,7 +128,8 @@ def save(
     Raises:
         Conflict: The step is lower than that of a save which this program has made or found on resuming. Or
             it is lower than another program's, and this one has not resumed here. Or another program has
-            rolled back or overwritten the folder's saves since this one came.
+            rolled back or overwritten the folder's saves since this one came. Or the folder's saves are of
+            another namespace, even with ``overwrite``.
 
     Example::
 

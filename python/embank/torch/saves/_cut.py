@@ -17,6 +17,7 @@ from embank.torch.ranks._members import members_of
 from embank.torch.ranks._ranks import Ranks
 from embank.torch.state._gate import require_delivered
 from embank.torch.state._ownership import on_any_rank
+from embank.torch.state._runs import cluster_of
 from embank.torch.tensors._bank import Bank
 
 
@@ -58,7 +59,7 @@ class Cut:
 
         def ask_shards() -> tuple[int, dict[str, Moment]]:
             self.transfers = tables[0].client._transfers(not holds, saves_model=True)
-            return self.transfers.cluster(), self.ask_shards(holds)
+            return cluster_of(tables[0].client, self.transfers), self.ask_shards(holds)
 
         self.holds = holds
         if drain is not None:  # All ranks deliver before any asks the shards.

@@ -42,7 +42,7 @@ from embank.torch.saves._saver import Saver
 from embank.torch.saves._table_checkpoint import RollBack, find_checkpoint, go_on_from
 from embank.torch.state import _migration
 from embank.torch.state._ownership import Notes, Ownership, on_any_rank
-from embank.torch.state._runs import run_at
+from embank.torch.state._runs import cluster_of, run_at
 from embank.torch.tensors._bank import Bank
 from embank.torch.tensors._moments import describe, is_at, is_trained_on, moments_of
 from embank.torch.tensors._visit import Visit, visiting
@@ -87,7 +87,8 @@ def resume(
     Args:
         folder: As given to :func:`save`, for its latest save, or one of :func:`embank.saves`. After a
             roll-back to an earlier save, that one counts as the latest. On another cluster than that of the
-            folder's latest save, it does so only once this program has saved there. Only rank 0 reads it.
+            folder's latest save, it does so only once this program has saved there, and in another
+            namespace never. Only rank 0 reads it.
         state: The objects to load into, under the keys that they were saved with.
         tables: After a crash the cluster is ahead of the dense model, and you must choose.
             ``"roll back"`` restores the tables that the job trains, so that no step counts twice. Any other
@@ -226,7 +227,7 @@ class _Source:
 
     def note_going_on(self, client: embank.Client, names: Collection[str], steps_ahead: int) -> None:
         assert self._save is not None
-        cluster, saver = client._transfers(False).cluster(), self._saver(client, steps_ahead)
+        cluster, saver = cluster_of(client), self._saver(client, steps_ahead)
         SaveFolder(self._url).note_move(self._listing, self._save, cluster, saver)
         announce_at_first_step(client, saver, cluster, self._listing, names)
 
@@ -234,7 +235,7 @@ class _Source:
         self, client: embank.Client, names: Collection[str], has_tables: bool, elsewhere: int | None
     ) -> None:
         assert self._save is not None
-        cluster, saver = client._transfers(False).cluster(), self._saver(client, 0)
+        cluster, saver = cluster_of(client), self._saver(client, 0)
         SaveFolder(self._url).note_roll_back(
             self._save, cluster, saver, has_tables=has_tables, elsewhere=elsewhere
         )

@@ -1,7 +1,8 @@
 """What one program knows about a folder of saves: its epoch, its step, and which saves it may delete.
 
-Nobody owns a folder. A program deletes only its own saves and those that it found when it resumed, so no
-order of pauses and restarts lets it destroy work that it has not seen. Here a program is a client.
+A folder belongs to the namespace of its saves, but to no one program. A program deletes only its own saves
+and those that it found when it resumed, so no order of pauses and restarts lets it destroy work that it has
+not seen. Here a program is a client.
 """
 
 from __future__ import annotations
@@ -21,6 +22,7 @@ from embank._save_order import Entry, Listing, is_colleagues
 from embank.torch.ranks._job import is_optimizers
 
 _SEATS_IN_A_SAVE = 100
+_ROOT = "/"
 _OVERWRITE = "To replace the folder's saves, pass overwrite=True."
 
 
@@ -56,6 +58,7 @@ class Saver:
 
     def __init__(self, client: Client, url: str) -> None:
         self.url, self.id, self._program = url, uuid.uuid4().hex, _program(client)
+        self._namespace = client.namespace or _ROOT
         self.epoch: int | None = None
         """``None`` until it has seen the folder."""
         self.unmoved: list[Entry] = []
@@ -100,6 +103,7 @@ class Saver:
         self, listing: Listing, step: int, seats: list[list[Any]], *, overwrite: bool, is_counted: bool
     ) -> dict[str, Any]:
         """Returns a new save's place in the order, or raises if the caller has probably made a mistake."""
+        self._refuse_other_namespace(listing)
         if overwrite:
             self._take_over(listing, next_epoch(listing))
             self.unmoved = []
@@ -122,7 +126,8 @@ class Saver:
                 f"step {step}. Resume from that folder, or save to another. {_OVERWRITE}"
             )
         self.epoch = epoch
-        return {"epoch": epoch, "step": step, "program": self.id, "came_after": self._came_after}
+        maker = {"program": self.id, "namespace": self._namespace, "came_after": self._came_after}
+        return {"epoch": epoch, "step": step, **maker}
 
     def has_made(self, save: Entry) -> bool:
         return save.about.get("program") == self.id
@@ -131,6 +136,15 @@ class Saver:
         """A save that has been finished since the resume is the work of a program that is still alive."""
         is_as_found = save.token in self._found and (self._found[save.token] or not save.is_complete)
         return is_as_found or self.has_made(save)
+
+    def _refuse_other_namespace(self, listing: Listing) -> None:
+        for save in (it for it in reversed(listing.entries) if it.about):  # Damage may have left nothing.
+            if (owner := save.about.get("namespace", _ROOT)) != self._namespace:
+                raise Conflict(
+                    f"{self.url} holds {save} of the namespace {owner!r}, and this client is in "
+                    f"{self._namespace!r}. Save this run to a folder of its own. To fork that model, begin "
+                    "with embank.torch.warm_start. To move its run here, resume from that folder once."
+                )
 
     def _take_over(self, listing: Listing, epoch: int) -> None:
         self.epoch, self._has_resumed = epoch, True

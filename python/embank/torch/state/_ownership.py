@@ -11,7 +11,7 @@ from embank import Checkpoint, Client, Moment
 from embank.torch._errors import RowsMismatch, is_accepting
 from embank.torch.ranks._ranks import Ranks
 from embank.torch.state import _migration
-from embank.torch.state._runs import join_run, note_save, noted_tables, run_at, run_on
+from embank.torch.state._runs import cluster_of, join_run, note_save, noted_tables, run_at, run_on
 from embank.torch.tensors._bank import Bank
 from embank.torch.tensors._moments import UNKNOWN, has_been_updated, is_untrained, record_of
 
@@ -62,7 +62,7 @@ class Notes:
             return Notes({}, _migration.aliases_in(saved["details"]), trainable(banks, ranks), None)
         fields = json.loads(text)
         trained, run = set(fields["trained"]), fields.get("run")
-        here = ranks.on_first(lambda: banks[0].client._transfers(False).cluster())
+        here = ranks.on_first(lambda: cluster_of(banks[0].client))
         elsewhere = None if fields["cluster"] in (None, here) else here
         if run and not trained.issuperset(fields["moments"]):
             runs = {run, run_on(elsewhere, run)}

@@ -103,6 +103,18 @@ def note_save(tables: Sequence[Table], run: Run) -> None:
         record_of(table).was_made_here = False
 
 
+def cluster_of(client: Client, transfers: _native.Transfers | None = None) -> int:
+    """The id by which saves know the client's cluster.
+
+    Each namespace has tables of its own, and so counts as another cluster. A program that resumes from
+    another namespace's folder thus leaves the order of those saves, and their job's notes, as they are.
+    """
+    cluster = (transfers or client._transfers(False)).cluster()
+    if client.namespace is None:
+        return cluster
+    return int(_digest(f"{cluster} {client.namespace}".encode()), 16)
+
+
 def run_on(cluster: int | None, run_id: str) -> str:
     """What a program trains on another ``cluster`` than a save's proves nothing about that one's tables."""
     return run_id if cluster is None else hashlib.sha256(f"{run_id} {cluster}".encode()).hexdigest()[:32]
