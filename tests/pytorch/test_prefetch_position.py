@@ -348,6 +348,8 @@ def test_what_is_skipped_goes_by_the_batches_of_a_step_and_a_bare_loader_skips_n
     ahead = embank.torch.resume(tmp_path, state, tables="skip ahead", skips=["batches"]).steps_ahead
     assert ahead >= 2 and numbers(prefetch(bare, model)) == [*range(10)]
     assert numbers(it for _ in range(20) for it in state["batches"]) == ([*range(10)] * 20)[2 * ahead :]
+    embank.torch.resume(tmp_path, state, tables="skip ahead")  # It also skips unasked.
+    assert numbers(it for _ in range(20) for it in state["batches"]) == ([*range(10)] * 20)[2 * ahead :]
 
     embank.torch.resume(tmp_path, state, tables="skip ahead")
     embank.torch.resume(tmp_path, state, tables="roll back")
