@@ -5,17 +5,19 @@ dealt in equal stretches. So a rank reads only its own, and all take the same nu
 day is how many samples each rank has had. Another number of ranks deals the rest anew.
 
 A day must appear whole. Write it under a name that begins with a dot or an underscore, and then rename it.
-Days go by their names. One whose size changes later is refused, since its new samples cannot be told apart.
+Days go by their names. One that changes later is refused, since its new samples cannot be told apart.
 """
 
 import json
 import re
 import sys
 import time
+import zlib
 from bisect import bisect
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
+from functools import cache
 from itertools import accumulate, chain, pairwise, repeat
 from pathlib import Path
 from typing import Any
@@ -25,6 +27,10 @@ import criteo
 from criteo import BadData
 
 POLL_SECONDS = 1
+END_BYTES = 16384
+
+Stamp = Sequence[int]
+"""A day's size, and a checksum of its files' ends. Any copy of the day has the same."""
 
 
 class Days:
@@ -44,9 +50,9 @@ class Days:
         gather: Callable[[Any], list[Any]] = lambda it: [it],
     ) -> None:
         self.paths, self.size, self.rank, self.gather = paths, size, rank, gather
-        # `done` has each finished day's bytes and path by its name, as JSON, which `prefetch` copies quickly.
+        # `done` has each finished day's stamp and path by its name, as JSON, which `prefetch` copies quickly.
         # `deals` has, for each number of ranks that the day has had, that and the samples that each took.
-        self.place: dict[str, Any] = {"done": "{}", "day": None, "bytes": 0, "batch": 0, "deals": []}
+        self.place: dict[str, Any] = {"done": "{}", "day": None, "stamp": [], "batch": 0, "deals": []}
         self._batches: Iterator[clicks.Clicks] = iter(())
 
     def state_dict(self) -> dict[str, Any]:
@@ -76,7 +82,7 @@ class Days:
             if may_wait is None or not may_wait():
                 return False
             time.sleep(POLL_SECONDS)
-        name, path, size, pieces = found
+        name, path, stamp, pieces = found
         ranks = len(self.gather(None))
         counted = self._on_all(lambda: [criteo.count(it) for it in pieces[self.rank :: ranks]])
         counts = [counted[at % ranks][at // ranks] for at in range(len(pieces))]
@@ -85,7 +91,7 @@ class Days:
 
         deals = self.place["deals"] if name == self.place["day"] else []
         *earlier, (_, taken) = deals if deals and deals[-1][0] == ranks else [*deals, (ranks, 0)]
-        self.place |= {"day": name, "bytes": size, "batch": self.size, "deals": [*earlier, (ranks, taken)]}
+        self.place |= {"day": name, "stamp": stamp, "batch": self.size, "deals": [*earlier, (ranks, taken)]}
         left = [range(sum(counts))]
         for their_ranks, theirs in earlier:
             left = [it for share in _deal(left, their_ranks) for it in _part(share, theirs, sys.maxsize)]
@@ -101,14 +107,14 @@ class Days:
                 self.place["deals"] = [*earlier, (ranks, at + self.size)]
                 yield batch
             if not self.rank:
-                self._check_size(path)
-            done = json.loads(self.place["done"]) | {name: (size, str(path))}
+                self._check_unchanged(path)
+            done = json.loads(self.place["done"]) | {name: (stamp, str(path))}
             self.place |= {"done": json.dumps(done), "day": None, "deals": []}
 
         self._batches = rest()
         return True
 
-    def _find_next(self) -> tuple[str, Path, int, list[criteo.Piece]] | None:
+    def _find_next(self) -> tuple[str, Path, Stamp, list[criteo.Piece]] | None:
         days, seen, done = dict[str, Path](), Counter[str](), json.loads(self.place["done"])
         for path in (it for given in self.paths for it in (_entries(given) if given.is_dir() else [given])):
             days[f"{path.name}#{seen[path.name]}" if seen[path.name] else path.name] = path
@@ -116,7 +122,7 @@ class Days:
         for finished in days.keys() & done.keys():
             _check_finished(days[finished], *done[finished])
         if (name := self.place["day"]) in days:
-            self._check_size(days[name])
+            self._check_unchanged(days[name])
         else:
             if name:
                 print(f"warning: the rest of {name} is not trained on, since it has gone", file=sys.stderr)
@@ -125,10 +131,11 @@ class Days:
                 return None
         if not (files := _files(days[name])):
             raise BadData(f"{days[name]} is empty: it has no files")
-        return name, days[name].absolute(), _size(files), [it for file in files for it in criteo.pieces(file)]
+        pieces = [it for file in files for it in criteo.pieces(file)]
+        return name, days[name].absolute(), _stamp(files), pieces
 
-    def _check_size(self, day: Path) -> None:
-        if _size(_files(day)) != self.place["bytes"]:
+    def _check_unchanged(self, day: Path) -> None:
+        if _stamp(_files(day)) != self.place["stamp"]:
             raise BadData(f"{day} has changed since training on it began. To train on all of it, rename it")
 
     def _on_all(self, work: Callable[[], Any]) -> list[Any]:
@@ -143,13 +150,13 @@ class Days:
         return results
 
 
-def _check_finished(day: Path, size: int, path: str) -> None:
+def _check_finished(day: Path, stamp: Stamp, path: str) -> None:
     """It may have been moved, or be a folder that is being deleted."""
     with suppress(FileNotFoundError):
-        now = _size(_files(day))
-        if now != size and not (now < size and day.absolute() == Path(path) and day.is_dir()):
+        now = _stamp(_files(day))
+        if now != stamp and not (now[0] < stamp[0] and day.absolute() == Path(path) and day.is_dir()):
             raise BadData(
-                f"{day} is not the day of that name that was trained on: it has {now} bytes, not {size}. "
+                f"{day} is not the day of that name that was trained on: its contents differ. "
                 "Move what is new to a day with a new name, or take this one away"
             )
 
@@ -164,8 +171,19 @@ def _files(day: Path) -> list[Path]:
     return [it for entry in _entries(day) for it in _files(entry)] if day.is_dir() else [day]
 
 
-def _size(files: Sequence[Path]) -> int:
-    return sum(it.stat().st_size for it in files)
+def _stamp(files: Sequence[Path]) -> Stamp:
+    found = [(it, it.stat()) for it in files]
+    ends = [_checksum_of_ends(file, it.st_size, it.st_ctime_ns) for file, it in found]
+    return [sum(it.st_size for _, it in found), sum(ends)]
+
+
+@cache
+def _checksum_of_ends(file: Path, size: int, _changed: int) -> int:
+    """Each restart checks all finished days, so it cannot read them whole. Gzip ends in its own checksum."""
+    with file.open("rb") as opened:
+        start = opened.read(END_BYTES)
+        opened.seek(max(size - END_BYTES, 0))
+        return zlib.crc32(start + opened.read(END_BYTES))
 
 
 def _part(stretches: Sequence[range], first: int, end: int) -> list[range]:

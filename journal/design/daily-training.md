@@ -97,7 +97,8 @@ With two parts, 6 kills and 8 pauses of a reader, and two pinners at once, 16,51
 After the fixes, six runs had up to six kills each, aimed at steps, saves, versions and the opening of a day, with 1 to 3 ranks and changing batches. A roll-back trained every sample once, and skipping ahead trained none twice. So did a kill in windows of 4 steps, with one rank in place of two afterwards.
 Tied tables with different paddings, ids out of range, bfloat16, GRUs and weight norms scored as in training. Gzip and Parquet that were cut short, and bad lines, were refused by name.
 
-**What is left.** Text that is cut inside its last cell looks whole until it grows. A day that is replaced by one of the very same size counts as trained. Any string is an id, also one that a spreadsheet has made `1.2E+71`. Lazy modules must be run once before `load_version`.
-By reading: a prune that has listed the folder before a pin appears, and deletes after the pin's second check, leaves a pin on no version. Readers then report that they are stale, until another pin.
+**What is left.** Text that is cut inside its last cell looks whole until it grows. Any string is an id, also one that a spreadsheet has made `1.2E+71`. Lazy modules must be run once before `load_version`.
+A day that was replaced by one of the very same size counted as trained, so the example now also keeps a checksum of each file's first and last 16 KiB. An edit in between is a known issue. Times of modification would refuse a day that was merely downloaded again, and whole checksums would have every restart read all finished days.
+A test on a mock of S3 shows another known issue: a prune that has listed the folder before a pin appears, and deletes after the pin's second check, leaves a pin on no version. Readers then report that they are stale, until another pin. A second look by the prune only narrows that gap. To close it, a prune would have to announce in a file what it will delete before it looks for pins, which was not built.
 
 **Not tried:** S3, damaged pinned files, and a GPU.

@@ -2,6 +2,7 @@
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from copy import deepcopy
 from itertools import islice
 
@@ -9,6 +10,8 @@ import criteo
 import pytest
 from days import Days
 from test_clicks import record, write
+
+from known_issues import expect, known_issue
 
 
 @pytest.fixture
@@ -163,3 +166,35 @@ def test_some_files_of_a_day_may_be_empty_but_not_all(folder):
     (folder / "day_11.tsv").touch()
     with pytest.raises(criteo.BadData, match=r"day_11\.tsv is empty"):
         run(folder, 3, 8, place)
+
+
+def flip_label(file, place):
+    """Of the line at this share of the file, which keeps its size."""
+    lines = file.read_text().splitlines(keepends=True)
+    at = round(place * (len(lines) - 1))
+    lines[at] = str(1 - int(lines[at][0])) + lines[at][1:]
+    file.write_text("".join(lines))
+
+
+@pytest.mark.parametrize("place", [0, 1])
+@pytest.mark.parametrize(("steps", "complaint"), [(1, "has changed"), (None, "is not the day of that name")])
+def test_another_day_of_the_same_size_is_refused_but_a_copy_is_not(tmp_path, place, steps, complaint):
+    write(day := tmp_path / "day.tsv", map(record, range(2000)))
+    _, saved = run(tmp_path, 1, 500, steps=steps)
+    (copy := tmp_path / "_copy").write_bytes(day.read_bytes())
+    copy.replace(day)
+    assert len(flat(run(tmp_path, 1, 500, saved)[0])) == (1500 if steps else 0)
+    flip_label(day, place)
+    with pytest.raises(criteo.BadData, match=complaint):
+        run(tmp_path, 1, 500, saved)
+
+
+@known_issue("The daily example can miss an edit in the middle of a day's file")
+def test_an_edit_in_the_middle_of_a_day_is_refused(tmp_path):
+    """Only a file's size and its ends are compared, or each restart would read all finished days again."""
+    write(day := tmp_path / "day.tsv", map(record, range(2000)))
+    _, saved = run(tmp_path, 1, 500)
+    flip_label(day, 0.5)
+    with suppress(criteo.BadData):
+        run(tmp_path, 1, 500, saved)
+        expect(False, "the new day passes for the one that was trained on")

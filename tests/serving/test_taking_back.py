@@ -5,11 +5,14 @@ from urllib.request import urlopen
 
 import numpy as np
 import pytest
-from published import DIMS, IDS, await_version, connect, look_up, readers
+from published import DIMS, IDS, Model, await_version, connect, look_up, readers
 from tritonclient.utils import InferenceServerException
 
+import embank
 from embank.serving import Reader
-from harness import free_port, run_embank, wait_until
+from harness import NO_CACHE, free_port, run_embank, wait_until
+from harness.faulty_s3 import FaultyS3
+from known_issues import expect, known_issue
 
 
 def newest(model, node):
@@ -60,6 +63,28 @@ def test_a_version_that_is_gone_or_not_whole_cannot_be_pinned(model):
     assert Reader(model.url).versions == [second]
     with pytest.raises(ValueError, match="has no version 7"):
         Reader(model.url, version=7)
+
+
+@known_issue("A prune that is under way can delete the version that you pin")
+def test_a_pin_is_refused_or_its_version_stays(monkeypatch):
+    """A prune looks for pins only before it begins to delete, and a pin cannot tell that one has looked."""
+
+    def pin_before_removal(method, key, query, body):
+        is_removal = method == "DELETE" or "delete" in query
+        if is_removal and f"version-{first}.json" in key + body.decode() and not pins:
+            pins.append(run_embank("pin", model.url, first, env=store.env))
+
+    with FaultyS3() as store, embank.local(cache=NO_CACHE) as client:
+        for name, value in store.env.items():
+            monkeypatch.setenv(name, value)
+        model, pins = Model(client, "s3://models/served"), []
+        first = model.publish()
+        store.answer = pin_before_removal
+        model.publish(keep=1, full=True)
+        store.shutdown()
+    [pin] = pins
+    assert pin.returncode == 0 or "version" in pin.stderr, pin.stderr
+    expect(pin.returncode or f"served/version-{first}.json" in store.objects, "the pinned version has gone")
 
 
 def test_one_reader_can_be_pinned_and_its_metrics_say_so(model, tmp_path):
