@@ -79,7 +79,7 @@ def test_a_copy_that_fits_nowhere_is_reported_and_made_once_there_is_room(tmp_pa
 
 
 def test_one_of_twelve_servers_is_rebuilt_on_others_that_are_at_eighty_percent(tmp_path: Path) -> None:
-    with Cluster(tmp_path, servers=12, shards=48) as cluster:
+    with Cluster(tmp_path, servers=12, shards=48, init_flags=["--tolerate", 1]) as cluster:
         fill_to(cluster, 80)
         with Load(cluster.address, rows=2000) as load:
             before, victim = lose_a_server(cluster, load)

@@ -80,6 +80,14 @@ def test_three_machines_go_on_with_two_and_say_so(tmp_path: Path) -> None:
         assert cluster.wait_until_redundant()["tolerates_now"] == 2
 
 
+@pytest.mark.parametrize(("servers", "third_holder"), [(11, None), (12, "archive")])
+def test_a_new_cluster_on_twelve_machines_tolerates_two_losses(
+    tmp_path: Path, servers: int, third_holder: str | None
+) -> None:
+    with Cluster(tmp_path, servers=servers, shards=2) as cluster:
+        assert cluster.status()["third_holder"] == third_holder
+
+
 def test_up_keeps_three_copies_from_one_run_to_the_next(tmp_path: Path) -> None:
     up = ["up", "--data", tmp_path / "cluster", "--listen", f"127.0.0.1:{free_port()}", "--servers", 3]
     for value, flags in enumerate([THREE_COPIES, ()], start=1):

@@ -140,13 +140,22 @@ impl Operator {
 
     /// Creates the cluster, once the servers that the coordinator expects have joined. Fails if it exists.
     pub fn init(&self, third_holder: Option<ThirdRole>) -> Result<()> {
+        self.create(third_holder, false)
+    }
+
+    /// The same, with the third holder that is usual for a cluster of its size.
+    pub fn init_by_size(&self) -> Result<()> {
+        self.create(None, true)
+    }
+
+    fn create(&self, third_holder: Option<ThirdRole>, by_size: bool) -> Result<()> {
         let Status { cluster, initialized, trouble, .. } = self.status()?;
         if initialized {
             let trouble = trouble.map_or(String::new(), |why| format!(": {why}"));
             let why = format!("cluster {cluster} exists already, so nothing was changed{trouble}");
             return Err(embank_wire::Cause::Other(why).into());
         }
-        self.control.call(Call::Init { cluster, third_holder }).map(drop)
+        self.control.call(Call::Init { cluster, third_holder, by_size }).map(drop)
     }
 
     /// Has every shard begin to take on a third holder in this `role`, or to give its third holder up.

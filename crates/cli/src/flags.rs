@@ -95,14 +95,14 @@ impl From<&NewClusterArgs> for NewClusterConfig {
 }
 
 /// How many machines may be lost.
-#[derive(clap::Args)]
+#[derive(Clone, Copy, clap::Args)]
 #[command(next_help_heading = "A new cluster")]
 pub(crate) struct ToleranceArgs {
-    // 2 is off by default. Gain: no shard is lost when two machines are. Why off: a third holder takes half as much
-    // disk again. Turn on: from about twelve machines, or wherever a restore costs more than that.
+    // 2 is off by default on fewer than twelve machines. Gain: no shard is lost when two machines are. Why off: a third
+    // holder takes half as much disk again. Turn on: wherever a restore costs more than that.
     // Journal: journal/design/third-holder.md.
     /// How many machines may be lost at once without losing data: 1 or 2. `embank tolerate` changes it later
-    /// [default: 1]
+    /// [default: 2 on twelve machines or more, and else 1]
     #[arg(long, env = "EMBANK_TOLERATE", value_name = "N", value_parser = clap::value_parser!(u32).range(1..=2))]
     tolerate: Option<u32>,
     /// How many servers keep each shard's rows in memory: 2, or 3 to fail over at once after two losses. With 2, a
@@ -112,12 +112,21 @@ pub(crate) struct ToleranceArgs {
 }
 
 impl ToleranceArgs {
+    /// Whether the flags settle on a third holder, or on none. Two full copies alone do not.
     pub fn is_given(&self) -> bool {
-        self.tolerate.is_some() || self.full_copies.is_some()
+        self.tolerate.is_some() || self.full_copies == Some(3)
     }
 
     pub fn third_holder(&self) -> Result<Option<ThirdRole>> {
         third_holder(self.tolerate, self.full_copies)
+    }
+
+    /// Creates the cluster.
+    pub fn init(&self, operator: &Operator, third_holder: Option<ThirdRole>) -> embank_admin::Result<()> {
+        match self.is_given() {
+            true => operator.init(third_holder),
+            false => operator.init_by_size(),
+        }
     }
 }
 

@@ -36,7 +36,7 @@ pub(crate) struct Args {
 pub(crate) fn run(Args { cluster, tolerance }: Args) -> Result<()> {
     let third_holder = tolerance.third_holder()?;
     let operator = cluster.operator()?;
-    operator.init(third_holder)?;
+    tolerance.init(&operator, third_holder)?;
     let created = Instant::now();
     loop {
         let status = operator.status()?;

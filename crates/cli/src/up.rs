@@ -154,7 +154,7 @@ impl Args {
         let options =
             Options { timeout: NOTICE_INTERVAL, security: self.security.load()?, ..Options::default() };
         let (mut last_notice, mut last_hope) = (Instant::now(), Instant::now());
-        let (mut is_new, third_holder) = (false, self.tolerance.third_holder()?);
+        let (mut is_new, tolerance, third_holder) = (false, self.tolerance, self.tolerance.third_holder()?);
         loop {
             if let Some(exit) = children.next_exit() {
                 bail!(exit);
@@ -165,7 +165,7 @@ impl Args {
                 let operator = Operator::new(&coordinators, options)?;
                 let status = operator.status()?;
                 if is_new && !status.initialized {
-                    operator.init(third_holder)?;
+                    tolerance.init(&operator, third_holder)?;
                 }
                 // The map's one store and all the servers are in our folder, so there is nothing to ask a person.
                 if owns_store && status.trouble.is_some() && operator.rewrite_map(Vec::new()).unwrap_or(false)

@@ -89,7 +89,7 @@ async fn a_worker_that_makes_an_operators_call_is_denied() {
     for call in [
         Call::DropTable { table: TableId(1) },
         Call::Drain { server: ServerId(1), drained: true },
-        Call::Init { cluster: ClusterId(1), third_holder: None },
+        Call::Init { cluster: ClusterId(1), third_holder: None, by_size: false },
         Call::SetThirdHolder { role: None },
         Call::Forget { server: ServerId(1) },
         Call::AcceptLoss { shard: ShardId(0), token: 1, without: Vec::new() },

@@ -65,7 +65,8 @@ pub enum Call {
     /// For the [`Answer::Table`] of this name. That there is none is said only once servers have confirmed the map.
     FindTable { name: String },
     /// Places the shards of a new cluster. It names the cluster, so that a late copy cannot create another.
-    Init { cluster: ClusterId, third_holder: Option<ThirdRole> },
+    /// With `by_size`, the number of its machines decides on the `third_holder` instead.
+    Init { cluster: ClusterId, third_holder: Option<ThirdRole>, by_size: bool },
     /// Does nothing but need a token that owns the namespace, as the operator's does: [`Answer::Done`].
     ProveOperator,
     /// For [`Answer::Listing`].

@@ -496,7 +496,10 @@ fn planner(call: Call, by_operator: bool) -> impl Fn(&ClusterMap) -> Option<Chan
         }
         Call::SetSpecialIds { tables } => Some(Change::SetSpecialIds(tables)),
         Call::SetSpec { name, spec } => Some(Change::SetSpec { name, spec }),
-        Call::Init { cluster, third_holder } => Some(Change::Init { cluster, third_holder }),
+        Call::Init { cluster, third_holder, by_size } => Some(Change::Init {
+            cluster,
+            third_holder: if by_size { map.usual_third_holder() } else { third_holder },
+        }),
         Call::SetThirdHolder { role } => Some(Change::SetThirdHolder(role)),
         Call::Drain { server, drained } => Some(Change::Drain { server, drained }),
         Call::Forget { server } => Some(Change::Forget { server }),

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use embank_rows::ShardId;
 use embank_wire::control::AcceptedLoss;
-use embank_wire::{Catalog, ClusterId, Epoch, LogIndex, Namespace, Routes, ServerId, TokenId};
+use embank_wire::{Catalog, ClusterId, Epoch, LogIndex, Namespace, Routes, ServerId, ThirdRole, TokenId};
 use serde::{Deserialize, Serialize};
 
 pub use self::records::{ColdStart, GivenUp, Intent, NotedIntent, RetentionChange};
@@ -23,6 +23,9 @@ use crate::lineage::{Lineage, MapVersion, Relation};
 pub const MAX_MAP_BYTES: usize = (1 << 20) + TWINS_BYTES;
 /// The part of that which only [twins](crate::Twin) may take: 96 bytes for each table that there can be.
 pub(crate) const TWINS_BYTES: usize = 384 << 10;
+
+/// The more machines there are, the likelier it is that a second is lost during the rebuild after the first.
+const MACHINES_FOR_ARCHIVES: u32 = 12;
 
 /// Everything that the cluster agrees on. It changes only by compare-and-swap on `revision`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -198,6 +201,13 @@ impl ClusterMap {
                 && (is_one_machine || placement.active.is_some_and(|pair| pair.backup.is_some()))
                 && placement.active.iter().flat_map(Pair::members).all(|m| self.is_running(m))
         })
+    }
+
+    /// The third holder that a new cluster on this map's machines gets, unless its operator chooses.
+    pub fn usual_third_holder(&self) -> Option<ThirdRole> {
+        let running =
+            self.servers.iter().filter(|(_, entry)| entry.state == ServerState::Up).map(|(&id, _)| id);
+        (self.count_machines(running) >= MACHINES_FOR_ARCHIVES).then_some(ThirdRole::Archive)
     }
 
     /// Whether the shard with this `placement` is to have a third holder, and has none.
