@@ -80,11 +80,14 @@ def test_three_machines_go_on_with_two_and_say_so(tmp_path: Path) -> None:
         assert cluster.wait_until_redundant()["tolerates_now"] == 2
 
 
-@pytest.mark.parametrize(("servers", "third_holder"), [(11, None), (12, "archive")])
+@pytest.mark.parametrize(
+    ("servers", "flags", "third_holder"),
+    [(11, [], None), (12, [], "archive"), (12, ["--tolerate", 1], None)],
+)
 def test_a_new_cluster_on_twelve_machines_tolerates_two_losses(
-    tmp_path: Path, servers: int, third_holder: str | None
+    tmp_path: Path, servers: int, flags: list[object], third_holder: str | None
 ) -> None:
-    with Cluster(tmp_path, servers=servers, shards=2) as cluster:
+    with Cluster(tmp_path, servers=servers, shards=2, init_flags=flags) as cluster:
         assert cluster.status()["third_holder"] == third_holder
 
 
@@ -100,7 +103,15 @@ def test_up_keeps_three_copies_from_one_run_to_the_next(tmp_path: Path) -> None:
             table.update([7], [[-1.0]])
             table.flush()
             assert table.read([7])[0].item() == value
-    assert "change that with `embank tolerate`" in run_embank(*up, "--tolerate", 1).stderr
+    for other in ("--tolerate", 1), ("--full-copies", 2):
+        assert "change that with `embank tolerate`" in run_embank(*up, *other).stderr
+
+
+def test_up_chooses_by_size_only_for_a_new_cluster(tmp_path: Path) -> None:
+    for folder, flags, losses in ("new", [], 2), ("old", ["--tolerate", 1], 1), ("old", [], 1):
+        up = ["up", "--data", tmp_path / folder, "--servers", 12, "--shards", 2, *flags]
+        with Node(tmp_path / "up", up) as node, embank.connect(node.address) as client:
+            assert client.status()["tolerate"] == losses
 
 
 @pytest.mark.parametrize(

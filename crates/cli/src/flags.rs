@@ -113,12 +113,20 @@ pub(crate) struct ToleranceArgs {
 
 impl ToleranceArgs {
     /// Whether the flags settle on a third holder, or on none. Two full copies alone do not.
-    pub fn is_given(&self) -> bool {
+    fn is_given(&self) -> bool {
         self.tolerate.is_some() || self.full_copies == Some(3)
     }
 
     pub fn third_holder(&self) -> Result<Option<ThirdRole>> {
         third_holder(self.tolerate, self.full_copies)
+    }
+
+    /// Whether the flags hold for a cluster that exists with this third holder.
+    pub fn agree_with(&self, existing: Option<ThirdRole>) -> Result<bool> {
+        Ok(match self.is_given() {
+            true => existing == self.third_holder()?,
+            false => self.full_copies.is_none() || existing != Some(ThirdRole::Copy),
+        })
     }
 
     /// Creates the cluster.

@@ -42,7 +42,10 @@ pub(crate) fn run(Args { cluster, tolerance }: Args) -> Result<()> {
         let status = operator.status()?;
         if status.redundant {
             let (shards, servers) = (status.shards.len(), status.servers.len());
-            print_line(format!("created cluster {}; shards: {shards}; servers: {servers}", status.cluster));
+            print_line(format!(
+                "created cluster {}; shards: {shards}; servers: {servers}; losses tolerated: {}",
+                status.cluster, status.tolerates_now
+            ));
             return Ok(());
         }
         ensure!(

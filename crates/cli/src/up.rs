@@ -185,8 +185,7 @@ impl Args {
             };
             let have_reported = have_reported(&status, own_folders, children);
             ensure!(
-                !(have_reported && status.initialized && self.tolerance.is_given())
-                    || status.third_holder == third_holder,
+                !(have_reported && status.initialized) || tolerance.agree_with(status.third_holder)?,
                 "this cluster is set to tolerate {} with {} full copies: leave --tolerate and --full-copies out, and change that with \
                  `embank tolerate` once it runs",
                 status.tolerate,
