@@ -2,9 +2,11 @@
 
 Each has a `--help`. It measures the embank of the Python that runs it, so another checkout's
 `.venv/bin/python` measures that checkout. Figures are added to benchmarks/results, or to $BENCH_RESULTS.
+Its clusters tolerate one loss at any size, so that figures are comparable. Set EMBANK_TOLERATE=2 for archives.
 """
 
 import importlib
+import os
 import sys
 
 # Each case is the function of its name in one of these modules.
@@ -96,6 +98,8 @@ if __name__ == "__main__":
     name = sys.argv[1] if sys.argv[1:] else "help"
     for module, cases in CASES.items():
         if name in cases:
+            tolerate = os.environ.setdefault("EMBANK_TOLERATE", "1")
+            print(f"New clusters have --tolerate {tolerate}.", file=sys.stderr)
             sys.exit(getattr(importlib.import_module(module), name)())
     print(__doc__, *(f"{it:12}{text}" for cases in CASES.values() for it, text in cases.items()), sep="\n")
     sys.exit(name not in ("help", "--help"))

@@ -223,6 +223,7 @@ def lines_of(path):
 def describe_native(out, path):
     run, name = json.loads(path.read_text()), path.parent.name
     row = {"Run": name, "M samples/s": f"{run['samples_per_s'] / 1e6:.2f}"}
+    row["Tolerates"] = run["setting"].get("tolerate") or ""
     row["Step, ms"] = (
         f"{1e3 * run['setting']['workers'] * run['setting']['batch'] / run['samples_per_s']:.1f}"
     )

@@ -115,6 +115,15 @@ def test_a_killed_server_does_not_change_a_synchronous_job_s_bits():
     assert disturbed["digest"] == calm["digest"]
 
 
+def test_twelve_servers_tolerate_one_loss_unless_told():
+    flags = f"--workload standin {SMALL} --servers 12 --shards 2 --barrier --steps 20 --no-cache"
+    usual, archived = report(flags), report(f"{flags} --tolerate 2")
+    assert (usual["setting"]["tolerate"], archived["setting"]["tolerate"]) == (1, 2)
+    assert archived["digest"] == usual["digest"]
+    # Each entry of the log crosses the network once more.
+    assert archived["bytes_per_sample"] > 1.1 * usual["bytes_per_sample"]
+
+
 def test_a_job_in_windows_ends_with_the_same_bits_through_a_killed_server():
     flags = f"--workload shop {SMALL} --servers 3 --shards 6 --hosts 2 --steps 200 --step-ms 2 {IN_WINDOWS}"
     calm, disturbed = report(flags), report(f"{flags} --kill-server")

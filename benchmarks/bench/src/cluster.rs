@@ -4,10 +4,11 @@ use std::net::TcpListener;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use embank_admin::{Operator, Options};
 use embank_cli::{Children, Flags, Respawn};
 use embank_link::SecurityArgs;
+use embank_wire::ThirdRole;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
@@ -59,6 +60,7 @@ impl Cluster {
 
     /// Starts a coordinator and servers, each of which counts as a machine.
     pub(crate) fn start_embank(&mut self, options: &ServerArgs, security: &SecurityArgs) -> Result<()> {
+        ensure!(options.tolerate == 1 || options.count >= 3, "--tolerate 2 needs --servers 3 or more");
         let Self { address, network, nodes, runtime, folder, .. } = self;
         let flags = |name: &str, host: String| {
             Flags::default().with("listen", format!("{host}:0")).with("data", folder.path().join(name))
@@ -87,8 +89,9 @@ impl Cluster {
             }
             nodes.addresses().await.map(drop)
         })?;
+        let third_holder = (options.tolerate == 2).then_some(ThirdRole::Archive);
         let options = Options { security: security.load()?, ..Options::default() };
-        Ok(Operator::new(address, options)?.init(None)?)
+        Ok(Operator::new(address, options)?.init(third_holder)?)
     }
 
     /// Starts the PyTorch RPC peer's servers, which serve only once its workers have come too.

@@ -45,7 +45,8 @@ pub(crate) fn check(job: &Job, servers: &ServerArgs) -> Result<()> {
     // A log is cut once it outgrows its table, and the table is written beside it.
     let pushed = samples / batch * rows_in(batch) + if job.table.fill { rows } else { 0.0 };
     let logs = copies * pushed * (job.wire().row_bytes(job.table.dim) as f64 + LOG_BYTES_PER_ROW);
-    let files = if is_in_memory { logs.min(2.0 * table) } else { 0.0 };
+    let holders = copies + f64::from(servers.tolerate - 1);
+    let files = if is_in_memory { logs.min(2.0 * table) * holders / copies } else { 0.0 };
 
     let row_bytes = 4.0 * job.table.dim as f64;
     let cache =

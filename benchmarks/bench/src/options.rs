@@ -144,6 +144,10 @@ pub(crate) struct ServerArgs {
     /// What two servers must hold an update in before it is acknowledged
     #[arg(long, default_value = "disk", value_parser = ["disk", "memory"])]
     pub durability: String,
+    /// How many servers may be lost at once: 1, or 2 with archives. Unlike `embank init`, it is 1 at any size,
+    /// so that runs are comparable. With --cluster, that cluster's own setting counts
+    #[arg(long, env = "EMBANK_TOLERATE", value_name = "N", default_value_t = 1, value_parser = value_parser!(u32).range(1..=2))]
+    pub tolerate: u32,
     /// Keep the servers' files in a new folder under DIR, until the run ends [default: $TMPDIR]
     #[arg(long, value_name = "DIR")]
     pub data: Option<PathBuf>,

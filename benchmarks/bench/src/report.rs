@@ -85,6 +85,8 @@ pub(crate) struct Setting {
     pub workload: String,
     pub seed: u64,
     pub servers: u32,
+    /// The losses that embank's servers are set to tolerate.
+    pub tolerate: Option<u32>,
     pub workers: u32,
     pub hosts: Option<u32>,
     /// As many as `workers` if no cache is shared.
@@ -313,6 +315,7 @@ impl fmt::Display for Setting {
             }
             bytes => write!(f, "{} shared caches of {}", self.caches, HumanBytes(bytes))?,
         }
+        self.tolerate.map_or(Ok(()), |losses| write!(f, ", tolerate {losses}"))?;
         self.link_mbit.map_or(Ok(()), |mbit| write!(f, ", {mbit} Mbit/s links"))
     }
 }

@@ -87,7 +87,7 @@ fn measure(options: &Options, launcher: &Launcher) -> Result<()> {
             let report = record.and_then(|record| examine(&job, record, &mut table));
             let cleaned_up = table.servers().and_then(|servers| table.drop_table().map(|()| servers));
             let report = report?;
-            setting.servers = cleaned_up?;
+            (setting.servers, setting.tolerate) = cleaned_up?;
             report
         }
         _ => run_here(job, options, launcher, &security)?,
@@ -228,6 +228,7 @@ fn setting(options: &Options, job: &Job) -> Setting {
         } else {
             servers.count
         },
+        tolerate: (servers.peer.is_none() && !training.free_rows).then_some(servers.tolerate),
         workers: training.workers,
         hosts: training.hosts,
         caches: job.caches(),

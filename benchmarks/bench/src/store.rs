@@ -105,8 +105,10 @@ impl EmbankStore {
         Ok(self.operator.table_stats(&self.name)?)
     }
 
-    pub(crate) fn servers(&self) -> Result<u32> {
-        Ok(self.operator.status()?.servers.len() as u32)
+    /// How many there are, and how many losses they are set to tolerate.
+    pub(crate) fn servers(&self) -> Result<(u32, Option<u32>)> {
+        let status = self.operator.status()?;
+        Ok((status.servers.len() as u32, Some(status.tolerate)))
     }
 
     pub(crate) fn drop_table(self) -> Result<()> {
