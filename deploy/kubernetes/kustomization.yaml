@@ -19,8 +19,8 @@ configMapGenerator:
       # These two count only for `embank init`. Run that once by hand, and never from a Job or a hook.
       - EMBANK_SERVERS=4
       - EMBANK_SHARDS=32
-      # So does this, with which any two machines may be lost. Then run five servers or more and an etcd of five, and
-      # give trainers a `timeout` that outlasts a restart of a server.
+      # So does this, with which any two machines may be lost. It is the default on twelve machines or more. Then run five
+      # servers or more and an etcd of five, and give trainers a `timeout` that outlasts a restart of a server.
       # - EMBANK_TOLERATE=2
       - EMBANK_COORDINATOR=coordinator-0.nodes.embank.svc:7400,coordinator-1.nodes.embank.svc:7400,coordinator-2.nodes.embank.svc:7400
       - EMBANK_LISTEN=0.0.0.0:7400

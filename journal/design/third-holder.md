@@ -106,17 +106,35 @@ A wrapper gave `embank init` its flags, and summed the servers' memory, disk and
 All 36 jobs applied each update once, and the held-out loss was the same in every setting. The archive misses its aim of 2% more memory, and its aim of 0.97 on `equal-1000`, where three runs do not tell it from a full copy.
 The disk's column is probably mostly room that was reserved ahead. Writes rose by exactly half for both kinds, so no base was probably ever renewed.
 
+## The default
+
+A new cluster on twelve machines or more gets archives. That was built in `cdef14df`, and held back until the archive had run at size.
+It then did: on 30 real servers under 496 workers, with 152 million rows, three servers were destroyed, two of which shared a shard, and the job ended with a calm run's digest.
+Twelve is a judgement from the arithmetic above, and not a measured threshold. The price is that of the table above: on full links, 15% to 19% of the speed.
+
+| It reaches | What we did |
+|---|---|
+| `embank init` | The coordinator counts the machines that are up as it places the shards, since `init` may be run before they have joined. Servers with one `--machine` count once. `init` prints what the cluster tolerates |
+| `embank up` | The same, since each of its servers counts as a machine. They share one disk, so `--tolerate 1` is the cheaper choice there |
+| An existing cluster, or one that grows to twelve | Nothing changes |
+| `embank.local` | Nothing, since it has one server |
+| `embank bench` | Its new `--tolerate` is 1 at any size, and the report names it. With `--cluster` the report has that cluster's setting |
+| `python benchmarks` | It sets `EMBANK_TOLERATE=1` unless that is set, and prints it. Earlier builds ignore the variable, which they would not do with a flag. The CSV files have no column for it |
+| The simulator and the audit | Nothing, since both always name the setting |
+| etcd | `init` does not count its members. With three, two losses can stop failover though no row is lost, so the guide asks for five |
+
 ## What is not built, and what the next builder must know
 
 The bound on the log, the regular load and the roles after a restart [came later](restarts-copy-no-rows.md).
 
-- **Nothing was measured at size.** Beside the short jobs above, we have one run of a development build on a busy machine, with one shard of 222 MiB and 1 GB of log.
+- **Its costs were not compared at size.** Beside the short jobs and the run on 30 servers above, we have one run of a development build on a busy machine, with one shard of 222 MiB and 1 GB of log.
   The archive's process took 76 MiB, all of it buffers, against 291 for the backup. Its log stayed as short as theirs. After both copies were killed, the shard served again in 1.3 s.
 - **A base is scrubbed, but not loaded on a schedule.** Checksums show that its bytes are those that were written, and not that a new release replays its log to the same bits. `embank tolerate ADDRESS 2 --full-copies 3` loads them all.
 - **A restart shuffles roles.** The archives of a stopped server's shards load, and it returns as their archive. Balancing then swaps some back. No row is sent unless a base falls due, but each swap is a load.
   A holder that turns archive also counts all that it has logged as its log, so it usually takes a new base at once. Waiting for a server that is only restarting would cure both.
 - **A change of epoch abandons a base that is arriving,** and nothing slows writes for an archive whose log grows meanwhile. `--max-replay` therefore bounds when a base begins, and not the log.
 - **An archive on a full disk cannot make room,** since a new base must be whole before the old one goes. It leaves if another server has room. Otherwise writes are refused until someone frees disk or tolerates one loss.
+- **A would-be third holder that is dropped for a full disk keeps its files,** since no copy on a third machine is spare while the shard lacks its third. Keeping only a copy that could be recalled might mend that. It is a rule for deleting data, and was not tried.
 - **Room for the second base is checked only when an archive is placed.** The time of a base goes by the primary's spare disk, until the archive's own is nearly gone.
 - **An archive that is the last holder loads whether or not its server has the memory.** With the default `--min-in-memory` it leaves rows on disk.
 
