@@ -2,7 +2,7 @@
 
 Each has a `--help`. It measures the embank of the Python that runs it, so another checkout's
 `.venv/bin/python` measures that checkout. Figures are added to benchmarks/results, or to $BENCH_RESULTS.
-Its clusters tolerate one loss at any size, so that figures are comparable. Set EMBANK_TOLERATE=2 for archives.
+Its clusters tolerate one loss at any size, so that figures compare. Set EMBANK_TOLERATE=2 for archives.
 """
 
 import importlib
