@@ -197,3 +197,4 @@ Each entry has a problem, the options tried with their figures, and what went wr
 - [news-in-windows](news-in-windows.md): why lookups in windows waited for the open round, and the timer that renews their news.
 - [lanes-in-windows](lanes-in-windows.md): where a host's CPU goes in windows, the changes that gained a little, and those that gained nothing.
 - [earned-stride](earned-stride.md): how few hot rows suffice, two measures of the lag that sends a job out of windows, and the traffic that the chosen one misses.
+- [tagged-visits](tagged-visits.md): why leases and late rows harm visits with long bags, the changes that did not cure it, and a simulated one that does.

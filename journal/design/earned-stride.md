@@ -99,7 +99,7 @@ The lines with one seed gave the first gate's loss to within 0.005, so their oth
 `benchmarks/traces/shows.py` was written after the limit was fixed, to find harm that counts cannot see.
 
 - **`regulars`** come back about 15 times, each time in another mood. Their rows are old, so a lookup misses little of their history, but what it misses is the mood. In the simulator neither the damping nor the leases matter. Its best rate is at least 0.2, at which it stays out of windows.
-- **`tagged visits`** has one visit's row beside 60 tags, which dilute its lag and move with it. This is at its best rate. Most of the harm is there without windows too, so the leases have the same blind spot.
+- **`tagged visits`** has one visit's row beside 60 tags, which dilute its lag and move with it. This is at its best rate. Most of the harm is there without windows too, so the leases have [the same blind spot](tagged-visits.md).
 
 The measure from gradients is 10% on the first and 4.4% on the second, against at most 0.7% on `shop`, `ads`, `clicks`, `longtail`, `news`, `rides`, `search` and `tutor` with 1,024 hot rows or more.
 **So choosing counts was a mistake that our own family of visits could not show.** The trainers could take that measure with no new state on the shard, if answers also told a sample of cold rows exactly. That was not built.
