@@ -56,6 +56,9 @@ pub struct WindowAnswer {
     pub is_too_large: bool,
     /// That of window j + 2.
     pub lag: Lag,
+    /// Whether a host of the job has flushed since that round. The rows may then have some of window j + 1's updates
+    /// already, so that adding its moves would count those twice.
+    pub is_after_flush: bool,
 }
 
 /// How much a window's lookups of cold rows will miss. It is high where many uses fall on rows that come and go within

@@ -13,7 +13,7 @@ use embank_planted::planted;
 use embank_rows::{
     Batch, RowId, ShardId, ShardSalt, Version, largest_magnitude, mix, prefetch, sum_scaled_gradients,
 };
-use embank_wire::{HotRow, HotRows};
+use embank_wire::{HotRow, HotRows, WindowAnswer};
 
 use super::tables::JobTables;
 use crate::ahead::ahead;
@@ -93,11 +93,15 @@ impl HotCopies {
     }
 
     /// Begins the next window of each of these shards, with the rows that it has told.
-    pub fn anchor<'a>(&mut self, told: impl Iterator<Item = (ShardId, &'a HotRows)>, tables: &JobTables) {
+    pub fn anchor<'a>(
+        &mut self,
+        told: impl Iterator<Item = (ShardId, &'a WindowAnswer)>,
+        tables: &JobTables,
+    ) {
         self.looked_up.clear();
-        for (shard, rows) in told {
+        for (shard, answer) in told {
             let copies = &mut self.shards[shard.0 as usize];
-            self.spare.fill(rows, copies, tables);
+            self.spare.fill(answer, copies, tables);
             std::mem::swap(copies, &mut self.spare);
         }
         let mut first_sum = 0;
@@ -256,8 +260,10 @@ fn hash(id: RowId, salt: ShardSalt) -> usize {
 }
 
 impl ShardCopies {
-    /// Takes the rows that a shard has `told`, and adds their moves in the `last` window.
-    fn fill(&mut self, told: &HotRows, last: &Self, tables: &JobTables) {
+    /// Takes the rows of a shard's `answer`, and adds their moves in the `last` window. If a flush has overtaken the
+    /// answer, they go without those moves, and lack the rest of that window as cold rows do.
+    fn fill(&mut self, answer: &WindowAnswer, last: &Self, tables: &JobTables) {
+        let told = &answer.hot;
         self.rows.clear();
         self.floats.clear();
         self.index.clear();
@@ -270,7 +276,7 @@ impl ShardCopies {
                 |&place: &usize| tables[place].info.spec.row_floats() == floats.len() || floats.is_empty();
             let Some(place) = tables.place_of_id(table).filter(fits) else { continue };
             let (table, at, hash) = (place as u32, self.floats.len() as u32, hash(id, tables[place].salt));
-            match last.find(table, id, hash).filter(|it| it.has_moved) {
+            match last.find(table, id, hash).filter(|it| it.has_moved && !answer.is_after_flush) {
                 Some(row) => {
                     self.floats.extend(floats.iter().zip(last.move_of(row, floats.len())).map(|(a, b)| a + b))
                 }

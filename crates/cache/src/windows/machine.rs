@@ -424,7 +424,7 @@ impl Windows {
                 self.hot_rows_taken_in = Some(self.step);
                 self.readiness.is_too_large |= told.iter().any(|it| it.answer.is_too_large);
                 self.readiness.lag.add(told.iter().map(|it| it.answer.lag));
-                self.hot.anchor(told.iter().map(|it| (it.shard, &it.answer.hot)), &self.tables);
+                self.hot.anchor(told.iter().map(|it| (it.shard, &*it.answer)), &self.tables);
             }
             (Some(Asked::Ages), Outcome::Ages(ages)) => {
                 self.tables.set_ages(&ages);

@@ -30,6 +30,7 @@ impl Shard {
         self.count_training(at.index, &[push]);
         if push.rows.blocks().any(|block| block.contents != Contents::Excess) {
             self.writers.latest_rounds.remove(&push.writer);
+            self.hot_lists.note_flush(push.author);
         }
         let round = self.writers.latest_rounds.get(&push.writer).copied();
 

@@ -131,7 +131,7 @@ impl Shard {
         }
         self.writers.in_windows.extend(pushes.iter().filter(|_| window.is_some()).map(|push| push.writer));
         self.overlaps.replace(&round.overlaps);
-        self.hot_lists.note_round(round.overlaps.job, window);
+        self.hot_lists.note_round(round.overlaps.job, round.author().unwrap_or_default(), window);
         self.apply_verdicts(at, &pushes);
         let entry_name = self.entry_name();
         pushes.iter().for_each(|push| self.sums.mentions.count(&self.tables, push, entry_name));

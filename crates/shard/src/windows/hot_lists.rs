@@ -1,14 +1,14 @@
 //! Each job's last two lists of hot rows, for the reads that follow its latest round.
 //!
 //! They are kept by job, since a host may have a new writer by the time that it asks again. Only the job's own rounds
-//! change them.
+//! change which rows they have.
 
 use std::cell::RefCell;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use embank_rows::{RowId, TableId};
-use embank_wire::{HotRow, HotRows, JobId, Lag, LogIndex, Read, ReadKind, RowList, WindowAnswer};
+use embank_wire::{Author, HotRow, HotRows, JobId, Lag, LogIndex, Read, ReadKind, RowList, WindowAnswer};
 use serde::{Deserialize, Serialize};
 
 use super::WindowRound;
@@ -34,6 +34,9 @@ pub(crate) struct JobLists {
     cooled: RowList,
     is_too_large: bool,
     lag: Lag,
+    /// What the job's pushes are signed with, and whether one has brought updates since the round.
+    author: Author,
+    is_after_flush: bool,
 }
 
 /// The latest answer. All of a job's hosts ask for the same after each round.
@@ -44,14 +47,15 @@ pub(crate) struct LastAnswer(RefCell<Option<(Question, Arc<WindowAnswer>)>>);
 type Question = (JobId, LogIndex);
 
 impl HotLists {
-    /// Notes a round of a `job`. One that ends no `window` shows that the job has left windows.
-    pub fn note_round(&mut self, job: JobId, window: Option<&WindowRound>) {
+    /// Notes a round of a `job` with this `author`. One that ends no `window` shows that the job has left windows.
+    pub fn note_round(&mut self, job: JobId, author: Author, window: Option<&WindowRound>) {
         let earlier = self.0.iter().rposition(|it| it.job == job).and_then(|at| self.0.remove(at));
         let Some(&WindowRound { ref elected, is_too_large, lag, .. }) = window else { return };
         let hot = BTreeSet::from_iter(elected.iter());
         let cooled = earlier.iter().flat_map(|it| it.hot.iter()).filter(|row| !hot.contains(row)).collect();
         // A copy keeps no log entry in memory.
-        let latest = JobLists { job, hot: elected.iter().collect(), cooled, is_too_large, lag };
+        let hot = elected.iter().collect();
+        let latest = JobLists { job, hot, cooled, is_too_large, lag, author, is_after_flush: false };
         let mut bytes = latest.bytes() + self.0.iter().map(JobLists::bytes).sum::<usize>();
         while (bytes > MAX_BYTES || self.0.len() >= MAX_JOBS)
             && let Some(oldest) = self.0.pop_front()
@@ -59,6 +63,11 @@ impl HotLists {
             bytes -= oldest.bytes();
         }
         self.0.push_back(latest);
+    }
+
+    /// Notes that an `author` has pushed updates outside any round.
+    pub fn note_flush(&mut self, author: Author) {
+        self.0.iter_mut().filter(|it| it.author == author).for_each(|it| it.is_after_flush = true);
     }
 
     /// Those that a `read` asks for.
@@ -118,7 +127,8 @@ impl Shard {
             place += 1;
         }
         hot.share();
-        WindowAnswer { hot, is_too_large: lists.is_too_large, lag: lists.lag }
+        let JobLists { is_too_large, lag, is_after_flush, .. } = *lists;
+        WindowAnswer { hot, is_too_large, lag, is_after_flush }
     }
 
     /// The most that [`Self::window_answer`] takes.

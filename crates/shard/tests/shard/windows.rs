@@ -263,6 +263,26 @@ fn a_move_is_added_in_place_of_the_sums_which_still_count() {
 }
 
 #[test]
+fn an_answer_says_whether_the_job_has_flushed_since_its_round() {
+    let is_after_flush = |job: &Job| {
+        let read = Read { kind: kind(0, true), ..Read::default() };
+        job.logged.shard.read(&read, &Listener::default(), None).unwrap().window.unwrap().is_after_flush
+    };
+    let mut job = Job::new();
+    let (own, outsider) = (job.writers[1], job.logged.open());
+    let cases = [(outsider, 9, block(TABLE, 1, &[(7, 1.0)]), false), (own, 0, PushedRows::default(), false)];
+    for (writer, author, rows, is_flush) in
+        cases.into_iter().chain([(own, 0, block(TABLE, 1, &[(7, 1.0)]), true)])
+    {
+        let (sequence, author) = (Sequence(job.logged.applied(writer) + 1), embank_wire::Author(author));
+        job.logged.apply(LogEntry::Push(Push { writer, sequence, author, rows, ..Push::default() }));
+        assert_eq!(is_after_flush(&job), is_flush);
+    }
+    job.train(1, 7);
+    assert!(!is_after_flush(&job));
+}
+
+#[test]
 fn the_sums_count_if_a_host_lacks_some_or_has_pushed_outside_rounds_or_the_row_was_removed() {
     let lacking = || WindowPart { has_all_sums: false, ..quiet() };
     let plain = |job: &mut Job| {

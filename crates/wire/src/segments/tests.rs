@@ -349,9 +349,8 @@ fn moves_and_hot_rows_arrive_exactly_and_within_their_bounds() {
     let mut grown = shared.clone();
     grown.push(HotRow::default(), &[1.0]);
     for hot in [hot_rows(60), shared, grown] {
-        let window = Some(
-            WindowAnswer { hot, is_too_large: true, lag: crate::Lag { expected: 3, allowed: 5 } }.into(),
-        );
+        let lag = crate::Lag { expected: 3, allowed: 5 };
+        let window = Some(WindowAnswer { hot, is_too_large: true, lag, is_after_flush: true }.into());
         let ages = vec![(TableId(1), TableAge { steps: 2, rate_sum: 0.3 })];
         let rows = Rows { window, ages, ..Rows::default() };
         connection.reply(vec![Reply::new(ShardId(0), ReplyBody::Rows(rows))]);

@@ -76,6 +76,11 @@ fn the_seeds_that_announced_a_dropped_table_again_and_miscounted_held_reads_pass
 }
 
 #[test]
+fn the_seeds_in_which_a_flush_overtook_an_answer_of_hot_rows_pass() {
+    assert_eq!([7_301_098, 7_301_164].map(|seed| Mode::Windows.run(seed).map(drop)), [Ok(()), Ok(())]);
+}
+
+#[test]
 fn whatever_lets_timing_choose_a_windows_rows_is_caught() {
     for bug in [
         Bug::AnswerUsedOnArrival,
