@@ -352,6 +352,7 @@ Each entry says how a bug showed, and gives its cause, its fix and its test, as 
 - [A diverging weight decay got pushes refused as malformed](jobs/diverging-decay-gets-pushes-refused.md)
 - [Evaluating inside a loop over `prefetch` changed the bits of training](jobs/evaluation-changes-the-bits.md)
 - [A failover forgot a dead host](jobs/failover-forgets-a-dead-host.md)
+- [Hot copies counted a flush twice](jobs/flush-counts-twice-in-hot-copies.md)
 - [A large solo flush changed the last bits](jobs/large-solo-flush-changes-the-bits.md)
 - [A pause between two lookups changed the bits](jobs/pause-between-lookups-changes-the-bits.md)
 - [A flush applied held gradients at the latest rate](jobs/flush-applied-held-gradients-at-the-last-rate.md)

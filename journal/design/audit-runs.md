@@ -23,6 +23,34 @@ The rig caught all five planted bugs that it was given: `sums-beside-move`, `mov
 Two of our own rules were wrong. A lookup need not hold a trainer's *first* updates of a row, since a row that has just turned hot lacks a window and has later steps. And a restore gives rows other versions.
 One job did not reach step 1,023 within the rig's minute, before any fault, at a load average of 100. The same trial passed when it was replayed, and others took up to 73 s.
 
+## The audit of the data path
+
+This was the attack on [news by a timer](news-in-windows.md), [the hosts'](lanes-in-windows.md) and [the servers'](a-servers-cpu.md) savings, and [the earned stride](earned-stride.md). It used the rig above, on development builds and a busy machine.
+"Before" is `dbc6cd16`, and "after" is `d775e5b8` with the one fix.
+
+| What | Result |
+|---|---|
+| 96 short jobs with a fault each before, and 40 after. A cut of replies followed by a kill fails over between a part and its read, which is then sent again | No violation |
+| 40 faults around the step in which a job leaves for its lag, before; 9 after, in jobs that also try again. 6 saves, restores and resumes inside a try or a wait, before | A calm run's bits |
+| 42 faults amid steps of 0.15 to 0.8 s, with D from 10 ms to 1 s, before | A calm run's bits |
+| 36 jobs with slow steps beside a writer who overran R in bursts, most of them amid faults, before | Lookups were up to R behind, and never more |
+| 4 jobs with a round in every step, on both wires, before and after. Again with servers and trainers under QEMU, as a processor without AVX and as one without AVX-512 | The bits of `6778d184`, in every lookup and at the end |
+| 2 upgrades from `6778d184` before, and 1 after. A log with rounds in windows from `eb63613d`, replayed at `d775e5b8` | Every row and version as before |
+| The 16 cases of other calls in the middle of a window, after | No violation |
+| 1,200 new seeds of the simulator's `windows` mode, before | **Two found that [hot copies counted a flush twice](../bugs/jobs/flush-counts-twice-in-hot-copies.md).** Seed 7300665 did not come to rest in time |
+| A flush aimed between a lost answer and its retry, on real processes | 13 of 26 jobs had wrong lookups at `d775e5b8`, and none of 37 after |
+
+The rig's own flushes had never met a late answer, since it gives a job one fault. Reading had not found the bug either. We had looked for what could make the shared answer stale, and the answer was too new.
+
+In seed 7300665 a shard's copy took 93 of the 120 s allowed, at 1 KiB/s, and the seed passes when given 600 s. The plan with visits has 1,200 rows a table, and lacked the least rate that the other large plans have. It has that now.
+
+**Seed 7500180 still fails,** with or without the fix. A trainer's hot copy showed a removal, and a lookup 0.7 s later got the earlier version from the cache, which may serve that for D. From the trace, that lookup is the simulator's second thread, which gets no hot copies.
+The real client gives them to every lookup of the job's tables, so we infer that the model is at fault. That was not tried on real processes.
+
+One starting server died of SIGHUP, which nothing in embank or the rig sends. We did not find the sender.
+
+Not tried: rows on disk, the cap on hot rows and a change of stride on real processes, PyTorch jobs, and release builds.
+
 ## Earlier audits
 
 **After the last fixes of version 0.2,** on one busy machine. These commits differ only in `embank.torch`, tests and documents.
