@@ -145,8 +145,7 @@ class Staleness:
         adaptive: Whether young and rare rows are held to tighter limits, which protects the model's
             quality. If false, the two bounds alone apply, unless `slack` is 0.
         stride: The most steps that a synchronous job may take between two rounds of a shard: 2, 4, 8 or 16.
-            With 0 every step has a round. The default is 4 in jobs of at least 16 hosts whose batches have
-            a million floats on each host, and 0 in others.
+            With 0 every step has a round. The default lets embank choose, which for now is the same as 0.
     """
 
     # For the modes that are off by default, here and in `adaptive`, see `Staleness` in

@@ -5,14 +5,13 @@ import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from functools import partial
 
 import numpy as np
 import pytest
 from trainers import agent_of
-from windows import ALL_IDS, LEASED, PLAIN, ROWS, STRIDE, Sum, Team, Trainer, batch, reference
+from windows import ALL_IDS, LEASED, PLAIN, ROWS, STRIDE, Team, Trainer, batch, reference
 
 import embank
 from embank import _packed
@@ -445,23 +444,3 @@ def test_a_dropped_tables_announcements_do_not_hold_up_the_other_tables(connect,
     assert team.job.stats().stride == STRIDE
     connect().drop_table(team.job.tables[1].name)
     assert team.each(go_on) == [[1], [1]]
-
-
-@pytest.mark.parametrize(("rows", "stride", "why"), [(1024, 4, ""), (1023, 0, "too small")])
-def test_a_job_of_many_hosts_enters_by_default_if_its_batches_are_large(connect, name, rows, stride, why):
-    all_reduce, ids = Sum(16), np.arange(rows)
-
-    def train(host):
-        client = connect()
-        table = client.table(name, dim=1024)
-        options = {"host": host, "hosts": 16, "all_reduce": partial(all_reduce, host), "skip_ramp": True}
-        with client.job(name, [table], **options) as job:
-            for ahead in range(1, job.steps_ahead + 1):
-                table.prefetch(ids, ahead)
-            job.step([(table, ids, table.lookup(ids))])
-            stats = job.stats()
-            job.drain()
-            return stats
-
-    with ThreadPoolExecutor(16) as pool:
-        assert all(it.stride == stride and why in it.why_out for it in pool.map(train, range(16)))

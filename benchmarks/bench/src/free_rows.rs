@@ -20,7 +20,7 @@ pub(crate) struct FreeRows {
 
 impl FreeRows {
     pub(crate) fn new(job: &Job, all_reduce: Option<SharedAllReduce>) -> Self {
-        Self { dim: job.table.dim, stride: job.stride, zeros: Vec::new(), all_reduce }
+        Self { dim: job.table.dim, stride: job.table.stride.unwrap_or(0), zeros: Vec::new(), all_reduce }
     }
 }
 

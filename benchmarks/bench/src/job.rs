@@ -6,7 +6,6 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use embank_client::{JobSpec, Rank};
 use embank_rows::{Format, TableSpec};
-use embank_wire::Staleness;
 use serde::{Deserialize, Serialize};
 
 use crate::host_barrier::HostBarrier;
@@ -33,8 +32,6 @@ pub struct Job {
     pub(crate) table: TableArgs,
     pub(crate) peer: Option<Peer>,
     lr: f32,
-    /// The longest that the job may reach.
-    pub(crate) stride: u32,
     pub(crate) cache: CacheArgs,
     pub(crate) faults: FaultArgs,
     /// Whether a host's workers meet each other before they meet the other hosts.
@@ -67,7 +64,7 @@ impl Job {
         let started = std::time::UNIX_EPOCH.elapsed()?.as_millis();
         let mut stream = options.workload.open(Reader::Worker(0))?;
         let width = stream.take(0, 0)?.width;
-        let mut job = Self {
+        let job = Self {
             address: String::new(),
             name: format!("bench-{started}-{}", std::process::id()),
             table_name: TABLE_NAME.to_owned(),
@@ -76,8 +73,10 @@ impl Job {
             table: options.table.clone(),
             peer: options.servers.peer,
             lr: options.table.lr.unwrap_or_else(|| default_rate(options, width)),
-            stride: 0,
-            cache: options.cache.clone(),
+            cache: CacheArgs {
+                prefetch: options.cache.prefetch.max(2 * options.table.stride.unwrap_or(0) as usize),
+                ..options.cache.clone()
+            },
             faults: options.faults.clone(),
             meets_by_host: options.machines.listen.is_some()
                 && options.training.barrier
@@ -85,8 +84,6 @@ impl Job {
         };
         job.spec().check()?;
         job.table.staleness().check()?;
-        job.stride = job.table.stride.unwrap_or_else(|| job.default_stride(width));
-        job.cache.prefetch = job.cache.prefetch.max(2 * job.stride as usize);
         let has_wire = job.wire() != Wire::F16 || job.peer == Some(Peer::TorchRpc);
         ensure!(has_wire, "only --peer torch-rpc has --wire f16");
         let is_compact = job.wire() == Wire::Embank(Format::Compact);
@@ -177,19 +174,7 @@ impl Job {
 
     /// Whether the workers are joined by an all-reduce, which a job needs to train in windows.
     pub(crate) fn has_all_reduce(&self) -> bool {
-        self.stride > 0
-    }
-
-    /// The client's default, or 0 if a job with so many ids in a sample could not reach that and so needs no all-reduce.
-    fn default_stride(&self, width: usize) -> u32 {
-        let (staleness, optimizer) = (self.table.staleness(), self.spec().optimizer);
-        let samples = u64::from(self.training.workers / self.caches()) * u64::from(self.training.batch);
-        let may_enter = self.training.barrier
-            && self.peer.is_none()
-            && optimizer.is_adagrad()
-            && staleness.longest_lease(&optimizer) > 0
-            && samples * (width * self.table.dim) as u64 >= Staleness::LEAST_FLOATS_FOR_WINDOWS;
-        staleness.longest_stride(self.caches()).filter(|_| may_enter).map_or(0, u32::from)
+        self.table.stride.is_some_and(|stride| stride > 0)
     }
 
     /// The workers of each cache.
@@ -325,19 +310,6 @@ mod tests {
     use clap::Parser;
 
     use super::*;
-
-    #[test]
-    fn only_a_large_job_gets_an_all_reduce_and_a_longer_look_ahead_by_default() {
-        let plan = |flags| {
-            let flags = format!("bench --workload clicks --barrier --dim 64 {flags}");
-            let job = Job::new(&Options::parse_from(flags.split(' '))).unwrap();
-            (job.has_all_reduce(), job.cache.prefetch)
-        };
-        assert_eq!(plan("--workers 496 --hosts 62 --batch 512"), (true, 8));
-        for small in ["--workers 64 --hosts 8 --batch 512", "--workers 64 --batch 512"] {
-            assert_eq!(plan(small), (false, 2));
-        }
-    }
 
     #[test]
     fn workers_are_dealt_to_hosts_in_order_and_evenly() {

@@ -212,9 +212,9 @@ pub(crate) struct TableArgs {
     /// Give every row the longest lease that R and S allow, from the start
     #[arg(long)]
     pub no_adaptive: bool,
-    // Off by default in small jobs: see `Staleness::stride` in crates/wire/src/staleness.rs.
+    // Off by default: see `Staleness::stride` in crates/wire/src/staleness.rs.
     /// Train in windows of up to so many steps, as the table's age allows: 2, 4, 8 or 16, or 0 for none. Batches are
-    /// then announced at least 2N steps ahead [default: 4 in large jobs, else 0]
+    /// then announced at least 2N steps ahead
     #[arg(long, value_name = "N", requires = "barrier", conflicts_with = "peer")]
     pub stride: Option<u32>,
     // Off by default, since a young table loses quality in windows. Turn it on to time windows in a short run.

@@ -242,7 +242,7 @@ impl fmt::Display for Report {
                 ),
             )?;
         }
-        if self.setting.stride.is_some() || self.steps_in_windows > 0 {
+        if self.setting.stride.is_some() {
             let (steps, hot_rows) = (HumanCount(self.steps_in_windows), self.hot_rows.unwrap_or(0.0));
             let bytes = self.all_reduce_bytes as f64 / self.samples as f64;
             line(

@@ -31,12 +31,12 @@ pub struct Staleness {
     // Journal: journal/design/scale.md.
     /// Whether a row must earn its lease. Otherwise only R and S apply.
     pub adaptive: bool,
-    // Windows are off by default in small jobs. Gain at stride 4: with a round trip of 20 ms a step takes 1.08 times the
-    // model's time in place of 1.6, and a server's pause of 100 ms holds nobody up. Why off: the hot rows make such
-    // jobs move several times the bytes. Turn on: if a small job waits for distant servers, and its links have room.
-    // Journal: journal/design/windows-by-default.md.
-    /// The longest [`Stride`] of the jobs that train the table. With 0 they have a round in every step. `None` gives 4
-    /// to jobs that reach [`Self::LEAST_HOSTS_FOR_WINDOWS`] and [`Self::LEAST_FLOATS_FOR_WINDOWS`], and 0 to others.
+    // Windows are off by default. Gain at stride 4: with a round trip of 20 ms a step takes 1.08 times the model's time
+    // in place of 1.6, and a server's pause of 100 ms holds nobody up. Why off: small jobs move several times the
+    // bytes. Turn on: for large jobs that wait for their servers.
+    // Journal: journal/design/long-rounds-gate.md, journal/design/earned-stride.md.
+    /// The longest [`Stride`] of the jobs that train the table. With 0 they have a round in every step. `None` leaves
+    /// the choice to embank, which chooses 0.
     pub stride: Option<u32>,
 }
 
@@ -51,11 +51,6 @@ impl Staleness {
     pub const ADAGRAD_SLACK: f32 = 0.045;
     /// No row lease covers more steps than this, whatever the bounds are.
     pub const MAX_LEASE_STEPS: u32 = 1024;
-    /// With fewer hosts, a round seldom waits long for a straggler, and a server has few messages to answer.
-    pub const LEAST_HOSTS_FOR_WINDOWS: u32 = 16;
-    /// In the batches of one host's step. This is 16 times what the hot rows may have, whose floats cost four times the
-    /// bytes of other rows'.
-    pub const LEAST_FLOATS_FOR_WINDOWS: u64 = 1 << 20;
 
     /// The slack of a table with this `optimizer`. The steps of SGD and Adam never shrink, so their rows never
     /// become mature enough for a lease.
@@ -80,9 +75,9 @@ impl Staleness {
         self.read_bound.min(self.write_bound.saturating_sub(2)).min(most)
     }
 
-    /// The longest stride at which a job of so many `hosts` may train the table in windows, if it may at all.
-    pub fn longest_stride(&self, hosts: u32) -> Option<Stride> {
-        self.stride.or((hosts >= Self::LEAST_HOSTS_FOR_WINDOWS).then_some(4))?.try_into().ok()
+    /// The longest stride at which a job may train the table in windows, if it may at all.
+    pub fn longest_stride(&self) -> Option<Stride> {
+        self.stride?.try_into().ok()
     }
 
     /// Refuses bounds that no worker could keep.
@@ -92,7 +87,7 @@ impl Staleness {
         require!(slack.is_finite() && slack >= 0.0, "slack must be finite and not negative; got {slack}");
         let stride = self.stride.unwrap_or_default();
         require!(
-            stride == 0 || Stride::try_from(stride).is_ok(),
+            stride == 0 || self.longest_stride().is_some(),
             "stride must be 0, 2, 4, 8 or 16; got {stride}"
         );
         Ok(())

@@ -155,7 +155,7 @@ impl Windows {
         if !has_fixed_rounds(job) {
             return Some(WhyOut::NoRounds);
         }
-        let reasons = tables.iter().map(|it| why_never_trained(it, job.hosts)).collect::<Option<Vec<_>>>()?;
+        let reasons = tables.iter().map(why_never_trained).collect::<Option<Vec<_>>>()?;
         Some(reasons.into_iter().find(|&it| it != WhyOut::NoStride).unwrap_or(WhyOut::NoStride))
     }
 
@@ -171,9 +171,9 @@ impl Windows {
             step: job.first_step.0,
             taken: 0,
             empty_steps: 0,
-            tables: JobTables::new(job.hosts),
+            tables: JobTables::default(),
             announced: Announced::new(cache.bytes),
-            readiness: Readiness::new(cache, job.trainers, options),
+            readiness: Readiness::new(cache, options),
             hot: HotCopies::default(),
             has_moves: true,
             hot_rows_taken_in: None,

@@ -1,6 +1,6 @@
 //! Which strides one trainer can take, and when its job votes on that.
 
-use embank_wire::{Staleness, Stride};
+use embank_wire::Stride;
 
 use super::announced::Announced;
 use super::lag::LagBudget;
@@ -18,7 +18,6 @@ const RECENT_STEPS: u64 = 32;
 
 pub(super) struct Readiness {
     cache: CacheConfig,
-    trainers: u32,
     skips_ramp: bool,
     /// The trainer's steps since the job's start or its own last drain.
     steps: u64,
@@ -44,13 +43,13 @@ pub(super) struct View<'a> {
 }
 
 impl Readiness {
-    pub fn new(cache: CacheConfig, trainers: u32, WindowOptions { skips_ramp }: WindowOptions) -> Self {
+    pub fn new(cache: CacheConfig, WindowOptions { skips_ramp }: WindowOptions) -> Self {
         let (steps, timely_steps, refused_from, is_too_large, lag) = Default::default();
-        Self { cache, trainers, skips_ramp, steps, timely_steps, refused_from, is_too_large, lag }
+        Self { cache, skips_ramp, steps, timely_steps, refused_from, is_too_large, lag }
     }
 
     pub fn start_again(&mut self) {
-        *self = Self::new(self.cache, self.trainers, WindowOptions { skips_ramp: self.skips_ramp });
+        *self = Self::new(self.cache, WindowOptions { skips_ramp: self.skips_ramp });
     }
 
     /// Whether the trainer's next step has a vote. In windows, that can only lengthen the stride.
@@ -134,8 +133,6 @@ impl View<'_> {
             Some(WhyOut::Cache)
         } else if !self.is_announced(stride) {
             Some(WhyOut::Unannounced)
-        } else if !self.tables.sets_stride() && !self.outweighs_hot_rows(stride) {
-            Some(WhyOut::SmallBatches)
         } else {
             None
         }
@@ -173,15 +170,6 @@ impl View<'_> {
             self.lead >= 2 * stride.steps() && self.readiness.timely_steps[place] + 1 >= RECENT_STEPS;
         (has_been || self.readiness.skips_ramp)
             && self.next_two_windows(stride).all(|it| self.announced.has_step(it))
-    }
-
-    /// Whether the host's batches are large beside the hot rows, if its other trainers' are like this one's.
-    fn outweighs_hot_rows(&self, stride: Stride) -> bool {
-        let floats = self.tables.iter().map(|table| {
-            self.announced.rows(table.handle, self.next_two_windows(stride)) * table.info.spec.dim as u64
-        });
-        let in_a_step = floats.sum::<u64>() / (2 * stride.steps());
-        in_a_step * u64::from(self.readiness.trainers) >= Staleness::LEAST_FLOATS_FOR_WINDOWS
     }
 
     /// Whether this trainer's own batches fit. A cache holds all announced rows in any case, and what the host's other

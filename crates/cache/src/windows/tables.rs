@@ -16,8 +16,8 @@ const STEPS_OF_AGE: f64 = 256.0;
 const LONGEST_FIRST_STEP: f32 = 0.3;
 
 /// In order of id, which is the same on all hosts.
+#[derive(Default)]
 pub(super) struct JobTables {
-    hosts: u32,
     all: Vec<JobTable>,
     /// By handle.
     places: Vec<Option<usize>>,
@@ -37,22 +37,15 @@ pub(super) struct JobTable {
     pub is_nominated: bool,
     /// Whether its bounds left no room for leases when the job began. A drain then has no steps, whatever they are later.
     pub began_exact: bool,
-    /// Those of its job.
-    hosts: u32,
 }
 
 impl JobTables {
-    /// For a job of so many `hosts`.
-    pub fn new(hosts: u32) -> Self {
-        Self { hosts, all: Vec::new(), places: Vec::new() }
-    }
-
     /// Adds a table, which may change the others' places, or takes up its new settings.
     pub fn open(&mut self, handle: Handle, info: &TableInfo) {
         match self.all.binary_search_by_key(&info.id, |it| it.info.id) {
             Ok(place) if info.revision < self.all[place].info.revision => return,
             Ok(place) => (self.all[place].handle, self.all[place].info) = (handle, info.clone()),
-            Err(place) => self.all.insert(place, JobTable::new(handle, info, self.hosts)),
+            Err(place) => self.all.insert(place, JobTable::new(handle, info)),
         }
         self.places.resize(self.places.len().max(handle.0 as usize + 1), None);
         for (place, table) in self.all.iter().enumerate() {
@@ -95,14 +88,9 @@ impl JobTables {
         }
     }
 
-    /// The shortest that any table allows.
+    /// The shortest that any table sets.
     pub fn stride(&self) -> Option<Stride> {
-        self.all.iter().filter_map(|it| it.info.staleness.longest_stride(self.hosts)).min()
-    }
-
-    /// Whether some table asks for windows, so that the job takes them however small it is.
-    pub fn sets_stride(&self) -> bool {
-        self.all.iter().any(|it| it.info.staleness.stride > Some(0))
+        self.all.iter().filter_map(|it| it.info.staleness.longest_stride()).min()
     }
 }
 
@@ -122,7 +110,7 @@ impl DerefMut for JobTables {
 }
 
 impl JobTable {
-    fn new(handle: Handle, info: &TableInfo, hosts: u32) -> Self {
+    fn new(handle: Handle, info: &TableInfo) -> Self {
         let (age, last_trained, is_evicted, is_nominated) = Default::default();
         Self {
             handle,
@@ -132,7 +120,6 @@ impl JobTable {
             last_trained,
             is_evicted,
             is_nominated,
-            hosts,
             began_exact: info.staleness.longest_lease(&info.spec.optimizer) == 0,
         }
     }
@@ -148,9 +135,9 @@ impl JobTable {
         // A rise in the rate makes a table young again. The step that is under way counts too.
         let age = (self.age.steps as f64).min(self.age.rate_sum / f64::from(lr)).round() + 1.0;
         planted!(Bug::StrideFillsWriteBound, let staleness = &embank_wire::Staleness { write_bound: 2 * staleness.write_bound, ..*staleness });
-        if staleness.longest_stride(self.hosts) < Some(stride) {
+        if staleness.longest_stride() < Some(stride) {
             Some(WhyOut::NoStride)
-        } else if let Some(why) = why_never_trained(&self.info, self.hosts) {
+        } else if let Some(why) = why_never_trained(&self.info) {
             Some(why)
         } else if self.began_exact || u64::from(staleness.write_bound) < 2 * stride.steps() {
             Some(WhyOut::Bounds)
@@ -164,9 +151,9 @@ impl JobTable {
     }
 }
 
-/// Why a job of so many `hosts` cannot train a table with these settings in windows of any stride, if it cannot.
-pub(super) fn why_never_trained(info: &TableInfo, hosts: u32) -> Option<WhyOut> {
-    if info.staleness.longest_stride(hosts).is_none() {
+/// Why a table with these settings cannot be trained in windows of any stride, if it cannot.
+pub(super) fn why_never_trained(info: &TableInfo) -> Option<WhyOut> {
+    if info.staleness.longest_stride().is_none() {
         Some(WhyOut::NoStride)
     } else if !can_move(info) {
         Some(WhyOut::Optimizer)

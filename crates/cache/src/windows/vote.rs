@@ -25,7 +25,6 @@ pub enum WhyOut {
     TooLarge,
     Lag,
     Unannounced,
-    SmallBatches,
     Young,
     Evicted,
     NewTable,
@@ -36,7 +35,7 @@ pub enum WhyOut {
 
 impl WhyOut {
     /// Those that one trainer can tell the others. If several are told, the first counts.
-    const FLAGGED: [Self; 13] = [
+    const FLAGGED: [Self; 12] = [
         Self::NoStride,
         Self::Optimizer,
         Self::Bounds,
@@ -46,7 +45,6 @@ impl WhyOut {
         Self::TooLarge,
         Self::Lag,
         Self::Unannounced,
-        Self::SmallBatches,
         Self::Young,
         Self::Evicted,
         Self::NewTable,
@@ -61,9 +59,7 @@ impl fmt::Display for WhyOut {
             Self::Join => "the job has been under PyTorch's Join",
             Self::Fused => "the tables step in the backward pass, as TorchRec's do",
             Self::OtherTables => "the job's trainers do not all have the same tables and settings",
-            Self::NoStride => {
-                "a table that the job trains sets no stride, as under 16 hosts it must, or sets 0"
-            }
+            Self::NoStride => "a table that the job trains sets no stride",
             Self::Optimizer => "a table's optimizer is not Adagrad or row-wise Adagrad without weight decay",
             Self::Bounds => "a table has no slack, or a read or write bound under twice the stride",
             Self::HighRate => "a table's learning rate is too high for windows",
@@ -72,9 +68,6 @@ impl fmt::Display for WhyOut {
             Self::TooLarge => "a window's gradients would be too large for one round",
             Self::Lag => "too many lookups are of short-lived rows, which would learn too late in windows",
             Self::Unannounced => "a trainer has not announced its batches twice the stride ahead",
-            Self::SmallBatches => {
-                "no table sets a stride, and a host's batches are too small for windows to pay"
-            }
             Self::Young => "a table has had too few steps at its present learning rate",
             Self::Evicted => "a trainer has overwritten, deleted or evicted rows",
             Self::NewTable => "a trainer has begun to train another table",

@@ -38,7 +38,16 @@ impl Trainer {
     }
 
     fn with(stride: u32, skips_ramp: bool, change: fn(&mut Staleness)) -> Self {
-        let job = two_hosts();
+        let job = JobSpec {
+            name: "job".into(),
+            host: 0,
+            hosts: 2,
+            trainers: 1,
+            is_synchronous: true,
+            first_step: Step(0),
+            term: None,
+            host_timeout: None,
+        };
         let mut info =
             TableInfo::new(TableId(1), "t".into(), TableSpec::new(1, Optimizer::adagrad(LR), Init::Zeros));
         info.staleness.stride = Some(stride);
@@ -168,19 +177,6 @@ impl Trainer {
     }
 }
 
-fn two_hosts() -> JobSpec {
-    JobSpec {
-        name: "job".into(),
-        host: 0,
-        hosts: 2,
-        trainers: 1,
-        is_synchronous: true,
-        first_step: Step(0),
-        term: None,
-        host_timeout: None,
-    }
-}
-
 fn batch(ids: &[RowId]) -> Arc<Batch> {
     Arc::new(Batch::new(ids))
 }
@@ -239,37 +235,6 @@ fn a_burst_of_lag_is_borne_but_a_calm_past_earns_no_credit() {
         trainer.train(steps);
         assert_eq!((trainer.stride(), trainer.windows.stats().entries), (stride, 2));
     }
-}
-
-/// What a job of rows of 64 floats does with the default settings, if each trainer's batch has so many distinct `rows`.
-fn by_default(hosts: u32, trainers: u32, rows: u64, optimizer: Optimizer) -> Result<u32, WhyOut> {
-    let job = JobSpec { hosts, trainers, ..two_hosts() };
-    let info = TableInfo::new(TableId(1), "t".into(), TableSpec::new(64, optimizer, Init::Zeros));
-    Windows::why_never(&job, std::slice::from_ref(&info)).map_or(Ok(()), Err)?;
-    let mut windows =
-        Windows::new(&job, Rank(0), 1, CacheConfig::default(), WindowOptions { skips_ramp: true });
-    windows.open(TABLE, &info);
-    for ahead in 1..=windows.steps_ahead() {
-        let ids = Vec::from_iter((0..rows).map(|it| RowId(it << 8 | u64::from(ahead))));
-        windows.note_announcement(&[(TABLE, batch(&ids))], ahead);
-    }
-    windows.begin_step(Vec::new(), Objection::None).unwrap();
-    let mut trainer = Trainer { windows, ..Trainer::new(4, true) };
-    trainer.drive(Purpose::Step);
-    let stats = trainer.windows.stats();
-    stats.stride.map(u32::from).ok_or(stats.why_out.unwrap())
-}
-
-#[test]
-fn by_default_only_jobs_of_many_hosts_and_large_batches_enter_windows() {
-    let adagrad = Optimizer::adagrad(0.01);
-    // Batches of 512 samples, with 26 and with 200 ids.
-    assert_eq!([5000, 512 * 200].map(|rows| by_default(62, 8, rows, adagrad)), [Ok(4); 2]);
-    assert_eq!(by_default(16, 8, 2048, adagrad), Ok(4));
-    assert_eq!(by_default(15, 8, 5000, adagrad), Err(WhyOut::NoStride));
-    assert_eq!(by_default(64, 1, 5000, adagrad), Err(WhyOut::SmallBatches));
-    assert_eq!(by_default(62, 8, 5000, Optimizer::adam(0.01)), Err(WhyOut::Optimizer));
-    assert_eq!(by_default(62, 8, 200_000, adagrad), Ok(2), "the cache has no room for a longer stride");
 }
 
 #[test]
