@@ -24,7 +24,10 @@ The wrong answers that those rules left were then fixed, and attacked in turn:
 
 ### Open losses and wrong answers
 
-None is known. In these cases a warning or a question is missing, because the product cannot tell them from sound use or has a bound:
+None is known, but the defaults [cost more log loss than the gate allows](design/tagged-visits.md) on one new trace: 0.17% as the mean of six seeds, and up to 0.40%. The cause is traced, and a cure is only simulated.
+The daily example also misses an edit in the middle of a day's file that keeps its size. Both are known issues.
+
+In these cases a warning or a question is missing, because the product cannot tell them from sound use or has a bound:
 
 - A save has the steps of every worker of its tables. `resume` asks nothing about a program that never resumed from the folder, or is another host of the same job and term. Nor does it, until that saves, about one that cannot write there or has no PyTorch optimizer.
 - A save does not warn of a dead host's held gradients once another process has stepped in its place, or after 1,024 newer losses.
@@ -43,10 +46,13 @@ Four of [the contradictions](design/contradictions.md) were settled by a narrowe
 
 ### Other gaps with no case
 
-- In windows, lookups stall for news once a window outlasts `max_read_delay`. It was seen at scale, and has not been traced.
+- On noisy machines the rule for slow servers [moved shards 14 times in nine minutes](design/windows-at-scale.md). Whether that helps is not known.
+- In windows, evaluation reads hot rows from the servers, and each optimizer makes its own process groups. With 200 ids a sample, an agent takes 2.8 GB under the default cache of 1 GiB.
+- A coordinator's metrics page shows all namespaces' job names without a token. `warm_start` can raise `FileMissing` while its source saves nonstop, and accepts another `num_embeddings`.
+- The example does not notice a text file that was cut inside its last cell.
 - A would-be third holder that is dropped for a full disk keeps its files, and so stays full.
 - False alarms: a shard to which a flush in windows has nothing to send still names the host as holding gradients; and, by reading, a torchft replica that died without sharing a term with the saver makes `resume` ask.
-- Workers can limit an untrained table that they or `convert` made. Trainers that `convert` or roll back still need the operator's token.
+- Workers can limit an untrained table that they or `convert` made. The plain workers' token spans all namespaces.
 - A step that another host objects to still ages rows.
 - A copy that missed a change of a table's shape serves none of its rows. `accept-loss` keeps them for `salvage`.
 - A save does not resume after a ninth rounding without training.
@@ -64,6 +70,7 @@ Four of [the contradictions](design/contradictions.md) were settled by a narrowe
 - Under an old map, a table that a restore had replaced once raised a false `TableDropped`.
 - Mending skips a table that is being loaded.
 - A paused worker of `embank bench --free-rows --stride 4` once died without a message, just as the shell that had started the test ended. 600 more runs passed.
+- Two servers of the benchmark's PyTorch RPC peer once outlived a test that a time limit had ended.
 - torchft stalls for 12 to 30 s at a lighthouse's restart.
 
 ### Checks
@@ -71,7 +78,10 @@ Four of [the contradictions](design/contradictions.md) were settled by a narrowe
 - Of the 27 scripts of the bugs that were open at `6778d184`, 22 are right unchanged. Five are right when ported: four to `parts=` or `after_stop=`, and one to placement by memory.
 - Of the 366 earlier scripts, 335 were right at `046ec735`, and 25 when ported. Four fail alike on `6778d184`, one needs a build of 0.2, and one showed a regression that is now fixed. The ports are not in the repository.
 - Many new tests were not seen to fail without their change, above all those of the third holder, of salvage and of dates. Some timed tests of large rounds did not run 50 times.
-- [The verdicts](../testing/audit/verdicts.md) are of the code before the rules. No campaign of seeds, faults, drills or twins has run on the present code beyond `make test`.
+- [The first outside audit](design/audit-runs.md) of windows and the third holder found one wrong answer, which is fixed, and no loss. It aimed 194 faults at windows, and upgraded four clusters of `6778d184`.
+  313 older [verdicts](../testing/audit/verdicts.md) are still of the code before the rules. The campaigns of 1,000 faults, 200 power cuts and 20,000 seeds have not run.
+- Of 300 new twin seeds one exceeds its tolerance by rounding: plain PyTorch drifts as far from a change of one ulp.
+- Several new tests of teams and daily training ran fewer than 50 times, and many were not seen to fail without their change.
 - `test_a_killed_host_is_given_up_long_before_the_timeout_and_a_paused_one_is_not` once took a paused host for gone, on busy cores. Nearly 700 tries did not repeat it.
 - Two simulator seeds failed before the rules, and were not run again: in one [a drain ends too late](bugs/testing/planted-lease-bug-was-caught-by-luck.md), and in one [the only whole copy is lost](bugs/testing/simulator-missed-a-stated-limit.md).
 
@@ -85,50 +95,70 @@ Thousands of samples a second, in alternating runs of `python benchmarks scorebo
 | `many-tables` | 38.2, 40.8, 41.0 | 40.5, 40.0, 41.5 |
 | `uncapped` | 178.8, 218.4, 201.4 | 206.1, 204.8, 213.6 |
 
-The PyTorch layer is [in seven packages](design/layers-of-embank-torch.md), whose order a linter checks. It has grown from 14,718 lines to about 15,800, against a mark of 14,000. Nothing has run on a GPU.
+The PyTorch layer is [in seven packages](design/layers-of-embank-torch.md), whose order a linter checks. It has grown from 14,718 lines to about 17,600, against a mark of 14,000. Nothing has run on a GPU.
 
 ## [Long rounds](design/long-rounds.md)
 
-Native jobs and `embank bench` train in windows if their tables set a `stride`. It is off by default, since one line fails [the gate](design/long-rounds-gate.md). PyTorch jobs do not use windows yet.
-[The shard's side](design/long-rounds-on-the-shard.md), [the trainer's](design/hot-rows.md) and [the faults that the simulator found](design/long-rounds-under-faults.md) have entries of their own.
+Native, DDP and FSDP2 jobs train in windows if their tables set a `stride`. [The default](design/windows-by-default.md) is built and not applied.
+[The shard's side](design/long-rounds-on-the-shard.md), [the trainer's](design/hot-rows.md), [PyTorch's](design/windows-in-pytorch.md), [the earned stride](design/earned-stride.md) and [the simulator's findings](design/long-rounds-under-faults.md) have entries of their own.
 
 | Mark | Figure |
 |---|---|
-| The native gate: 0.05% of log loss, with an aim of 0.03% | 15 lines pass, two of them at **0.034% and 0.045%.** **Fickle visits that are spread over all hosts cost 0.198%.** By simulation stride 2 fails there too, and milder visits fail at 65,536 samples a step |
-| [A round trip of 20 ms](design/long-rounds-measured.md): a step within 1.10 of the model | 1.08, from 1.6. This and the next two lines skip the ramp, and predate the last change of the hot rule |
+| The gate: 0.05% of log loss, with an aim of 0.03% | Eleven standing lines stay at stride 4 for at most 0.037%, on one seed each since the cap fell to 65,536 floats. Three lines of spread visits pass only by staying out, which the gate's script now accepts for such traces. **Four fail:** fickle visits at 0.056%, two new traces at 0.17% and 0.48%, and `shop` with 64 floats, which stays out. **Dense bags of 200 ids cost 0.22% in simulation.** The line at 65,536 samples was only simulated |
+| The gate with DeepFM | MovieLens **0.073%,** and 0.083% without windows, so three seeds cannot decide. 0.012% with epochs of 300 steps |
+| [A round trip of 20 ms](design/long-rounds-measured.md): a step within 1.10 of the model | 1.08, from 1.6. This and the next two lines skip the ramp, and predate the present cap and turns |
 | The longest wait: 20 ms for a pause of 100; 50 for a kill; 20 for a pause of 300 at stride 16 | 8; 8; 15 ms, with the same digests |
 | 32 hosts on 32 servers: 1.15 of the model; 0.4 of the CPU | 1.07; 0.38 |
-| Bytes of 64 hosts on a mature table, at 1.3 | **1.85** |
-| No line of the scoreboard is slower | 0.97 to 0.99 of the time on four lines. Six were not run |
-| [496 native workers](design/where-the-time-goes.md) at 0.85 of free rows | **0.12 to 0.15, which is slower than without windows:** 629 ms a step against 275, in one run on poor machines. The hot rows sit at their cap. A control with few of them took 136 ms |
-| Bytes, with the all-reduce | **1.04 to 22 times** those without windows, on 8 hosts |
-| A trainer's work on hot rows | About 3 ms a step at the cap of 16,384 rows, and 1.1 ms at 4,096, on crowded cores and without the all-reduce |
-| The planted bugs of the protocol's model | All 20 are caught. Of 1,500 new seeds two failed, and are fixed |
+| DeepFM on 8 hosts, 5 ms away, at 0.93 of free rows | **0.73 and 0.80,** as without windows. Gloo's sum takes 6 to 9 ms |
+| Bytes of 64 hosts on a mature table, at 1.3 | **1.85,** under the earlier cap. 64 hosts with tiny batches send **11 times** the bytes |
+| No line of the scoreboard is slower | 0.97 to 0.99 of the time on four lines, before the latest changes. Six were not run |
+| [496 native workers](design/windows-at-scale.md) after step 2,048, at 0.85 of free rows | **0.38,** in one run on poor machines. Three short runs with no ramp gave **0.47, 0.60 and 0.62** |
+| Their time beyond free rows, at half of `6778d184`'s | **0.88,** 0.32 and 0.30 in those short runs |
+| The same with 200 ids | **Not run** |
+| 256 PyTorch ranks at twice all-to-all | **1.24 to 1.70** with a round in every step, and **0.83 to 1.14** in windows, whose sum added 160 ms. One run each |
+| The planted bugs of the protocol's model | All 20 are caught |
 | Drains and openings are paced | **Not built,** beyond the staggering that turns give |
 
 ## Cheaper rows, and the trainer's thread
 
+CPU is given as a share of `6778d184`'s, from three runs in turn on a quiet machine. Many of the ranges overlap.
+
 | Change | Figure |
 |---|---|
-| [The codec in vectors, and rounds in columns](design/rows-in-vectors.md) | By themselves 0.94 and 0.95 of the servers' CPU, with the same digests. The codec needs AVX-512 with VBMI2 |
-| [CPU with a round in every step](design/long-rounds-measured.md), at 0.70 to 0.87 | **Hosts 0.96 to 1.10, and servers 0.90 to 1.01,** without AVX-512. The 1.10, on mature `longtail`, is not traced. With AVX-512 two pairs of runs of that job gave 0.91 and 0.95 |
-| CPU at stride 4, at 0.5 and 0.6 | **Hosts 1.09 to 1.5, and servers 0.83 to 0.9.** The hot rows cost more than windows save |
-| Over all-to-all: `equal-250` at 2.0; `equal-1000` at 1.3 | **1.75; 1.22,** in one run |
-| No entry for a row that is used once; cheaper messages; splitting the lane | **Not built** |
-| [26 modules over one table](design/trainers-thread.md), at 1.3 | **2.3 to 2.4** |
-| The trainer's thread on the GPU's path, at 0.35 | **0.79 to 0.91** for DLRM, with kernels stubbed. 0.23 for DCN at batch 8,192, in one run before a later change to large buffers |
+| [The servers' CPU](design/a-servers-cpu.md) with a round in every step, at 0.75 to 0.82 | `standin` 0.73; **`clicks` 0.88; mature `longtail` 0.83** |
+| The same at stride 4, at 0.5 and 0.6 | `long-fan-in` 0.46; **`long-120` 0.84; mature `longtail` 0.90.** They are 2.6 to 4.2 times their floor |
+| [The hosts' CPU](design/lanes-in-windows.md) with a round in every step, at 0.70 to 0.82 | **`standin` 0.80; `clicks` and mature `longtail` 0.98** |
+| The same at stride 4, at 0.5 and 0.6 | **0.96 on both** |
+| Samples a second at 26 ids; at 200 | A host carries 384,000; **20,000,** where the brief needs 47,000. A server of four threads carries 233,000; 18,600 |
+| No entry for a row that is used once; splitting the lane; threads that follow the rows | **Not built.** More threads were tried, and were slower |
+| Over all-to-all: `equal-250` at 2.0; `equal-1000` at 1.3 | **1.75; 1.22,** in one run before the latest changes |
+| [26 modules over one table](design/stacked-modules.md), at 1.3 | **2.1.** They take 0.78 of their former time |
+| The trainer's thread on the GPU's path, at 0.35 | **0.89 and 1.06** for DLRM, with kernels stubbed. 0.23 for DCN at batch 8,192. Uploads and waits are not reworked |
+| `sequences` is no slower than TorchRec | 2.4 times as quick (1.6 to 2.6), over 20 steps |
 
-## [Placement](design/placement-by-memory.md) and [the third holder](design/third-holder.md)
-
-Three full copies and the archive are both settings that are off by default. The default of two on twelve machines is built in `cdef14df` and not applied, since the archive has not run at size.
+## [Teams](design/teams.md), [daily training](design/daily-training.md) and [the manual](design/a-second-newcomer.md)
 
 | Mark | Figure |
 |---|---|
-| Each of 15 pairs of 6 servers is destroyed, at once and 2 s apart | With three full copies, all 30 jobs ended with a calm run's bits and no command, on 3,000 rows. **With archives only single pairs ran** |
+| Production and two experiments share a cluster; every kind of message is checked | In `make test`. The messages are tried against the one check, and not against live nodes |
+| A step costs no more with tokens | Within 3%, where runs vary by 8%. The new functions have 0.2% of a profile |
+| Three days through two kills, with each sample trained once, and both ways of scoring | In `make test` |
+| The reader gives 50,000 samples a second on one core | 58,000 to 86,000 from text, and 157,000 to 410,000 from Parquet |
+| A newcomer does three tasks with no wrong turn | **A model took a wrong turn in each.** The pages are mended, and nobody has tried them since |
+| A manual under 32,000 words; a comparison with DynamicEmb; plain names | About 32,000; **not written; not done** |
+
+## [Placement](design/placement-by-memory.md) and [the third holder](design/third-holder.md)
+
+Archives are the default for a new cluster on twelve machines or more. Three full copies are off by default.
+
+| Mark | Figure |
+|---|---|
+| Each of 15 pairs of 6 servers is destroyed, at once and 2 s apart | With archives and with three full copies, all 60 jobs ended with a calm run's bits and no command, on 10 MB of rows |
+| [Destroyed servers under 496 workers](design/windows-at-scale.md): nothing lost, the same bits, 95% of the speed | Three of 30, two of them sharing a shard: no loss, and the same bits. Three holders again after 25 and 47 s. **0.88 of the speed with the double loss.** Clients' calls were not recorded |
 | The archive: 2% more RAM; 0.97 of the speed on links that are not full | **3% to 6%,** on small tables; 0.99 with no cap, and **0.93** at 1 Gbit/s. On full links either kind gives 0.81 to 0.86 |
 | Budgets of 1 : 2 : 4 get copies in that ratio | 6, 12 and 24, against a coordinator with scripted servers |
 | A rebuild beside a newcomer | Eight copies go to eight servers. **Its time was not measured** |
-| [A rolling restart](design/restarts-copy-no-rows.md) copies under 5% of the rows; its longest step is 0.3 s | None; 0.08 s, with two copies of 592 MB on crowded cores. **With archives 50% to 72%,** before a fix that only the simulator has run |
+| [A rolling restart](design/restarts-copy-no-rows.md) copies under 5% of the rows; its longest step is 0.3 s | None; 0.08 s, with two copies of 592 MB on crowded cores. With archives none either. **Shards of 1 MB are copied several times over** |
 | A copy of 3 GB is rebuilt at 0.75 of the idle rate while training keeps 0.9 | 0.8 to 0.9, and 0.9, **at 592 MB.** At 1 Gbit/s training keeps **0.84** |
 | A 3 GB shard after two losses; a loss each minute; 20,000 seeds | **Not run.** An interrupted copy still starts again |
 

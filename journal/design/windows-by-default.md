@@ -1,5 +1,8 @@
 # Which jobs train in windows by default
 
+**This is built, and not applied.** It is the parent of the commit "Leave windows off by default". Four lines of [the gate](earned-stride.md) fail, NCCL has never run our sum,
+and on 256 PyTorch ranks [windows were slower](windows-at-scale.md#3-pytorch-missed) than a round in every step.
+
 **The problem.** Windows win where a round waits for the slowest of many hosts and servers. They lose on small jobs, where [the hot rows](earned-stride.md#the-cap) can be most of the bytes.
 The choice may not follow from timing, since a job's bits would then depend on it.
 
