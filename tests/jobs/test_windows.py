@@ -210,7 +210,8 @@ def test_the_drain_that_enters_windows_may_outlast_the_timeout_while_it_gets_fur
         link = stack.enter_context(WireTap(address))
         flags = ["--listen", address, "--advertise", link.address]
         cluster = stack.enter_context(Cluster(tmp_path, 1, 16, server_flags=flags))
-        options = {"timeout": timeout, "cache": embank.CacheConfig(wire="f32")}
+        # The link slows each thread's connection by itself, so their number must not follow the cores.
+        options = {"timeout": timeout, "cache": embank.CacheConfig(wire="f32", threads=2)}
         staleness = embank.Staleness(stride=STRIDE, adaptive=False)
         team = Team(
             lambda: stack.enter_context(embank.connect(cluster.address, **options)), "t", [1, 1], staleness
