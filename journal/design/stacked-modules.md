@@ -1,6 +1,6 @@
 # Separate modules of one width share a lookup and a gradient
 
-**Nothing here has run on a GPU.** Its code path ran on the CPU, as the tests' `cpu-as-gpu`. Six requests for a machine got none.
+**Nothing here has run on a GPU.** Its code path ran on the CPU, as the tests' `cpu-as-gpu`. Seven requests for a machine got none.
 
 ## The problem
 
@@ -92,7 +92,7 @@ A hook on a weight's `AccumulateGrad` node itself still runs in such a pass.
 
 | Check | Result |
 |---|---|
-| About 1,700 programs in one process, and 18 compiled with `aot_eager` | Four met the first fault. Two diverged in PyTorch too, and were refused. The rest agreed |
+| About 1,700 programs in one process, and 18 compiled with `aot_eager` | Four met the first fault. Two diverged in PyTorch too, and were refused. PyTorch itself raised in at most two. The rest agreed |
 | 260 programs on two to four ranks: DDP and its options, FSDP2, `in_backward`, a NaN on one rank | All agreed with plain DDP |
 | The tests of loops and jobs in windows, with both tables given one width | All 30 passed |
 | Up to 200 tables under four rules, with three sizes of cache | The same bits as without stacks |
