@@ -49,6 +49,7 @@ Four of [the contradictions](design/contradictions.md) were settled by a narrowe
 - On noisy machines the rule for slow servers [moved shards 14 times in nine minutes](design/windows-at-scale.md). Whether that helps is not known.
 - In windows, evaluation reads hot rows from the servers, and each optimizer makes its own process groups. With 200 ids a sample, an agent takes 2.8 GB under the default cache of 1 GiB.
 - A coordinator's metrics page shows all namespaces' job names without a token. `warm_start` can raise `FileMissing` while its source saves nonstop, and accepts another `num_embeddings`.
+- If a table is fetched with others and then not used, hooks on its `AccumulateGrad` node still run, and a multi-grad hook may fire with only `None`.
 - The example does not notice a text file that was cut inside its last cell.
 - A would-be third holder that is dropped for a full disk keeps its files, and so stays full.
 - False alarms: a shard to which a flush in windows has nothing to send still names the host as holding gradients; and, by reading, a torchft replica that died without sharing a term with the saver makes `resume` ask.
