@@ -72,6 +72,7 @@ Four of [the contradictions](design/contradictions.md) were settled by a narrowe
 - Mending skips a table that is being loaded.
 - A paused worker of `embank bench --free-rows --stride 4` once died without a message, just as the shell that had started the test ended. 600 more runs passed.
 - Two servers of the benchmark's PyTorch RPC peer once outlived a test that a time limit had ended.
+- A server that was starting once died of a SIGHUP whose sender was not found.
 - torchft stalls for 12 to 30 s at a lighthouse's restart.
 
 ### Checks
@@ -81,6 +82,8 @@ Four of [the contradictions](design/contradictions.md) were settled by a narrowe
 - Many new tests were not seen to fail without their change, above all those of the third holder, of salvage and of dates. Some timed tests of large rounds did not run 50 times.
 - [The first outside audit](design/audit-runs.md) of windows and the third holder found one wrong answer, which is fixed, and no loss. It aimed 194 faults at windows, and upgraded four clusters of `6778d184`.
   313 older [verdicts](../testing/audit/verdicts.md) are still of the code before the rules. The campaigns of 1,000 faults, 200 power cuts and 20,000 seeds have not run.
+- [A second audit](design/audit-runs.md#the-audit-of-the-data-path), of the later data path, found that [hot copies could count a flush twice](bugs/jobs/flush-counts-twice-in-hot-copies.md), which is fixed. Neither audit had PyTorch jobs, forks or tokens.
+- The simulator's `windows` seed 7500180 fails the read bound. By its trace, the lookup is of the simulated second thread, which lacks the trainer's hot copies that a real one gets. The simulator is not mended.
 - Of 300 new twin seeds one exceeds its tolerance by rounding: plain PyTorch drifts as far from a change of one ulp.
 - Several new tests of teams and daily training ran fewer than 50 times, and many were not seen to fail without their change.
 - `test_a_killed_host_is_given_up_long_before_the_timeout_and_a_paused_one_is_not` once took a paused host for gone, on busy cores. Nearly 700 tries did not repeat it.
