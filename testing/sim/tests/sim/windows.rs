@@ -47,7 +47,7 @@ fn assert_caught_calmly(write_bound: u32, bug: Bug, reasons: &[&str]) {
 
 #[test]
 fn a_job_in_windows_keeps_the_promises_and_the_bits_of_a_calm_run_through_any_fault() {
-    let counters = all_seeds(Mode::Windows, 230);
+    let counters = all_seeds(Mode::Windows, 320);
     assert_eq!(Mode::Windows.run(0), Mode::Windows.run(0), "a seed replays exactly");
     for (what, least) in [
         ("runs compared with a calm one to the end", 50),
@@ -57,7 +57,7 @@ fn a_job_in_windows_keeps_the_promises_and_the_bits_of_a_calm_run_through_any_fa
         ("steps at stride 8", 1000),
         ("steps at stride 16", 300),
         ("steps in windows after a ramp", 500),
-        ("exits from windows for their lag", 3),
+        ("exits from windows for their lag", 4),
         ("hot rows served", 20_000),
         ("cooled rows served", 2000),
         ("moves checked", 3000),
