@@ -89,4 +89,4 @@ On such a job windows lose. Starting the sum during `backward()`, or sending it 
 
 ## What it cost
 
-330 core-hours. About 78 of them were wasted: the first cluster stood idle for seven minutes after its last run, before we gave it back.
+330 core-hours. About 78 of them were wasted: the first cluster stood idle for nearly eight minutes after its last run, before we gave it back.
