@@ -38,7 +38,7 @@ from embank._errors import Denied, Error, HostMissing, TableNotFound
 from embank._generations import AnnouncedLoad
 from embank._harms import Harms
 from embank._imports import Import
-from embank._job import AllReduce, Job, Seat, Updates
+from embank._job import AllReduce, Job, TrainerSeat, Updates
 from embank._moment import Moment
 from embank._restores import Restores
 from embank._saves import Save
@@ -126,7 +126,7 @@ class Client:
         self._connecting = threading.Lock()
         self._closed, self._connected_at = False, time.time()
         self._jobs: dict[str, Job] = {}  # By the names of their tables.
-        self._seats: list[Seat] = []  # Its latest ones in jobs that have had other trainers.
+        self._seats: list[TrainerSeat] = []  # Its latest ones in jobs that have had other trainers.
         self._named: dict[str, dict[str, Any]] = {}  # For each table, the settings that callers have given.
         self._harms = Harms()
         # Those of its tables' modules, if there are any: see `embank.torch.modules._paddings`.

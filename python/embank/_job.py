@@ -27,7 +27,7 @@ _MOST_FREE_RUNNING_HOSTS = 64
 _LONGEST_HOST_TIMEOUT = 10**9
 
 
-class Seat(NamedTuple):
+class TrainerSeat(NamedTuple):
     """A trainer's place in a job."""
 
     job: str
@@ -223,7 +223,10 @@ class Job:
     def _note_seat(self) -> None:
         if self.hosts * self.trainers > 1 or self.term is not None:
             client, term = self.tables[0].client, None if self.term is None else int(self.term)
-            client._seats = [*client._seats[-999:], Seat(self.name, term, int(self.host), int(self.trainer))]
+            client._seats = [
+                *client._seats[-999:],
+                TrainerSeat(self.name, term, int(self.host), int(self.trainer)),
+            ]
 
     def close(self) -> None:
         """Leave the job and flush. Its tables go back to the client's own cache. Closing again does nothing.

@@ -177,7 +177,7 @@ def _parser() -> argparse.ArgumentParser:
 
     member = command("member", "be one recording trainer of a job whose members change", loaded=False)
     member.add_argument("--name", required=True, help="unique in the run")
-    member.add_argument("--seat", type=lambda text: members.Seat(**json.loads(text)), required=True)
+    member.add_argument("--seat", type=lambda text: members.MemberSeat(**json.loads(text)), required=True)
 
     rank = command("rank", "be one recording rank of a job that saves and publishes", loaded=False)
     rank.add_argument("attempt", type=int)

@@ -204,7 +204,7 @@ def test_optimizers_of_one_model_share_a_step(client, tmp_path):
 
 
 def test_a_publisher_that_is_held_up_takes_no_later_rows(client, tmp_path, monkeypatch):
-    job, ask = Job(client.table("ads", 8)), _publish.Cut.ask_shards
+    job, ask = Job(client.table("ads", 8)), _publish.SnapshotPoint.ask_shards
     job.train(3)
     job.optimizer.drain()
     rows = job.rows()
@@ -215,7 +215,7 @@ def test_a_publisher_that_is_held_up_takes_no_later_rows(client, tmp_path, monke
             successor.table("ads").update(IDS, np.ones((len(IDS), 8), np.float32))
         return moments
 
-    monkeypatch.setattr(_publish.Cut, "ask_shards", ask_and_pause)
+    monkeypatch.setattr(_publish.SnapshotPoint, "ask_shards", ask_and_pause)
     publish(tmp_path, job.model, dtype="f32")
     assert rows_in(Reader(tmp_path)) == rows
 

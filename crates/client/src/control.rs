@@ -207,7 +207,7 @@ impl ControlClient {
             if may_have_stopped && timeout(patience, self.are_all_stopped(all)).await == Ok(true) {
                 return Ok(None);
             }
-            match self.try_routes(&Attempts::default()).await {
+            match self.try_routes(&CallProgress::default()).await {
                 Ok(routes) if routes.cluster == cluster => *servers.borrow_mut() = routes.addresses,
                 Ok(_) => return Err(Cause::ClusterReplaced.into()),
                 Err(_) => {}
@@ -300,8 +300,12 @@ impl ControlClient {
     }
 
     /// Repeats `attempt`, on `shard` or else on a coordinator, for as long as it is unavailable.
-    fn retry<T>(&self, shard: Option<ShardId>, attempt: impl AsyncFn(&Attempts) -> Result<T>) -> Result<T> {
-        let so_far = Attempts::default();
+    fn retry<T>(
+        &self,
+        shard: Option<ShardId>,
+        attempt: impl AsyncFn(&CallProgress) -> Result<T>,
+    ) -> Result<T> {
+        let so_far = CallProgress::default();
         let attempts = async {
             loop {
                 let patience = shard.map_or(Duration::MAX, |_| so_far.patience(SERVER_TIMEOUT));
@@ -353,7 +357,7 @@ impl ControlClient {
     }
 
     /// Asks each coordinator in turn. An answer that may be out of date is taken only if none has a better one.
-    async fn try_coordinators(&self, call: &Call, so_far: &Attempts) -> Result<Answer> {
+    async fn try_coordinators(&self, call: &Call, so_far: &CallProgress) -> Result<Answer> {
         let (first, count) = (self.preferred.load(Relaxed), self.coordinators.len());
         let (mut old, mut warnings) = (Vec::new(), Vec::new());
         let (mut denials, mut has_answer) = (0, false);
@@ -430,7 +434,7 @@ impl ControlClient {
         format!("no answer from {}", self.coordinators.join(", "))
     }
 
-    async fn try_routes(&self, so_far: &Attempts) -> Result<Routes> {
+    async fn try_routes(&self, so_far: &CallProgress) -> Result<Routes> {
         match self.try_coordinators(&Call::Watch, so_far).await? {
             Answer::Routes(routes) => Ok(self.known_routes.lock().insert(routes).clone()),
             other => Err(unexpected(other)),
@@ -441,7 +445,7 @@ impl ControlClient {
         &self,
         shard: ShardId,
         call: &ServerCall,
-        so_far: &Attempts,
+        so_far: &CallProgress,
     ) -> Result<ServerAnswer> {
         let known = self.known_routes.lock().clone();
         let mut routes = match known {
@@ -469,7 +473,7 @@ impl ControlClient {
         routes: &Routes,
         shard: ShardId,
         call: &ServerCall,
-        so_far: &Attempts,
+        so_far: &CallProgress,
     ) -> Result<ServerAnswer> {
         let address = routes
             .address(shard)
@@ -496,7 +500,7 @@ impl ControlClient {
             };
             if is_due {
                 // The call needs no coordinator, so their troubles are not its own.
-                let _ = self.try_routes(&Attempts::default()).await;
+                let _ = self.try_routes(&CallProgress::default()).await;
             }
             let is_news =
                 |new: &Routes| new.revision > old.revision && new.address(shard) != old.address(shard);
@@ -537,7 +541,7 @@ impl ControlClient {
 
 /// How one call has fared so far.
 #[derive(Default)]
-struct Attempts {
+struct CallProgress {
     failures: Cell<u32>,
     /// Why the last attempt failed.
     trouble: RefCell<Option<String>>,
@@ -547,7 +551,7 @@ struct Attempts {
     awaited: RefCell<Option<(String, Instant)>>,
 }
 
-impl Attempts {
+impl CallProgress {
     fn patience(&self, at_first: Duration) -> Duration {
         at_first * (self.failures.get() + 1)
     }

@@ -3,6 +3,7 @@
 //! A [`server`] drives replicas, and a [`coordinator`] drives placement. Neither decides anything
 //! that safety depends on: they carry messages, which may always be lost, and tell the time.
 
+mod connection_slots;
 pub mod coordinator;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
@@ -16,7 +17,6 @@ pub mod metrics;
 mod open_files;
 mod pings;
 mod planted_bugs;
-mod seats;
 pub mod server;
 
 pub use listeners::Addresses;

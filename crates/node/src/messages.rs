@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use embank_placement::{ClusterMap, CoordinatorId, HeartbeatAck, Incarnation, MapChange, Mark, Report};
+use embank_placement::{ClusterMap, CommitMark, CoordinatorId, HeartbeatAck, Incarnation, MapChange, Report};
 use embank_rows::ShardId;
 use embank_wire::status::{ExpiryLag, Usage};
 use embank_wire::{ClusterId, RoundTimes, ServerId};
@@ -33,7 +33,7 @@ pub(crate) struct Join {
     /// takes a new identity.
     pub is_empty: bool,
     /// With `opening`: the marks that it has saved.
-    pub marks: Vec<Mark>,
+    pub marks: Vec<CommitMark>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -104,7 +104,7 @@ pub(crate) enum Purpose {
     /// Passes a map on: a coordinator may have failed before it had told both servers.
     RelayMap(#[serde(deserialize_with = "embank_wire::strict")] Arc<ClusterMap>),
     /// Hands marks to a witness.
-    StoreMarks { marks: Vec<Mark> },
+    StoreMarks { marks: Vec<CommitMark> },
     /// Asks for a witness's marks, since the map may not have its address. They are the answer.
     FetchMarks(Witness),
     /// A primary checks that the path carries large packets. The answer is the same bytes.

@@ -9,7 +9,7 @@
 use embank_rows::ShardId;
 
 use crate::map::{ClusterMap, ColdStart, Member};
-use crate::marks::Mark;
+use crate::marks::CommitMark;
 use crate::monitor::Monitor;
 
 /// How many the map remembers. Each takes about 60 bytes.
@@ -33,7 +33,7 @@ pub(crate) fn note(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId, prim
 /// The map with a new history, if some shard is now known to have gone on from old disks.
 pub(crate) fn own_up(map: &ClusterMap, monitor: &Monitor) -> Option<ClusterMap> {
     // Nearly all marks are of the active epochs.
-    let is_late = |mark: &&Mark| {
+    let is_late = |mark: &&CommitMark| {
         let active = map.shards.get(mark.shard.0 as usize).and_then(|placement| placement.active);
         active.is_some_and(|active| mark.committed.epoch < active.epoch)
     };

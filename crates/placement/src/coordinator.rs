@@ -25,7 +25,7 @@ use crate::intents::KnownIntents;
 use crate::lateness::Evidence;
 use crate::lineage::Relation;
 use crate::map::{ClusterMap, CoordinatorId, Incarnation, Intent, Member, Pair, Placement, ServerState};
-use crate::marks::Mark;
+use crate::marks::CommitMark;
 use crate::monitor::{Dial, Monitor};
 use crate::planted_bugs::create_cluster;
 use crate::report::{HeartbeatAck, ReplicaReport, Report, RowsHeld, SomeTables};
@@ -156,7 +156,7 @@ impl Coordinator {
         now: Time,
         member: Member,
         shards: Vec<ShardId>,
-        marks: &[Mark],
+        marks: &[CommitMark],
     ) -> bool {
         self.tick(now);
         self.monitor.handle_marks(marks);

@@ -53,7 +53,7 @@ pub use map::{
 };
 pub use map_change::MapChange;
 pub use map_pace::MapPace;
-pub use marks::{Mark, Marks};
+pub use marks::{CommitMark, CommitMarks};
 pub use report::{FollowerStatus, HeartbeatAck, ReplicaReport, Report, RowsHeld, SomeTables, Space, Waits};
 pub use reporter::{MapSaves, Reporter};
 pub use slow_servers::{Culprit, Standing};

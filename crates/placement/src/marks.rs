@@ -28,7 +28,7 @@ const MAX_INTERVAL: Duration = Duration::from_secs(20);
 
 /// A primary's word that a position was committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mark {
+pub struct CommitMark {
     /// Its shard.
     pub shard: ShardId,
     /// The run that said so.
@@ -37,7 +37,7 @@ pub struct Mark {
     pub committed: Position,
 }
 
-impl Mark {
+impl CommitMark {
     /// How often a witness is told.
     pub fn interval(map: &ClusterMap) -> Duration {
         (map.settings.failure_timeout * INTERVAL_TIMEOUTS).min(MAX_INTERVAL)
@@ -49,9 +49,9 @@ impl Mark {
         map: &ClusterMap,
         holder: Member,
         replicas: &[ReplicaReport],
-    ) -> Vec<Mark> {
+    ) -> Vec<CommitMark> {
         let primaries = replicas.iter().filter(|replica| replica.backup.is_some());
-        let marks = primaries.map(|it| Mark { shard: it.shard, holder, committed: it.committed });
+        let marks = primaries.map(|it| CommitMark { shard: it.shard, holder, committed: it.committed });
         marks.filter(|mark| is_beyond(mark, map) && !map.names(mark.shard, witness)).collect()
     }
 
@@ -85,11 +85,11 @@ impl Mark {
 
 /// The highest mark of each shard.
 #[derive(Debug, Default)]
-pub struct Marks(BTreeMap<ShardId, Mark>);
+pub struct CommitMarks(BTreeMap<ShardId, CommitMark>);
 
-impl Marks {
+impl CommitMarks {
     /// Returns whether any of them is news.
-    pub fn add(&mut self, marks: &[Mark]) -> bool {
+    pub fn add(&mut self, marks: &[CommitMark]) -> bool {
         let mut has_news = false;
         for mark in marks {
             if self.0.get(&mark.shard).is_none_or(|known| known.committed < mark.committed) {
@@ -106,12 +106,12 @@ impl Marks {
         mark.is_from(active).then_some(mark.committed)
     }
 
-    pub(crate) fn of(&self, shard: ShardId) -> Option<&Mark> {
+    pub(crate) fn of(&self, shard: ShardId) -> Option<&CommitMark> {
         self.0.get(&shard)
     }
 
     /// Those that say more than `map` does.
-    pub fn beyond(&self, map: Option<&ClusterMap>) -> Vec<Mark> {
+    pub fn beyond(&self, map: Option<&ClusterMap>) -> Vec<CommitMark> {
         self.0.values().filter(|mark| map.is_none_or(|map| is_beyond(mark, map))).copied().collect()
     }
 }
@@ -129,20 +129,20 @@ impl MarkSender {
         map: &ClusterMap,
         me: Member,
         replicas: &[ReplicaReport],
-    ) -> Vec<(ServerId, Vec<Mark>)> {
-        if now < *self.sent.get_or_insert(now) + Mark::interval(map) {
+    ) -> Vec<(ServerId, Vec<CommitMark>)> {
+        if now < *self.sent.get_or_insert(now) + CommitMark::interval(map) {
             return Vec::new();
         }
         self.sent = Some(now);
         let for_witness = |server| {
-            let its = Mark::for_witness(server, map, me, replicas);
+            let its = CommitMark::for_witness(server, map, me, replicas);
             (!its.is_empty()).then_some((server, its))
         };
         witnesses(map, me.server).filter_map(for_witness).collect()
     }
 }
 
-fn is_beyond(mark: &Mark, map: &ClusterMap) -> bool {
+fn is_beyond(mark: &CommitMark, map: &ClusterMap) -> bool {
     map.committed.get(mark.shard.0 as usize).is_some_and(|&recorded| recorded < mark.committed)
         || map.cold_starts.iter().any(|start| mark.refutes(start, map))
 }

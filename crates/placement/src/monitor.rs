@@ -32,7 +32,7 @@ use crate::lateness::{Evidence, Sample};
 use crate::map::{
     ClusterMap, Contact, Incarnation, Member, Pair, Placement, Position, ServerEntry, ServerState,
 };
-use crate::marks::{Mark, Marks};
+use crate::marks::{CommitMark, CommitMarks};
 use crate::reachability::EXCUSED_TIMEOUTS;
 use crate::report::{FollowerStatus, ReplicaReport, Report, RowsHeld};
 use crate::slow_servers::{Culprit, SlowServers, Standing};
@@ -82,9 +82,9 @@ pub(crate) struct Monitor {
     /// The highest commit reported for each shard.
     known_committed: BTreeMap<ShardId, Position>,
     /// And the highest that a witness has passed on.
-    marks: Marks,
+    marks: CommitMarks,
     /// And what holders last reported before they restarted. A leader that is younger than we are has not heard that.
-    last_words: Marks,
+    last_words: CommitMarks,
     slow_servers: SlowServers,
     /// Silence counts only from here: before it, we were not running ourselves.
     listening_since: Time,
@@ -142,8 +142,8 @@ impl Monitor {
             known_committed,
             first_returns: BTreeMap::new(),
             out_of_reach: BTreeMap::new(),
-            marks: Marks::default(),
-            last_words: Marks::default(),
+            marks: CommitMarks::default(),
+            last_words: CommitMarks::default(),
             slow_servers: SlowServers::new(timeout, now),
             listening_since: now,
             stood_by: now,
@@ -174,7 +174,7 @@ impl Monitor {
         !has_reported
     }
 
-    pub fn handle_marks(&mut self, marks: &[Mark]) {
+    pub fn handle_marks(&mut self, marks: &[CommitMark]) {
         self.marks.add(marks);
     }
 
@@ -203,8 +203,9 @@ impl Monitor {
         self.starting.remove(&report.member);
         if let Some(ended) = self.servers.get(&report.member.server).filter(|_| previous.is_none()) {
             let Report { member: holder, ref replicas, .. } = ended.report;
-            let marks = replicas.iter().map(|it| Mark { shard: it.shard, holder, committed: it.committed });
-            let held = |mark: &Mark| {
+            let marks =
+                replicas.iter().map(|it| CommitMark { shard: it.shard, holder, committed: it.committed });
+            let held = |mark: &CommitMark| {
                 let active = map.shards.get(mark.shard.0 as usize).and_then(|placement| placement.active);
                 active.is_some_and(|pair| mark.is_from(pair))
             };
@@ -564,7 +565,7 @@ impl Monitor {
     }
 
     /// The most that we have heard of `shard` from a holder that has restarted since.
-    pub fn last_word(&self, shard: ShardId) -> Option<&Mark> {
+    pub fn last_word(&self, shard: ShardId) -> Option<&CommitMark> {
         self.last_words.of(shard)
     }
 

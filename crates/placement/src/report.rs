@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::lineage::MapVersion;
 use crate::map::{ClusterMap, Contact, CoordinatorId, Member, Pair, Position};
-use crate::marks::Mark;
+use crate::marks::CommitMark;
 
 /// A server's heartbeat. Each is complete, so that a coordinator needs no memory of earlier ones.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -40,7 +40,7 @@ pub struct Report {
     /// Every replica that it has.
     pub replicas: Vec<ReplicaReport>,
     /// What it knows of other servers' shards, beyond the record in its map.
-    pub marks: Vec<Mark>,
+    pub marks: Vec<CommitMark>,
 }
 
 /// The room that a server has for more rows.

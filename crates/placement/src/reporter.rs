@@ -8,7 +8,7 @@ use crate::hang_limit::HangLimit;
 use crate::lineage::MapVersion;
 use crate::map::{ClusterMap, ClusterSettings, Contact, CoordinatorId, Member, Pair};
 use crate::map_relay::MapRelay;
-use crate::marks::{Mark, MarkSender, Marks};
+use crate::marks::{CommitMark, CommitMarks, MarkSender};
 use crate::reachability::Reachability;
 use crate::report::{HeartbeatAck, ReplicaReport, Report, Space, summary};
 use crate::server_maps::ServerMaps;
@@ -34,7 +34,7 @@ pub struct Reporter {
     is_stuck: bool,
     relay: MapRelay,
     /// Of the shards that this server is a witness for.
-    marks: Marks,
+    marks: CommitMarks,
     mark_sender: MarkSender,
     reachability: Reachability,
     settings: ClusterSettings,
@@ -73,7 +73,7 @@ impl Reporter {
             map_saves: MapSaves::Work,
             is_stuck: false,
             relay: MapRelay::default(),
-            marks: Marks::default(),
+            marks: CommitMarks::default(),
             mark_sender: MarkSender::default(),
             reachability: Reachability::default(),
             settings: ClusterSettings::new(0, 0),
@@ -139,18 +139,18 @@ impl Reporter {
     }
 
     /// The witnesses to tell how far this server's shards have got. Call it after each report.
-    pub fn poll_marks_to_send(&mut self, now: Time) -> Vec<(ServerId, Vec<Mark>)> {
+    pub fn poll_marks_to_send(&mut self, now: Time) -> Vec<(ServerId, Vec<CommitMark>)> {
         let Some(map) = self.maps.newest() else { return Vec::new() };
         self.mark_sender.poll(now, map, self.last.member, &self.last.replicas)
     }
 
     /// Takes another server's marks, or those that an earlier run saved. Returns whether [`Self::marks`] should be saved.
-    pub fn handle_marks(&mut self, marks: &[Mark]) -> bool {
+    pub fn handle_marks(&mut self, marks: &[CommitMark]) -> bool {
         self.marks.add(marks)
     }
 
     /// What this server knows of others' shards, beyond the record in its map.
-    pub fn marks(&self) -> Vec<Mark> {
+    pub fn marks(&self) -> Vec<CommitMark> {
         self.marks.beyond(self.maps.newest().map(Arc::as_ref))
     }
 

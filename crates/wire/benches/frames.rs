@@ -61,7 +61,7 @@ fn requests(connection: u64, shard: u32, step: u64, count: u64) -> [Request; 2] 
     let push =
         Push { writer, sequence, tag: Some(tag), rows: pushed.finish(), author, is_solo: false, held: 900 };
     let claims = PerTable::all(Claim::Settled(Generation(1)));
-    let attempt = Attempt { claims, progress: progress.clone(), ..Attempt::default() };
+    let attempt = PushAttempt { claims, progress: progress.clone(), ..PushAttempt::default() };
     let kind =
         ReadKind::Ahead { step: Step(step + 2), forecast: Some(InForecast { job, host: 100, place: 0 }) };
     let (id, writer) = (RequestId(sequence.0), Some(writer));

@@ -57,13 +57,13 @@ pub struct InForecast {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "one for each list of the forecast")]
 pub struct Overlap {
-    pub pushes: Marks,
-    pub reads: Marks,
+    pub pushes: RowMarks,
+    pub reads: RowMarks,
 }
 
 /// A bit for each row of a list. A row that it says nothing about counts as marked, which is always safe.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Marks(#[serde(with = "crate::zero_copy")] pub(crate) Bytes);
+pub struct RowMarks(#[serde(with = "crate::zero_copy")] pub(crate) Bytes);
 
 impl Forecast {
     /// The size of its lists.
@@ -163,7 +163,7 @@ impl Overlap {
     /// Copies of some `overlaps`, which keep no log entry in memory.
     pub fn copies(overlaps: &[Self]) -> Vec<Self> {
         let mut marks = Vec::with_capacity(overlaps.iter().map(Self::bytes).sum());
-        let mut add = |more: &Marks| {
+        let mut add = |more: &RowMarks| {
             marks.extend_from_slice(&more.0);
             marks.len()
         };
@@ -175,8 +175,8 @@ impl Overlap {
     fn cut(marks: Vec<u8>, ends: Vec<(usize, usize)>) -> Vec<Self> {
         let (marks, mut start) = (Bytes::from(marks), 0);
         let overlap = |(middle, end)| Self {
-            pushes: Marks(marks.slice(std::mem::replace(&mut start, end)..middle)),
-            reads: Marks(marks.slice(middle..end)),
+            pushes: RowMarks(marks.slice(std::mem::replace(&mut start, end)..middle)),
+            reads: RowMarks(marks.slice(middle..end)),
         };
         ends.into_iter().map(overlap).collect()
     }
@@ -187,7 +187,7 @@ impl Overlap {
     }
 }
 
-impl Marks {
+impl RowMarks {
     /// Their size.
     pub fn bytes(&self) -> usize {
         self.0.len()
@@ -235,7 +235,7 @@ mod tests {
         ids.map(|id| (TableId(table), RowId(id))).collect()
     }
 
-    fn marked(marks: &Marks, places: Range<usize>) -> usize {
+    fn marked(marks: &RowMarks, places: Range<usize>) -> usize {
         places.filter(|&place| marks.has(place)).count()
     }
 
@@ -258,6 +258,6 @@ mod tests {
 
     #[test]
     fn without_marks_every_row_counts_as_marked() {
-        assert_eq!(marked(&Marks::default(), 0..20), 20);
+        assert_eq!(marked(&RowMarks::default(), 0..20), 20);
     }
 }

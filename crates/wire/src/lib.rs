@@ -52,7 +52,7 @@ pub use cluster::{
 };
 pub use columns::{MAX_REQUEST_FRAME_BYTES, MAX_ROWS_BYTES, MAX_TABLES_NAMED};
 pub use error::{Absence, Cause, DeltaFault, Error, FileFault, Full, Lost, Outage, Result};
-pub use forecast::{Forecast, InForecast, Marks, Overlap, RowList, RowListBuilder};
+pub use forecast::{Forecast, InForecast, Overlap, RowList, RowListBuilder, RowMarks};
 pub use generation::{Claim, Fence, FenceStage, Generation, Moment};
 pub use grant::{Grant, TokenId};
 pub use hello::{Hello, Role, Secret, Welcome};
@@ -66,7 +66,7 @@ pub use namespace::Namespace;
 pub use per_table::PerTable;
 pub use protobuf::strict;
 pub use push::{
-    Attempt, Author, Contents, EarlierPush, Part, Push, PushedBlock, PushedRow, PushedRows,
+    Author, Contents, EarlierPush, Part, Push, PushAttempt, PushedBlock, PushedRow, PushedRows,
     PushedRowsBuilder, Rates, RoundTag, UpdateAt, UpdateReader,
 };
 pub use read::{

@@ -13,12 +13,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::cluster::{ClusterId, History, JobId, LogIndex, Routes};
 use crate::error::{Cause, Error, Full};
-use crate::forecast::{InForecast, Marks};
+use crate::forecast::{InForecast, RowMarks};
 use crate::generation::{Claim, Generation};
 use crate::lineage::Landmark;
 use crate::malformed::Malformed;
 use crate::per_table::PerTable;
-use crate::push::{Attempt, Author, Part, Push};
+use crate::push::{Author, Part, Push, PushAttempt};
 use crate::read::{FoundRows, OpenTables, TableNews, WantedRows};
 use crate::table_map::{TableMap, TableSet};
 use crate::watermark::Progress;
@@ -85,7 +85,7 @@ pub enum RequestBody {
     /// For a new writer: [`ReplyBody::Opened`]. A repeat opens one more, which expires unused.
     Open(RequestId),
     /// To apply gradients: [`ReplyBody::Acknowledged`], or [`ReplyBody::Closed`] if the writer is.
-    Push(Push, Attempt),
+    Push(Push, PushAttempt),
     /// To settle for good which of a writer's pushes count: [`ReplyBody::Closed`].
     Close(WriterId),
     /// For rows: [`ReplyBody::Rows`].
@@ -213,7 +213,7 @@ pub struct Rows {
     /// In the order asked for.
     pub found: FoundRows,
     /// For the first rows of a forecast: which of its [`Forecast::pushes`] some host will peek at.
-    pub peeked: Marks,
+    pub peeked: RowMarks,
     /// The shard had no room to keep the job's forecasts, so other rows are peeked at than in another run.
     pub has_forgotten_forecast: bool,
     /// For a peek: some host's first part [breaks its forecast](crate::RoundTag::breaks_forecast). Rows of exactly trained
@@ -368,7 +368,7 @@ pub enum Refusal {
     #[error("the job's hosts have yet to agree on the generations of their tables")]
     Disagreed(Vec<(TableId, Claim)>),
     /// Send that table's whole rows again as merged updates, under the same sequence numbers. It has a retention, or after
-    /// [`Attempt::alone_since`] it has had an outside write, a removal or a reset of its optimizer's state.
+    /// [`PushAttempt::alone_since`] it has had an outside write, a removal or a reset of its optimizer's state.
     #[error("somebody else has changed the table")]
     NotAlone(TableId),
     /// That host takes the round's step as [skipped](crate::RoundTag::is_skipped). Take the step back on all shards, and send

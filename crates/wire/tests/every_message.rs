@@ -10,8 +10,8 @@ use embank_wire::Access::{Operator, Owner, Reader, Worker};
 use embank_wire::control::{Call, ServerCall};
 use embank_wire::transfer::TransferRequest;
 use embank_wire::{
-    Access, Attempt, Catalog, Contents, Denial, Grant, Message, Permit, Push, PushedRow, PushedRowsBuilder,
-    Reach, Read, Request, RequestBody, Role, Shape, TableInfo, TokenId, WantedRowsBuilder,
+    Access, Catalog, Contents, Denial, Grant, Message, Permit, Push, PushAttempt, PushedRow,
+    PushedRowsBuilder, Reach, Read, Request, RequestBody, Role, Shape, TableInfo, TokenId, WantedRowsBuilder,
 };
 use serde::de::value::{self, MapDeserializer, SeqDeserializer};
 use serde::de::{
@@ -230,7 +230,7 @@ fn every_request_is_refused_to_whoever_may_not_make_it() {
     for (body, needs, names_table) in [
         (RequestBody::Open(Default::default()), Worker, false),
         (RequestBody::Close(Default::default()), Worker, false),
-        (RequestBody::Push(push, Attempt::default()), Worker, true),
+        (RequestBody::Push(push, PushAttempt::default()), Worker, true),
         (RequestBody::Read(Read { writer: Some(Default::default()), ..read.clone() }), Worker, true),
         (RequestBody::Read(read), Reader, true),
     ] {

@@ -14,7 +14,7 @@ import embank
 from testing.audit.cluster import BEACON, Cluster
 from testing.audit.faults import Faults
 from testing.audit.hosts import Host, Process, await_ready
-from testing.audit.jobs.members import COLUMNS, IDS, WRITE_BOUND, Seat, terms_file
+from testing.audit.jobs.members import COLUMNS, IDS, WRITE_BOUND, MemberSeat, terms_file
 
 HELD = embank.Staleness(read_bound=64, write_bound=WRITE_BOUND, adaptive=False)
 EXACT = embank.Staleness(write_bound=WRITE_BOUND, slack=0.0)
@@ -133,7 +133,7 @@ class Launcher:
         self._await("new term", "trains")
 
     def _start(self, life: _Life, trainer: int, trainers: int) -> Process:
-        seat = Seat(self._job, self._synchronous, life.number, trainer, trainers, self._columns)
+        seat = MemberSeat(self._job, self._synchronous, life.number, trainer, trainers, self._columns)
         self._columns += 1
         out, name = self._cluster.plan.out, f"{self._name(life)}.trainer{trainer}"
         command = [sys.executable, "-m", "testing.audit", "member", str(out), "--name", name]

@@ -25,7 +25,7 @@ T = TypeVar("T")
 
 
 @dataclass(frozen=True)
-class Seat:
+class MemberSeat:
     """A trainer's place for as long as it lives."""
 
     job: str
@@ -46,7 +46,7 @@ def terms_file(out: Path, job: str) -> Path:
 class Member:
     """Takes steps, and regroups whenever a new term includes its host. On SIGTERM it closes the job."""
 
-    def __init__(self, recorder: Recorder, seat: Seat, out: Path) -> None:
+    def __init__(self, recorder: Recorder, seat: MemberSeat, out: Path) -> None:
         self._recorder, self._seat, self._terms = recorder, seat, terms_file(out, seat.job)
         self._steps, self._first_step, self._leaving = 0, 0, False
         signal.signal(signal.SIGTERM, lambda *_: setattr(self, "_leaving", True))

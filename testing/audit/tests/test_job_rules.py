@@ -66,7 +66,7 @@ class Story:
             self.add(f"calm-{who}", kind, **facts)
 
     def member(self, kind: str, count: int = 0, **facts: Any) -> None:
-        seat = members.Seat("changing", synchronous=True, life=1, trainer=0, trainers=1, column=0)
+        seat = members.MemberSeat("changing", synchronous=True, life=1, trainer=0, trainers=1, column=0)
         self.add("member", kind, seat=seat, values=np.full((1, 1), count), **facts)
 
     def joint_step(self) -> None:

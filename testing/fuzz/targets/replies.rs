@@ -10,7 +10,7 @@ use embank_fuzz::{Host, catalog, seed, values};
 use embank_rows::{Batch, RowId, ShardId, Version};
 use embank_shard::{Listener, LogEntry, Round, Shard};
 use embank_wire::{
-    Claim, FoundRows, History, Landmark, Marks, News, Reply, ReplyBody, Request, RequestBody, TableNews,
+    Claim, FoundRows, History, Landmark, RowMarks, News, Reply, ReplyBody, Request, RequestBody, TableNews,
 };
 
 /// Raw bytes almost never get a host far, so a real shard answers in between.
@@ -27,7 +27,7 @@ enum Input {
     /// The trainer gives up on its call, and makes this one next.
     Call(u8),
     /// The honest answer to a read, but with these marks.
-    Peeked(Marks),
+    Peeked(RowMarks),
     /// The honest answer, as of this entry and with this news.
     News(Landmark, News),
 }
@@ -72,7 +72,7 @@ fn answer(shard: &mut Shard, Request { body, tables, heard, .. }: Request) -> Op
 fn write_seeds() {
     for kind in 0..16 {
         let honest = || std::iter::repeat_with(|| Input::Honest).take(20 + usize::from(kind));
-        let (rows, marks) = (Input::Rows(FoundRows::default()), Input::Peeked(Marks::default()));
+        let (rows, marks) = (Input::Rows(FoundRows::default()), Input::Peeked(RowMarks::default()));
         let inputs = honest().chain([marks]).chain(honest()).chain([rows]).chain(honest());
         seed("replies", &format!("loop-{kind}"), &[kind, kind / 4], inputs);
     }

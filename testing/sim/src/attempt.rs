@@ -22,7 +22,7 @@ use crate::rules::{self, CacheId};
 use crate::transcript::Caller;
 use crate::workload::{Batches, Workload};
 
-pub(crate) struct Attempt {
+pub(crate) struct WorkerLife {
     pub worker: usize,
     /// The hosts of one attempt at a synchronous job have the same.
     pub number: u64,
@@ -64,7 +64,7 @@ pub(crate) struct OpenTable {
     pub info: TableInfo,
 }
 
-impl Attempt {
+impl WorkerLife {
     pub fn new(worker: usize, number: u64, env: &mut Env) -> Self {
         Self::start(worker, number, env.plan.clone(), env)
     }

@@ -5,7 +5,7 @@ use std::fmt::Arguments;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_placement::{ClusterMap, HeartbeatAck, Mark, Member, Report};
+use embank_placement::{ClusterMap, CommitMark, HeartbeatAck, Member, Report};
 use embank_replica::{ConnectionId, PeerMessage};
 use embank_rows::ShardId;
 use embank_wire::{ClusterId, Reply, Request, ServerId, Time};
@@ -50,8 +50,8 @@ pub(crate) enum Message {
         message: PeerMessage,
     },
     /// A server is still reading its copies of these shards, and has found these marks.
-    Starting(Member, Vec<ShardId>, Vec<Mark>),
-    Marks(Vec<Mark>),
+    Starting(Member, Vec<ShardId>, Vec<CommitMark>),
+    Marks(Vec<CommitMark>),
     Report(Box<Report>),
     HeartbeatAck(HeartbeatAck),
     Map(Arc<ClusterMap>),

@@ -9,7 +9,7 @@ use embank_replica::{ConnectionId, Replica};
 use embank_rows::{Basis, Format, RowId, ShardId, TableId};
 use embank_shard::{LogEntry, Shard};
 use embank_wire::{
-    Attempt, Claim, Contents, Fence, FenceStage, Generation, History, PerTable, Push, PushedRow,
+    Claim, Contents, Fence, FenceStage, Generation, History, PerTable, Push, PushAttempt, PushedRow,
     PushedRowsBuilder, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId, Sequence, Shape, Time,
     WriterId,
 };
@@ -187,6 +187,6 @@ impl Load {
         }
         let push = Push { writer, sequence: Sequence(1), rows: rows.finish(), ..Push::default() };
         let claims = PerTable::all(Claim::Settled(self.generation));
-        RequestBody::Push(push, Attempt { claims, ..Attempt::default() })
+        RequestBody::Push(push, PushAttempt { claims, ..PushAttempt::default() })
     }
 }

@@ -11,8 +11,8 @@ use embank_rows::{Basis, Format, RowId, ShardId, TableId, Version, mix};
 use embank_shard::{Deletion, LogEntry, Shard, WriterState};
 use embank_wire::control::DeletionId;
 use embank_wire::{
-    Attempt, ClusterId, Contents, History, LogIndex, Push, PushedRow, PushedRowsBuilder, Reply, ReplyBody,
-    Request, RequestBody, RequestId, Shape, TableInfo, Time, WriterId,
+    ClusterId, Contents, History, LogIndex, Push, PushAttempt, PushedRow, PushedRowsBuilder, Reply,
+    ReplyBody, Request, RequestBody, RequestId, Shape, TableInfo, Time, WriterId,
 };
 
 use crate::oracle::read_row;
@@ -160,7 +160,7 @@ pub(crate) fn push_or_open(
             let gradient = vec![1.0; table.spec.dim];
             ids.for_each(|id| rows.add(PushedRow { id, updates: 1, occurrences: 1 }, &gradient, 0));
             let push = Push { writer, sequence: applied.next(), rows: rows.finish(), ..Push::default() };
-            RequestBody::Push(push, Attempt::default())
+            RequestBody::Push(push, PushAttempt::default())
         }
         _ => RequestBody::Open(RequestId(0)),
     }

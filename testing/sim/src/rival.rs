@@ -10,7 +10,7 @@ use embank_replica::{ConnectionId, Replica};
 use embank_rows::{ShardId, mix};
 use embank_shard::WriterState;
 use embank_wire::{
-    Attempt, ClusterId, JobId, Part, Push, Reply, ReplyBody, Request, RequestBody, RequestId, RoundTag,
+    ClusterId, JobId, Part, Push, PushAttempt, Reply, ReplyBody, Request, RequestBody, RequestId, RoundTag,
     Sequence, Step, Time, WriterId,
 };
 
@@ -73,5 +73,5 @@ fn part(writer: WriterId, sequence: Sequence, part: Part) -> RequestBody {
         ..RoundTag::default()
     };
     let push = Push { writer, sequence, tag: Some(tag), ..Push::default() };
-    RequestBody::Push(push, Attempt::default())
+    RequestBody::Push(push, PushAttempt::default())
 }

@@ -45,11 +45,11 @@ pub(crate) struct RollBacks {
 struct Part {
     next_turn: Time,
     writer: Option<WriterId>,
-    saves: Vec<Cut>,
+    saves: Vec<SavedRows>,
     /// What a reader has made of all deltas.
-    served: Cut,
+    served: SavedRows,
     /// A snapshot of all rows and one of the reader's next delta, each with what it has given so far.
-    reading: Option<[(Snapshot, Cut); 2]>,
+    reading: Option<[(Snapshot, SavedRows); 2]>,
     /// The hidden table that it fills.
     twin: TableId,
     /// How many of the save's rows that has been offered.
@@ -66,7 +66,7 @@ struct Part {
 
 /// A table's rows at one position.
 #[derive(Clone, Default)]
-struct Cut {
+struct SavedRows {
     table: TableId,
     position: LogIndex,
     /// Each as a block of its own.
@@ -183,15 +183,15 @@ impl Part {
     fn read(&mut self, state: &mut Shard, table: &TableInfo, target: Option<usize>, env: &mut Env) {
         let (position, floats) = (state.applied(), table.spec.row_floats());
         if self.reading.is_none() && position > self.served.position {
-            let mut begin = |base: &Cut| {
+            let mut begin = |base: &SavedRows| {
                 let snapshot = state.snapshot(&[(table.id, base.position)]).ok()?;
                 let mut rows = if snapshot.is_whole() { BTreeMap::new() } else { base.rows.clone() };
                 std::iter::from_fn(|| snapshot.next_removed())
                     .flat_map(|it| it.1)
                     .for_each(|id| _ = rows.remove(&id));
-                Some((snapshot, Cut { table: table.id, position, rows }))
+                Some((snapshot, SavedRows { table: table.id, position, rows }))
             };
-            self.reading = begin(&Cut::default()).zip(begin(&self.served)).map(Into::into);
+            self.reading = begin(&SavedRows::default()).zip(begin(&self.served)).map(Into::into);
         }
         let mut is_done = true;
         for (snapshot, cut) in self.reading.iter_mut().flatten() {
@@ -264,7 +264,7 @@ impl Part {
     }
 }
 
-impl Cut {
+impl SavedRows {
     fn add(&mut self, block: &RowBlock, floats: usize) {
         for row in block.rows(floats).expect("the block is sound") {
             let mut alone = RowBlockBuilder::default();

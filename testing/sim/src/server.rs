@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embank_placement::{
-    ClusterMap, Contact, Incarnation, Mark, Member, Relation, ReplicaReport, Reporter, Space,
+    ClusterMap, CommitMark, Contact, Incarnation, Member, Relation, ReplicaReport, Reporter, Space,
 };
 use embank_replica::{ConnectionId, Headroom, Output, Replica};
 use embank_rows::{ShardId, mix};
@@ -47,8 +47,8 @@ pub(crate) struct Server {
     pub saved_map: Option<Arc<ClusterMap>>,
     pub old_saved_map: Option<Arc<ClusterMap>>,
     /// The same for its marks of other servers' shards.
-    pub saved_marks: Vec<Mark>,
-    pub old_saved_marks: Vec<Mark>,
+    pub saved_marks: Vec<CommitMark>,
+    pub old_saved_marks: Vec<CommitMark>,
     /// Whether something other than its rows has filled its memory or its disk.
     pub headroom: Headroom,
     pub memory_budget_bytes: u64,

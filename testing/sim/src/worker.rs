@@ -14,7 +14,7 @@ use embank_wire::{
 };
 use rand::Rng;
 
-use crate::attempt::Attempt;
+use crate::attempt::WorkerLife;
 use crate::env::{Clock, Env, Event, Input, Message};
 use crate::frames;
 use crate::hosts::{CONNECTION_STRIDE, Host, host_of};
@@ -32,7 +32,7 @@ pub(crate) struct Worker {
     map: Arc<ClusterMap>,
     /// The shards whose outgoing primaries in that map have refused a request.
     handed_over: BTreeSet<ShardId>,
-    pub attempt: Attempt,
+    pub attempt: WorkerLife,
     pub trainers: Vec<Trainer>,
     /// All of the attempt's trainers have gone, and the one that is left closes the cache.
     is_closing: bool,
@@ -62,7 +62,7 @@ impl Worker {
             clock: Clock::new(env),
             map,
             handed_over: BTreeSet::new(),
-            attempt: Attempt::new(number, 0, env),
+            attempt: WorkerLife::new(number, 0, env),
             trainers: Vec::new(),
             is_closing: false,
             is_done: false,
@@ -105,7 +105,7 @@ impl Worker {
         };
         let next = match self.attempt.has_saved {
             true => self.attempt.resume(env),
-            false => Attempt::new(self.attempt.worker, number, env),
+            false => WorkerLife::new(self.attempt.worker, number, env),
         };
         let old = std::mem::replace(&mut self.attempt, next);
         for (table, stats) in old.stats() {

@@ -130,13 +130,13 @@ impl Lookup {
         lane: &mut Common,
         shard: &mut Shard,
         wanted: Option<&mut Wanted>,
-        marks: &mut Marks,
+        marks: &mut PlacesKnown,
     ) -> bool {
         if self.step > shard.step {
             return false;
         } else if shard.stepping.is_none() && shard.joints.get(self.cohort.id).is_none() {
             shard.join(lane, &self.cohort);
-            *marks = Marks::default();
+            *marks = PlacesKnown::default();
         }
         let Some(joint) = shard.joints.get(self.cohort.id) else { return false };
         // A read for a later step waits for the open round, and so for the slowest host. It has nothing for this one.
@@ -184,7 +184,7 @@ impl Lookup {
             let slots = shard.joints.get(cohort.id).expect("it was just looked at").slots_of(pack);
             planted!(Bug::IgnoresClock, let clocks = &Clocks::default());
             wanted.add_lacking(lane, slots, |&slot| slot, Some(clocks));
-            *marks = Marks::default();
+            *marks = PlacesKnown::default();
             if self.bound.is_none() {
                 wanted.add_news(shard);
             }
@@ -196,7 +196,7 @@ impl Lookup {
 
 /// Whether the entries know their places in all parked answers, or at least in those to the peek.
 #[derive(Default)]
-struct Marks {
+struct PlacesKnown {
     all: bool,
     peeked: bool,
 }
@@ -204,7 +204,7 @@ struct Marks {
 /// Serves every lookup that can be. The others ask for what they lack, unless a step is under way.
 pub(crate) fn serve(lane: &mut Common, shard: &mut Shard) {
     let mut wanted = shard.stepping.is_none().then(|| Wanted::new(shard.step, shard));
-    let (mut lookups, mut marks) = (std::mem::take(&mut shard.lookups), Marks::default());
+    let (mut lookups, mut marks) = (std::mem::take(&mut shard.lookups), PlacesKnown::default());
     // A compact row's rounding depends on its neighbours, so timing must not decide which lookups share a read. One
     // trainer's lookups have an order, and ask in it. Those of several are rounded alone instead.
     let takes_turns = shard.mode == Mode::Synchronous && lane.config.trainers() == 1;

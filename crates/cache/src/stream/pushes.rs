@@ -10,7 +10,7 @@ use std::time::Duration;
 use embank_rows::TableId;
 use embank_wire::timings::{WRITER_EXPIRY, WRITER_HEARTBEAT};
 use embank_wire::{
-    Attempt, Error, JobId, OversizedStep, Push, Refusal, RequestBody, RequestId, Sequence, Step, Subject,
+    Error, JobId, OversizedStep, Push, PushAttempt, Refusal, RequestBody, RequestId, Sequence, Step, Subject,
     Time, WriterId,
 };
 
@@ -348,7 +348,7 @@ impl Pushes {
             ..Push::default()
         };
         let alone_since = whole.as_ref().map(|whole| whole.alone_since.clone()).unwrap_or_default();
-        RequestBody::Push(push, Attempt { claims: claims.clone(), alone_since, ..Attempt::default() })
+        RequestBody::Push(push, PushAttempt { claims: claims.clone(), alone_since, ..PushAttempt::default() })
     }
 
     fn made_progress(&mut self, now: Time) {

@@ -54,13 +54,13 @@ struct Pending<D> {
     question: Question<D>,
     /// The most that the answer takes.
     answer_bytes: usize,
-    attempt: Option<Attempt>,
+    attempt: Option<LastSend>,
     was_sent: bool,
 }
 
 /// How things stood when a read was last sent.
 #[derive(Clone, Copy)]
-struct Attempt {
+struct LastSend {
     id: RequestId,
     sent_at: Time,
     writer: Incarnation,
@@ -173,7 +173,7 @@ impl<D> Reads<D> {
         if self.last_writer.replace(writer) != Some(writer) {
             self.earlier_writers = RequestId(id.0 - 1);
         }
-        pending.attempt = Some(Attempt {
+        pending.attempt = Some(LastSend {
             id,
             sent_at: now,
             writer,

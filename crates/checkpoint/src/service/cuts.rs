@@ -15,9 +15,9 @@ use crate::{Error, Result};
 const MAX_CUTS: usize = 64;
 
 #[derive(Default)]
-pub(super) struct Cuts(Mutex<HashMap<JobId, Cut>>);
+pub(super) struct PendingCuts(Mutex<HashMap<JobId, CutSnapshots>>);
 
-struct Cut {
+struct CutSnapshots {
     heard_at: Instant,
     shards: HashMap<ShardId, Held>,
 }
@@ -29,14 +29,16 @@ pub(super) struct Held {
     pub info: SnapshotInfo,
 }
 
-impl Cuts {
+impl PendingCuts {
     /// Of two copies of a call the first one's snapshot stays. Returns the counts of that.
     pub fn add(&self, cut: JobId, shard: ShardId, held: Held) -> Result<Vec<TableStats>> {
         let mut cuts = self.0.lock();
         if cuts.len() >= MAX_CUTS && !cuts.contains_key(&cut) {
             return Err(Error::unavailable("the server has too many saves under way"));
         }
-        let cut = cuts.entry(cut).or_insert_with(|| Cut { heard_at: Instant::now(), shards: HashMap::new() });
+        let cut = cuts
+            .entry(cut)
+            .or_insert_with(|| CutSnapshots { heard_at: Instant::now(), shards: HashMap::new() });
         Ok(cut.shards.entry(shard).or_insert(held).info.tables.clone())
     }
 

@@ -22,7 +22,7 @@ use embank_wire::transfer::{JobId, SnapshotInfo, TableStats, TransferReply, Tran
 use embank_wire::{Cause, Full, History, LogIndex, Mark, Namespace, Refusal};
 use parking_lot::Mutex;
 
-use self::cuts::{Cuts, Held};
+use self::cuts::{Held, PendingCuts};
 use self::job::{Job, Pacer, SnapshotReader};
 use self::turns::Turns;
 use self::weights::WeightsOnly;
@@ -53,7 +53,7 @@ pub struct TransferService {
     roots: CheckpointRoots,
     caller_timeout: Duration,
     jobs: Mutex<HashMap<JobId, Arc<Job>>>,
-    cuts: Cuts,
+    cuts: PendingCuts,
     turns: Arc<Turns>,
 }
 
@@ -64,7 +64,7 @@ impl TransferService {
             roots,
             caller_timeout,
             jobs: Mutex::default(),
-            cuts: Cuts::default(),
+            cuts: PendingCuts::default(),
             turns: Arc::default(),
         });
         let watched = Arc::downgrade(&service);

@@ -34,9 +34,9 @@ use embank_wire::{Access, Cause, Error, Role, Routes, ServerId, Time};
 
 use super::status::STORE_IS_SILENT;
 use super::{Coordinator, neighbours, removal};
+use crate::connection_slots::ConnectionSlot;
 use crate::guard::Guard;
 use crate::host;
-use crate::seats::Seat;
 
 /// The status is wanted most when the store is in trouble.
 const STORE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -54,7 +54,11 @@ const POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// A revoked token is remembered for this long after it has expired, since another node's clock may be behind.
 const CLOCK_SLACK_S: u64 = 24 * 3600;
 
-pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link, seat: &Seat) -> Result<()> {
+pub(super) async fn serve_connection(
+    coordinator: &Coordinator,
+    mut link: Link,
+    slot: &ConnectionSlot,
+) -> Result<()> {
     // The next call is sent after this, and nothing more is known of its age.
     let mut invited = link.opened;
     let (mut guard, access) = (Guard::new(link.permit.clone()), link.permit.access);
@@ -86,7 +90,7 @@ pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link, 
                     found => found,
                 }
             }
-            Call::Watch if seat.make_lasting() => return stream_routes(coordinator, link, guard).await,
+            Call::Watch if slot.make_lasting() => return stream_routes(coordinator, link, guard).await,
             Call::Watch => return send_routes_once(coordinator, link).await,
             Call::Status => {
                 let is_read = refresh(coordinator).await;

@@ -36,9 +36,9 @@ use self::map_feed::MapFeed;
 use self::map_store::MapStore;
 use self::map_sync::Jobs;
 use self::register::{FileRegister, Register};
+use crate::connection_slots::{ConnectionSlots, Use};
 use crate::listeners::{Addresses, Listeners};
 use crate::pings::{self, Ping, Target};
-use crate::seats::{Seats, Use};
 use crate::{RunState, RunStateReceiver, host, http, run_state_reaches};
 
 /// The most connections of workers and operators, whatever the limit on open files. It bounds their memory.
@@ -181,7 +181,7 @@ async fn serve(settings: CoordinatorConfig, ready: impl FnOnce(&str)) -> Result<
     }
     ready(&listeners.address);
 
-    let seats = Seats::new(0);
+    let slots = ConnectionSlots::new(0);
     loop {
         coordinator.placement.lock().tick(host::now());
         neighbours::note_exits(&coordinator);
@@ -189,18 +189,18 @@ async fn serve(settings: CoordinatorConfig, ready: impl FnOnce(&str)) -> Result<
             () = tokio::time::sleep(coordinator.map().settings.heartbeat() / 2) => {}
             link = listeners.links.accept() => {
                 let servers = coordinator.map().servers.len().max(settings.new_cluster.servers() as usize);
-                seats.set_room(listeners.open_files.for_callers(servers * FILES_A_SERVER).min(MAX_CALLERS));
-                let seat = match link.role {
+                slots.set_room(listeners.open_files.for_callers(servers * FILES_A_SERVER).min(MAX_CALLERS));
+                let slot = match link.role {
                     Role::Node => None,
-                    Role::Worker | Role::Operator => seats.take(Use::calls_of(&link)),
+                    Role::Worker | Role::Operator => slots.take(Use::calls_of(&link)),
                     // Only servers have rows to count.
                     Role::Counter | Role::Saver => continue,
                 };
                 let coordinator = coordinator.clone();
                 tokio::spawn(async move {
                     let peer = link.peer;
-                    let ended = match &seat {
-                        Some(seat) => seat.while_held(callers::serve_connection(&coordinator, link, seat)).await,
+                    let ended = match &slot {
+                        Some(slot) => slot.while_held(callers::serve_connection(&coordinator, link, slot)).await,
                         None => Some(servers::serve_connection(&coordinator, link).await),
                     };
                     tracing::debug!(%peer, ?ended, "a connection ended");

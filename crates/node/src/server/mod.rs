@@ -29,7 +29,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use embank_checkpoint::{CheckpointRoots, TransferService};
 use embank_link::Security;
-use embank_placement::{ClusterMap, Mark, Member};
+use embank_placement::{ClusterMap, CommitMark, Member};
 use embank_replica::ReplicaConfig;
 use embank_rows::ShardId;
 use embank_store::{SharedReserve, SpareFiles};
@@ -45,10 +45,10 @@ use self::data_dir::DataDir;
 use self::metrics::ServerMetrics;
 use self::replica::HostedReplica;
 pub use self::startup::run;
+use crate::connection_slots::ConnectionSlots;
 use crate::listeners::Addresses;
 use crate::messages::{CoordinatorMessage, Identity};
 use crate::open_files::OpenFiles;
-use crate::seats::Seats;
 
 const LAST_SYNC_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -110,7 +110,7 @@ struct Server {
     /// What the coordinators say, on their own links or by way of a peer.
     from_coordinators: mpsc::Sender<CoordinatorMessage>,
     /// What other servers' primaries have committed.
-    from_primaries: mpsc::Sender<Vec<Mark>>,
+    from_primaries: mpsc::Sender<Vec<CommitMark>>,
     /// `None` for a replica whose disk is being opened.
     replicas: RwLock<BTreeMap<ShardId, Option<Arc<HostedReplica>>>>,
     /// The peers whose last handshake with us was denied. Their silence is no congestion, so pings do not excuse it.
@@ -127,7 +127,7 @@ struct Server {
     /// How many files each replica keeps open.
     replica_files: usize,
     spare_files: SpareFiles,
-    seats: Seats,
+    connection_slots: ConnectionSlots,
     workers: ReplyQueues,
     transfers: Arc<TransferService>,
     capacity: Capacity,
@@ -194,7 +194,7 @@ impl Server {
     fn leave_files_for(&self, replicas: usize) {
         let files = self.open_files.for_callers(replicas * (self.replica_files + MORE_FILES_A_REPLICA));
         // Connections for calls take little memory.
-        self.seats.set_room(files.min(2 * self.buffers.max_connections));
+        self.connection_slots.set_room(files.min(2 * self.buffers.max_connections));
     }
 
     /// Has all replicas save their changed rows, and returns once they have.

@@ -24,7 +24,7 @@ const MAX_DOUBLINGS: u32 = 4;
 
 #[derive(Default)]
 pub(crate) struct Copier {
-    attempt: Option<Attempt>,
+    attempt: Option<RunningCopy>,
     /// The follower gave the last attempt up, for lack of room. The next starts no sooner than this.
     retry_at: Time,
     /// How often in a row the follower has given up.
@@ -51,7 +51,7 @@ pub(crate) struct ArchiveSize {
     pub log_bytes: u64,
 }
 
-struct Attempt {
+struct RunningCopy {
     copy: u64,
     /// `None` once the last chunk is made.
     scan: Option<Scan>,
@@ -140,7 +140,7 @@ impl Copier {
             && shard.applied() >= earliest
             && !self.has_failed(core)
         {
-            self.attempt = Some(Attempt::new(shard.scan(), size, core));
+            self.attempt = Some(RunningCopy::new(shard.scan(), size, core));
         }
         let attempt = self.attempt.as_mut()?;
         attempt.pace.is_last_copy = copying == Copying::LastCopy;
@@ -157,7 +157,7 @@ impl Copier {
     }
 }
 
-impl Attempt {
+impl RunningCopy {
     fn new(scan: Scan, size: ArchiveSize, core: &mut Core) -> Self {
         Self {
             copy: core.next_serial(),

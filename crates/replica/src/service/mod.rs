@@ -18,7 +18,7 @@ use embank_shard::{Listener, LogEntry};
 use embank_wire::control::GradientHolder;
 use embank_wire::status::ExpiryLag;
 use embank_wire::{
-    Attempt, Author, Catalog, ClusterId, JobId, LogIndex, Read, Refusal, Request, RequestBody, Time,
+    Author, Catalog, ClusterId, JobId, LogIndex, PushAttempt, Read, Refusal, Request, RequestBody, Time,
 };
 
 use crate::Core;
@@ -201,10 +201,10 @@ impl WorkerService {
     }
 
     pub fn take_write(&mut self, caller: Caller, entry: LogEntry, core: &mut Core) {
-        self.hold_write(caller, entry, Attempt::default(), core);
+        self.hold_write(caller, entry, PushAttempt::default(), core);
     }
 
-    fn hold_write(&mut self, caller: Caller, entry: LogEntry, attempt: Attempt, core: &mut Core) {
+    fn hold_write(&mut self, caller: Caller, entry: LogEntry, attempt: PushAttempt, core: &mut Core) {
         let bytes = entry.bytes() + attempt.max_bytes() + REQUEST_OVERHEAD;
         core.wake_by(core.now);
         self.writes.hold(Write { caller, entry, attempt, bytes }, core);

@@ -9,7 +9,7 @@ use std::ops::Bound;
 
 use embank_shard::LogEntry;
 use embank_wire::zero_copy::MIN_SHARED_BYTES;
-use embank_wire::{Attempt, Refusal, WriterId};
+use embank_wire::{PushAttempt, Refusal, WriterId};
 
 use crate::service::caller::Caller;
 
@@ -24,7 +24,7 @@ pub(crate) struct Write {
     pub caller: Caller,
     pub entry: LogEntry,
     /// That of a push.
-    pub attempt: Attempt,
+    pub attempt: PushAttempt,
     pub bytes: usize,
 }
 
@@ -123,7 +123,12 @@ mod tests {
         let push = Push { writer: WriterId(writer), sequence: Sequence(sequence), ..Push::default() };
         let entry = LogEntry::Push(push);
         queue.push(
-            Write { caller: Caller::Operator { ticket: 0 }, entry, attempt: Attempt::default(), bytes: 100 },
+            Write {
+                caller: Caller::Operator { ticket: 0 },
+                entry,
+                attempt: PushAttempt::default(),
+                bytes: 100,
+            },
             250,
         )
     }

@@ -18,10 +18,10 @@ fn send(
     if alone_since.is_some() {
         push.rows = one_row(TABLE, Contents::WholeRows, float);
     }
-    let attempt = Attempt {
+    let attempt = PushAttempt {
         alone_since: PerTable::all(alone_since.unwrap_or_default()),
         progress: Progress { serial: 1, trained: [TABLE].into_iter().collect(), ..Progress::default() },
-        ..Attempt::default()
+        ..PushAttempt::default()
     };
     cluster.deliver(host.connection, RequestBody::Push(push, attempt));
     refusals(cluster.told(host))
@@ -96,7 +96,7 @@ fn a_writer_of_which_the_primary_has_no_report_still_hears_of_outside_writes() {
     send(&mut cluster, stranger, 1, 1.0, None);
     let of_stranger = cluster.shard().applied();
     let push = Push { tag: None, author: Author(host.job.0), ..host.part(1, 0, Part::Free, 1.0) };
-    cluster.deliver(host.connection, RequestBody::Push(push, Attempt::default()));
+    cluster.deliver(host.connection, RequestBody::Push(push, PushAttempt::default()));
     assert_eq!(refusals(cluster.told(host)), []);
     assert_eq!(cluster.news[&host.connection].outside_writes.get(TABLE), Some(of_stranger));
 }

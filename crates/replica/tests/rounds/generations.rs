@@ -16,7 +16,7 @@ impl Cluster {
     }
 
     fn push_under(&mut self, claim: Claim, host: Host, push: Push) {
-        let attempt = Attempt { claims: PerTable::all(claim), ..Attempt::default() };
+        let attempt = PushAttempt { claims: PerTable::all(claim), ..PushAttempt::default() };
         self.deliver(host.connection, RequestBody::Push(push, attempt));
     }
 

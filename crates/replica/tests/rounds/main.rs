@@ -25,9 +25,9 @@ use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec};
 use embank_shard::{Shard, ShardConfig};
 use embank_store::{Command, Disk, DiskConfig, SimFs};
 use embank_wire::{
-    Attempt, Catalog, ClusterId, Contents, Found, History, JobId, Landmark, LogIndex, News, OpenTables, Part,
-    Push, PushedRow, PushedRows, PushedRowsBuilder, Rates, Read, ReadKind, Refusal, ReplyBody, Request,
-    RequestBody, RequestId, RoundTag, Sequence, ServerId, Shape, Staleness, Step, TableInfo, Time,
+    Catalog, ClusterId, Contents, Found, History, JobId, Landmark, LogIndex, News, OpenTables, Part, Push,
+    PushAttempt, PushedRow, PushedRows, PushedRowsBuilder, Rates, Read, ReadKind, Refusal, ReplyBody,
+    Request, RequestBody, RequestId, RoundTag, Sequence, ServerId, Shape, Staleness, Step, TableInfo, Time,
     WantedRowsBuilder, WriterId, frame,
 };
 

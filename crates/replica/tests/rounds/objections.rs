@@ -62,7 +62,7 @@ fn only_the_last_hosts_requests_wake_the_primary() {
             assert_eq!(cluster.turns, 0);
             cluster.deliver(
                 host.connection,
-                RequestBody::Push(host.part(sequence, 0, part, 1.0), Attempt::default()),
+                RequestBody::Push(host.part(sequence, 0, part, 1.0), PushAttempt::default()),
             );
             cluster.deliver(host.connection, RequestBody::Read(host.read(kind, sequence, Format::F32, [7])));
         }

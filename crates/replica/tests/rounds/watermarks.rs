@@ -62,7 +62,7 @@ impl Holder {
         let host = cluster.open(JobId(0), 0, 1);
         meanwhile(cluster);
         let push = Push { tag: None, ..host.part(1, 0, Part::Last, 1.0) };
-        cluster.deliver(host.connection, RequestBody::Push(push, Attempt::default()));
+        cluster.deliver(host.connection, RequestBody::Push(push, PushAttempt::default()));
         for (at, command) in cluster.stalled_disk.take().into_iter().flatten() {
             cluster.run_on_disk(at, command);
         }

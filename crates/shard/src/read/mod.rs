@@ -6,7 +6,7 @@ mod rows;
 mod with_state;
 
 use embank_rows::TableId;
-use embank_wire::{InForecast, Marks, Overlap, Read, ReadKind, Refusal, Rows, Sequence, TableAge};
+use embank_wire::{InForecast, Overlap, Read, ReadKind, Refusal, RowMarks, Rows, Sequence, TableAge};
 
 use self::news::Listener;
 use crate::apply::preview::Preview;
@@ -44,7 +44,7 @@ impl Shard {
             position: self.applied,
             applied,
             found,
-            peeked: overlap.filter(|_| place == 0).map_or_else(Marks::default, |it| it.pushes.clone()),
+            peeked: overlap.filter(|_| place == 0).map_or_else(RowMarks::default, |it| it.pushes.clone()),
             has_forgotten_forecast: forecast.is_some_and(|it| self.overlaps.has_forgotten(it.job)),
             rounds: self.job_rounds.of(read.author),
             changed: self.exceptions(listener, &read.unheard, read.author),

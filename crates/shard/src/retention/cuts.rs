@@ -18,7 +18,7 @@ use crate::table::ShardTable;
 
 /// The highest cut under which a table has lost rows.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct LoggedCut {
+pub struct LoggedCutoff {
     /// 0 if no row has expired.
     pub position: LogIndex,
     /// The table's at that time.
@@ -41,7 +41,7 @@ impl Shard {
         &self.overview.ttls_ms
     }
 
-    /// The highest of all tables' [`LoggedCut`]s.
+    /// The highest of all tables' [`LoggedCutoff`]s.
     pub fn highest_cut(&self) -> LogIndex {
         self.overview.highest_cut
     }
@@ -51,8 +51,8 @@ impl Shard {
         &self.overview.eviction_cuts
     }
 
-    /// See [`LoggedCut`].
-    pub fn logged_cut(&self, table: TableId) -> LoggedCut {
+    /// See [`LoggedCutoff`].
+    pub fn logged_cut(&self, table: TableId) -> LoggedCutoff {
         self.tables.get(&table).map(|table| table.push_stats.cut).unwrap_or_default()
     }
 
@@ -84,7 +84,7 @@ impl Shard {
     pub(crate) fn note_cut(&mut self, table: TableId, position: LogIndex) {
         let ttl = self.time_to_live(table).unwrap_or_default();
         if let Some(table) = self.tables.get_mut(&table).filter(|it| position > it.push_stats.cut.position) {
-            table.push_stats.cut = LoggedCut { position, ttl };
+            table.push_stats.cut = LoggedCutoff { position, ttl };
             self.overview.note_cut(table.id, position);
         }
     }

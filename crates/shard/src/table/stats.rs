@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::read::clocks::OwnRises;
 use crate::retention::ages::Rewinds;
-use crate::retention::cuts::LoggedCut;
+use crate::retention::cuts::LoggedCutoff;
 use crate::retention::odometer::Odometer;
 use crate::retention::pauses::Pauses;
 use crate::writers::authors::LastWrites;
@@ -50,7 +50,7 @@ pub(crate) struct PushStats {
     pub last_writes: LastWrites,
     /// See [`Self::moment`].
     pub moment_offset: u64,
-    pub cut: LoggedCut,
+    pub cut: LoggedCutoff,
     /// The sum of all [`embank_wire::Run::new_steps`].
     pub plain_steps: u64,
     pub origin: Origin,

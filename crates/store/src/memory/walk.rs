@@ -65,7 +65,7 @@ impl Selection {
 /// meanwhile may be visited or not.
 pub struct RowCursor {
     selection: Selection,
-    marks: Arc<Mutex<Marks>>,
+    marks: Arc<Mutex<WalkMarks>>,
     /// Where this lap goes on in memory and on disk, unless it has passed the end.
     next_word: Option<usize>,
     next_group: Option<usize>,
@@ -83,13 +83,13 @@ struct GroupsRead {
 }
 
 #[derive(Default)]
-struct Marks {
+struct WalkMarks {
     /// Some of these hold no row.
     slots: Bits,
     addresses: Bits,
 }
 
-impl Marks {
+impl WalkMarks {
     /// Returns whether the place was marked.
     #[inline]
     fn set(&mut self, place: Place, is_marked: bool) -> bool {
@@ -140,7 +140,7 @@ impl RowCursor {
 
 /// The marks of a table's walks.
 #[derive(Default)]
-pub(super) struct Walks(Mutex<Vec<Weak<Mutex<Marks>>>>);
+pub(super) struct Walks(Mutex<Vec<Weak<Mutex<WalkMarks>>>>);
 
 impl Walks {
     /// Must be told of every row that moves.
@@ -171,7 +171,7 @@ impl RowStore {
         is_old: impl Fn(&RowHeader) -> bool,
     ) -> RowCursor {
         let changed = |changed_at| RowHeader { changed_at, ..RowHeader::default() };
-        let mut marks = Marks::default();
+        let mut marks = WalkMarks::default();
         for first in (0..self.rows.len()).step_by(64) {
             if selection.takes_change(&changed(self.changes.latest(first))) {
                 let slots = u64::MAX >> 64u32.saturating_sub(self.rows.len() - first);
@@ -196,7 +196,7 @@ impl RowStore {
 
     /// Starts a walk over the headers of about so many `rows`, or all if there are fewer, spread evenly at random.
     pub fn begin_sample(&self, rows: u32, seed: u64) -> RowCursor {
-        let mut marks = Marks::default();
+        let mut marks = WalkMarks::default();
         let Some(stride) = self.count().checked_div(rows).map(|stride| stride.max(1)) else {
             return self.cursor(Selection::Headers, marks);
         };
@@ -229,7 +229,7 @@ impl RowStore {
         }
     }
 
-    fn cursor(&self, selection: Selection, marks: Marks) -> RowCursor {
+    fn cursor(&self, selection: Selection, marks: WalkMarks) -> RowCursor {
         let (marks, mut walks) = (Arc::new(Mutex::new(marks)), self.walks.0.lock());
         walks.retain(|marks| marks.strong_count() > 0);
         walks.push(Arc::downgrade(&marks));
@@ -256,7 +256,7 @@ impl RowStore {
     fn walk_memory(
         &self,
         RowCursor { selection, next_word, .. }: &mut RowCursor,
-        Marks { slots, .. }: &mut Marks,
+        WalkMarks { slots, .. }: &mut WalkMarks,
         visit: &mut impl FnMut(Place, Row<'_>) -> bool,
     ) -> bool {
         let (first_bytes, row_bytes) = match selection {
@@ -305,7 +305,7 @@ impl RowStore {
     fn walk_disk(
         &self,
         cursor: &mut RowCursor,
-        Marks { addresses, .. }: &mut Marks,
+        WalkMarks { addresses, .. }: &mut WalkMarks,
         visit: &mut impl FnMut(Place, Row<'_>) -> bool,
     ) -> bool {
         let Some(reads) = self.cold.reads.as_ref().filter(|_| addresses.count() > 0) else {

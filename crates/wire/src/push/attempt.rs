@@ -9,7 +9,7 @@ use crate::watermark::Progress;
 
 /// Goes with each copy of a [`crate::Push`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Attempt {
+pub struct PushAttempt {
     /// The host's generation of each table. A plain or free-running push needs it for the tables that it has rows
     /// or rates of. A synchronous part needs it for every table, since other hosts may train those.
     pub claims: PerTable<Claim>,
@@ -20,7 +20,7 @@ pub struct Attempt {
     pub progress: Progress,
 }
 
-impl Attempt {
+impl PushAttempt {
     /// The most that it takes in a frame, and about the memory that it takes.
     pub fn max_bytes(&self) -> usize {
         self.claims.max_bytes() + self.alone_since.max_bytes() + self.progress.max_bytes()

@@ -9,7 +9,7 @@ mod rows;
 mod tests;
 mod update;
 
-pub use self::attempt::Attempt;
+pub use self::attempt::PushAttempt;
 pub use self::builder::PushedRowsBuilder;
 pub use self::earlier::EarlierPush;
 pub use self::payload::{Author, Part, Push, Rates, RoundTag};

@@ -10,7 +10,7 @@ use super::subsets;
 use crate::columns::{self, MAX_ROWS_BYTES};
 use crate::frame::{self, Outgoing};
 use crate::malformed::Malformed;
-use crate::push::{Attempt, Author, Push, RoundTag};
+use crate::push::{Author, Push, PushAttempt, RoundTag};
 use crate::read::WantedRows;
 use crate::short_ids::{IdShortener, Remember, RingSize};
 use crate::watermark::Progress;
@@ -119,9 +119,9 @@ impl HostEnd {
         RequestSegment { short_ids: None, host, pushes, shard, body }
     }
 
-    fn push<'a>(&mut self, push: &'a Push, attempt: &Attempt, said: &mut Said<'a>) -> PushBody {
+    fn push<'a>(&mut self, push: &'a Push, attempt: &PushAttempt, said: &mut Said<'a>) -> PushBody {
         let Push { sequence, held, ref rows, writer: _, tag: _, author: _, is_solo: _ } = *push;
-        let Attempt { alone_since, claims: _, progress: _ } = attempt;
+        let PushAttempt { alone_since, claims: _, progress: _ } = attempt;
         let rows = self.columns(&rows.ids, &rows.blocks, rows.has_compact_block().then_some(Remember::No));
         let forecast = push.forecast().map(|forecast| {
             let (pushes, reads, is_compact) = (&forecast.pushes.0, &forecast.reads.0, forecast.is_compact);

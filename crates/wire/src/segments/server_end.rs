@@ -11,7 +11,7 @@ use crate::columns::{MAX_REQUEST_FRAME_BYTES, ensure};
 use crate::forecast::{Forecast, RowList};
 use crate::frame::{Messages, Outgoing};
 use crate::malformed::Malformed;
-use crate::push::{Attempt, Push, PushedRows};
+use crate::push::{Push, PushAttempt, PushedRows};
 use crate::read::WantedRows;
 use crate::short_ids::{IdExpander, Remember, RingSize};
 use crate::watermark::Progress;
@@ -155,7 +155,7 @@ impl<'a> Requests<'a> {
         }
         let (writer, author) = (self.shard.writer.unwrap_or_default(), self.host.author);
         let push = Push { writer, sequence, tag, rows, author, is_solo, held };
-        Ok(RequestBody::Push(push, Attempt { claims, alone_since, progress: self.progress() }))
+        Ok(RequestBody::Push(push, PushAttempt { claims, alone_since, progress: self.progress() }))
     }
 
     fn window(&mut self, window: WindowBody) -> Result<WindowPart, Malformed> {

@@ -107,7 +107,7 @@ fn last_part_and_read(shard: u32, step: u64, rows: u64, format: Format, tables: 
     let push =
         Push { writer, sequence, tag: Some(tag), rows: pushed.finish(), author, is_solo: false, held: rows };
     let claims = PerTable::all(Claim::Settled(Generation(1)));
-    let attempt = Attempt { claims, progress: progress.clone(), ..Attempt::default() };
+    let attempt = PushAttempt { claims, progress: progress.clone(), ..PushAttempt::default() };
     let forecast = Some(InForecast { job: JobId(!0), host: 0, place: 0 });
     let (id, kind) = (RequestId(step), ReadKind::Ahead { step: Step(step + 2), forecast });
     let read = Read {

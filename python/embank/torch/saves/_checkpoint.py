@@ -23,7 +23,7 @@ from embank.torch.ranks import _sharded
 from embank.torch.ranks._job import families_on_one_host, is_in_step_with_others, refuse_first_rank_alone
 from embank.torch.ranks._ranks import Ranks
 from embank.torch.saves import _per_rank, _save_lock
-from embank.torch.saves._cut import Cut, tables_of
+from embank.torch.saves._cut import SnapshotPoint, tables_of
 from embank.torch.saves._renamed import features_of
 from embank.torch.saves._save_writer import SaveWriter, await_background_save, name_of_save, refuse_unreadable
 from embank.torch.saves._saver import step_named
@@ -157,7 +157,7 @@ def save(
         refuse_on_all_ranks(banks, ranks)  # Or a restart would resume with them.
         client = tables_of(banks)[0].client
         ranks.on_first(lambda: await_background_save(url, to_end=tables))
-        cut = Cut(banks, ranks, drain=drain if tables else None, holds=tables and not wait)
+        cut = SnapshotPoint(banks, ranks, drain=drain if tables else None, holds=tables and not wait)
         if tables and drain:
             cut.start_job_afresh(banks, ranks)
         writer = SaveWriter(

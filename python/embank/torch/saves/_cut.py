@@ -21,7 +21,7 @@ from embank.torch.state._runs import cluster_of
 from embank.torch.tensors._bank import Bank
 
 
-class Cut:
+class SnapshotPoint:
     """Every rank makes one, inside ``ranks.in_step()``.
 
     Args:

@@ -15,7 +15,7 @@ from embank.torch.ranks import _sharded
 from embank.torch.ranks._members import members_of
 from embank.torch.ranks._ranks import Ranks
 from embank.torch.saves._checkpoint import find_banks
-from embank.torch.saves._cut import Cut, tables_of
+from embank.torch.saves._cut import SnapshotPoint, tables_of
 from embank.torch.saves._saving import Saving
 from embank.torch.saves._served import dense_weights, paddings_of
 from embank.torch.state._ownership import on_any_rank, steps_taken, trained_here
@@ -135,7 +135,7 @@ def publish(  # type: ignore[misc]
                 "a job with `members` cannot be drained: publish from one group, with drain=False"
             )
         # A skipped version drains too, or the trained rows would depend on how quick the store is.
-        cut = Cut(banks, ranks, drain=None if has_members else drain, holds=True, asks=False)
+        cut = SnapshotPoint(banks, ranks, drain=None if has_members else drain, holds=True, asks=False)
         if is_skipped and earlier:
             return earlier
         unfrozen = (name for it in banks if it.weight().requires_grad for name in it.names)

@@ -23,7 +23,7 @@ from embank._save_order import Entry, Listing, is_colleagues
 from embank._saves import describe
 from embank.torch.ranks import _progress
 from embank.torch.saves import _gaps, _save_lock
-from embank.torch.saves._cut import Cut
+from embank.torch.saves._cut import SnapshotPoint
 from embank.torch.saves._save_folder import SaveFolder, with_checksums
 from embank.torch.saves._saver import Saver, refuse_earlier_epoch
 from embank.torch.saves._table_checkpoint import reference_to, write_rows
@@ -51,7 +51,7 @@ class SaveWriter:
         self,
         url: str,
         client: Client,
-        cut: Cut,
+        cut: SnapshotPoint,
         *,
         step: int | None,
         overwrite: bool,

@@ -34,7 +34,7 @@ from embank.torch.ranks._job import (
     refuse_first_rank_alone,
 )
 from embank.torch.ranks._ranks import Ranks
-from embank.torch.saves._cut import Cut, between_jobs, tables_of
+from embank.torch.saves._cut import SnapshotPoint, between_jobs, tables_of
 from embank.torch.saves._renamed import IF_RENAMED
 from embank.torch.state._earlier_run import refuse_on_all_ranks
 from embank.torch.state._ownership import Notes, Ownership, on_any_rank
@@ -82,7 +82,7 @@ def save_tables(
     location = _native.absolute_url(os.fspath(url))
     with ranks.in_step():
         refuse_on_all_ranks(banks, ranks)
-        cut = Cut(banks, ranks, drain=True, holds=False)
+        cut = SnapshotPoint(banks, ranks, drain=True, holds=False)
         cut.start_job_afresh(banks, ranks)
         checkpoint = ranks.on_first(lambda: write_rows(cut, banks[0].client, location, None))
         assert checkpoint is not None
@@ -91,7 +91,7 @@ def save_tables(
         )
 
 
-def write_rows(cut: Cut, client: Client, url: str, tag: int | None) -> Checkpoint:
+def write_rows(cut: SnapshotPoint, client: Client, url: str, tag: int | None) -> Checkpoint:
     """For the first rank. It waits up to the client's timeout for another writer at ``url``."""
     deadline = time.monotonic() + client._options["timeout"]
     while True:
@@ -107,7 +107,9 @@ def write_rows(cut: Cut, client: Client, url: str, tag: int | None) -> Checkpoin
     return checkpoint
 
 
-def reference_to(checkpoint: Checkpoint | None, url: str | None, notes: Notes, cut: Cut) -> dict[str, Any]:
+def reference_to(
+    checkpoint: Checkpoint | None, url: str | None, notes: Notes, cut: SnapshotPoint
+) -> dict[str, Any]:
     # `torch.distributed.checkpoint` loads only the keys that it is given, so the notes get none of their own.
     details = f"{_details(checkpoint) if checkpoint else 'no checkpoint'}{notes}"
     return {"url": url, "checkpoint": checkpoint and checkpoint.id, "details": details, "step": cut.step}

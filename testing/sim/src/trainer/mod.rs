@@ -14,7 +14,7 @@ use embank_rows::{Batch, Version};
 use embank_wire::{Cause, Claim, Error, Lost, Time};
 
 use self::windows::{Driver, Next};
-use crate::attempt::{Attempt, OpenTable};
+use crate::attempt::{OpenTable, WorkerLife};
 use crate::counting;
 use crate::env::Env;
 use crate::launcher::{WATCH_INTERVAL, first_checked_step};
@@ -42,7 +42,7 @@ pub(crate) struct Trainer {
     driver: Option<Driver>,
     /// The step that it is in.
     step: u64,
-    /// The [`Attempt::company`] that it has joined.
+    /// The [`WorkerLife::company`] that it has joined.
     company: u64,
     /// How it takes its next step, and whether any trainer objects to that.
     objection: (Objection, bool),
@@ -70,7 +70,7 @@ struct Calling {
 }
 
 impl Trainer {
-    pub fn new(rank: Rank, attempt: &Attempt, env: &Env) -> Self {
+    pub fn new(rank: Rank, attempt: &WorkerLife, env: &Env) -> Self {
         Self {
             rank,
             is_reader: false,
@@ -89,12 +89,12 @@ impl Trainer {
         }
     }
 
-    pub fn reader(attempt: &Attempt, env: &Env) -> Self {
+    pub fn reader(attempt: &WorkerLife, env: &Env) -> Self {
         Self { is_reader: true, driver: None, ..Self::new(Rank(0), attempt, env) }
     }
 
     /// Stands for the process that holds the cache, which delivers what is left once all trainers have gone.
-    pub fn closer(attempt: &Attempt, env: &Env) -> Self {
+    pub fn closer(attempt: &WorkerLife, env: &Env) -> Self {
         Self {
             actions: [Action::Leave, Action::Stop].into(),
             is_leaving: true,
@@ -118,7 +118,7 @@ impl Trainer {
     }
 
     /// Ends it, in the middle of a call or not.
-    pub fn end(self, now: Time, attempt: &mut Attempt, env: &mut Env) {
+    pub fn end(self, now: Time, attempt: &mut WorkerLife, env: &mut Env) {
         self.call.into_iter().for_each(|call| drop(attempt.cache.group.cancel(call.pending)));
         if !self.is_reader {
             attempt.cache.group.handle_departure(now, self.rank);
@@ -127,7 +127,7 @@ impl Trainer {
     }
 
     /// Takes one turn, at `now` on the host's clock. Call it at [`Self::wakes_at`].
-    pub fn take_turn(&mut self, now: Time, attempt: &mut Attempt, env: &mut Env) {
+    pub fn take_turn(&mut self, now: Time, attempt: &mut WorkerLife, env: &mut Env) {
         if self.driver.as_ref().is_some_and(Driver::is_summing) {
             return self.await_sum(attempt, env);
         }
@@ -174,12 +174,18 @@ impl Trainer {
         }
     }
 
-    fn check_hosts(&self, now: Time, call: &Calling, attempt: &mut Attempt, env: &Env) -> Result<(), Error> {
+    fn check_hosts(
+        &self,
+        now: Time,
+        call: &Calling,
+        attempt: &mut WorkerLife,
+        env: &Env,
+    ) -> Result<(), Error> {
         if env.plan.has_launcher { attempt.cache.group.check_hosts(now, &call.pending) } else { Ok(()) }
     }
 
     /// Whether its host has taken up a new term, for which it has then planned to regroup.
-    fn plan_regroup(&mut self, attempt: &mut Attempt, env: &mut Env) -> bool {
+    fn plan_regroup(&mut self, attempt: &mut WorkerLife, env: &mut Env) -> bool {
         let is_trainer = !self.is_reader && !self.is_leaving;
         let Some(membership) = attempt.membership.as_mut().filter(|_| is_trainer) else { return false };
         membership.update(attempt.worker, env);
@@ -201,7 +207,7 @@ impl Trainer {
     }
 
     /// Begins the next call, unless the next action is none.
-    fn begin(&mut self, now: Time, attempt: &mut Attempt, env: &mut Env) -> Option<Calling> {
+    fn begin(&mut self, now: Time, attempt: &mut WorkerLife, env: &mut Env) -> Option<Calling> {
         if self.actions.is_empty() {
             self.plan_iteration(attempt, env);
         }
@@ -297,7 +303,7 @@ impl Trainer {
         })
     }
 
-    fn plan_iteration(&mut self, attempt: &mut Attempt, env: &mut Env) {
+    fn plan_iteration(&mut self, attempt: &mut WorkerLife, env: &mut Env) {
         let script = env.plan.script;
         match script {
             Some(iterations) if self.workload.iterations() == iterations => {
@@ -321,7 +327,7 @@ impl Trainer {
     }
 
     /// Whether it has drained for a save from which a new attempt is to resume.
-    fn has_just_saved(&self, attempt: &Attempt, env: &Env) -> bool {
+    fn has_just_saved(&self, attempt: &WorkerLife, env: &Env) -> bool {
         let save =
             env.plan.windows.filter(|it| it.resumes && attempt.number == 0).and_then(|it| it.saves_after);
         save == Some(self.workload.iterations())
@@ -335,7 +341,7 @@ impl Trainer {
     fn all_gradients(
         &self,
         batches: &[(OpenTable, Arc<Batch>)],
-        attempt: &Attempt,
+        attempt: &WorkerLife,
         env: &Env,
     ) -> Vec<Gradients> {
         let checked = batches.iter().map(|(table, batch)| {
@@ -345,7 +351,13 @@ impl Trainer {
         checked.collect()
     }
 
-    fn gradients(&self, table: &OpenTable, batch: &Batch, attempt: &Attempt, env: &Env) -> (Vec<f32>, f32) {
+    fn gradients(
+        &self,
+        table: &OpenTable,
+        batch: &Batch,
+        attempt: &WorkerLife,
+        env: &Env,
+    ) -> (Vec<f32>, f32) {
         let spec = &table.info.spec;
         let column = counting::is_counting(spec).then_some(attempt.worker);
         // Empty steps may come between the beginning of a step and its hand-over.
@@ -355,7 +367,7 @@ impl Trainer {
         (self.workload.gradients(step, spec, column, batch), spec.optimizer.lr() * scale)
     }
 
-    fn complete(&mut self, call: &Calling, outcome: Outcome, attempt: &mut Attempt, env: &mut Env) {
+    fn complete(&mut self, call: &Calling, outcome: Outcome, attempt: &mut WorkerLife, env: &mut Env) {
         let action = self.actions.pop_front().expect("it was under way");
         let first_tried = self.waits_since.take().unwrap_or(env.now);
         let outcome = self.report(&action, call, outcome, attempt, env);
@@ -492,7 +504,7 @@ impl Trainer {
     }
 
     /// Unless it moves on, the trainer makes the call again, which has accepted nothing.
-    fn handle_error(&mut self, error: Error, attempt: &mut Attempt, env: &mut Env) {
+    fn handle_error(&mut self, error: Error, attempt: &mut WorkerLife, env: &mut Env) {
         self.trace(format_args!("hears: {error}"), attempt, env);
         self.stop_driving();
         if self.driver.as_mut().is_some_and(|it| it.forgives(&error)) {
@@ -546,7 +558,7 @@ impl Trainer {
     }
 
     /// No `hosts` are named if another trainer of this host has stopped waiting for them.
-    fn handle_absence(&mut self, hosts: &[u32], attempt: &mut Attempt, env: &mut Env) {
+    fn handle_absence(&mut self, hosts: &[u32], attempt: &mut WorkerLife, env: &mut Env) {
         let term = attempt.membership.as_ref().expect("only under a launcher is a host missed").term;
         if !hosts.is_empty() && attempt.membership.as_ref().is_some_and(|it| it.trainers_behind == 0) {
             env.count("hosts missed", 1);
@@ -569,7 +581,7 @@ impl Trainer {
     }
 
     /// A trainer that is shut out may try on for a while. Then it reopens its tables, or starts another job.
-    fn handle_conflict(&mut self, attempt: &mut Attempt, env: &mut Env) {
+    fn handle_conflict(&mut self, attempt: &mut WorkerLife, env: &mut Env) {
         match (self.is_leaving || env.chance(0.5), attempt.is_job) {
             (true, _) => {}
             (false, true) => self.leave(),
@@ -577,7 +589,7 @@ impl Trainer {
         }
     }
 
-    fn handle_timeout(&mut self, attempt: &mut Attempt, env: &mut Env) {
+    fn handle_timeout(&mut self, attempt: &mut WorkerLife, env: &mut Env) {
         env.count("calls timed out", 1);
         self.stop_driving();
         self.wakes_at = env.now;
@@ -595,7 +607,7 @@ impl Trainer {
         }
     }
 
-    fn trace(&self, what: std::fmt::Arguments, attempt: &Attempt, env: &Env) {
+    fn trace(&self, what: std::fmt::Arguments, attempt: &WorkerLife, env: &Env) {
         env.trace_at(
             Trace::Calls,
             format_args!("worker {} trainer {} in step {} {what}", attempt.worker, self.rank, self.step),

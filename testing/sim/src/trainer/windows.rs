@@ -8,7 +8,7 @@ use embank_rows::Batch;
 use embank_wire::{Error, Stride, Time};
 
 use super::{Calling, Trainer};
-use crate::attempt::{Attempt, OpenTable};
+use crate::attempt::{OpenTable, WorkerLife};
 use crate::env::Env;
 use crate::hosts::Host;
 use crate::transcript::Rows;
@@ -65,7 +65,7 @@ impl Trainer {
         &mut self,
         now: Time,
         batches: &[(OpenTable, Arc<Batch>)],
-        attempt: &mut Attempt,
+        attempt: &mut WorkerLife,
         env: &mut Env,
     ) -> Next {
         let Some(mut driver) = self.driver.take() else { return Next::OwnCall };
@@ -118,7 +118,7 @@ impl Trainer {
         &self,
         windows: &mut Windows,
         batches: &[(OpenTable, Arc<Batch>)],
-        attempt: &Attempt,
+        attempt: &WorkerLife,
         env: &mut Env,
     ) -> bool {
         match self.actions[0] {
@@ -153,7 +153,7 @@ impl Trainer {
         now: Time,
         call: TrainerCall,
         batches: &[(OpenTable, Arc<Batch>)],
-        attempt: &Attempt,
+        attempt: &WorkerLife,
         env: &mut Env,
     ) -> Calling {
         let errand = match &call {
@@ -178,7 +178,7 @@ impl Trainer {
     }
 
     /// Takes the sum of its all-reduce, or else waits on or gives up.
-    pub(super) fn await_sum(&mut self, attempt: &mut Attempt, env: &mut Env) {
+    pub(super) fn await_sum(&mut self, attempt: &mut WorkerLife, env: &mut Env) {
         let driver = self.driver.as_mut().expect("it is summing");
         let key = (self.company, driver.windows.steps_taken());
         let deadline = driver.sums_since.expect("it is summing") + env.plan.call_timeout;
@@ -222,7 +222,7 @@ impl Trainer {
         action: &Action,
         call: &Calling,
         outcome: Outcome,
-        attempt: &Attempt,
+        attempt: &WorkerLife,
         env: &mut Env,
     ) -> Outcome {
         let Some(Driver { windows, has_begun, .. }) = &mut self.driver else { return outcome };

@@ -4,7 +4,7 @@
 //! A leased row that is pushed unforeseen is merely served a step late. A row of an exact table must never be. So a host
 //! that pushes one says that it has broken its forecast, and all hosts read those rows again once the round is over.
 
-use embank_wire::{Forecast, InForecast, Marks, ReadKind};
+use embank_wire::{Forecast, InForecast, ReadKind, RowMarks};
 
 use crate::config::Handle;
 use crate::lane::blocks::sort_by_table;
@@ -20,7 +20,7 @@ pub(crate) struct ExpectedPushes {
     /// It pins them.
     pub rows: Vec<(Slot, Handle)>,
     /// Those that some host will peek at, once the shard has said so.
-    pub peeked: Marks,
+    pub peeked: RowMarks,
     /// The cohorts that have all of their exact rows among them.
     cohorts: Vec<CohortId>,
 }

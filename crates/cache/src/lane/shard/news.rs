@@ -11,7 +11,7 @@ use embank_rows::{RowId, Version};
 use embank_wire::{LogIndex, PerTable, Retention, Rows, TableNews, Time};
 
 use super::solitude::Solitude;
-use super::watermark::{Cut, Verdict};
+use super::watermark::{ExpiryCutoff, Verdict};
 use crate::config::{Handle, Mode};
 use crate::date::Date;
 use crate::lane::tables::{Known, Tables};
@@ -77,7 +77,7 @@ struct Limits {
     /// The version of the ids that have no row. When it rises, rows were removed, which makes the clock jump.
     first_version: Version,
     has_short_leases: bool,
-    cut: Cut,
+    cut: ExpiryCutoff,
 }
 
 /// The strictest limits among the tables that the host trains.

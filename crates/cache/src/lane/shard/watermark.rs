@@ -3,7 +3,7 @@
 //! A shard ages rows only up to the lowest watermark of the hosts that it waits for, so no row expires under an update
 //! that was made in time. An update counts from its lookup on: while its gradient is computed, while the trainer's call
 //! is blocked, while a row holds it, and while its push is on the way.
-//! A host that was silent for too long learns that it was [overtaken](Cut).
+//! A host that was silent for too long learns that it was [overtaken](ExpiryCutoff).
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -54,7 +54,7 @@ pub(crate) struct DateNumber(u32);
 
 /// The highest position up to which a table's rows have been aged by an expiry.
 #[derive(Clone, Copy, Default, PartialEq)]
-pub(super) struct Cut {
+pub(super) struct ExpiryCutoff {
     position: LogIndex,
     /// When the host first heard of it.
     heard_at: Time,
@@ -251,7 +251,7 @@ impl Watermark {
     }
 }
 
-impl Cut {
+impl ExpiryCutoff {
     /// What is known once the shard has named this `position` and `ttl`.
     pub fn renewed(self, position: LogIndex, ttl: Duration, now: Time) -> Self {
         Self { position, ttl, heard_at: if position == self.position { self.heard_at } else { now } }

@@ -19,26 +19,28 @@ use embank_link::Listener;
 use embank_wire::Role;
 
 use super::Server;
-use crate::seats::Use;
+use crate::connection_slots::Use;
 
 pub(super) async fn accept(server: Arc<Server>, mut listener: Listener) {
     loop {
         let (link, server) = (listener.accept().await, server.clone());
         let (peer, role) = (link.peer, link.role);
-        let seat = match role {
-            Role::Worker => server.seats.take(Use::Lasting),
-            Role::Operator | Role::Counter | Role::Saver => server.seats.take(Use::calls_of(&link)),
+        let slot = match role {
+            Role::Worker => server.connection_slots.take(Use::Lasting),
+            Role::Operator | Role::Counter | Role::Saver => {
+                server.connection_slots.take(Use::calls_of(&link))
+            }
             Role::Node => None,
         };
-        if seat.is_none() && role != Role::Node {
+        if slot.is_none() && role != Role::Node {
             server.metrics.count_refused_connection(server.open_files);
             continue;
         }
         tokio::spawn(async move {
-            let ended = match &seat {
-                Some(seat) if role == Role::Worker => workers::serve_connection(&server, link, seat).await,
-                Some(seat) => {
-                    seat.while_held(operators::serve_connection(&server, link)).await.unwrap_or(Ok(()))
+            let ended = match &slot {
+                Some(slot) if role == Role::Worker => workers::serve_connection(&server, link, slot).await,
+                Some(slot) => {
+                    slot.while_held(operators::serve_connection(&server, link)).await.unwrap_or(Ok(()))
                 }
                 None => peers::serve_connection(&server, link).await,
             };

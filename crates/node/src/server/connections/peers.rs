@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embank_link::{Error, Link};
-use embank_placement::{ClusterMap, Incarnation, Mark};
+use embank_placement::{ClusterMap, CommitMark, Incarnation};
 use embank_replica::PeerMessage;
 use embank_rows::ShardId;
 use embank_wire::{Epoch, MAX_ROUND_BYTES, Malformed, Role, ServerId};
@@ -192,7 +192,8 @@ async fn give_marks(server: &Server, witness: Witness, mut link: Link) -> Result
         return Ok(());
     }
     let replicas = Vec::from_iter(server.all_replicas().iter().map(|hosted| hosted.summary().report));
-    let marks = server.map().map(|map| Mark::for_witness(witness.server, &map, server.member, &replicas));
+    let marks =
+        server.map().map(|map| CommitMark::for_witness(witness.server, &map, server.member, &replicas));
     link.sender.send(&marks.unwrap_or_default()).await
 }
 

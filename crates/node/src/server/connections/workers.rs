@@ -19,9 +19,9 @@ use tokio::time::{Sleep, sleep};
 use super::buffers::{Frame, Pace, STALL_TIMEOUT};
 use super::mailbox::FRAME_BYTES;
 use super::replies::ReplyQueue;
+use crate::connection_slots::ConnectionSlot;
 use crate::guard::Guard;
 use crate::planted_bugs::{note_request, stall_all};
-use crate::seats::Seat;
 use crate::server::Server;
 
 /// How long one frame may keep its thread, which also has other connections' handshakes and heartbeats to see to.
@@ -30,7 +30,7 @@ const LONGEST_TURN: Duration = Duration::from_millis(5);
 pub(super) async fn serve_connection(
     server: &Server,
     Link { sender, receiver, permit, .. }: Link,
-    seat: &Seat,
+    slot: &ConnectionSlot,
 ) -> Result<(), Error> {
     let Some((id, replies)) = server.workers.open() else {
         server.metrics.count_refused_connection(server.open_files);
@@ -47,7 +47,7 @@ pub(super) async fn serve_connection(
         sending_since: Instant::now(),
         told_revision: 0,
     };
-    let ended = seat.while_held(connection.serve(receiver)).await.unwrap_or(Err(Error::Closed));
+    let ended = slot.while_held(connection.serve(receiver)).await.unwrap_or(Err(Error::Closed));
     server.workers.close(id);
     for hosted in server.all_replicas() {
         hosted.drive(|replica, now| replica.handle_disconnect(now, id));

@@ -1,15 +1,15 @@
-//! The thread that saves the [marks](Mark) of other servers' shards, so that neither the control thread nor a map waits for it.
+//! The thread that saves the [marks](CommitMark) of other servers' shards, so that neither the control thread nor a map waits for it.
 
 use std::sync::Arc;
 use std::sync::mpsc::{SyncSender, sync_channel};
 
-use embank_placement::Mark;
+use embank_placement::CommitMark;
 use tokio::sync::watch;
 
 use crate::server::Server;
 
 pub(super) struct MarksFile {
-    newest: watch::Sender<Vec<Mark>>,
+    newest: watch::Sender<Vec<CommitMark>>,
     wake: SyncSender<()>,
 }
 
@@ -30,7 +30,7 @@ impl MarksFile {
     }
 
     /// Has `marks` saved soon, unless newer ones come first.
-    pub fn save(&self, marks: Vec<Mark>) {
+    pub fn save(&self, marks: Vec<CommitMark>) {
         self.newest.send_replace(marks);
         let _ = self.wake.try_send(());
     }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use embank_placement::{ClusterMap, Mark, Member, Reporter};
+use embank_placement::{ClusterMap, CommitMark, Member, Reporter};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -34,7 +34,7 @@ pub(super) async fn run(
     reporter: &mut Reporter,
     mut pinger: Pinger,
     mut told: mpsc::Receiver<CoordinatorMessage>,
-    mut marks: mpsc::Receiver<Vec<Mark>>,
+    mut marks: mpsc::Receiver<Vec<CommitMark>>,
     run_state: &RunStateReceiver,
 ) -> Result<()> {
     let coordinators = &server.coordinators;

@@ -19,7 +19,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use embank_placement::{ClusterMap, Mark, Position};
+use embank_placement::{ClusterMap, CommitMark, Position};
 use embank_rows::ShardId;
 use embank_store::{Lender, RealFs, is_full, wait_for_room};
 use embank_wire::{ServerId, frame};
@@ -147,8 +147,8 @@ impl DataDir {
     }
 
     /// The marks that an earlier run saved. A server can do without, since there are other witnesses.
-    pub fn saved_marks(&self) -> Vec<Mark> {
-        let read = || -> Result<Vec<Mark>> {
+    pub fn saved_marks(&self) -> Vec<CommitMark> {
+        let read = || -> Result<Vec<CommitMark>> {
             let Some(bytes) = self.folder.read_either(MARKS_FILE)? else { return Ok(Vec::new()) };
             let (owner, marks): (Identity, _) =
                 frame::deserialize(bytes.strip_prefix(MARKS_MAGIC).context("it has another format")?)?;
@@ -159,7 +159,7 @@ impl DataDir {
             .unwrap_or_default()
     }
 
-    pub fn save_marks(&self, owner: Identity, marks: Vec<Mark>) -> Result<()> {
+    pub fn save_marks(&self, owner: Identity, marks: Vec<CommitMark>) -> Result<()> {
         let mut bytes = MARKS_MAGIC.to_vec();
         frame::serialize(&(owner, marks), &mut bytes);
         self.folder.replace_twice(MARKS_FILE, &bytes)
@@ -408,7 +408,7 @@ mod tests {
         data_dir.begin_run(IDENTITY).unwrap();
         let holder = Member { server: ServerId(1), incarnation: Incarnation(2) };
         let committed = Position { epoch: Epoch(4), index: LogIndex(6) };
-        let marks = vec![Mark { shard: ShardId(7), holder, committed }];
+        let marks = vec![CommitMark { shard: ShardId(7), holder, committed }];
         data_dir.save_marks(IDENTITY, marks.clone()).unwrap();
         assert_eq!(data_dir.saved_marks(), marks);
         assert_eq!(

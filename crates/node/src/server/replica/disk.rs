@@ -52,7 +52,7 @@ fn run_disk(
     requests: &Receiver<DiskRequest>,
 ) -> io::Result<()> {
     let began = Instant::now();
-    while !server.seats.is_within_room() && began.elapsed() < LEAVING_TIMEOUT {
+    while !server.connection_slots.is_within_room() && began.elapsed() < LEAVING_TIMEOUT {
         std::thread::sleep(Duration::from_millis(1));
     }
     let (mut disk, found) = open(server, shard)?;

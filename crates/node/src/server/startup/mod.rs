@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use embank_checkpoint::TransferService;
-use embank_placement::{ClusterMap, Contact, Incarnation, Mark, Member, Reporter};
+use embank_placement::{ClusterMap, CommitMark, Contact, Incarnation, Member, Reporter};
 use embank_replica::ReplicaConfig;
 use embank_store::SharedReserve;
 use parking_lot::RwLock;
@@ -21,11 +21,11 @@ use super::control::coordinators::{first_contact, say_starting};
 use super::data_dir::DataDir;
 use super::metrics::ServerMetrics;
 use super::{Server, ServerConfig, connections, control};
+use crate::connection_slots::ConnectionSlots;
 use crate::listeners::Listeners;
 use crate::messages::{CoordinatorMessage, Join, Joined, Witness};
 use crate::open_files::OpenFiles;
 use crate::pings::Pinger;
-use crate::seats::Seats;
 use crate::{RunState, RunStateReceiver, host, http, run_state_reaches};
 
 /// Each thread may keep this fraction of the memory budget in freed buffers.
@@ -91,7 +91,7 @@ struct Admission {
     joined: Joined,
     /// The folder's map, if that is of the cluster that it has joined.
     saved_map: Option<Arc<ClusterMap>>,
-    marks: (mpsc::Sender<Vec<Mark>>, mpsc::Receiver<Vec<Mark>>),
+    marks: (mpsc::Sender<Vec<CommitMark>>, mpsc::Receiver<Vec<CommitMark>>),
     /// The task that asks the primaries for their marks.
     asking: Option<AbortHandle>,
 }
@@ -102,7 +102,7 @@ struct Started {
     reporter: Reporter,
     pinger: Pinger,
     told: mpsc::Receiver<CoordinatorMessage>,
-    marks: mpsc::Receiver<Vec<Mark>>,
+    marks: mpsc::Receiver<Vec<CommitMark>>,
 }
 
 impl Opened {
@@ -229,7 +229,7 @@ impl Opened {
             open_files: listeners.open_files,
             replica_files,
             spare_files: embank_store::SpareFiles::new(listeners.open_files.for_extents()),
-            seats: Seats::new(0),
+            connection_slots: ConnectionSlots::new(0),
             workers: ReplyQueues::new(buffers.clone()),
             buffers,
             transfers: TransferService::start(settings.checkpoint_roots, settings.transfer_timeout)?,

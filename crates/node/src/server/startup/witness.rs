@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embank_link::{Error, Listener, Security};
-use embank_placement::{ClusterMap, Mark, Marks};
+use embank_placement::{ClusterMap, CommitMark, CommitMarks};
 use embank_wire::{Role, ServerId};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
@@ -31,12 +31,12 @@ pub(super) async fn take_marks(
     security: &Security,
     data_dir: &DataDir,
     starting: &watch::Sender<Join>,
-    answers: &mut mpsc::Receiver<Vec<Mark>>,
+    answers: &mut mpsc::Receiver<Vec<CommitMark>>,
 ) -> Infallible {
     let Some(identity) = data_dir.identity() else { return std::future::pending().await };
     sleep(GRACE).await;
     let (address, mut former, mut has_warned) = (former_address(listen, data_dir), None, false);
-    let mut known = Marks::default();
+    let mut known = CommitMarks::default();
     known.add(&starting.borrow().marks);
     loop {
         if let (Some(address), None) = (&address, &former) {
@@ -72,12 +72,12 @@ pub(super) async fn keep_asking(
     me: Witness,
     saved: Arc<ClusterMap>,
     security: Security,
-    answers: mpsc::Sender<Vec<Mark>>,
+    answers: mpsc::Sender<Vec<CommitMark>>,
 ) {
-    let interval = Mark::interval(&saved);
+    let interval = CommitMark::interval(&saved);
     loop {
         sleep(interval).await;
-        for server in Mark::senders(me.server, &saved) {
+        for server in CommitMark::senders(me.server, &saved) {
             let asking = ask(me.clone(), server, saved.clone(), security.clone(), answers.clone());
             tokio::spawn(timeout(interval, asking));
         }
@@ -89,13 +89,13 @@ async fn ask(
     server: ServerId,
     saved: Arc<ClusterMap>,
     security: Security,
-    answers: mpsc::Sender<Vec<Mark>>,
+    answers: mpsc::Sender<Vec<CommitMark>>,
 ) -> Result<(), Error> {
     let hello =
         PeerHello { to: Identity { cluster: saved.cluster, server }, purpose: Purpose::FetchMarks(me) };
     let mut link = dial(&saved.servers[&server].contact.address, &security).await?;
     link.sender.send(&hello).await?;
-    let mut marks: Vec<Mark> = link.receiver.receive().await?;
+    let mut marks: Vec<CommitMark> = link.receiver.receive().await?;
     marks.retain(|mark| mark.may_be_fetched(&saved));
     answers.send(marks).await.map_err(|_| Error::Closed)
 }

@@ -32,10 +32,10 @@ impl Use {
 }
 
 #[derive(Clone)]
-pub(crate) struct Seats(Arc<Mutex<Seated>>);
+pub(crate) struct ConnectionSlots(Arc<Mutex<Occupancy>>);
 
 #[derive(Default)]
-struct Seated {
+struct Occupancy {
     room: usize,
     /// For each [`Use`], in order of arrival.
     by_use: [BTreeMap<u64, Arc<Notify>>; 3],
@@ -45,45 +45,45 @@ struct Seated {
 }
 
 /// A connection's place. Drop it after the connection.
-pub(crate) struct Seat {
-    seats: Seats,
+pub(crate) struct ConnectionSlot {
+    slots: ConnectionSlots,
     number: u64,
     must_leave: Arc<Notify>,
 }
 
-impl Seats {
+impl ConnectionSlots {
     pub fn new(room: usize) -> Self {
-        Self(Arc::new(Mutex::new(Seated { room, ..Seated::default() })))
+        Self(Arc::new(Mutex::new(Occupancy { room, ..Occupancy::default() })))
     }
 
     /// Only a lasting connection can be refused.
-    pub fn take(&self, usage: Use) -> Option<Seat> {
-        let mut seated = self.0.lock();
-        if usage == Use::Lasting && !seated.has_lasting_room() {
+    pub fn take(&self, usage: Use) -> Option<ConnectionSlot> {
+        let mut occupancy = self.0.lock();
+        if usage == Use::Lasting && !occupancy.has_lasting_room() {
             return None;
         }
-        (seated.last_number, seated.open) = (seated.last_number + 1, seated.open + 1);
-        let (number, must_leave) = (seated.last_number, Arc::new(Notify::new()));
-        seated.by_use[usage as usize].insert(number, must_leave.clone());
-        seated.shed();
-        Some(Seat { seats: self.clone(), number, must_leave })
+        (occupancy.last_number, occupancy.open) = (occupancy.last_number + 1, occupancy.open + 1);
+        let (number, must_leave) = (occupancy.last_number, Arc::new(Notify::new()));
+        occupancy.by_use[usage as usize].insert(number, must_leave.clone());
+        occupancy.shed();
+        Some(ConnectionSlot { slots: self.clone(), number, must_leave })
     }
 
     /// If that is less than before, the newest lasting connections may have to leave too.
     pub fn set_room(&self, room: usize) {
-        let mut seated = self.0.lock();
-        seated.room = room;
-        seated.shed();
+        let mut occupancy = self.0.lock();
+        occupancy.room = room;
+        occupancy.shed();
     }
 
     /// Whether those who had to leave are gone.
     pub fn is_within_room(&self) -> bool {
-        let seated = self.0.lock();
-        seated.open <= seated.room
+        let occupancy = self.0.lock();
+        occupancy.open <= occupancy.room
     }
 }
 
-impl Seated {
+impl Occupancy {
     fn lasting_room(&self) -> usize {
         self.room - self.room.div_ceil(CALLS_SHARE)
     }
@@ -106,7 +106,7 @@ impl Seated {
     }
 }
 
-impl Seat {
+impl ConnectionSlot {
     /// Runs `serve`, unless the connection has to give way first.
     pub async fn while_held<T>(&self, serve: impl Future<Output = T>) -> Option<T> {
         tokio::select! {
@@ -118,20 +118,20 @@ impl Seat {
 
     /// Turns a connection for calls into a lasting one, if there is room for that.
     pub fn make_lasting(&self) -> bool {
-        let mut seated = self.seats.0.lock();
-        if !seated.has_lasting_room() {
+        let mut occupancy = self.slots.0.lock();
+        if !occupancy.has_lasting_room() {
             return false;
         }
-        let held = seated.by_use.iter_mut().find_map(|seats| seats.remove(&self.number));
-        held.map(|it| seated.by_use[Use::Lasting as usize].insert(self.number, it)).is_some()
+        let held = occupancy.by_use.iter_mut().find_map(|slots| slots.remove(&self.number));
+        held.map(|it| occupancy.by_use[Use::Lasting as usize].insert(self.number, it)).is_some()
     }
 }
 
-impl Drop for Seat {
+impl Drop for ConnectionSlot {
     fn drop(&mut self) {
-        let mut seated = self.seats.0.lock();
-        seated.open -= 1;
-        seated.by_use.iter_mut().for_each(|seats| _ = seats.remove(&self.number));
+        let mut occupancy = self.slots.0.lock();
+        occupancy.open -= 1;
+        occupancy.by_use.iter_mut().for_each(|slots| _ = slots.remove(&self.number));
     }
 }
 
@@ -139,20 +139,21 @@ impl Drop for Seat {
 mod tests {
     use super::*;
 
-    fn take(seats: &Seats, usage: Use, count: usize) -> Vec<Seat> {
-        (0..count).filter_map(|_| seats.take(usage)).collect()
+    fn take(slots: &ConnectionSlots, usage: Use, count: usize) -> Vec<ConnectionSlot> {
+        (0..count).filter_map(|_| slots.take(usage)).collect()
     }
 
-    fn held(seats: &[Seat]) -> Vec<bool> {
-        let is_held = |it: &Seat| it.seats.0.lock().by_use.iter().any(|all| all.contains_key(&it.number));
-        seats.iter().map(is_held).collect()
+    fn held(slots: &[ConnectionSlot]) -> Vec<bool> {
+        let is_held =
+            |it: &ConnectionSlot| it.slots.0.lock().by_use.iter().any(|all| all.contains_key(&it.number));
+        slots.iter().map(is_held).collect()
     }
 
     #[test]
     fn workers_neither_drop_a_trainer_nor_keep_an_operator_out() {
-        let seats = Seats::new(32);
-        let (trainers, operator) = (take(&seats, Use::Lasting, 100), take(&seats, Use::OperatorsCalls, 1));
-        let callers = take(&seats, Use::WorkersCalls, 5);
+        let slots = ConnectionSlots::new(32);
+        let (trainers, operator) = (take(&slots, Use::Lasting, 100), take(&slots, Use::OperatorsCalls, 1));
+        let callers = take(&slots, Use::WorkersCalls, 5);
         assert_eq!((held(&trainers), held(&operator)), (vec![true; 28], vec![true]));
         assert_eq!(held(&callers), [false, false, true, true, true]);
         assert!(!callers[4].make_lasting());
@@ -162,13 +163,13 @@ mod tests {
 
     #[tokio::test]
     async fn the_newest_trainers_leave_when_the_room_shrinks() {
-        let seats = Seats::new(32);
-        let mut trainers = take(&seats, Use::Lasting, 5);
-        seats.set_room(4);
+        let slots = ConnectionSlots::new(32);
+        let mut trainers = take(&slots, Use::Lasting, 5);
+        slots.set_room(4);
         assert_eq!(held(&trainers), [true, true, true, false, false]);
         assert_eq!(trainers[3].while_held(std::future::pending::<()>()).await, None);
-        assert!(!seats.is_within_room());
+        assert!(!slots.is_within_room());
         trainers.truncate(3);
-        assert!(seats.is_within_room());
+        assert!(slots.is_within_room());
     }
 }
