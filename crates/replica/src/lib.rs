@@ -488,7 +488,7 @@ impl Replica {
         } else if let Some(subject) = recipient.subject
             && !matches!(reply.body, ReplyBody::Refused { .. })
         {
-            // The rows have gone since it was answered, and an answer without its news could hide a cut.
+            // The rows have gone since it was answered, and an answer without its news could hide a cutoff.
             reply.body = ReplyBody::Refused { subject, refusal: Refusal::NotPrimary };
         }
         Some(output)

@@ -564,7 +564,7 @@ fn delete(pair: &mut Pair, ids: impl Iterator<Item = u64>) {
         table: TABLE,
         ids: ids.map(RowId).collect(),
         cause: RemovalCause::Deleted,
-        cut: Default::default(),
+        cutoff: Default::default(),
     };
     pair.replicas[0].0.submit(pair.now, 0, entry);
     pair.settle();

@@ -22,18 +22,18 @@ pub(crate) struct Overview {
     /// Those that have a `min_count`.
     pub admitting: TableSet,
     pub ttls_ms: TableMap<u64>,
-    pub highest_cut: LogIndex,
+    pub highest_cutoff: LogIndex,
     /// Unless it is 0.
-    pub eviction_cuts: TableMap<LogIndex>,
+    pub eviction_cutoffs: TableMap<LogIndex>,
     /// Unless it is 0.
     pub enforced: TableMap<Generation>,
 }
 
 impl Overview {
-    /// Every table may get a cut each second, so this looks at no other.
-    pub fn note_cut(&mut self, table: TableId, position: LogIndex) {
+    /// Every table may get a cutoff each second, so this looks at no other.
+    pub fn note_cutoff(&mut self, table: TableId, position: LogIndex) {
         if !table.is_candidates() {
-            self.highest_cut = self.highest_cut.max(position);
+            self.highest_cutoff = self.highest_cutoff.max(position);
             if let Err(place) = self.expiring.binary_search(&table) {
                 self.expiring.insert(place, table);
             }
@@ -126,7 +126,7 @@ impl Shard {
             Some(table.retention.time_to_live()?.as_millis().try_into().unwrap_or(u64::MAX))
         };
         let expires =
-            |table: &&ShardTable| ttl_ms(table).is_some() || table.push_stats.cut.position > LogIndex(0);
+            |table: &&ShardTable| ttl_ms(table).is_some() || table.push_stats.cutoff.position > LogIndex(0);
         let enforced = listed().map(|table| (table.id, table.push_stats.generations.enforced));
         Overview {
             swept: self.tables.values().filter(is_swept).map(|table| table.id).collect(),
@@ -136,10 +136,10 @@ impl Shard {
                 .map(|table| table.id)
                 .collect(),
             ttls_ms: listed().filter_map(|table| Some((table.id, ttl_ms(table)?))).collect(),
-            highest_cut: listed().map(|table| table.push_stats.cut.position).max().unwrap_or_default(),
-            eviction_cuts: listed()
-                .map(|table| (table.id, table.push_stats.eviction_cut))
-                .filter(|&(_, cut)| cut > LogIndex(0))
+            highest_cutoff: listed().map(|table| table.push_stats.cutoff.position).max().unwrap_or_default(),
+            eviction_cutoffs: listed()
+                .map(|table| (table.id, table.push_stats.eviction_cutoff))
+                .filter(|&(_, cutoff)| cutoff > LogIndex(0))
                 .collect(),
             enforced: enforced.filter(|&(_, enforced)| enforced > Generation(0)).collect(),
         }

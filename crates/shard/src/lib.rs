@@ -48,7 +48,7 @@ pub use persist::scan::Scan;
 pub use persist::snapshot::{Snapshot, SnapshotError};
 pub use read::news::Listener;
 pub use retention::admission::Admission;
-pub use retention::cuts::LoggedCutoff;
+pub use retention::cutoffs::LoggedCutoff;
 pub use retention::deletion::Deletion;
 pub use retention::sweep::{ExpiryBasis, Sweep, SweepState};
 pub use shard::Shard;

@@ -270,11 +270,11 @@ impl Shard {
             LogEntry::Resume(tables) => tables.iter().for_each(|table| self.resume(table)),
             LogEntry::Load { table, rows } => self.load(at, *table, rows),
             LogEntry::Remove { table, ids, cause: RemovalCause::Undone, .. } => self.undo(at, *table, ids),
-            LogEntry::Remove { table, ids, cause, cut } => {
+            LogEntry::Remove { table, ids, cause, cutoff } => {
                 self.remove(at, *table, ids, *cause);
                 match cause {
-                    RemovalCause::Evicted => self.note_eviction_cut(*table, *cut),
-                    _ => self.note_cut(*table, *cut),
+                    RemovalCause::Evicted => self.note_eviction_cutoff(*table, *cutoff),
+                    _ => self.note_cutoff(*table, *cutoff),
                 }
             }
             LogEntry::Tick { elapsed_ms, idle } => self.tick(index, *elapsed_ms, idle),

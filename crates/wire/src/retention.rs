@@ -78,7 +78,7 @@ impl Retention {
         (ttl / Self::HEARTBEATS_A_TTL).clamp(Self::MIN_HEARTBEAT, WRITER_HEARTBEAT)
     }
 
-    /// Every cut is an entry that was logged at least this long ago. So no expiry has overtaken a younger update,
+    /// Every cutoff is an entry that was logged at least this long ago. So no expiry has overtaken a younger update,
     /// whatever its date is.
     pub fn longest_hold(&self) -> Option<Duration> {
         self.time_to_live().map(|ttl| ttl / Self::HOLDS_A_TTL)

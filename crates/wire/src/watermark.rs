@@ -1,8 +1,8 @@
 //! What hosts and shards tell each other so that no row expires under an update that was made in time.
 //!
 //! A host *dates* each update with the last position that it had heard from the shard when its rows were looked up. Its
-//! *watermark* is the date of its oldest unacknowledged update. A primary's *cut* is the lowest watermark of the writers
-//! that it waits for, and a row's age counts only up to there. Each expiry logs its cut and acknowledgements return it,
+//! *watermark* is the date of its oldest unacknowledged update. A primary's *cutoff* is the lowest watermark of the writers
+//! that it waits for, and a row's age counts only up to there. Each expiry logs its cutoff and acknowledgements return it,
 //! so a host that was not waited for learns that it was overtaken.
 
 use std::sync::Arc;

@@ -160,11 +160,11 @@ pub struct Reply {
 /// What a primary tells a host with its replies.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct News {
-    /// With every reply about a writer, a read that names one included: the highest cut under which each table has
-    /// lost rows to its `ttl`. While no cut is beyond the writer's watermark, all tables get the highest of any.
-    pub cuts: PerTable<LogIndex>,
-    /// With `cuts`: the `ttl` of each table that the writer trains, or that has a cut beyond its watermark. 0 is none.
-    /// If such a cut was made under a shorter `ttl`, it is that.
+    /// With every reply about a writer, a read that names one included: the highest cutoff under which each table has
+    /// lost rows to its `ttl`. While no cutoff is beyond the writer's watermark, all tables get the highest of any.
+    pub cutoffs: PerTable<LogIndex>,
+    /// With `cutoffs`: the `ttl` of each table that the writer trains, or that has a cutoff beyond its watermark. 0 is none.
+    /// If such a cutoff was made under a shorter `ttl`, it is that.
     pub ttls_ms: PerTable<u64>,
     /// With an acknowledgement: the position of the latest push by another [`Author`], for at least those tables that the
     /// writer trains in which that is beyond [`Request::heard`]. An answer says the same in its exceptions.

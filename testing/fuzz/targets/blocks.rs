@@ -28,7 +28,7 @@ static BLOCKS: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| {
             table: TableId(1),
             ids: vec![RowId(0)],
             cause: Default::default(),
-            cut: Default::default(),
+            cutoff: Default::default(),
         },
     );
     let mut blocks = Vec::from_iter(shard.next_block(&mut shard.scan(), 0).map(Vec::from));

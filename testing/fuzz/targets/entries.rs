@@ -19,7 +19,7 @@ enum Step {
     Load([[u8; 20]; 2]),
     Write(LogEntry),
     Read(Read, OpenTables, LogIndex),
-    /// With a cut that is so many entries behind.
+    /// With a cutoff that is so many entries behind.
     Sweep(u8),
     /// A round of last parts with these forecasts, and a read ahead that this host makes at this place.
     Forecasts(Vec<Forecast>, (u8, u8), Row),
@@ -163,11 +163,11 @@ libfuzzer_sys::fuzz_target!(init: write_seeds(), |data: &[u8]| {
             }
             Step::Write(entry) => write(&mut shard, &entry),
             Step::Sweep(behind) => {
-                let cut = LogIndex(shard.applied().0.saturating_sub(behind.into()));
+                let cutoff = LogIndex(shard.applied().0.saturating_sub(behind.into()));
                 for table in Vec::from_iter(shard.swept_tables()) {
-                    let mut sweep = shard.begin_sweep(table, cut);
+                    let mut sweep = shard.begin_sweep(table, cutoff);
                     while shard.advance_sweep(&mut sweep) != SweepState::Done {
-                        shard.take_victims(&mut sweep, cut).iter().for_each(|entry| write(&mut shard, entry));
+                        shard.take_victims(&mut sweep, cutoff).iter().for_each(|entry| write(&mut shard, entry));
                     }
                 }
             }

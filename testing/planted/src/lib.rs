@@ -88,7 +88,7 @@ bugs! {
     DrainOutrunsHost = "drain-outruns-host",
     /// A coordinator places a blank map's shards without an operator's call.
     CreatesClusterUnasked = "creates-cluster-unasked",
-    /// An expiry does not log its cut, so no acknowledgement shows it.
+    /// An expiry does not log its cutoff, so no acknowledgement shows it.
     CutNotLogged = "cut-not-logged",
     /// A host dates a step when its cache takes it, however long the call has waited.
     DatesStepWhenTaken = "dates-step-when-taken",

@@ -241,7 +241,7 @@ fn what_other_hosts_send_before_a_first_eviction_is_not_taken_for_a_strangers_wr
         } else {
             for id in (0..20).map(RowId) {
                 let removal = LogEntry::Remove {
-                    cut: Default::default(),
+                    cutoff: Default::default(),
                     table,
                     ids: vec![id],
                     cause: RemovalCause::Evicted,

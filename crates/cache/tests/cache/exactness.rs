@@ -207,7 +207,7 @@ fn adams_moments_go_with_their_own_rows_removal_alone_though_no_push_is_acknowle
         let plain = &mut Plain(adam, BTreeMap::new());
         let remove = |rig: &mut Rig| {
             let entry = LogEntry::Remove {
-                cut: Default::default(),
+                cutoff: Default::default(),
                 table: rig.table.id,
                 ids: vec![removed],
                 cause: RemovalCause::Deleted,

@@ -55,8 +55,8 @@ impl Rig {
         self.watermarks[&(0, shard_of(ROW))]
     }
 
-    fn remove(&mut self, cause: RemovalCause, cut: LogIndex) {
-        let entry = LogEntry::Remove { table: self.table.id, ids: vec![ROW], cause, cut };
+    fn remove(&mut self, cause: RemovalCause, cutoff: LogIndex) {
+        let entry = LogEntry::Remove { table: self.table.id, ids: vec![ROW], cause, cutoff };
         self.commit(shard_of(ROW), entry).unwrap();
     }
 
@@ -145,9 +145,9 @@ impl Delayed {
     /// After so many `seconds` the shard, which waits for nobody, ages rows up to one second after the update.
     fn overtaken_after(mut self, seconds: u64) -> Self {
         self.pass(1);
-        let cut = self.rig.position();
+        let cutoff = self.rig.position();
         self.pass(seconds - 1);
-        self.rig.remove(RemovalCause::Expired, cut);
+        self.rig.remove(RemovalCause::Expired, cutoff);
         self
     }
 
@@ -410,14 +410,14 @@ fn a_lookup_keeps_its_exact_date_through_any_number_of_later_ones() {
     rig.wait(20 * MOMENT);
     let date = rig.date_of(ROW.0);
     rig.pass(14);
-    let cut = rig.watermark();
+    let cutoff = rig.watermark();
     for _ in 0..150 {
         rig.pass(1);
         rig.date_of(neighbour() + 1);
         rig.date_of(neighbour());
     }
-    assert_eq!(rig.watermark(), cut);
-    rig.remove(RemovalCause::Expired, cut);
+    assert_eq!(rig.watermark(), cutoff);
+    rig.remove(RemovalCause::Expired, cutoff);
     assert_eq!(rig.step_dated(date), Told::Nothing);
 }
 
@@ -522,12 +522,12 @@ fn an_update_is_dated_by_its_own_step_and_not_by_the_last_before_its_push() {
         rig.holds_pushes = true;
         rig.step(0, &batch([ROW.0, neighbour()]));
         rig.pass(1);
-        let cut = rig.position();
+        let cutoff = rig.position();
         for _ in 0..13 {
             rig.pass(1);
             rig.update(0, &batch([neighbour()]));
         }
-        rig.remove(RemovalCause::Expired, cut);
+        rig.remove(RemovalCause::Expired, cutoff);
         assert_eq!(
             Delayed::new(rig).deliver(Call::Control(Control::Flush(None))),
             Told::Warning,
@@ -588,7 +588,7 @@ fn an_expiry_is_judged_by_the_ttl_of_its_time_though_the_worker_never_heard_of_t
 }
 
 #[test]
-fn a_deletion_or_an_eviction_without_a_cut_overtakes_no_update() {
+fn a_deletion_or_an_eviction_without_a_cutoff_overtakes_no_update() {
     for cause in [RemovalCause::Deleted, RemovalCause::Evicted] {
         for (delay, mut update) in every_delay(200.0) {
             update.pass(180);
@@ -603,8 +603,8 @@ fn an_eviction_past_an_update_brings_a_warning() {
     for (has_passed, told) in [(false, Told::Nothing), (true, Told::Warning)] {
         for (delay, mut update) in every_delay(200.0) {
             update.pass(100);
-            let cut = if has_passed { update.rig.position() } else { update.rig.watermark() };
-            update.rig.remove(RemovalCause::Evicted, cut);
+            let cutoff = if has_passed { update.rig.position() } else { update.rig.watermark() };
+            update.rig.remove(RemovalCause::Evicted, cutoff);
             assert_eq!(update.deliver(Call::Control(Control::Flush(None))), told, "{delay}");
         }
     }

@@ -461,15 +461,15 @@ impl Rig {
 
     fn news(&self, shard: ShardId, author: Author, seen: Landmark, listener: &Listener) -> News {
         let (shard, table) = (&self.shards[shard.0 as usize], self.table.id);
-        let cut = shard.logged_cut(table);
+        let cutoff = shard.logged_cutoff(table);
         let ttl = shard
             .time_to_live(table)
             .into_iter()
-            .chain((cut.position > LogIndex(0)).then_some(cut.ttl))
+            .chain((cutoff.position > LogIndex(0)).then_some(cutoff.ttl))
             .min();
         News {
-            evictions: shard.eviction_cuts().clone(),
-            cuts: PerTable::all(cut.position),
+            evictions: shard.eviction_cutoffs().clone(),
+            cutoffs: PerTable::all(cutoff.position),
             ttls_ms: PerTable::all(ttl.unwrap_or_default().as_millis() as u64),
             outside_writes: match author {
                 Author(0) => Default::default(),

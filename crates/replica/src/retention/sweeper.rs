@@ -17,7 +17,7 @@ use crate::retention::watermarks::Watermarks;
 use crate::rounds::Rounds;
 use crate::rounds::holders::Holders;
 
-/// A row outlives its table's `ttl` by up to one part in this many, besides the lag of the cut.
+/// A row outlives its table's `ttl` by up to one part in this many, besides the lag of the cutoff.
 const SWEEPS_A_TTL: u32 = 16;
 /// The pause between two slices of a sweep, in which the shard serves its hosts.
 const SLICE_PAUSE: Duration = Duration::from_millis(2);
@@ -135,9 +135,9 @@ impl Sweeper {
             Stage::Dating(table, tick) if tick <= shard.applied() => {
                 match shard.swept_tables().any(|it| it == table) && !shard.is_limit_new(table) {
                     true => {
-                        let cut = watermarks.cut(shard, table);
-                        self.swept_by.insert(table, shard.expiry_basis(table, cut));
-                        Stage::Walking(shard.begin_sweep(table, cut))
+                        let cutoff = watermarks.cutoff(shard, table);
+                        self.swept_by.insert(table, shard.expiry_basis(table, cutoff));
+                        Stage::Walking(shard.begin_sweep(table, cutoff))
                     }
                     false => Stage::Idle,
                 }
@@ -153,8 +153,8 @@ impl Sweeper {
             }
             Stage::Fetching(sweep) | Stage::Removing(sweep) => match Stage::with_victims(sweep, shard) {
                 Stage::Removing(mut sweep) if is_quiet => {
-                    let cut = watermarks.cut(shard, sweep.table());
-                    removals = shard.take_victims(&mut sweep, cut);
+                    let cutoff = watermarks.cutoff(shard, sweep.table());
+                    removals = shard.take_victims(&mut sweep, cutoff);
                     self.next_step = core.now + SLICE_PAUSE;
                     Stage::Walking(sweep)
                 }
@@ -189,7 +189,8 @@ impl Sweeper {
         self.swept_by.retain(|table, _| self.swept.contains_key(table));
         let may_have_aged = |table: TableId| {
             time.is_trained(table.owner(), shard)
-                || self.swept_by.get(&table) != Some(&shard.expiry_basis(table, watermarks.cut(shard, table)))
+                || self.swept_by.get(&table)
+                    != Some(&shard.expiry_basis(table, watermarks.cutoff(shard, table)))
         };
         let due = Vec::from_iter(
             shard.swept_tables().filter(|&table| self.needs_sweep(shard, table, core.now, may_have_aged)),

@@ -1,9 +1,9 @@
-//! The writers that expiry waits for, and the cut that follows from their watermarks.
+//! The writers that expiry waits for, and the cutoff that follows from their watermarks.
 //!
 //! This is only the primary's memory. A new primary knows the open writers from the log, and takes each watermark for 0
 //! until it hears better. All times here are time in service, so an outage uses up nobody's patience.
 //!
-//! A cut is at least `ttl / 16` old. The primary stops waiting for a host that has been silent for `min(ttl, max(2 min,
+//! A cutoff is at least `ttl / 16` old. The primary stops waiting for a host that has been silent for `min(ttl, max(2 min,
 //! ttl / 8))`, or whose watermark and count of calls have both stood still for `ttl`. A silence of over two minutes is
 //! logged, so a failover does not restart it. A failover does restart the wait for a hung host.
 //!
@@ -121,8 +121,8 @@ impl Watermarks {
     }
 
     /// The position up to which the ages of a table's rows count.
-    pub fn cut(&self, shard: &Shard, table: TableId) -> LogIndex {
-        let latest = shard.latest_cut(table);
+    pub fn cutoff(&self, shard: &Shard, table: TableId) -> LogIndex {
+        let latest = shard.latest_cutoff(table);
         planted!(Bug::ExpiryIgnoresWatermarks, return latest);
         self.slowest(shard, table).map_or(latest, |(watermark, _)| watermark.min(latest))
     }
@@ -131,7 +131,7 @@ impl Watermarks {
     /// time back by as much. Otherwise rows in use would look idle once they are restored.
     pub fn undelivered_time(&self, shard: &Shard, table: TableId) -> Duration {
         let Some((watermark, _)) = self.slowest(shard, table) else { return Duration::ZERO };
-        let time = shard.aged_since(table, watermark.max(shard.logged_cut(table.owner()).position));
+        let time = shard.aged_since(table, watermark.max(shard.logged_cutoff(table.owner()).position));
         match shard.time_to_live(table) {
             // That only says that the host has yet to be heard.
             Some(ttl) if watermark == LogIndex(0) => time.min(ttl),
@@ -142,10 +142,11 @@ impl Watermarks {
     /// The table whose expiry is held back the most.
     pub fn longest_lag(&self, shard: &Shard) -> Option<ExpiryLag> {
         let lowest = self.reports.values().filter_map(|report| report.progress.lowest_watermark()).min()?;
-        let held_back = shard.expiring_tables().iter().filter(|&&table| lowest < shard.latest_cut(table));
+        let held_back = shard.expiring_tables().iter().filter(|&&table| lowest < shard.latest_cutoff(table));
         let lags = held_back.filter_map(|&table| {
             let (watermark, writer) = self.slowest(shard, table)?;
-            let lag = shard.time_since(watermark).saturating_sub(shard.time_since(shard.latest_cut(table)));
+            let lag =
+                shard.time_since(watermark).saturating_sub(shard.time_since(shard.latest_cutoff(table)));
             (!lag.is_zero()).then_some((lag, table, writer))
         });
         let (lag, table, writer) = lags.max_by_key(|&(lag, ..)| lag)?;

@@ -26,11 +26,12 @@ impl Recipient {
             news.unvouched = Some(self.seen.position);
         }
         // A host that has no writer yet may have looked rows up for its first step.
-        news.evictions = shard.eviction_cuts().filter_map(|cut| (cut > self.seen.position).then_some(cut));
+        news.evictions =
+            shard.eviction_cutoffs().filter_map(|cutoff| (cutoff > self.seen.position).then_some(cutoff));
         let Some(writer) = self.writer else { return news };
         let unknown = Progress::default();
         let progress = watermarks.and_then(|all| all.of(writer)).unwrap_or(&unknown);
-        add_cuts(&mut news, shard, progress);
+        add_cutoffs(&mut news, shard, progress);
         // An answer has them in its exceptions, and a request to open or close names no author.
         if let Some(Subject::Push(..)) = self.subject {
             // A writer may have no report, as when it is being closed, and its pushes are still acknowledged.
@@ -42,20 +43,20 @@ impl Recipient {
     }
 }
 
-/// The cuts cover every table, whichever the writer trains, so that no stale report can hide one.
-fn add_cuts(news: &mut News, shard: &Shard, progress: &Progress) {
+/// The cutoffs cover every table, whichever the writer trains, so that no stale report can hide one.
+fn add_cutoffs(news: &mut News, shard: &Shard, progress: &Progress) {
     let watermark = progress.lowest_watermark().unwrap_or_default();
-    if shard.highest_cut() <= watermark {
-        news.cuts = PerTable::all(shard.highest_cut());
+    if shard.highest_cutoff() <= watermark {
+        news.cutoffs = PerTable::all(shard.highest_cutoff());
         let ttls_ms = shard.ttls_ms().zip(&progress.trained, |ttl_ms, trained| trained.and(ttl_ms));
         news.ttls_ms = PerTable::with_exceptions(0, ttls_ms);
         return;
     }
-    let cuts = || shard.expiring_tables().iter().map(|&table| (table, shard.logged_cut(table)));
-    news.cuts = PerTable::new(LogIndex(0), cuts().map(|(table, cut)| (table, cut.position)));
-    let ttls = cuts().filter_map(|(table, cut)| {
-        let ttl = match cut.position > progress.watermark_of(table).unwrap_or(watermark) {
-            true => shard.time_to_live(table).unwrap_or(Duration::MAX).min(cut.ttl),
+    let cutoffs = || shard.expiring_tables().iter().map(|&table| (table, shard.logged_cutoff(table)));
+    news.cutoffs = PerTable::new(LogIndex(0), cutoffs().map(|(table, cutoff)| (table, cutoff.position)));
+    let ttls = cutoffs().filter_map(|(table, cutoff)| {
+        let ttl = match cutoff.position > progress.watermark_of(table).unwrap_or(watermark) {
+            true => shard.time_to_live(table).unwrap_or(Duration::MAX).min(cutoff.ttl),
             false => progress.watermark_of(table).and(shard.time_to_live(table))?,
         };
         Some((table, ttl.as_millis().try_into().unwrap_or(u64::MAX)))

@@ -454,8 +454,8 @@ impl Writes {
         if let LogEntry::Delete(deletion) = &mut entry {
             shard.find_deleted(deletion);
         }
-        if let LogEntry::Remove { cause: RemovalCause::Evicted, cut, .. } = &mut entry {
-            *cut = core.log.tip().next();
+        if let LogEntry::Remove { cause: RemovalCause::Evicted, cutoff, .. } = &mut entry {
+            *cutoff = core.log.tip().next();
         }
         let decided = self.admission.decide(shard, core.log.tip().next(), &mut entry);
         core.out.stats.retention = core.out.stats.retention.plus(decided);

@@ -7,7 +7,7 @@ use embank_wire::{LogIndex, Progress};
 use super::*;
 
 const SECOND: Duration = Duration::from_secs(1);
-/// So a silent host is waited for during 25 s, and no cut is younger than 12.5 s.
+/// So a silent host is waited for during 25 s, and no cutoff is younger than 12.5 s.
 const TTL: f64 = 200.0;
 
 /// A host that has made an update of row 7, and has not sent it.
@@ -68,7 +68,7 @@ impl Holder {
         }
         cluster.wait(SECOND);
         assert_eq!(cluster.told(host), [host.acknowledged(1)]);
-        cluster.news[&host.connection].cuts.get(TABLE) > self.date
+        cluster.news[&host.connection].cutoffs.get(TABLE) > self.date
     }
 }
 
@@ -183,7 +183,7 @@ fn an_eviction_is_announced_though_the_paused_host_is_unheard_of_or_forgotten() 
         cluster.update(2000..2020, 1);
         cluster.wait(SECOND);
         assert!(cluster.rows() <= 100);
-        assert!(cluster.shard().eviction_cuts().get(TABLE) > Some(before), "{way}");
+        assert!(cluster.shard().eviction_cutoffs().get(TABLE) > Some(before), "{way}");
     }
 }
 

@@ -1,6 +1,6 @@
 //! The pushes and rounds of formats 4 to 6, which have a block for each table. They are applied in today's form.
 //!
-//! In a folder of format 4 or 5, generations and cuts are 0, and the entries that fenced a table or gave up a job
+//! In a folder of format 4 or 5, generations and cutoffs are 0, and the entries that fenced a table or gave up a job
 //! replay as nothing.
 
 use embank_rows::TableId;

@@ -37,9 +37,9 @@ pub enum LogEntry {
     /// stays, so loads may be repeated or reordered.
     Load { table: TableId, rows: RowBlock },
     /// Removes rows, and frees their memory and disk. A row that is pushed to later starts anew, from the first
-    /// version of a later era. Expired rows were older than their `ttl` at the position `cut`.
-    /// An eviction's `cut` is its own position, or 0 up to format 9.
-    Remove { table: TableId, ids: Vec<RowId>, cause: RemovalCause, cut: LogIndex },
+    /// version of a later era. Expired rows were older than their `ttl` at the position `cutoff`.
+    /// An eviction's `cutoff` is its own position, or 0 up to format 9.
+    Remove { table: TableId, ids: Vec<RowId>, cause: RemovalCause, cutoff: LogIndex },
     /// A [`Self::Round`] of formats 4 to 6.
     EarlierRound(EarlierRound),
     /// What restored tables had besides their rows. It may be repeated.

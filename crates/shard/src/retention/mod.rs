@@ -2,7 +2,7 @@
 
 pub(crate) mod admission;
 pub(crate) mod ages;
-pub(crate) mod cuts;
+pub(crate) mod cutoffs;
 pub(crate) mod deletion;
 pub(crate) mod odometer;
 pub(crate) mod pauses;

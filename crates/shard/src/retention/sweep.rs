@@ -58,7 +58,7 @@ pub struct Sweep {
     odometer: Odometer,
     to_evict: u64,
     /// A row expires if it was older than its `ttl` at this position.
-    cut: LogIndex,
+    cutoff: LogIndex,
     expired: Vec<RowId>,
     evicted: Vec<RowId>,
     victims_wait: FetchWait,
@@ -86,15 +86,15 @@ pub enum SweepState {
     Done,
 }
 
-/// All that decides which of a table's unchanged rows have expired: its time, the age of the cut, and its settings.
+/// All that decides which of a table's unchanged rows have expired: its time, the age of the cutoff, and its settings.
 #[derive(Debug, PartialEq)]
 pub struct ExpiryBasis(u64, Duration, Option<(Retention, Staleness)>);
 
 impl Shard {
-    /// What a sweep of `table` with this `cut` would go by.
-    pub fn expiry_basis(&self, table: TableId, cut: LogIndex) -> ExpiryBasis {
+    /// What a sweep of `table` with this `cutoff` would go by.
+    pub fn expiry_basis(&self, table: TableId, cutoff: LogIndex) -> ExpiryBasis {
         let settings = self.tables.get(&table).map(|it| (it.retention, it.staleness));
-        ExpiryBasis(self.ages(table).now_ms(), self.aged_since(table, cut), settings)
+        ExpiryBasis(self.ages(table).now_ms(), self.aged_since(table, cutoff), settings)
     }
 
     /// Whether `table` has had gradients after a position, by default the last [`LogEntry::Tick`]'s.
@@ -149,8 +149,8 @@ impl Shard {
     }
 
     /// Starts a sweep of one of [`Self::swept_tables`]. An eviction goes by the training so far, and an expiry by the
-    /// ages at the position `cut`.
-    pub fn begin_sweep(&self, id: TableId, cut: LogIndex) -> Sweep {
+    /// ages at the position `cutoff`.
+    pub fn begin_sweep(&self, id: TableId, cutoff: LogIndex) -> Sweep {
         let (table, began) = (&self.tables[&id], self.applied);
         let to_evict = if self.is_over_limit(id) { self.excess(id, table.row_count().into()) } else { 0 };
         let mut sweep = Sweep {
@@ -164,7 +164,7 @@ impl Shard {
             pauses: self.ages(id).pauses.clone(),
             odometer: self.tables[&id.owner()].push_stats.odometer.clone(),
             to_evict,
-            cut,
+            cutoff,
             expired: Vec::new(),
             evicted: Vec::new(),
             victims_wait: FetchWait::default(),
@@ -211,7 +211,7 @@ impl Shard {
 
     /// Tells whether even the rarest row could be a victim, if its header said this of its last change.
     fn may_go<'a>(&'a self, table: &'a ShardTable, sweep: &'a Sweep) -> impl Fn(LogIndex) -> bool {
-        let has_expired = self.expiry_test(sweep.table, sweep.cut);
+        let has_expired = self.expiry_test(sweep.table, sweep.cutoff);
         let first_ages = Ages { timeline: &sweep.timeline, pauses: &sweep.pauses, ..self.ages(sweep.table) };
         move |changed_at| {
             let rarest = RowHeader { changed_at, ..RowHeader::default() };
@@ -230,7 +230,7 @@ impl Shard {
         let Sweep { began, threshold, .. } = *sweep;
         // Dating a row takes several times as long as reading it. Most are so recent that even a rare one would stay.
         let latest = latest_entry(began, self.may_go(table, sweep));
-        let has_expired = self.expiry_test(sweep.table, sweep.cut);
+        let has_expired = self.expiry_test(sweep.table, sweep.cutoff);
         let first_ages = Ages { timeline: &sweep.timeline, pauses: &sweep.pauses, ..self.ages(sweep.table) };
         let is_useless = |row: &RowHeader| {
             threshold.is_some_and(|it| uselessness(table, first_ages, &sweep.odometer, began, row) >= it)
@@ -267,11 +267,11 @@ impl Shard {
     }
 
     /// The entries that remove the rows that a sweep has chosen, but for those that were updated meanwhile.
-    /// A writer may have come since the sweep began, so rows must have expired by the present `cut` too.
-    /// An eviction's cut is its own position, which the caller fills in.
+    /// A writer may have come since the sweep began, so rows must have expired by the present `cutoff` too.
+    /// An eviction's cutoff is its own position, which the caller fills in.
     ///
     /// No write may be logged and not yet applied, so that each of their ids has a row, and the counts are exact.
-    pub fn take_victims(&self, sweep: &mut Sweep, cut: LogIndex) -> Vec<LogEntry> {
+    pub fn take_victims(&self, sweep: &mut Sweep, cutoff: LogIndex) -> Vec<LogEntry> {
         let (expired, evicted) = (std::mem::take(&mut sweep.expired), std::mem::take(&mut sweep.evicted));
         let (table, began) = (sweep.table, sweep.began);
         let Some(rows) = self.swept_table(sweep).filter(|_| self.check_removal(table).is_ok()) else {
@@ -279,25 +279,26 @@ impl Shard {
         };
         let [mut expired, mut evicted] =
             [expired, evicted].map(|ids| self.unchanged_rows(table, &ids, began));
-        if cut < sweep.cut {
-            let has_expired = self.expiry_test(table, cut);
+        if cutoff < sweep.cutoff {
+            let has_expired = self.expiry_test(table, cutoff);
             expired.retain(|&id| rows.fetch_one(id).is_some_and(|(_, row)| has_expired(row.header)));
         }
-        let cut = cut.min(sweep.cut);
-        planted!(Bug::CutNotLogged, let cut = LogIndex(0));
+        let cutoff = cutoff.min(sweep.cutoff);
+        planted!(Bug::CutNotLogged, let cutoff = LogIndex(0));
         // Deletions may have made room since the sweep began.
         let excess = self.excess(table, u64::from(rows.row_count()) - expired.len() as u64);
         evicted.truncate(excess as usize);
-        let batches = [(RemovalCause::Expired, expired, cut), (RemovalCause::Evicted, evicted, LogIndex(0))];
+        let batches =
+            [(RemovalCause::Expired, expired, cutoff), (RemovalCause::Evicted, evicted, LogIndex(0))];
         let batches = batches.into_iter().filter(|(_, ids, _)| !ids.is_empty());
-        batches.map(|(cause, ids, cut)| LogEntry::Remove { table, ids, cause, cut }).collect()
+        batches.map(|(cause, ids, cutoff)| LogEntry::Remove { table, ids, cause, cutoff }).collect()
     }
 
-    /// Tells whether a row of `table` was older than its `ttl` at the position `cut`.
-    fn expiry_test(&self, table: TableId, cut: LogIndex) -> impl Fn(&RowHeader) -> bool {
+    /// Tells whether a row of `table` was older than its `ttl` at the position `cutoff`.
+    fn expiry_test(&self, table: TableId, cutoff: LogIndex) -> impl Fn(&RowHeader) -> bool {
         let ttl = self.time_to_live(table).unwrap_or(Duration::MAX);
         let (ages, longest_ms) =
-            (self.ages(table), ttl.saturating_add(self.aged_since(table, cut)).as_millis());
+            (self.ages(table), ttl.saturating_add(self.aged_since(table, cutoff)).as_millis());
         move |row| u128::from(ages.idle_ms(row).0) > longest_ms
     }
 

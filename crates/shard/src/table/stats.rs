@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::read::clocks::OwnRises;
 use crate::retention::ages::Rewinds;
-use crate::retention::cuts::LoggedCutoff;
+use crate::retention::cutoffs::LoggedCutoff;
 use crate::retention::odometer::Odometer;
 use crate::retention::pauses::Pauses;
 use crate::writers::authors::LastWrites;
@@ -50,7 +50,7 @@ pub(crate) struct PushStats {
     pub last_writes: LastWrites,
     /// See [`Self::moment`].
     pub moment_offset: u64,
-    pub cut: LoggedCutoff,
+    pub cutoff: LoggedCutoff,
     /// The sum of all [`embank_wire::Run::new_steps`].
     pub plain_steps: u64,
     pub origin: Origin,
@@ -65,7 +65,7 @@ pub(crate) struct PushStats {
     pub is_filled: bool,
     pub odometer: Odometer,
     /// The position of its latest eviction.
-    pub eviction_cut: LogIndex,
+    pub eviction_cutoff: LogIndex,
     /// The latest entry that all its hosts have to hear of, even its author's. It may be too late.
     #[serde(skip)]
     pub news_at: LogIndex,

@@ -76,7 +76,7 @@ fn entries() -> Vec<LogEntry> {
             table: TableId(33),
             ids: vec![RowId(34), RowId(35)],
             cause: Default::default(),
-            cut: Default::default(),
+            cutoff: Default::default(),
         },
         LogEntry::Resume(vec![ResumedTable {
             table: TableId(36),
@@ -154,7 +154,7 @@ fn entries_of_retention() -> Vec<LogEntry> {
         table: TableId(50).candidates(),
         ids: Vec::new(),
         cause,
-        cut: Default::default(),
+        cutoff: Default::default(),
     };
     vec![
         LogEntry::Catalog(Catalog { tables, ..Catalog::default() }),
@@ -266,7 +266,7 @@ fn a_shards_header_keeps_its_bytes() {
         table: crate::TABLE,
         ids: vec![RowId(9)],
         cause: RemovalCause::Expired,
-        cut: LogIndex(3),
+        cutoff: LogIndex(3),
     });
     logged.apply(earlier_fence(4, FenceStage::ResetState));
     logged.apply(earlier_fence(5, FenceStage::Enforce));
@@ -314,7 +314,7 @@ fn unhex(hex: &str) -> bytes::Bytes {
 fn what_format_6_has_added_to_entries_keeps_its_bytes() {
     let (writer, table) = (WriterId(2), TableId(3));
     let entries = [
-        LogEntry::Remove { table, ids: Vec::new(), cause: RemovalCause::Expired, cut: LogIndex(6) },
+        LogEntry::Remove { table, ids: Vec::new(), cause: RemovalCause::Expired, cutoff: LogIndex(6) },
         LogEntry::Delete(Deletion { moves_moment: true, ..Deletion::default() }),
         LogEntry::Resume(vec![ResumedTable { moment: Moment(7), steps: 8, ..Default::default() }]),
         earlier_fence(9, FenceStage::ResetState),

@@ -26,7 +26,7 @@ fn a_snapshot_does_not_pass_for_whole_once_an_heir_has_removed_its_rows() {
         table: heir,
         ids: vec![id],
         cause: RemovalCause::Undone,
-        cut: LogIndex(0),
+        cutoff: LogIndex(0),
     });
     assert_eq!(logged.shard.next_rows(&snapshot), Err(SnapshotError::Dropped));
     assert_eq!(snapshot.leave_out_dropped(&logged.shard), [TABLE]);

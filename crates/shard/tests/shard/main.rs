@@ -243,5 +243,5 @@ fn fence(generation: u64, stage: FenceStage) -> LogEntry {
 }
 
 fn removal(table: TableId, ids: Vec<RowId>) -> LogEntry {
-    LogEntry::Remove { table, ids, cause: Default::default(), cut: Default::default() }
+    LogEntry::Remove { table, ids, cause: Default::default(), cutoff: Default::default() }
 }

@@ -50,8 +50,8 @@ fn writes_move_the_moment_and_expiry_fences_and_empty_rounds_do_not() {
     };
     (7..9).for_each(|id| train(&mut logged, writer, id));
     assert!(has_moved(&logged));
-    let (ids, cause, cut) = (vec![RowId(7)], RemovalCause::Expired, LogIndex(1));
-    logged.apply(LogEntry::Remove { table: TABLE, ids, cause, cut });
+    let (ids, cause, cutoff) = (vec![RowId(7)], RemovalCause::Expired, LogIndex(1));
+    logged.apply(LogEntry::Remove { table: TABLE, ids, cause, cutoff });
     logged.apply(fence(1, FenceStage::Enforce));
     logged.round(writer, (0, 1), Some(1.0), block(TABLE, 1, &[]));
     assert!(!has_moved(&logged));

@@ -57,11 +57,11 @@ impl Logged {
         self.sweep(self.shard.applied());
     }
 
-    fn sweep(&mut self, cut: LogIndex) {
+    fn sweep(&mut self, cutoff: LogIndex) {
         for table in Vec::from_iter(self.shard.swept_tables()) {
-            let mut sweep = self.shard.begin_sweep(table, cut);
+            let mut sweep = self.shard.begin_sweep(table, cutoff);
             while self.shard.advance_sweep(&mut sweep) != SweepState::Done {
-                self.shard.take_victims(&mut sweep, cut).into_iter().for_each(|entry| self.apply(entry));
+                self.shard.take_victims(&mut sweep, cutoff).into_iter().for_each(|entry| self.apply(entry));
             }
         }
     }

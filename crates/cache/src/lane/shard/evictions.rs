@@ -39,12 +39,12 @@ impl Evictions {
         (self.called_at, self.since_call) = (now, TableMap::default());
     }
 
-    /// Takes the `cuts` of a reply that the `pushes` have already seen.
-    pub fn hear(&mut self, cuts: &TableMap<LogIndex>, pushes: &Pushes, now: Time) {
-        if !self.announced.covers(cuts, |known, cut| known >= cut) {
-            let new = self.announced.zip(cuts, |known, cut| cut.filter(|_| cut > known));
+    /// Takes the `cutoffs` of a reply that the `pushes` have already seen.
+    pub fn hear(&mut self, cutoffs: &TableMap<LogIndex>, pushes: &Pushes, now: Time) {
+        if !self.announced.covers(cutoffs, |known, cutoff| known >= cutoff) {
+            let new = self.announced.zip(cutoffs, |known, cutoff| cutoff.filter(|_| cutoff > known));
             self.since_call = self.since_call.zip(&new, Option::max);
-            self.announced = self.announced.zip(cuts, Option::max);
+            self.announced = self.announced.zip(cutoffs, Option::max);
         }
         self.note_gap(self.called_at.min(self.replied_at), pushes, now);
         self.replied_at = now;
@@ -55,7 +55,7 @@ impl Evictions {
     pub fn has_overtaken(&self, table: TableId, date: Date) -> bool {
         self.in_pauses
             .get(table)
-            .is_some_and(|(cut, until)| cut > date.position && date.time.age(until) >= Retention::HITCH)
+            .is_some_and(|(cutoff, until)| cutoff > date.position && date.time.age(until) >= Retention::HITCH)
     }
 
     /// Notes that nothing has happened `since` then. If that or an earlier gap is a pause, the new evictions are part of it.

@@ -39,8 +39,8 @@ pub(crate) struct News {
     pub first_pushed: Vec<(Handle, RowId)>,
     has_new_admission: bool,
     may_lack_min_count: bool,
-    /// Whether cuts and `ttl`s were ever told, and the last that have been taken.
-    has_cuts: bool,
+    /// Whether cutoffs and `ttl`s were ever told, and the last that have been taken.
+    has_cutoffs: bool,
     expiry: (PerTable<LogIndex>, PerTable<u64>),
     /// It is worked out when it is next needed.
     limits: Option<TrainedLimits>,
@@ -77,7 +77,7 @@ struct Limits {
     /// The version of the ids that have no row. When it rises, rows were removed, which makes the clock jump.
     first_version: Version,
     has_short_leases: bool,
-    cut: ExpiryCutoff,
+    cutoff: ExpiryCutoff,
 }
 
 /// The strictest limits among the tables that the host trains.
@@ -168,7 +168,7 @@ impl News {
             first_pushed: Vec::new(),
             has_new_admission: false,
             may_lack_min_count: false,
-            has_cuts: false,
+            has_cutoffs: false,
             expiry: Default::default(),
             limits: None,
         }
@@ -262,20 +262,21 @@ impl News {
         self.may_lack_min_count = answer.may_lack_min_count;
     }
 
-    /// Takes the cut and the `ttl` of each table that has one. A host that never reads learns of a `ttl` only this way.
+    /// Takes the cutoff and the `ttl` of each table that has one. A host that never reads learns of a `ttl` only this way.
     pub fn hear_of_expiry(&mut self, news: &embank_wire::News, tables: &Tables, now: Time) {
         if news.ttls_ms.values().all(|ttl_ms| ttl_ms == 0)
-            || (&news.cuts, &news.ttls_ms) == (&self.expiry.0, &self.expiry.1)
+            || (&news.cutoffs, &news.ttls_ms) == (&self.expiry.0, &self.expiry.1)
         {
             return;
         }
-        (self.has_cuts, self.expiry) = (true, (news.cuts.clone(), news.ttls_ms.clone()));
+        (self.has_cutoffs, self.expiry) = (true, (news.cutoffs.clone(), news.ttls_ms.clone()));
         for table in tables.handles() {
             let (id, standing) = (tables[table].id, &mut self.standings[table.0 as usize]);
             let (ttl, old) = (Duration::from_millis(news.ttls_ms.get(id)), standing.limits());
-            let (cut, seconds) = (old.cut.renewed(news.cuts.get(id), ttl, now), Some(ttl.as_secs_f64()));
+            let (cutoff, seconds) =
+                (old.cutoff.renewed(news.cutoffs.get(id), ttl, now), Some(ttl.as_secs_f64()));
             if !ttl.is_zero()
-                && standing.set_limits(Limits { cut, ttl: seconds, ..old })
+                && standing.set_limits(Limits { cutoff, ttl: seconds, ..old })
                 && seconds != old.ttl
             {
                 self.limits = None;
@@ -286,7 +287,7 @@ impl News {
     /// Judges an update of this `date` that is acknowledged `now`.
     #[inline]
     pub fn judge(&self, table: Handle, date: Date, now: Time) -> Verdict {
-        if self.has_cuts { self.standing(table).limits().cut.judge(date, now) } else { Verdict::InTime }
+        if self.has_cutoffs { self.standing(table).limits().cutoff.judge(date, now) } else { Verdict::InTime }
     }
 
     /// The clocks that a lookup in `step` goes by, and as of when, unless all news is from before `horizon`.
@@ -364,7 +365,7 @@ impl News {
             ttl: news.retention.ttl,
             first_version: news.first_version.max(old.first_version),
             has_short_leases: news.has_short_leases || old.has_short_leases,
-            cut: old.cut,
+            cutoff: old.cutoff,
         };
         if standing.set_limits(new) && (new.retention, new.ttl) != (old.retention, old.ttl) {
             (self.limits, self.expiry) = Default::default();

@@ -138,8 +138,8 @@ impl Watermark {
         self.table_dates.note_step(*step_date, &made);
     }
 
-    pub fn hear_of_evictions(&mut self, cuts: &TableMap<LogIndex>, pushes: &Pushes, now: Time) {
-        self.evictions.hear(cuts, pushes, now);
+    pub fn hear_of_evictions(&mut self, cutoffs: &TableMap<LogIndex>, pushes: &Pushes, now: Time) {
+        self.evictions.hear(cutoffs, pushes, now);
     }
 
     /// Judges the updates of a `table` that were pushed under this `date`, given what `expiry` has done to each date.
@@ -260,7 +260,7 @@ impl ExpiryCutoff {
     /// Judges an update of this `date` that is acknowledged `now`.
     pub fn judge(self, date: Date, now: Time) -> Verdict {
         planted!(Bug::OvertakenUntold, return Verdict::InTime);
-        // A cut is at least a sixteenth of `ttl` old, so one that was heard of so soon is from before the update,
+        // A cutoff is at least a sixteenth of `ttl` old, so one that was heard of so soon is from before the update,
         // however early that is dated. The rest allows for a slow clock.
         if self.position <= date.position || date.time.age(self.heard_at) < self.ttl / 18 {
             Verdict::InTime

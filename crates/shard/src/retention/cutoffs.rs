@@ -1,11 +1,11 @@
-//! Cuts: the positions in the log up to which the ages of a table's rows count. The primary chooses them from its
+//! Cutoffs: the positions in the log up to which the ages of a table's rows count. The primary chooses them from its
 //! writers' [watermarks](embank_wire::Progress), and each expiry logs its own.
 //!
 //! An update was in time if it was made within `ttl` of its row's last change. If that row expires all the same, the
-//! update was made before the cut was logged, so its date is below the cut. That is how its host can tell.
+//! update was made before the cutoff was logged, so its date is below the cutoff. That is how its host can tell.
 //!
 //! An eviction waits for nobody, since writes would stall. A paused host may hold an update for any row, however
-//! old, and the shard cannot know who is paused. So every eviction logs its own position as a cut, and all hosts are told.
+//! old, and the shard cannot know who is paused. So every eviction logs its own position as a cutoff, and all hosts are told.
 
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::shard::Shard;
 use crate::table::ShardTable;
 
-/// The highest cut under which a table has lost rows.
+/// The highest cutoff under which a table has lost rows.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct LoggedCutoff {
     /// 0 if no row has expired.
@@ -42,22 +42,22 @@ impl Shard {
     }
 
     /// The highest of all tables' [`LoggedCutoff`]s.
-    pub fn highest_cut(&self) -> LogIndex {
-        self.overview.highest_cut
+    pub fn highest_cutoff(&self) -> LogIndex {
+        self.overview.highest_cutoff
     }
 
     /// For each table, the position of its latest eviction.
-    pub fn eviction_cuts(&self) -> &TableMap<LogIndex> {
-        &self.overview.eviction_cuts
+    pub fn eviction_cutoffs(&self) -> &TableMap<LogIndex> {
+        &self.overview.eviction_cutoffs
     }
 
     /// See [`LoggedCutoff`].
-    pub fn logged_cut(&self, table: TableId) -> LoggedCutoff {
-        self.tables.get(&table).map(|table| table.push_stats.cut).unwrap_or_default()
+    pub fn logged_cutoff(&self, table: TableId) -> LoggedCutoff {
+        self.tables.get(&table).map(|table| table.push_stats.cutoff).unwrap_or_default()
     }
 
-    /// A table's cut if no writer holds it back. See [`embank_wire::Retention::longest_hold`].
-    pub fn latest_cut(&self, table: TableId) -> LogIndex {
+    /// A table's cutoff if no writer holds it back. See [`embank_wire::Retention::longest_hold`].
+    pub fn latest_cutoff(&self, table: TableId) -> LogIndex {
         let hold = self.tables.get(&table).and_then(|table| table.retention.longest_hold());
         hold.map_or(LogIndex(0), |hold| self.timeline.entry_before(hold))
     }
@@ -72,20 +72,22 @@ impl Shard {
         self.ages(table).aged_since(position)
     }
 
-    pub(crate) fn note_eviction_cut(&mut self, table: TableId, position: LogIndex) {
-        let is_new = |it: &&mut ShardTable| position > it.push_stats.eviction_cut && !table.is_candidates();
+    pub(crate) fn note_eviction_cutoff(&mut self, table: TableId, position: LogIndex) {
+        let is_new =
+            |it: &&mut ShardTable| position > it.push_stats.eviction_cutoff && !table.is_candidates();
         if let Some(stored) = self.tables.get_mut(&table).filter(is_new) {
-            stored.push_stats.eviction_cut = position;
-            let cuts = &mut self.overview.eviction_cuts;
-            *cuts = cuts.zip(&TableMap::from_iter([(table, position)]), Option::max);
+            stored.push_stats.eviction_cutoff = position;
+            let cutoffs = &mut self.overview.eviction_cutoffs;
+            *cutoffs = cutoffs.zip(&TableMap::from_iter([(table, position)]), Option::max);
         }
     }
 
-    pub(crate) fn note_cut(&mut self, table: TableId, position: LogIndex) {
+    pub(crate) fn note_cutoff(&mut self, table: TableId, position: LogIndex) {
         let ttl = self.time_to_live(table).unwrap_or_default();
-        if let Some(table) = self.tables.get_mut(&table).filter(|it| position > it.push_stats.cut.position) {
-            table.push_stats.cut = LoggedCutoff { position, ttl };
-            self.overview.note_cut(table.id, position);
+        if let Some(table) = self.tables.get_mut(&table).filter(|it| position > it.push_stats.cutoff.position)
+        {
+            table.push_stats.cutoff = LoggedCutoff { position, ttl };
+            self.overview.note_cutoff(table.id, position);
         }
     }
 }
