@@ -825,14 +825,6 @@ class Client:
         return connection
 
 
-class TrackedUpdates(list[tuple[Table, Ids, ArrayLike]]):
-    """Updates for `update_many`, outside a job. Whatever that raises, they have a receipt if it took them."""
-
-    def __init__(self, updates: Updates) -> None:
-        super().__init__(updates)
-        self.receipts: list[None] = []
-
-
 def _command() -> list[str]:
     """The `embank` command, with which the first trainer of a host starts its agent."""
     return [sys.executable, "-S", os.path.join(os.path.dirname(__file__), "__main__.py")]

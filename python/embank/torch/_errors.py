@@ -3,10 +3,13 @@
 from __future__ import annotations
 
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from contextvars import ContextVar
+from typing import Any, TypeVar
 
 import embank
+
+T = TypeVar("T")
 
 LEAVE_IT_OUT = "To handle only the other weights, take them from embank.torch.dense_parameters(model)."
 
@@ -42,11 +45,8 @@ def accept_current_rows() -> Iterator[None]:
         with embank.torch.accept_current_rows():
             model.load_state_dict(older_state)
     """
-    token = _ACCEPTING.set(True)
-    try:
+    with setting(_ACCEPTING, True):
         yield
-    finally:
-        _ACCEPTING.reset(token)
 
 
 @contextmanager
@@ -62,21 +62,23 @@ def replace_current_rows() -> Iterator[None]:
         with embank.torch.replace_current_rows():
             model.load_state_dict(torch.load("last.pt"))
     """
-    token = _REPLACING.set(True)
-    try:
+    with setting(_REPLACING, True):
         yield
-    finally:
-        _REPLACING.reset(token)
+
+
+def without_held_gradients() -> AbstractContextManager[bool]:
+    """For ``save(drain=False)``: the copies that it makes may lack the gradients that hosts still hold."""
+    return setting(_IS_UNDRAINED, True)
 
 
 @contextmanager
-def without_held_gradients() -> Iterator[None]:
-    """For a save whose caller has turned the drain off, and so does without them in its copies too."""
-    token = _IS_UNDRAINED.set(True)
+def setting(variable: ContextVar[Any], value: T) -> Iterator[T]:
+    """Gives ``variable`` this ``value`` for the length of a block."""
+    token = variable.set(value)
     try:
-        yield
+        yield value
     finally:
-        _IS_UNDRAINED.reset(token)
+        variable.reset(token)
 
 
 def needs_held_gradients() -> bool:

@@ -354,7 +354,7 @@ class Rows(nn.Module):
         remote = self._remotes[path] = Remote(self, collection, moved, device)
         if remote.rates.counts_steps:  # Until a save gives the exact count.
             moments = ranks.on_first(lambda: self._maker.client.moments([it.table.name for it in moved]))
-            remote.rates.set_optimizer_step(max(it.steps for it in moments or ()))
+            remote.rates.set_optimizer_step(max(it.steps for it in moments))
         for bank in remote.tables._banks:
             bank.saved.before_cut = self._before_cut
             bank.saved.of_earlier_run = self._entries.of_earlier_run
@@ -451,7 +451,7 @@ def _import(client: Client, pieces: dict[Table, Iterator[_moving.Piece]], ranks:
     def send() -> None:
         remaining = ((table, *piece) for table, its in pieces.items() for piece in its)
         try:
-            own = imports[0] if imports else client.join_import(ticket or "")
+            own = imports[0] if imports else client.join_import(ticket)
             for table, rows, piece in remaining:
                 weights = piece.pop(_moving.WEIGHTS)
                 steps = {"step": 1} if "exp_avg" in piece else {}  # Such a table does not count them.

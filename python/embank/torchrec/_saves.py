@@ -2,21 +2,18 @@
 
 from __future__ import annotations
 
-import io
 import sys
 import traceback
 import warnings
 from collections.abc import Iterable, Sequence
 from typing import Any
 
-import torch
-
 import embank
 from embank import Save, Table
 from embank._save_files import OLD_FILE, file_name
 from embank.torch._errors import RowsMismatch
 from embank.torch.ranks._ranks import Ranks
-from embank.torch.saves._save_folder import SaveFolder
+from embank.torch.saves._save_folder import SaveFolder, load_dense
 from embank.torch.tensors._moments import record_of
 from embank.torchrec._moving import Checkpoint
 
@@ -25,7 +22,7 @@ def naming(url: str, moments: set[str]) -> Save | None:
     """The latest save whose notes have all these moments."""
     for save in reversed(embank.saves(url)):
         dense = SaveFolder(save.url).read_dense(file_name(save.id, "pt") if save.id else OLD_FILE)
-        details = torch.load(io.BytesIO(dense), weights_only=True)["tables"]["details"]
+        details = load_dense(dense)["tables"]["details"]
         if all(it in details for it in moments):
             return save
     return None

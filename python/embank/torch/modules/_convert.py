@@ -118,10 +118,8 @@ def convert(
         raise TypeError(f"client must come from embank.connect(address) or embank.local(), but is {client!r}")
     if if_exists not in ("warn", "keep", "replace"):
         raise ValueError(f"if_exists must be 'warn', 'keep' or 'replace', not {if_exists!r}")
-    ranks, weights = Ranks(group), list[NewTable]()
-    ranks.on_all(
-        lambda: weights.extend(find_tables(model, include, prefix, init, (optimizer, retention, storage)))
-    )
+    ranks = Ranks(group)
+    weights = ranks.on_all(lambda: find_tables(model, include, prefix, init, (optimizer, retention, storage)))
     if step_all_rows:
         ranks.on_all(lambda: _refuse_large(weights, small_table_bytes))
         staleness = staleness or Staleness(slack=0)  # Or rare rows would seem popular, and earn leases.
@@ -134,9 +132,8 @@ def convert(
 
     own, settings = [it for it in weights if it.name in ours], (init, staleness, if_exists, step_all_rows)
     device = next((it.device for it in model.parameters() if not it.is_meta), torch.device("cpu"))
-    used: dict[str, bool] = {}
     with taking_over(client, {it.name for it in weights}, if_exists, ranks):
-        ranks.on_all(lambda: used.update(_warn_of_other_rows(create_tables(client, own, *settings))))
+        used = ranks.on_all(lambda: _warn_of_other_rows(create_tables(client, own, *settings)))
         trained = {name for theirs in ranks.gather(used) for name in theirs if theirs[name]}
         tables = client.table_many({it.name: it.settings(staleness) for it in weights})
         if step_all_rows:

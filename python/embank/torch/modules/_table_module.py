@@ -315,7 +315,7 @@ def identity(table: Table) -> tuple[object, str]:
 
 
 def _paddings_of_client(client: Client) -> list[tuple[str, Padding | None]]:
-    modules = [it for ref in MODULES.valuerefs() if (it := ref()) is not None]
+    modules = live_modules()
     last = client._last_paddings.copy()  # Those modules may be gone, and their id trained since.
     earlier = {name: Padding(int(it) % 2**64, True) for name, it in last.items() if it is not None}
     modules = [it for it in modules if last.keys() & it._table_names]  # The others' tables were dropped.

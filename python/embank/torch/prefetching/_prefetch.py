@@ -152,7 +152,7 @@ def _prefetching_subclass(loader: Any, prefetcher: _Prefetcher[T]) -> type:
         return _wrap, (unwrapped, prefetcher, ReadAhead.of(own(self)).is_ahead())
 
     members: dict[str, Any] = {"__iter__": iterate, "__reduce_ex__": reduce, "__del__": delete}
-    members["_seat"] = lambda self: (ReadAhead.of(own(self)), prefetcher)
+    members["_own_parts"] = lambda self: (ReadAhead.of(own(self)), prefetcher)
     members["__copy__"] = lambda self: _wrap_a_copy(*reduce(self)[1])
     members.update((it.__name__, it) for it in (state_dict, load_state_dict) if hasattr(plain, it.__name__))
     if not hasattr(loader, "loader"):
@@ -194,7 +194,7 @@ class Prefetching(Generic[T]):
         vars(twin).update(self._labels())
         return twin
 
-    def _seat(self) -> tuple[ReadAhead, _Prefetcher[T]]:
+    def _own_parts(self) -> tuple[ReadAhead, _Prefetcher[T]]:
         return self._read_ahead, self._prefetcher
 
     def _labels(self) -> dict[str, Any]:
@@ -258,7 +258,7 @@ def refuse_unseen_position(key: str, stateful: object) -> None:
 
 def unskipped(state: Mapping[str, Any]) -> dict[str, int]:
     """The batches that its loaders have yet to pass over. Their own positions do not count those."""
-    found = {key: it._seat()[0] if _is_wrapper(it) else known(it) for key, it in state.items()}
+    found = {key: it._own_parts()[0] if _is_wrapper(it) else known(it) for key, it in state.items()}
     return {key: it.to_skip for key, it in found.items() if it and it.to_skip}
 
 
@@ -270,7 +270,7 @@ def skip(state: Mapping[str, Any], batches: Mapping[str, int], steps: Mapping[st
     """Has loaders pass over their ``batches``, and the results of ``prefetch`` over their ``steps`` too."""
     for key, it in state.items():
         if _is_wrapper(it):
-            read_ahead, prefetcher = it._seat()
+            read_ahead, prefetcher = it._own_parts()
             read_ahead.to_skip = batches.get(key, 0) + steps.get(key, 0) * prefetcher._batches_per_step
         elif key in batches:
             ReadAhead.of(it).to_skip = batches[key]

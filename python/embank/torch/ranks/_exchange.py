@@ -21,7 +21,7 @@ from torch import Tensor
 
 from embank import Batch, Table
 from embank.torch._errors import WeightError
-from embank.torch.ranks._ranks import Ranks
+from embank.torch.ranks._ranks import Ranks, default_store
 
 Part = tuple[str, Batch, Tensor]
 """A table's name, and a gradient for each distinct row of a batch."""
@@ -99,11 +99,11 @@ class Exchange:
     def announce(self, order: float) -> None:
         """Tells the ranks that have run out of data that they are needed in :meth:`own_group`."""
         self._announced += 1
-        dist.distributed_c10d._get_default_store().set(self.name, f"{self._announced} {order}")
+        default_store().set(self.name, f"{self._announced} {order}")
 
     def awaited(self) -> float | None:
         """The order that the other ranks have announced, if this one has yet to answer."""
-        store = dist.distributed_c10d._get_default_store()
+        store = default_store()
         number, order = store.get(self.name).split() if store.check([self.name]) else (b"0", b"0")
         return float(order) if int(number) > self._announced else None
 
@@ -113,7 +113,7 @@ class Exchange:
     def _group(self, name: str, timeout: timedelta) -> Any:
         """The first call waits for all ranks."""
         if name not in self._groups:
-            store = dist.distributed_c10d._get_default_store()
+            store = default_store()
             apart = torch._C._distributed_c10d.PrefixStore(f"{self.name}-{name}", store)
             self._groups[name] = dist.ProcessGroupGloo(apart, self._ranks.rank, self._ranks.size, timeout)
         return self._groups[name]

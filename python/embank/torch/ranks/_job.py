@@ -26,7 +26,7 @@ from embank.torch.ranks._ranks import Company, Ranks, RollCall, SomeRanks
 
 OPTIMIZERS_PREFIX = "torch-"
 # An optimizer's `name` goes before those of its jobs.
-LABEL = r"([\w.-]{1,40} )?"
+_LABEL = r"([\w.-]{1,40} )?"
 
 # A job that the user has declared with `Client.job` is theirs to close. The others are here, each with the
 # identities of its tables.
@@ -232,14 +232,14 @@ class _Offer(NamedTuple):
 
 
 def label_of(name: str | None) -> str:
-    if not re.fullmatch(LABEL, label := "" if name is None else f"{name} ", re.ASCII):
+    if not re.fullmatch(_LABEL, label := "" if name is None else f"{name} ", re.ASCII):
         raise ValueError(f"name must be 1 to 40 letters, digits, '_', '.' or '-', not {name!r}")
     return label
 
 
 def is_optimizers(name: str) -> bool:
     """By the whole form of a job's name, since a user's may have the prefix too."""
-    return bool(re.fullmatch(LABEL + OPTIMIZERS_PREFIX + "[0-9a-f]{16}/[0-9a-f]{8}", name))
+    return bool(re.fullmatch(_LABEL + OPTIMIZERS_PREFIX + "[0-9a-f]{16}/[0-9a-f]{8}", name))
 
 
 def _jobs_of_optimizers(tables: Sequence[Table]) -> list[Job]:
@@ -268,8 +268,7 @@ def end_earlier_jobs(tables: Sequence[Table], ranks: Ranks) -> int:
     # The other ranks of such a job may be gone, so one that is now alone does not wait for them.
     reached = end_jobs(jobs, ranks, drain=ranks.size > 1)
     earlier = set[object]().union(*(_OF_OPTIMIZERS[job] for job in jobs))
-    kept: list[bool] = []
-    ranks.on_all(lambda: kept.extend(it._open().identity() in earlier for it in tables if earlier))
+    kept = ranks.on_all(lambda: [it._open().identity() in earlier for it in tables if earlier])
     return reached if any(ranks.gather(any(kept))) else 0
 
 

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import hashlib
-import re
 import uuid
 from collections.abc import Callable, Sequence
 from typing import Any, TypeVar
@@ -13,13 +12,12 @@ import torch
 
 from embank import HostMissing, Job, Table
 from embank._launcher import cache_identity
-from embank.torch.ranks._job import LABEL
 from embank.torch.ranks._quorums import Quorums
 from embank.torch.ranks._ranks import Ranks
 
 T = TypeVar("T")
 
-TORCHFT_PREFIX = "torchft-"
+_JOB_PREFIX = "torchft-"
 
 _ROWS_PROBED = 64
 _MEMBERS_OF: WeakKeyDictionary[Job, ref[Members]] = WeakKeyDictionary()
@@ -142,7 +140,7 @@ class Members:
 
         def declare() -> None:
             job = client.job(
-                label + TORCHFT_PREFIX + hashlib.sha256(repr(identities).encode()).hexdigest()[:16],
+                label + _JOB_PREFIX + hashlib.sha256(repr(identities).encode()).hexdigest()[:16],
                 tables,
                 host=hosts.index(own),
                 hosts=len(hosts),
@@ -200,11 +198,6 @@ class Members:
     def _leave_rounds(self) -> None:
         self._is_in_rounds = False
         self.job._native.leave_rounds()
-
-
-def is_torchfts(name: str) -> bool:
-    """By the whole form of a job's name, since a user's may have the prefix too."""
-    return bool(re.fullmatch(LABEL + TORCHFT_PREFIX + "[0-9a-f]{16}", name))
 
 
 def members_of(job: Job | None) -> Members | None:

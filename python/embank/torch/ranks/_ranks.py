@@ -9,7 +9,7 @@ import warnings
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, nullcontext, suppress
 from functools import partial
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 import torch
 import torch.distributed as dist
@@ -54,14 +54,20 @@ class Ranks:
         """Rank 0's ``value``. Unlike :meth:`on_first`, this lets no interrupt in."""
         return self.gather([value] if self.is_first else [])[0][0]
 
-    def on_first(self, action: Callable[[], T]) -> T | None:
+    def to_first(self, value: T) -> list[T]:
+        """Sends ``value`` to rank 0, which gets every rank's. The other ranks get an empty list."""
+        values: list[Any] | None = [None] * self.size if self.is_first else None
+        dist.gather_object(value, values, group=self.group, group_dst=0)
+        return values or []
+
+    def on_first(self, action: Callable[[], T]) -> T:
         """Runs ``action``, which must not use the group, on rank 0, and returns its result everywhere.
 
         The group's timeout starts anew whenever a transfer gets further.
         """
         if not dist.is_initialized():
             return action()
-        result: list[T | None] = [None]
+        result: list[Any] = [None]
         # NCCL gathers objects on the current device, which each thread has for itself.
         cuda: Any = torch.cuda
         gpu = cuda.current_device() if cuda.is_initialized() else -1
@@ -80,21 +86,20 @@ class Ranks:
                 self.gather(None)
             self._share_failure(keep_result, BaseException)
             dist.broadcast_object_list(result, group=self.group, group_src=0)
-        return result[0]
+        return cast(T, result[0])
 
-    def on_all(self, action: Callable[[], Any], *, is_long: bool = False) -> None:
-        """Runs ``action`` on every rank, and returns once all have finished.
+    def on_all(self, action: Callable[[], T], *, is_long: bool = False) -> T:
+        """Runs ``action`` on every rank, and returns this rank's result once all have finished.
 
-        Even :meth:`in_step` an interrupt ends one that ``is_long`` if it seems stuck.
+        Inside :meth:`in_step`, Ctrl-C is held back. With ``is_long`` it gets through if the action is stuck.
         """
         if not dist.is_initialized():
-            action()
-            return
+            return action()
         if is_long and _interrupts.is_holding():
             return self._share_failure(
                 partial(_interrupts.let_in, action, after_s=_STUCK_AFTER_S), BaseException
             )
-        self._share_failure(action, Exception)
+        return self._share_failure(action, Exception)
 
     @contextmanager
     def in_step(self) -> Iterator[None]:
@@ -109,10 +114,10 @@ class Ranks:
             yield
             self._share_failure(_interrupts.raise_held, BaseException)
 
-    def _share_failure(self, action: Callable[[], None], kind: type[BaseException]) -> None:
+    def _share_failure(self, action: Callable[[], T], kind: type[BaseException]) -> T:
         own: BaseException | None = None
         try:
-            action()
+            result = action()
         except kind as error:
             own = error
         failures: list[Any] = self.gather(sent := None if own is None else self.portable(own))
@@ -121,6 +126,7 @@ class Ranks:
         for failure in (own, *failures):
             if failure is not None:
                 raise failure
+        return result
 
     def portable(self, error: BaseException) -> BaseException:
         """Pickle cannot take a local class, nor bring back one whose constructor wants other arguments."""

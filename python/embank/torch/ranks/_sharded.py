@@ -67,10 +67,9 @@ def align(states: dict[str, Any], ranks: Ranks) -> None:
         value: Any = {}
         if form:
             own = [(at, it.detach().to("cpu", copy=True)) for at, it in local_parts(found.get(path))]
-            by_rank: Any = [own] * ranks.size if ranks.is_first else None
-            dist.gather_object(own, by_rank, group=ranks.group, group_dst=0)
+            by_rank = ranks.to_first(own)
             value = _Whole(torch.empty(form[0], dtype=form[1]) if ranks.is_first else None)
-            for at, part in (it for its in by_rank or () for it in its):
+            for at, part in (it for its in by_rank for it in its):
                 _part_of(value.tensor, at, part.shape).copy_(part)
         parent = states
         for key, following in pairwise(path):

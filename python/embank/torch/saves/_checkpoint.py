@@ -173,7 +173,7 @@ def save(
         if wait:
             if tables and ranks.size == 1 and is_in_step_with_others(tables_of(banks)):
                 stack.enter_context(_save_lock.leaving_together(url, client._options["timeout"]))
-            cut.moments = ranks.on_first(write_rows) or {}
+            cut.moments = ranks.on_first(write_rows)
         elif ranks.is_first:
             stack.callback(cut.transfers.end_cut)
         notes = Notes.take(banks, cut.moments, cut.cluster, url, ranks)
@@ -182,9 +182,7 @@ def save(
         saved["unskipped"], saved["ranks"] = unskipped(state), ranks.size
         saved["families"] = families_on_one_host(tables_of(banks))
         if wait:
-            done = ranks.on_first(lambda: writer.finish(saved, notes))
-            assert done is not None
-            return done
+            return ranks.on_first(lambda: writer.finish(saved, notes))
         ranks.on_all(lambda: saved.update(_copy(saved) if ranks.is_first else {}))
         if ranks.is_first:
             writer.go_to_background(notes)
@@ -199,13 +197,12 @@ def _gather_dense_state(
 ) -> dict[str, Any]:
     """Only the first rank's result is whole."""
     stateful = {key: it for key, it in state.items() if hasattr(it, "state_dict")}
-    states: dict[str, Any] = {}
 
     def moment_of(table: Table) -> str:
         is_saved = table.client._place == client._place and table.name in notes.moments
         return notes.moments[table.name] if is_saved else moments_of([table])[0]
 
-    def collect() -> None:
+    def collect() -> dict[str, Any]:
         own = {key: it for key, it in state.items() if ranks.is_first or key not in on_first}
         for key in own.keys() & stateful.keys():
             refuse_unseen_position(key, own[key])
@@ -213,10 +210,10 @@ def _gather_dense_state(
             given = {key: state_dict_of(it) if key in stateful else it for key, it in own.items()}
             for key in given.keys() & stateful.keys():
                 given[key] = _sharded.map_values(_copy_if_weight, given[key])
-        states.update(given)
+        return given
 
     on_first = [key for key, it in stateful.items() if _sharded.consolidate(it, ranks)]
-    ranks.on_all(collect)
+    states = ranks.on_all(collect)
     _sharded.refuse_unequal_meshes(states, ranks, _per_rank.outline)
     _sharded.align(states, ranks)
     whole = _sharded.gather(states, keep=ranks.is_first)

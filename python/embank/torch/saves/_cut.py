@@ -63,17 +63,14 @@ class SnapshotPoint:
 
         self.holds = holds
         if drain is not None:  # All ranks deliver before any asks the shards.
-            ranks.on_all(lambda: failed_drains.extend(_deliver(tables, drain)), is_long=True)
+            failed_drains = ranks.on_all(lambda: _deliver(tables, drain), is_long=True)
         ranks.on_all(come_to_rest, is_long=True)
         self._opened = on_any_rank(own, ranks)
         self.step: int = max(it[2] for it in self._opened)
         # By id, or the dense state would be saved with whatever rows have taken their tables' names since.
         self.needed: list[tuple[str, int, int]] = sorted({it[0] for it in self._opened})
-        if not asks:
-            return
-        found = ranks.on_first(ask_shards)
-        assert found is not None
-        self.cluster, self.moments = found
+        if asks:
+            self.cluster, self.moments = ranks.on_first(ask_shards)
 
     def start_job_afresh(self, banks: Sequence[Bank], ranks: Ranks) -> None:
         """After a drain. The job then goes on exactly as one that resumes from this cut."""

@@ -12,7 +12,6 @@ from dataclasses import dataclass
 from typing import Any
 
 import torch
-import torch.distributed as dist
 from torch import Tensor
 from torch.utils._pytree import tree_leaves, tree_map_only
 
@@ -34,18 +33,15 @@ def gather_differences(state: Mapping[str, Any], ranks: Ranks) -> dict[str, list
     """For each key under which the ranks differ, how each one does. Only the first rank gets the result."""
     if ranks.size == 1:
         return {}
-    first = ranks.on_first(lambda: outline(dict(state)).parts) or {}
-    own: dict[str, Differences] = {}
+    first = ranks.on_first(lambda: outline(dict(state)).parts)
 
-    def compare() -> None:
+    def compare() -> dict[str, Differences]:
         if extra := state.keys() - first.keys():
             raise ValueError(f"rank {ranks.rank} saves {sorted(extra)}, but rank 0 does not")
-        own.update({key: _differences(it, first[key], ()) for key, it in state.items()})
+        return {key: _differences(it, first[key], ()) for key, it in state.items()}
 
-    ranks.on_all(compare)
-    by_rank: list[Any] | None = [None] * ranks.size if ranks.is_first else None
-    dist.gather_object(own, by_rank, group=ranks.group, group_dst=0)
-    found = {key: [it.get(key, []) for it in by_rank or ()] for key in state}
+    by_rank = ranks.to_first(ranks.on_all(compare))
+    found = {key: [it.get(key, []) for it in by_rank] for key in state}
     return {key: its for key, its in found.items() if any(its)}
 
 

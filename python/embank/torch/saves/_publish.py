@@ -145,7 +145,7 @@ def publish(  # type: ignore[misc]
         dense = dense_weights(model, states["model"], ranks)
         ranks.on_first(hold_rows)
         if wait:
-            return ranks.on_first(lambda: write(_CUTS - 1)) or 0
+            return ranks.on_first(lambda: write(_CUTS - 1))
         _IN_BACKGROUND[place] = Saving(write, what, client, ranks)
         return _IN_BACKGROUND[place]
 

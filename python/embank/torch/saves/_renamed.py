@@ -57,9 +57,7 @@ def refuse_renamed(
                 if former and not any(is_trained_on(table, saved[it]) for it in former):
                     yield from ((table.name, it) for it in former)
 
-    found: list[tuple[str, str]] = []
-    ranks.on_all(lambda: found.extend(pairs()))
-    if renamed := on_any_rank(found, ranks):
+    if renamed := on_any_rank(ranks.on_all(lambda: list(pairs())), ranks):
         new, old = (sorted(set(it)) for it in zip(*renamed, strict=True))
         raise RowsMismatch(
             f"the model has the tables {new} where the save has {old}, and they lack the saved rows, on "

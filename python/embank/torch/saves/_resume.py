@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import copy
-import io
 import math
 import os
 import time
@@ -35,7 +34,7 @@ from embank.torch.saves._checkpoint import banks_in, check_is_mapping, find_bank
 from embank.torch.saves._cut import between_jobs, tables_of
 from embank.torch.saves._gaps import UNCOUNTED_STEPS, take_over_gaps
 from embank.torch.saves._renamed import IF_RENAMED, refuse_renamed
-from embank.torch.saves._save_folder import SaveFolder
+from embank.torch.saves._save_folder import SaveFolder, load_dense
 from embank.torch.saves._save_writer import await_background_save
 from embank.torch.saves._saved import SAY_WHO_SKIPS, Saved
 from embank.torch.saves._saver import Saver
@@ -151,7 +150,7 @@ def resume(
                 source.note_empty_folder(client)
             return None
         number, contents = found
-        saved = torch.load(io.BytesIO(contents), map_location="cpu", weights_only=True)
+        saved = load_dense(contents)
         for key in targets:
             if key not in saved["stateful"]:
                 raise ValueError(f"the save in {url} holds no {key!r}, only {list(saved['stateful'])}")
@@ -330,7 +329,7 @@ class _Resuming:
         ]
         ahead = max(ahead, self._steps_ahead(inside, skips))
         ahead += undelivered if skips else 0  # Nothing says that those were ever taken.
-        ahead += (gaps := self._ranks.on_first(self._take_over_gaps) or 0)
+        ahead += (gaps := self._ranks.on_first(self._take_over_gaps))
         taken = self._ranks.from_first(self._counted_ahead) + gaps
         reference = self._reference | {"step": self._reference.get("step", 0) + (ahead if skips else 0)}
         with between_jobs(banks := self._banks()):
@@ -496,7 +495,7 @@ class _Resuming:
                     )
             return ahead
 
-        return self._ranks.on_first(compare) or 0
+        return self._ranks.on_first(compare)
 
     def _continues_old_save(self, client: embank.Client, name: str, now: embank.Moment) -> bool:
         if _migration.continues_save(client, name, self._saved, Path(self._url)):

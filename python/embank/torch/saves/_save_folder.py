@@ -410,6 +410,11 @@ def _gaps_of(token: str, elsewhere: int | None) -> str:
     return f"gaps-{token}-" if elsewhere is None else f"gaps-{token}-{elsewhere}-"
 
 
+def load_dense(contents: bytes) -> Any:
+    """Unpickles a save's dense state onto the CPU, without running any code that the file names."""
+    return torch.load(io.BytesIO(contents), map_location="cpu", weights_only=True)
+
+
 def with_checksums(contents: Any) -> bytes:
     """What ``torch.save`` writes."""
     before, file = torch.serialization.get_crc32_options(), io.BytesIO()

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import io
 import logging
 import os
 import pickle
@@ -10,7 +9,7 @@ import threading
 import time
 import uuid
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager
 from contextvars import ContextVar
 from typing import Any
 
@@ -21,10 +20,11 @@ from embank import Checkpoint, Client, Save
 from embank._save_files import listed_values, own_tables
 from embank._save_order import Entry, Listing, is_colleagues
 from embank._saves import describe
+from embank.torch._errors import setting
 from embank.torch.ranks import _progress
 from embank.torch.saves import _gaps, _save_lock
 from embank.torch.saves._cut import SnapshotPoint
-from embank.torch.saves._save_folder import SaveFolder, with_checksums
+from embank.torch.saves._save_folder import SaveFolder, load_dense, with_checksums
 from embank.torch.saves._saver import Saver, refuse_earlier_epoch
 from embank.torch.saves._table_checkpoint import reference_to, write_rows
 from embank.torch.state._ownership import Notes
@@ -36,14 +36,9 @@ os.register_at_fork(after_in_child=_IN_BACKGROUND.clear)
 _SPARES_LAST = ContextVar("spares_last", default=False)
 
 
-@contextmanager
-def sparing_the_last_save() -> Iterator[None]:
-    """For a save that counts only with a file that its caller writes afterwards."""
-    token = _SPARES_LAST.set(True)
-    try:
-        yield
-    finally:
-        _SPARES_LAST.reset(token)
+def sparing_the_last_save() -> AbstractContextManager[bool]:
+    """Keeps the previous save from the prune, for a script that writes its own checkpoint afterwards."""
+    return setting(_SPARES_LAST, True)
 
 
 class SaveWriter:
@@ -241,7 +236,7 @@ def _serialize(saved: dict[str, Any]) -> bytes:
 
 def _is_loadable(contents: bytes) -> bool:
     try:
-        torch.load(io.BytesIO(contents), map_location="cpu", weights_only=True)
+        load_dense(contents)
     except pickle.UnpicklingError:
         return False
     return True

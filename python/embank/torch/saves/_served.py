@@ -9,7 +9,6 @@ from typing import Any
 
 import numpy as np
 import torch
-import torch.distributed as dist
 from numpy.typing import NDArray
 from torch import Tensor, nn
 
@@ -64,8 +63,6 @@ def _add_other_ranks(own: _Arrays, buffers: set[str], ranks: Ranks) -> None:
     if different <= buffers:  # Such as a batch norm's statistics. DDP takes the first rank's too.
         different.clear()
     sent = {name: (outline[name], own[name]) for name in different | (own.keys() - first.keys())}
-    by_rank: list[Any] | None = [None] * ranks.size if ranks.is_first else None
-    dist.gather_object(sent, by_rank, group=ranks.group, group_dst=0)
-    for rank, theirs in enumerate(by_rank or ()):
+    for rank, theirs in enumerate(ranks.to_first(sent)):
         for name, (form, array) in theirs.items():
             own[name if first.setdefault(name, form) == form else f"rank{rank}.{name}"] = array

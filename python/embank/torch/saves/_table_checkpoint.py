@@ -85,7 +85,6 @@ def save_tables(
         cut = SnapshotPoint(banks, ranks, drain=True, holds=False)
         cut.start_job_afresh(banks, ranks)
         checkpoint = ranks.on_first(lambda: write_rows(cut, banks[0].client, location, None))
-        assert checkpoint is not None
         return reference_to(
             checkpoint, location, Notes.take(banks, checkpoint.moments, cut.cluster, location, ranks), cut
         )
@@ -201,9 +200,7 @@ class RollBack:
                 )
 
         names = on_any_rank((it.name for it in tables), ranks)
-        answer = ranks.on_first(lambda: find_checkpoint(saved))
-        assert answer is not None
-        found, checkpoint = answer
+        found, checkpoint = ranks.on_first(lambda: find_checkpoint(saved))
         names = [it for it in names if is_strict or it in found]
         if missing := [it for it in names if it not in found]:
             raise RowsMismatch(
@@ -213,7 +210,7 @@ class RollBack:
             )
         self._moments = {it: checkpoint.moments[it] for it in names}
         ranks.on_all(deliver, is_long=True)
-        self.names = ranks.on_first(lambda: ownership.to_roll_back(client, names, checkpoint, notes)) or []
+        self.names = ranks.on_first(lambda: ownership.to_roll_back(client, names, checkpoint, notes))
         ranks.on_all(check)
         self._settings: dict[str, dict[str, Any]] = {}
         for theirs in ranks.gather({name: it for name, it in changes.items() if it}):

@@ -66,7 +66,7 @@ class Notes:
         elsewhere = None if fields["cluster"] in (None, here) else here
         if run and not trained.issuperset(fields["moments"]):
             runs = {run, run_on(elsewhere, run)}
-            trained.update(*ranks.on_first(lambda: [noted_tables(url, it) for it in runs]) or ())
+            trained.update(*ranks.on_first(lambda: [noted_tables(url, it) for it in runs]))
         moments, steps = fields["moments"], fields.get("steps", {})
         return Notes(moments, fields["aliases"], sorted(trained), fields["cluster"], run, elsewhere, steps)
 

@@ -135,9 +135,6 @@ class Bank:
     def no_ids(self) -> Packed:
         return Packed.of(self.packer, [Batch(np.empty(0, np.int64))] * len(self.tables))
 
-    def may_have_padding(self) -> bool:
-        return any(it.padding_idx is not None for it in self.modules)
-
     def flush(self) -> None:
         flush_before_read(self.tables)
 

@@ -157,32 +157,32 @@ class OnDevice:
             places += range(self._count, self._count + len(it.banks))
             self._count += len(it.banks)
         self._wanted, self._device = wanted, device
-        self._joints = [_Joint(*it) for it in by_width.values()]
+        self._widths = [_OneWidth(*it) for it in by_width.values()]
 
     def send(self, with_rows: bool = True) -> None:
-        arrays = [array for it in self._joints for array in it.arrays(with_rows)]
+        arrays = [array for it in self._widths for array in it.arrays(with_rows)]
         sent = iter(_device.upload(arrays, self._wanted[0].banks[0].client, self._device))
-        for joint in self._joints:
-            joint.receive(sent, with_rows)
+        for width in self._widths:
+            width.receive(sent, with_rows)
 
     def forward(self) -> list[Tensor]:
         self.send()
         if (first := self._wanted[0].forms[0]).columns is not None:
             output = torch.empty(first.shape, dtype=torch.float32, device=self._device)
-            for joint in self._joints:
-                joint.write_columns(output)
+            for width in self._widths:
+                width.write_columns(output)
             return [output]
-        found = {place: output for it in self._joints for place, output in it.outputs()}
+        found = {place: output for it in self._widths for place, output in it.outputs()}
         return [found[place] for place in range(self._count)]
 
     def backward(self, gradients: Gradients) -> Sums:
-        if self._joints[0].indices is None:
+        if self._widths[0].indices is None:
             self.send(with_rows=False)
-        found = {place: sums for it in self._joints for place, sums in it.backward(gradients)}
+        found = {place: sums for it in self._widths for place, sums in it.backward(gradients)}
         return _with_gradients(self._wanted, gradients), [found[it] for it in sorted(found)], None
 
 
-class _Joint:
+class _OneWidth:
     """The lookups of one width as one. Their rows are one matrix, and its height is the padding's index."""
 
     indices: Any = None

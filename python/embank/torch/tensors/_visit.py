@@ -2,12 +2,13 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import AbstractContextManager
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 
 from embank import Table
+from embank.torch._errors import setting
 from embank.torch.tensors._bank import Bank
 from embank.torch.tensors._moments import UNKNOWN, moments_of, record_of
 
@@ -36,13 +37,8 @@ _VISIT: ContextVar[Visit | None] = ContextVar("visit", default=None)
 current_visit = _VISIT.get
 
 
-@contextmanager
-def visiting(visit: Visit) -> Iterator[Visit]:
-    token = _VISIT.set(visit)
-    try:
-        yield visit
-    finally:
-        _VISIT.reset(token)
+def visiting(visit: Visit) -> AbstractContextManager[Visit]:
+    return setting(_VISIT, visit)
 
 
 def moments_to_save(tables: Sequence[Table]) -> list[str]:
