@@ -3,6 +3,9 @@
 A patch is the last resort, where a library offers no hook of its own. It takes effect only once another file
 adds a hook to it, and ``git grep`` for its name finds that hook. Single objects that a program hands to
 embank, such as its optimizer, its DDP model or its torchft manager, are changed where they are used.
+
+PyTorch's own global hooks need no patch. embank registers those for modules in ``modules/_replaced.py`` and
+``tensors/_ddp.py``, and those for optimizers' steps in ``training/_dense.py`` and ``ranks/_sharded.py``.
 """
 
 from __future__ import annotations
@@ -15,10 +18,14 @@ from pkgutil import resolve_name
 from typing import Any
 from weakref import WeakKeyDictionary
 
+import torch
+from torch.utils import _foreach_utils
+
 Hook = Callable[..., Any]
 """Runs in place of the library's function. It gets that function, and then the call's arguments."""
 
 _ADDED: WeakKeyDictionary[object, set[tuple[str, Hook]]] = WeakKeyDictionary()
+_ATEN: Any = torch.library.Library("aten", "IMPL")  # type: ignore[no-untyped-call]
 
 
 @dataclass(frozen=True)
@@ -109,6 +116,16 @@ TORCHREC_MOVE_FEATURES = Patch("torchrec.sparse.jagged_tensor:KeyedJaggedTensor"
 TORCHREC_OPTIMIZER_STATE = Patch("torchrec.optim.keyed:KeyedOptimizer", "state_dict")
 TORCHREC_OPTIMIZER_LOAD = Patch("torchrec.optim.keyed:KeyedOptimizer", "load_state_dict")
 """A table's optimizer state is on the cluster, and TorchRec's optimizers run no hooks for state dicts."""
+
+
+def replace_shallow_copy_check(check: Callable[[Any, Any], Any]) -> None:
+    """``other.data = weight`` asks only this operator, and no tensor subclass can refuse it otherwise."""
+    _ATEN.impl("_has_compatible_shallow_copy_type", check, "PythonTLSSnapshot")
+
+
+def allow_in_foreach_operations(kind: type[torch.Tensor]) -> None:
+    """As DTensor does. PyTorch's clipping then asks for all norms in one call, which can be a collective."""
+    _foreach_utils._foreach_supported_types.append(kind)
 
 
 def torchrec_tracker_search(tracker: type) -> Patch:

@@ -6,13 +6,13 @@ to a model that takes ``values()`` without asking for the keys, so that is where
 
 from __future__ import annotations
 
-import sys
 import warnings
 from typing import Any
 
 import torch
 from torchrec import KeyedTensor
 
+from embank.torch._callers import is_called_by_torchrec
 from embank.torch._errors import RowsMismatch
 from embank.torchrec._moving import Checkpoint, Model
 
@@ -51,14 +51,9 @@ class Reordered(KeyedTensor):  # type: ignore[misc]
         return super().keys()
 
     def values(self) -> Any:
-        is_models = torch.compiler.is_compiling() or not _is_torchrecs(sys._getframe(1))
+        is_models = torch.compiler.is_compiling() or not is_called_by_torchrec()
         if self._problem and is_models:
             if not self._may_go_on:
                 raise RowsMismatch(self._problem)
             warnings.warn(self._problem, RuntimeWarning, stacklevel=2)
         return super().values()
-
-
-def _is_torchrecs(frame: Any) -> bool:
-    """Its own code, as in ``regroup``, goes by the keys."""
-    return bool(frame.f_globals["__name__"].startswith(("torchrec.sparse", "torchrec.modules")))

@@ -2,8 +2,6 @@
 
 from __future__ import annotations
 
-import sys
-import traceback
 import warnings
 from collections.abc import Iterable, Sequence
 from typing import Any
@@ -11,6 +9,7 @@ from typing import Any
 import embank
 from embank import Save, Table
 from embank._save_files import OLD_FILE, file_name
+from embank.torch._callers import entry_being_loaded
 from embank.torch._errors import RowsMismatch
 from embank.torch.ranks._ranks import Ranks
 from embank.torch.saves._save_folder import SaveFolder, load_dense
@@ -38,14 +37,11 @@ def look_into(place: Any, keys: Iterable[str]) -> tuple[Checkpoint, set[str | No
 
 
 def being_loaded() -> tuple[Checkpoint, set[str | None]] | None:
-    """The same for the entry whose load ``torch.distributed.checkpoint`` is planning. It tells no tensor."""
-    found: dict[str, Any] = {}
-    for frame, _ in traceback.walk_stack(sys._getframe()):
-        if frame.f_globals.get("__name__", "").startswith("torch.distributed.checkpoint"):
-            found = {
-                it: frame.f_locals[it] for it in ("fqn", "storage_reader") if it in frame.f_locals
-            } | found
-    return look_into(found["storage_reader"], [found["fqn"]]) if len(found) == 2 else None
+    """As :func:`look_into`, for the entry whose load ``torch.distributed.checkpoint`` is planning."""
+    if (found := entry_being_loaded()) is None:
+        return None
+    reader, key = found
+    return look_into(reader, [key])
 
 
 def refuse_import() -> None:

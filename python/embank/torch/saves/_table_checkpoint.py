@@ -3,9 +3,7 @@
 from __future__ import annotations
 
 import os
-import sys
 import time
-import traceback
 from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
@@ -26,6 +24,7 @@ from embank import (
 )
 from embank._config import Init
 from embank._tuning import given, is_tuned, tunable
+from embank.torch._callers import values_in_lightnings_load_hook
 from embank.torch._errors import RowsMismatch
 from embank.torch.modules._table_module import table_modules
 from embank.torch.ranks._job import (
@@ -155,11 +154,7 @@ def restore_tables(
 
 def _is_only_evaluated(model: nn.Module) -> bool:
     """Lightning calls the same hook to resume a fit, to test, and in ``load_from_checkpoint``."""
-    # The hook may pass any part of its module, so that is looked for among the hook's arguments too.
-    hooks = (
-        it for it, _ in traceback.walk_stack(sys._getframe()) if it.f_code.co_name == "on_load_checkpoint"
-    )
-    for module in model, *(value for it in hooks for value in it.f_locals.values()):
+    for module in model, *values_in_lightnings_load_hook():
         is_lightning = isinstance(module, nn.Module) and hasattr(module, "on_load_checkpoint")
         if is_lightning and getattr(module, "_fabric", True) is None:
             trainer = getattr(module, "_trainer", None)

@@ -11,8 +11,6 @@ So a missing rule is an error, and never a wrong answer. A rule passes by return
 from __future__ import annotations
 
 import math
-import sys
-import traceback
 import zlib
 from collections.abc import Callable
 from functools import cache, partial
@@ -35,6 +33,7 @@ Options = dict[str, Any]
 Rule = Callable[[Any, Any, Options], Any]
 
 _ADD = torch.ops.aten.add.Tensor
+_VIEW = torch.ops.aten.view.default
 
 
 def dispatch(op: Any, args: Any, kwargs: Options) -> Any:
@@ -119,7 +118,9 @@ def _view(op: Any, args: Any, kwargs: Options) -> Any:
     def view(like: Tensor, number: int | None = None) -> Any:
         is_all = like.numel() == base.numel() and like.is_contiguous() and like.dtype == base.dtype
         if is_all and type(base) is not View:
-            return base.alias(like.shape)
+            alias = base.alias(like.shape)
+            alias.is_from_view = op is _VIEW
+            return alias
 
         def select(whole: Tensor) -> Any:
             found = op(base.part_of(whole), *rest, **kwargs)
@@ -326,10 +327,10 @@ def _copy_into(_op: Any, args: Any, _kwargs: Options) -> Any:
         return NotImplemented if target.assign(given) is NotImplemented else target
     if target.shape != target.source.bank.shape:
         return NotImplemented
-    if any(
-        it.f_code is torch.nn.init.orthogonal_.__code__ for it, _ in traceback.walk_stack(sys._getframe())
-    ):
-        target.source.before_write()  # It would go on to scale the rows in place.
+    if target.is_from_view:
+        # Refused like any write to a view. `nn.init.orthogonal_` copies in this way, and then scales the
+        # weight in place, so it would otherwise raise only after it had set the rows.
+        target.source.before_write()
     load_weight(target, given)
     return target
 

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import sys
-import traceback
 import warnings
 from collections.abc import Callable, Sequence
 from weakref import WeakSet
@@ -12,6 +11,7 @@ import torch
 from torch import Tensor
 
 import embank
+from embank.torch._callers import is_full_state_dict_wanted
 from embank.torch._errors import WeightError, is_accepting
 from embank.torch.state import _migration
 from embank.torch.state._gate import require_delivered
@@ -49,7 +49,7 @@ def entry_for(weight: Weight) -> Tensor:
         visit.banks[bank] = None
     if "torch.distributed.checkpoint" in sys.modules:
         expect_distributed_checkpoints()
-        if _is_being_gathered():
+        if is_full_state_dict_wanted():
             return snapshot(weight)
     entry = weight.alias(weight.shape)
     entry.source = Entry(bank, bank.era)
@@ -149,9 +149,3 @@ def expect_distributed_checkpoints() -> None:
 def _await_old_save(entry: Tensor) -> None:
     if isinstance(entry, Weight):
         entry.copy_(name_rows(entry, [_migration.UNNAMED] * len(entry.source.names)))
-
-
-def _is_being_gathered() -> bool:
-    """A full state dict, as of FSDP2, has copies of the dense weights. PyTorch tells no module of that."""
-    callers = (it for it, _ in traceback.walk_stack(None) if it.f_code.co_name == "_get_model_state_dict")
-    return any(getattr(it.f_locals.get("info"), "full_state_dict", False) for it in callers)

@@ -18,12 +18,11 @@ import numpy as np
 import torch
 import torch.distributed as dist
 from torch import Tensor
-from torch.utils import _foreach_utils
 
 from embank import Batch, _packed
 from embank._batch import Values
 from embank._packed import Packed
-from embank.torch import _device
+from embank.torch import _device, _patches
 from embank.torch._errors import LEAVE_IT_OUT, WeightError
 from embank.torch._tracing import is_in_backward
 from embank.torch.tensors._hollow import Hollow
@@ -544,5 +543,4 @@ def _held_as(dtype: torch.dtype) -> torch.dtype:
     return torch.promote_types(dtype, torch.float32) if dtype.is_floating_point else dtype
 
 
-# As DTensor does. PyTorch's clipping then asks for all the norms in one call, which can be a collective.
-_foreach_utils._foreach_supported_types.append(Rows)
+_patches.allow_in_foreach_operations(Rows)

@@ -13,6 +13,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from embank.torch import _patches
 from embank.torch._errors import LEAVE_IT_OUT, WeightError
 
 H = TypeVar("H", bound="Hollow")
@@ -30,7 +31,10 @@ class Hollow(Tensor):
     """
 
     source: Any
+    is_from_view = False
+    """Whether ``view()`` or ``view_as()`` has made this tensor."""
     dispatch: ClassVar[Callable[..., Any]]
+    """``state/_rules.py`` sets this, since the rules need most of the layer."""
 
     __torch_function__ = torch._C._disabled_torch_function_impl  # type: ignore[assignment]
 
@@ -157,5 +161,4 @@ def _may_share_memory(one: Tensor, other: Tensor) -> Any:
     return torch.ops.aten._has_compatible_shallow_copy_type.default.decompose(one, other)
 
 
-_LIBRARY: Any = torch.library.Library("aten", "IMPL")  # type: ignore[no-untyped-call]
-_LIBRARY.impl("_has_compatible_shallow_copy_type", _may_share_memory, "PythonTLSSnapshot")
+_patches.replace_shallow_copy_check(_may_share_memory)
