@@ -29,3 +29,14 @@ An import gave rows the ids 0, 1, 2 whenever a file's tensor of ids was not call
 Guessing the only integer tensor would be wrong for a file with counts in it. For the same reason, int8 weights are read only from a file with exactly an export's tensors.
 
 Token, certificate and key files were tried with other line endings and spacing, and all read the same. A reformatted manifest or index fails its checksum, and the message now says that this is a cause.
+
+## What format 10 added
+
+Format 10 adds a shard's third holder, that holder's role, whether a shard waits for a restart and a table's `num_embeddings` to the map, early tombstones to extents, and the training since each entry to a bounded table's counts.
+A coordinator sends servers the maps that it still holds back. Format 10 also adds the log entry that refuses an oversized round, the note of that beside a closed writer, and each writer's place in its job, which stays if it is closed with gradients held. A version's manifest names the version before it. A log record's header now has
+its epoch in 32 bits, and in the other 32 how far that has risen since the record before. Those bits are zero in every older log.
+
+For windows, format 10 adds a table's `stride`, a round's moves, elected rows and lag, each job's last two lists of hot rows and whether it has flushed since, the writers that are in windows, and each table's sum of learning rates.
+Rounds of earlier releases add nothing to that sum, since each copy replays a different part of them.
+
+Logs up to format 9 may have pushes of `Contents::Excess`, with the rows that did not fit in a round. They are still replayed, but no host sends them.

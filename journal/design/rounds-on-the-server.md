@@ -2,7 +2,7 @@
 
 The server used to guess which pushes belonged to one step (windows), who was training, and which copies had gone stale (the feed).
 Now a push says which job, step and host it is of. This entry has the decisions that the shard and its primary needed for that.
-[replication.md](../../docs/internals/replication.md#rounds) says what they do. Most were settled by argument and by tests; the figures are at the end.
+[replication.md](../../docs/internals/replication.md#in-normal-running) says what they do. Most were settled by argument and by tests; the figures are at the end.
 
 ## Where a part waits
 

@@ -1,5 +1,15 @@
 //! The map that is kept with a replica that is set aside, from which an operator builds a cluster around it.
 //!
+//! Unlike `embank salvage`, that keeps the rows' versions, but the orphan must be sound. Do it **on a machine that cannot
+//! reach the real cluster**:
+//!
+//! 1. Copy the server's `identity` and `orphan-N/map` into a new folder, and `orphan-N` as `shard-N`. The server's own `map`
+//!    may lack the orphan's tables. If the orphan has no `map`, restart its server, which makes one or logs why not.
+//! 2. Start a server there with a new coordinator, and run `embank rewrite-map ADDRESS --without` all the other servers.
+//! 3. Start a second server, on an empty folder and another `--machine`.
+//! 4. After about ten seconds the status shows the other servers as dead. `embank forget` them, `embank accept-loss` every
+//!    shard, and export the tables. They have the rows of shard N alone.
+//!
 //! The server's own map will not do for that. A restore, an import or a drop takes tables out of the catalog, and a
 //! shard drops every table that its map lacks. So this one lists the tables that the replica's own files have.
 
